@@ -1,0 +1,29 @@
+//! The data types that cross crate boundaries. This crate performs no I/O.
+//!
+//! Types that derive `Serialize` are part of the wire or disk format. The encoding is positional,
+//! so reordering their fields or variants changes that format.
+
+pub mod codec;
+mod delta;
+mod error;
+mod event;
+mod handler;
+mod identifier;
+pub mod mutation;
+pub mod patch;
+mod peer;
+mod record;
+mod request;
+mod time;
+mod value;
+
+pub use delta::*;
+pub use error::*;
+pub use event::*;
+pub use handler::*;
+pub use identifier::*;
+pub use peer::*;
+pub use record::*;
+pub use request::*;
+pub use time::*;
+pub use value::*;

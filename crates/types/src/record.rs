@@ -1,0 +1,140 @@
+//! What a replica stores for a cell, and the log records that change it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{CellId, CellName, Epoch, ReplicaId, Version};
+
+/// Replica IDs in order of host preference.
+pub type ReplicaSet = SmallVec<[ReplicaId; 5]>;
+
+/// The voters of one epoch of one cell.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Config {
+    pub epoch: Epoch,
+    pub members: ReplicaSet,
+}
+
+impl Config {
+    pub fn quorum_size(&self) -> usize {
+        self.members.len() / 2 + 1
+    }
+
+    pub fn contains(&self, replica: ReplicaId) -> bool {
+        self.members.contains(&replica)
+    }
+
+    /// Returns the index of `replica` in the order of host preference.
+    pub fn get_rank(&self, replica: ReplicaId) -> Option<usize> {
+        self.members.iter().position(|&member| member == replica)
+    }
+}
+
+/// Ordered by `round`, then by `proposer`, so ballots of different replicas are never equal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ballot {
+    pub round: u64,
+    pub proposer: ReplicaId,
+}
+
+impl Ballot {
+    /// The ballot of an epoch's initial value.
+    pub const ZERO: Self = Self { round: 0, proposer: ReplicaId(0) };
+    /// The promise of a record that `recover` has frozen. Such a record never votes again.
+    pub const FROZEN: Self = Self { round: u64::MAX, proposer: ReplicaId(0) };
+}
+
+/// Identifies one value within an epoch. The derived order is the protocol's order of values.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ValueId {
+    pub ballot: Ballot,
+    pub version: Version,
+}
+
+/// The part of a value that replicas need without loading the value from disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ValueStatus {
+    #[default]
+    Idle,
+    /// The value has timers or undelivered sends.
+    PendingWork,
+    /// The value is the last of its epoch, if it is committed.
+    Sealed { next: Box<Config>, has_pending_work: bool },
+}
+
+/// A replica's voting state for one cell: everything except the value.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordHeader {
+    pub name: CellName,
+    pub config: Config,
+    pub promised: Ballot,
+    pub accepted: ValueId,
+    pub status: ValueStatus,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoredCell {
+    Record(RecordHeader),
+    /// This replica left the cell. The config is a later one that does not name it.
+    Tombstone(Config),
+}
+
+/// A change to an existing record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecordUpdate {
+    Promise(Ballot),
+    /// Applies `delta` to the value. `ballot` is `None` if it equals the accepted ballot.
+    Accept {
+        ballot: Option<Ballot>,
+        version: Version,
+        status: ValueStatus,
+        delta: Bytes,
+    },
+    /// Makes the accepted value, a committed seal, the initial value of its next epoch.
+    EnterNextEpoch,
+}
+
+impl RecordHeader {
+    pub fn apply_update(&mut self, update: &RecordUpdate) {
+        match update {
+            RecordUpdate::Promise(ballot) => self.promised = *ballot,
+            RecordUpdate::Accept { ballot, version, status, .. } => {
+                let ballot = ballot.unwrap_or(self.accepted.ballot);
+                self.promised = self.promised.max(ballot);
+                self.accepted = ValueId { ballot, version: *version };
+                self.status = status.clone();
+            }
+            RecordUpdate::EnterNextEpoch => {
+                let ValueStatus::Sealed { next, has_pending_work } = &self.status else { return };
+                self.config = (**next).clone();
+                self.status =
+                    if *has_pending_work { ValueStatus::PendingWork } else { ValueStatus::Idle };
+                self.promised = Ballot::ZERO;
+                self.accepted.ballot = Ballot::ZERO;
+            }
+        }
+    }
+}
+
+/// One atomic entry of a node's log. Records become durable in the order of appending.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LogRecord {
+    Update {
+        cell: CellId,
+        update: RecordUpdate,
+    },
+    /// Replaces whatever is stored for `header.name`. `value` is from [`crate::Value::encode`].
+    Replace {
+        header: Box<RecordHeader>,
+        value: Bytes,
+    },
+    /// Replaces whatever is stored for `cell`.
+    Tombstone {
+        cell: CellId,
+        config: Config,
+    },
+}
+
+/// Counts the records that a data directory has ever appended. It survives compaction.
+pub type LogPosition = u64;

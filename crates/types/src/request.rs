@@ -1,0 +1,130 @@
+//! Requests to cells, as an ingress node accepts them, and their responses.
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    CellError, CellId, CellName, Config, DeploymentNumber, ErrorCode, EventStream, FencingToken,
+    KeyState, ReplicaId, SenderId, SwarmTime, Version, codec,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MessageId {
+    pub sender: SenderId,
+    pub sequence: u64,
+    /// For a short-lived sender: a committed version that it saw before the first attempt.
+    pub since: Option<Version>,
+    /// If set, the sender will never retry a sequence below `sequence - retry_window` on this
+    /// cell, so the cell drops its record of them. It may differ between attempts.
+    pub retry_window: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    pub cell: CellName,
+    /// If `None` on a write, the ingress assigns an ID. Reads ignore it.
+    pub message_id: Option<MessageId>,
+    pub operation: Operation,
+}
+
+/// Every operation is linearizable. On a cell that does not exist, a read-only `Call` sees empty
+/// state, the operations for which [`Operation::creates_cell`] holds create it, and the others
+/// return `unknown_cell`. "Returns" names the type for [`Response::decode_body`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    /// Runs a handler. The response body is its reply.
+    Call { method: String, payload: Bytes, is_read_only: bool, min_deployment: DeploymentNumber },
+    /// Reads only the version and host. The response body is empty.
+    GetVersion,
+    /// Returns [`CellDescription`].
+    Inspect,
+    /// Returns [`StatePage`]: the state entries with `prefix` and a key above `after`, until they
+    /// reach `max_bytes`, and at least one.
+    Scan { prefix: Bytes, after: Option<Bytes>, max_bytes: u32 },
+    /// Applies `writes` to the state if all `conditions` hold; otherwise fails with `conflict`.
+    /// System cells, which have no code, are built on this and `Scan`.
+    Transact { conditions: Vec<KeyState>, writes: Vec<KeyState> },
+    /// Clears state, timers and events. Versions, deduplication and committed sends carry on.
+    Delete,
+    /// Returns [`EventPage`]: the events after `after`, or none and the current cursor if `after`
+    /// is `None`. Waits up to `wait_ms`, which must be below the request's timeout, for an event.
+    ReadEvents { stream: EventStream, after: Option<FencingToken>, wait_ms: u32 },
+    /// The response body is the whole encoded [`crate::Value`].
+    Export,
+    /// Replaces the whole value and moves the version into `generation`. Does nothing if the
+    /// version is already in that generation or a later one.
+    Import { generation: u64, value: Bytes },
+    /// On a directory cell: inserts `name` if absent. Returns the stored [`Config`].
+    Register { name: CellName, config: Config },
+    /// On a directory cell: returns `Option<Config>`.
+    Lookup { name: CellName },
+    /// On a directory cell: returns `Vec<CellName>`, at most `limit`, in order of ID after `after`.
+    ListCells { after: Option<CellId>, limit: u32 },
+}
+
+impl Operation {
+    pub fn creates_cell(&self) -> bool {
+        matches!(
+            self,
+            Self::Call { is_read_only: false, .. } | Self::Transact { .. } | Self::Import { .. }
+        )
+    }
+
+    /// True for the writes that are not idempotent.
+    pub fn needs_message_id(&self) -> bool {
+        matches!(
+            self,
+            Self::Call { is_read_only: false, .. } | Self::Transact { .. } | Self::Delete
+        )
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Response {
+    /// For a write or its duplicate, the version that it created. For a read, the version that it
+    /// saw, which is 0 if the cell does not exist.
+    pub version: Version,
+    pub host: ReplicaId,
+    pub is_duplicate: bool,
+    pub body: Bytes,
+}
+
+impl Response {
+    pub fn decode_body<T: DeserializeOwned>(&self) -> Result<T, CellError> {
+        codec::decode(&self.body).map_err(|error| {
+            ErrorCode::Unavailable.with_message(format!("response of host {}: {error}", self.host))
+        })
+    }
+}
+
+pub type CellResult = Result<Response, CellError>;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatePage {
+    pub entries: Vec<(Bytes, Bytes)>,
+    pub has_more: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CellDescription {
+    pub config: Config,
+    pub ballot_round: u64,
+    pub deployment: DeploymentNumber,
+    pub key_count: u64,
+    pub state_bytes: u64,
+    pub sender_count: u64,
+    pub sender_bytes: u64,
+    pub outbox_count: u64,
+    pub time: SwarmTime,
+    pub timers: Vec<(String, Timer)>,
+}
+
+/// A timer as a cell stores it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timer {
+    pub due_time: SwarmTime,
+    pub period_ms: Option<u64>,
+    pub method: String,
+    pub payload: Bytes,
+}
