@@ -1,0 +1,63 @@
+//! The flags that select a swarm, shared by all client commands.
+//!
+//! # Invariant
+//!
+//! A stored token is sent only to the URLs stored with it, unless the user names its context.
+//! Otherwise `--url` would disclose one site's token to another site.
+
+use std::path::Path;
+
+use anyhow::{Context as _, Result};
+use cellswarm_launcher::{CLUSTER_FILE_NAME, ClusterFile, DEFAULT_DATA_DIRECTORY, read_json_file};
+
+use crate::contexts::{Context, ContextFile};
+
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct ConnectionArguments {
+    /// URLs of nodes [default: those of the context, else of the dev cluster in ./.cellswarm]
+    #[arg(long = "url", value_name = "URL", env = "CELLSWARM_URL", value_delimiter = ',')]
+    #[arg(global = true)]
+    urls: Vec<String>,
+    /// API token
+    #[arg(long, env = "CELLSWARM_TOKEN", hide_env_values = true, global = true)]
+    token: Option<String>,
+    /// Named context that supplies the URLs and token
+    #[arg(long, env = "CELLSWARM_CONTEXT", global = true)]
+    context: Option<String>,
+}
+
+impl ConnectionArguments {
+    /// Returns the URLs and token. Flags override the stored context.
+    pub fn resolve_context(&self) -> Result<Context> {
+        if let (false, Some(token)) = (self.urls.is_empty(), &self.token) {
+            return Ok(Context { urls: self.urls.clone(), token: token.clone() });
+        }
+        let stored = self.load_stored_context()?;
+        if self.urls.is_empty() {
+            let stored = stored.context(
+                "no swarm is selected; pass --url and --token, run `cellswarm context use NAME`, \
+                 or run `cellswarm dev` in this directory",
+            )?;
+            return Ok(Context { token: self.token.clone().unwrap_or(stored.token), ..stored });
+        }
+        let is_applicable = |stored: &Context| {
+            self.context.is_some() || self.urls.iter().all(|url| stored.urls.contains(url))
+        };
+        let stored = stored
+            .filter(is_applicable)
+            .context("--url requires a token; pass --token or set CELLSWARM_TOKEN")?;
+        Ok(Context { urls: self.urls.clone(), ..stored })
+    }
+
+    /// Returns the named context, else the default context, else the local dev cluster.
+    fn load_stored_context(&self) -> Result<Option<Context>> {
+        let file = ContextFile::load()?;
+        if let Some(name) = self.context.as_ref().or(file.default.as_ref()) {
+            return Ok(Some(file.get_context(name)?.clone()));
+        }
+        let path = Path::new(DEFAULT_DATA_DIRECTORY).join(CLUSTER_FILE_NAME);
+        let cluster = read_json_file::<ClusterFile>(&path)?;
+        Ok(cluster.map(|cluster| Context { urls: cluster.list_urls(), token: cluster.token }))
+    }
+}
