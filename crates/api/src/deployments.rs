@@ -1,0 +1,43 @@
+//! The bodies of `/v1/types`.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DeploymentInfo {
+    #[serde(rename = "type")]
+    pub type_name: String,
+    /// Counts the deployments of the type, from 1.
+    pub deployment: u32,
+    /// The SHA-256 of the module, in hexadecimal.
+    pub module_hash: String,
+    pub module_bytes: u64,
+    pub methods: Vec<MethodInfo>,
+    /// The earlier deployment whose module this one restored.
+    pub rollback_of: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MethodInfo {
+    pub name: String,
+    pub is_read_only: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TypeList {
+    /// The current deployment of each type, in order of name.
+    pub types: Vec<DeploymentInfo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DeploymentList {
+    /// The retained deployments of one type. The last is the current one.
+    pub deployments: Vec<DeploymentInfo>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RollbackRequest {
+    /// The deployment whose module becomes current again.
+    pub deployment: u32,
+}

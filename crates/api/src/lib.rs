@@ -1,0 +1,17 @@
+//! The paths, headers and JSON bodies of the HTTP API, shared by the server and its clients.
+//!
+//! This crate performs no I/O. Outside scripts depend on these names: add fields, never rename them.
+
+mod cells;
+mod deployments;
+mod error;
+pub mod headers;
+pub mod paths;
+mod swarm;
+mod tokens;
+
+pub use cells::*;
+pub use deployments::*;
+pub use error::*;
+pub use swarm::*;
+pub use tokens::*;

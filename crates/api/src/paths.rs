@@ -1,0 +1,75 @@
+//! The path templates of the API.
+
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+
+/// `GET` with [`crate::CellListQuery`] returns [`crate::CellList`].
+pub const CELLS: &str = "/v1/cells";
+/// `GET` returns [`crate::CellInfo`]. `DELETE` clears the cell and returns [`crate::CellVersion`].
+pub const CELL: &str = "/v1/cells/{type}/{name}";
+/// `POST` sends a message.
+pub const CELL_METHOD: &str = "/v1/cells/{type}/{name}/{method}";
+/// `GET` returns [`crate::CellVersion`].
+pub const CELL_VERSION: &str = "/v1/cells/{type}/{name}/version";
+/// `GET` with [`crate::StateQuery`] returns [`crate::StateList`].
+pub const CELL_STATE: &str = "/v1/cells/{type}/{name}/state";
+/// `GET` returns the cell's events as server-sent events.
+pub const CELL_EVENTS: &str = "/v1/cells/{type}/{name}/events";
+/// `GET` returns the cell's log lines as server-sent events.
+pub const CELL_LOGS: &str = "/v1/cells/{type}/{name}/logs";
+/// `GET` returns [`crate::TypeList`].
+pub const TYPES: &str = "/v1/types";
+/// `PUT` deploys the body and returns [`crate::DeploymentInfo`].
+pub const TYPE: &str = "/v1/types/{type}";
+/// `GET` returns [`crate::DeploymentList`].
+pub const TYPE_DEPLOYMENTS: &str = "/v1/types/{type}/deployments";
+/// `POST` with [`crate::RollbackRequest`] returns [`crate::DeploymentInfo`].
+pub const TYPE_ROLLBACK: &str = "/v1/types/{type}/rollback";
+/// `GET` returns [`crate::MemberList`].
+pub const MEMBERS: &str = "/v1/members";
+/// `POST` with [`crate::InitRequest`] returns [`crate::InitResponse`]. Its bearer token is derived
+/// from the swarm key.
+pub const INIT: &str = "/v1/init";
+/// `GET` returns [`crate::TokenList`]. `POST` with [`crate::TokenGrant`] returns
+/// [`crate::CreatedToken`].
+pub const TOKENS: &str = "/v1/tokens";
+/// `DELETE` revokes the token and returns its [`crate::TokenInfo`].
+pub const TOKEN: &str = "/v1/tokens/{id}";
+pub const HEALTH: &str = "/healthz";
+pub const READINESS: &str = "/readyz";
+pub const METRICS: &str = "/metrics";
+pub const OPENAPI: &str = "/openapi.json";
+
+/// Everything except the unreserved characters of RFC 3986.
+const ESCAPED_CHARACTERS: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+
+/// Replaces the placeholders of `template`, in order, with the percent-encoded `arguments`.
+///
+/// # Panics
+///
+/// If `template` has more placeholders than there are `arguments`.
+pub fn format_path(template: &str, arguments: &[&str]) -> String {
+    let mut arguments = arguments.iter();
+    let mut path = String::with_capacity(2 * template.len());
+    for segment in template.split('/').skip(1) {
+        path.push('/');
+        if segment.starts_with('{') {
+            let argument = arguments.next().expect("each placeholder has an argument");
+            path.extend(utf8_percent_encode(argument, ESCAPED_CHARACTERS));
+        } else {
+            path.push_str(segment);
+        }
+    }
+    path
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn escapes_reserved_characters_in_arguments() {
+        let path = format_path(CELL_METHOD, &["kv", "bed 1?#%é", "add"]);
+        assert_eq!(path, "/v1/cells/kv/bed%201%3F%23%25%C3%A9/add");
+    }
+}

@@ -1,0 +1,59 @@
+//! The bodies of `/v1/members` and `/v1/init`.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+pub const DEFAULT_REPLICA_COUNT: usize = 5;
+pub const DEFAULT_DIRECTORY_COUNT: u32 = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MemberList {
+    /// In order of name.
+    pub members: Vec<MemberInfo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MemberInfo {
+    pub name: String,
+    /// The gossiped state, for example `alive` or `down`.
+    pub status: String,
+    pub power: String,
+    pub rack: String,
+    pub weight: u32,
+    pub replica_id: String,
+    /// The UDP address for traffic between nodes.
+    pub address: String,
+    /// The `IP:PORT` of the member's HTTP API.
+    pub http_address: Option<String>,
+}
+
+/// Until `node_count` members are alive, the node answers 503 and changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct InitRequest {
+    pub replica_count: usize,
+    pub directory_count: u32,
+    /// The number of live members to require. At least `replica_count` are always required.
+    pub node_count: usize,
+}
+
+impl Default for InitRequest {
+    fn default() -> Self {
+        Self {
+            replica_count: DEFAULT_REPLICA_COUNT,
+            directory_count: DEFAULT_DIRECTORY_COUNT,
+            node_count: 0,
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct InitResponse {
+    pub swarm_id: String,
+    pub replica_count: usize,
+    pub directory_count: u32,
+    /// The number of members in the genesis record.
+    pub node_count: usize,
+    /// A new token with the `admin` scope.
+    pub token: String,
+}
