@@ -1,0 +1,154 @@
+//! The local node's own record: its mode, its refutations and its claim to its name.
+//!
+//! # Invariant
+//!
+//! A node takes its name from another replica ID only if that replica had the same address, does
+//! not answer a probe, or started later. A misconfigured duplicate thus never displaces a
+//! reachable member.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use cellswarm_types::{ReplicaId, Timestamp};
+
+use super::probe::{Probe, ProbeStep};
+use super::{Body, Destination, Membership};
+use crate::member::MAX_RETIRED_REPLICAS;
+use crate::{Liveness, Member, Mode};
+
+/// Uptimes that differ by less than this count as equal, because messages take time to arrive.
+const UPTIME_TOLERANCE: Duration = Duration::from_millis(100);
+
+/// A reason for which the local node cannot be a member.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MembershipError {
+    #[error(
+        "node name {name:?} is already in use by the running node at {address}; choose another \
+         name, or stop that node first"
+    )]
+    DuplicateName { name: String, address: SocketAddr },
+    #[error(
+        "node {name:?} (replica ID {replica}) was removed from the swarm; to add it again, start \
+         it with an empty data directory"
+    )]
+    Removed { name: String, replica: ReplicaId },
+}
+
+/// Another replica ID has the local name, and is being probed.
+pub(super) struct NameConflict {
+    holder: Member,
+    probe: Probe,
+}
+
+impl Membership {
+    /// Changes the mode of the local node.
+    pub fn set_mode(&mut self, mode: Mode) {
+        if mode == Mode::Removed {
+            self.remove_member(self.get_local_replica());
+        } else if self.is_running() && mode != self.get_local_member().mode {
+            self.update_local_member(|local| local.mode = mode);
+        }
+    }
+
+    /// Announces that the process is about to exit, and ends gossip. Send the queued messages
+    /// before exiting. The node is `Down` at once, and stays in placement for the grace period.
+    pub fn announce_leave(&mut self) {
+        if self.is_running() {
+            self.update_local_member(|local| local.liveness = Liveness::Down);
+            self.send_broadcast_round();
+        }
+    }
+
+    pub(super) fn handle_local_removal(&mut self) {
+        self.send_broadcast_round();
+        let name = self.settings.profile.name.clone();
+        self.fatal_error =
+            Some(MembershipError::Removed { name, replica: self.get_local_replica() });
+    }
+
+    /// Overrides `record`, which has the local replica ID, if it would win over the local record.
+    pub(super) fn refute_record(&mut self, record: &Member) {
+        if record.is_newer_than(self.get_local_member()) {
+            self.statistics.refutation_count += 1;
+            self.supersede_record(record);
+        }
+    }
+
+    /// Makes the local record the successor of `record`, which has the local name or replica ID.
+    pub(super) fn supersede_record(&mut self, record: &Member) {
+        self.update_local_member(|local| {
+            let is_same_replica = record.profile.replica == local.profile.replica;
+            if is_same_replica {
+                local.incarnation = local.incarnation.max(record.incarnation);
+            }
+            let generation = record.name_generation.saturating_add(u32::from(!is_same_replica));
+            local.name_generation = local.name_generation.max(generation);
+            let known_replicas = std::mem::take(&mut local.retired_replicas);
+            for replica in
+                [&[record.profile.replica][..], &record.retired_replicas, &known_replicas].concat()
+            {
+                if replica != local.profile.replica && !local.retired_replicas.contains(&replica) {
+                    local.retired_replicas.push(replica);
+                }
+            }
+            local.retired_replicas.truncate(MAX_RETIRED_REPLICAS);
+        });
+    }
+
+    /// Handles a record that has the local name and another replica ID.
+    pub(super) fn handle_name_conflict(&mut self, holder: Member) {
+        if holder.name_generation < self.get_local_member().name_generation {
+            return;
+        }
+        if holder.mode == Mode::Removed
+            || holder.profile.node_address == self.settings.profile.node_address
+        {
+            self.supersede_record(&holder);
+        } else {
+            self.name_conflict.get_or_insert(NameConflict { holder, probe: Probe::default() });
+        }
+    }
+
+    pub(super) fn advance_name_conflict(&mut self) -> Option<Timestamp> {
+        let conflict = self.name_conflict.as_mut()?;
+        let step = conflict.probe.poll_step(self.now);
+        let (address, deadline) = (conflict.holder.profile.node_address, conflict.probe.deadline);
+        match step {
+            None => {}
+            Some(ProbeStep::FirstAttempt | ProbeStep::Retry) => {
+                self.send_message(Destination::Address(address), Body::Ping { requester: None });
+            }
+            Some(ProbeStep::Failure) => {
+                let holder = self.name_conflict.take()?.holder;
+                self.supersede_record(&holder);
+            }
+        }
+        Some(deadline)
+    }
+
+    /// If `peer` is the probed holder of the local name, the node that started later fails.
+    pub(super) fn resolve_name_conflict(&mut self, peer: ReplicaId, peer_uptime: Duration) {
+        let conflict =
+            self.name_conflict.take_if(|conflict| conflict.holder.profile.replica == peer);
+        let Some(NameConflict { holder, .. }) = conflict else { return };
+        let uptime = self.now - self.start_time;
+        let is_tie = uptime.abs_diff(peer_uptime) < UPTIME_TOLERANCE;
+        let is_original =
+            if is_tie { self.get_local_replica() > peer } else { uptime > peer_uptime };
+        if is_original {
+            self.supersede_record(&holder);
+        } else {
+            let (name, address) = (holder.profile.name, holder.profile.node_address);
+            self.fatal_error = Some(MembershipError::DuplicateName { name, address });
+        }
+    }
+
+    /// Applies `change` in a new incarnation, and broadcasts the result.
+    fn update_local_member(&mut self, change: impl FnOnce(&mut Member)) {
+        let mut local = self.get_local_member().clone();
+        change(&mut local);
+        local.incarnation.revision = local.incarnation.revision.saturating_add(1);
+        self.table.put_member(self.now, local);
+        self.broadcasts.add_subject(self.get_local_replica());
+    }
+}

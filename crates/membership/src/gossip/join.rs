@@ -1,0 +1,80 @@
+//! Contacts nodes that are not known as alive: for the first join, after a restart, and to heal a
+//! partition. The attempts never stop, so a partition of any duration heals.
+//!
+//! A `Join` and its response show each node the other's record of it, so that both can refute.
+
+use cellswarm_types::ReplicaId;
+use rand::RngExt;
+
+use super::message::{Body, MAX_UPDATE_BYTES, Update, take_updates};
+use super::{Destination, Membership, Source};
+use crate::Member;
+
+/// How many join addresses, and how many other candidates, a node without peers tries at a time.
+const INITIAL_CONTACT_COUNT: usize = 3;
+/// A response names a few peers instead of the whole table, which spreads the load of a mass join.
+const RESPONSE_PEER_COUNT: usize = 4;
+
+impl Membership {
+    pub(super) fn contact_unreachable_nodes(&mut self) {
+        let join_count = self.settings.join_addresses.len();
+        let other_count =
+            self.expiry.deleted_addresses.len() + self.table.list_down_members().len();
+        let live_count = self.table.get_live_replicas().len();
+        if live_count > 1 {
+            // All live nodes together contact each candidate at most about once per call.
+            let index = self.rng.random_range(0..live_count.max(join_count + other_count));
+            return self.contact_candidate(index);
+        }
+        for (start, count) in [(0, join_count), (join_count, other_count)] {
+            for index in
+                rand::seq::index::sample(&mut self.rng, count, count.min(INITIAL_CONTACT_COUNT))
+            {
+                self.contact_candidate(start + index);
+            }
+        }
+    }
+
+    /// `index` counts join addresses, then deleted members, then members that are down.
+    fn contact_candidate(&mut self, index: usize) {
+        let addresses = self.settings.join_addresses.iter().chain(&self.expiry.deleted_addresses);
+        let down_profiles = self.table.list_down_members().map(|(member, _)| &member.profile);
+        let candidate = addresses
+            .map(|&address| (address, None))
+            .chain(down_profiles.map(|profile| (profile.node_address, Some(profile.replica))))
+            .nth(index);
+        let Some((address, replica)) = candidate else { return };
+        let is_listening =
+            |member: &Member| member.is_alive() && member.profile.node_address == address;
+        if !self.table.list_members().any(is_listening) {
+            // By address, because the node there may have a new replica ID and an empty table.
+            self.send_join(Destination::Address(address), replica);
+        }
+    }
+
+    /// Sends the local record, and the stored record of `receiver` if there is one.
+    pub(super) fn send_join(&mut self, destination: Destination, receiver: Option<ReplicaId>) {
+        let sender = Box::new(self.get_local_member().clone());
+        let receiver = receiver.and_then(|replica| self.get_member(replica)).cloned().map(Box::new);
+        self.send_message(destination, Body::Join { sender, receiver });
+    }
+
+    pub(super) fn handle_join(
+        &mut self,
+        from: ReplicaId,
+        sender: Member,
+        receiver: Option<Box<Member>>,
+    ) {
+        let sender_name = sender.profile.name.clone();
+        let peers = self.sample_peers(RESPONSE_PEER_COUNT);
+        self.merge_member(sender, Source::Broadcast);
+        if let Some(receiver) = receiver {
+            self.merge_member(*receiver, Source::Table);
+        }
+        let members = [self.get_member_by_name(&sender_name), Some(self.get_local_member())]
+            .into_iter()
+            .chain(peers.into_iter().map(|peer| self.get_member(peer)));
+        let updates = take_updates(members.flatten().map(Update::from), MAX_UPDATE_BYTES);
+        self.send_to_peer(from, Body::Records(updates));
+    }
+}

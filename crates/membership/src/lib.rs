@@ -1,0 +1,20 @@
+//! Which nodes form the swarm, which of them are alive, and which should store each cell.
+//!
+//! This crate performs no I/O, reads no clock and takes its randomness from a seed. Its results
+//! decide what the protocol tries; no safety property depends on two nodes agreeing on them.
+
+mod genesis;
+mod gossip;
+mod member;
+mod placement;
+mod table;
+
+pub use genesis::{DEFAULT_DIRECTORY_COUNT, DEFAULT_REPLICA_COUNT, Genesis, GenesisError};
+pub use gossip::{
+    DEFAULT_GRACE_PERIOD, Destination, MAX_GOSSIP_BYTES, Membership, MembershipError, Settings,
+    Snapshot, Statistics, Transmit,
+};
+pub use member::{
+    DEFAULT_WEIGHT, Incarnation, Liveness, MAX_WEIGHT, Member, Mode, Profile, ProfileError,
+};
+pub use placement::{DomainTolerance, FaultTolerance, Placement, PlacementMember};
