@@ -1,0 +1,79 @@
+//! Deploy-time validation of a module, and the description of its methods.
+
+use cellswarm_types::{CellError, ErrorCode, validate_identifier};
+use serde::{Deserialize, Serialize};
+
+use crate::wasm::WasmModule;
+
+pub const MAX_MODULE_BYTES: usize = 1 << 20;
+const MAX_METHOD_COUNT: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Language {
+    Wasm,
+    /// JavaScript or TypeScript source text.
+    JavaScript,
+}
+
+impl Language {
+    pub(crate) fn from_module(module: &[u8]) -> Self {
+        if module.starts_with(b"\0asm") { Self::Wasm } else { Self::JavaScript }
+    }
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Wasm => "wasm",
+            Self::JavaScript => "javascript",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Method {
+    pub name: String,
+    pub is_read_only: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ModuleDescription {
+    pub language: Language,
+    /// In order of name.
+    pub methods: Vec<Method>,
+    pub has_migration: bool,
+}
+
+/// Validates a Wasm module, or JavaScript or TypeScript source, and lists its methods.
+///
+/// Blocks while it compiles the module. The error is `invalid_request` or `too_large`.
+pub fn inspect_module(module: &[u8]) -> Result<ModuleDescription, CellError> {
+    if module.len() > MAX_MODULE_BYTES {
+        return Err(ErrorCode::TooLarge.with_message(format!(
+            "the module has {} bytes, above the limit of {MAX_MODULE_BYTES}; for Rust, build \
+             with --release and strip = true",
+            module.len()
+        )));
+    }
+    let mut description = WasmModule::compile(module)?.describe_exports();
+    description.methods.sort();
+    validate_methods(&description.methods)?;
+    Ok(description)
+}
+
+pub(crate) fn create_module_error(cause: impl std::fmt::Display) -> CellError {
+    ErrorCode::InvalidRequest.with_message(format!("invalid module: {cause}"))
+}
+
+fn validate_methods(sorted_methods: &[Method]) -> Result<(), CellError> {
+    let method_count = sorted_methods.len();
+    if !(1..=MAX_METHOD_COUNT).contains(&method_count) {
+        return Err(create_module_error(format!(
+            "it exports {method_count} methods, expected 1 to {MAX_METHOD_COUNT}; list them in \
+             `export_cell!` (Rust) or in the default export (JavaScript)"
+        )));
+    }
+    if let Some(pair) = sorted_methods.windows(2).find(|pair| pair[0].name == pair[1].name) {
+        return Err(create_module_error(format!("method {:.80} is exported twice", pair[0].name)));
+    }
+    sorted_methods.iter().try_for_each(|method| validate_identifier("method name", &method.name))
+}

@@ -1,0 +1,26 @@
+//! Runs the code of cells within fuel, memory and state limits.
+//!
+//! The control layer validates a module with [`inspect_module`] and installs it in the
+//! [`TypeRegistry`]. The protocol runs handlers through [`CellEngine`].
+//!
+//! # Invariant
+//!
+//! The outcome of a run depends only on its module and invocation, never on an earlier run.
+
+mod description;
+mod engine;
+mod registry;
+mod run;
+pub mod testing;
+mod wasm;
+mod workers;
+
+pub use description::{Language, MAX_MODULE_BYTES, Method, ModuleDescription, inspect_module};
+pub use engine::CellEngine;
+pub use registry::TypeRegistry;
+pub use run::Limits;
+
+/// Ignores poisoning, because no critical section in this crate can leave partial updates.
+fn lock_mutex<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}

@@ -1,0 +1,113 @@
+//! The modules that a node can run, shared between the control layer and the engine.
+//!
+//! # Invariant
+//!
+//! The estimated memory of all entries stays within [`MAX_REGISTRY_BYTES`]. The least recently
+//! used types are evicted, and are reported as missing when a run needs them again.
+
+use std::sync::{Arc, Mutex, OnceLock};
+
+use bytes::Bytes;
+use cellswarm_types::{CellError, DeploymentNumber};
+use rustc_hash::FxHashMap;
+
+use crate::lock_mutex;
+use crate::wasm::WasmModule;
+
+const MAX_REGISTRY_BYTES: usize = 12 << 20;
+
+type MissingHandler = Arc<dyn Fn(&str, DeploymentNumber) + Send + Sync>;
+
+pub(crate) struct Deployment {
+    pub number: DeploymentNumber,
+    pub module: Bytes,
+    /// Set by the first run of a Wasm module.
+    pub compiled: OnceLock<Result<WasmModule, CellError>>,
+}
+
+impl Deployment {
+    fn estimate_memory_bytes(&self) -> usize {
+        let compiled = self.compiled.get().and_then(|result| result.as_ref().ok());
+        self.module.len() + compiled.map_or(0, WasmModule::memory_bytes)
+    }
+}
+
+struct Entry {
+    deployment: Arc<Deployment>,
+    /// The value of `Registry::use_count` at the last install or run.
+    last_use: u64,
+}
+
+#[derive(Default)]
+struct Registry {
+    entries: FxHashMap<String, Entry>,
+    use_count: u64,
+    missing_handler: Option<MissingHandler>,
+}
+
+/// The latest installed deployment of each cell type. Clones share their contents.
+#[derive(Clone, Default)]
+pub struct TypeRegistry(Arc<Mutex<Registry>>);
+
+impl TypeRegistry {
+    /// Makes `module` the code of `type_name`, unless that or a later deployment is installed.
+    /// Does not block: the first run compiles the module on a worker thread.
+    pub fn install(&self, type_name: &str, number: DeploymentNumber, module: Bytes) {
+        let mut registry = lock_mutex(&self.0);
+        if registry.entries.get(type_name).is_some_and(|entry| entry.deployment.number >= number) {
+            return;
+        }
+        registry.use_count += 1;
+        let deployment = Arc::new(Deployment { number, module, compiled: OnceLock::new() });
+        let entry = Entry { deployment, last_use: registry.use_count };
+        registry.entries.insert(type_name.to_owned(), entry);
+        drop(registry);
+        self.evict_excess();
+    }
+
+    pub fn get_deployment(&self, type_name: &str) -> Option<DeploymentNumber> {
+        lock_mutex(&self.0).entries.get(type_name).map(|entry| entry.deployment.number)
+    }
+
+    /// Sets the function that receives the type name and minimum deployment of each run whose code
+    /// is not installed. It runs on the engine's thread at every retry, so it must not block.
+    pub fn set_missing_handler(
+        &self,
+        handler: impl Fn(&str, DeploymentNumber) + Send + Sync + 'static,
+    ) {
+        lock_mutex(&self.0).missing_handler = Some(Arc::new(handler));
+    }
+
+    /// Returns the code for a run, or calls the missing handler.
+    pub(crate) fn request_deployment(
+        &self,
+        type_name: &str,
+        min_deployment: DeploymentNumber,
+    ) -> Option<Arc<Deployment>> {
+        let missing_handler = {
+            let registry = &mut *lock_mutex(&self.0);
+            if let Some(entry) = registry.entries.get_mut(type_name)
+                && entry.deployment.number >= min_deployment
+            {
+                registry.use_count += 1;
+                entry.last_use = registry.use_count;
+                return Some(entry.deployment.clone());
+            }
+            registry.missing_handler.clone()?
+        };
+        missing_handler(type_name, min_deployment);
+        None
+    }
+
+    /// Restores the memory bound. Call after an entry has been added or compiled.
+    pub(crate) fn evict_excess(&self) {
+        let entries = &mut lock_mutex(&self.0).entries;
+        let get_size = |entry: &Entry| entry.deployment.estimate_memory_bytes();
+        while entries.len() > 1
+            && entries.values().map(get_size).sum::<usize>() > MAX_REGISTRY_BYTES
+        {
+            let oldest_use = entries.values().map(|entry| entry.last_use).min();
+            entries.retain(|_, entry| Some(entry.last_use) != oldest_use);
+        }
+    }
+}

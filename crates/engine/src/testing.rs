@@ -1,0 +1,115 @@
+//! A synchronous driver of one engine and one cell, for tests and benchmarks.
+
+use std::sync::mpsc::{Receiver, channel};
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellswarm_types::{
+    CellError, CellName, DeploymentNumber, Engine, Invocation, RunOutcome, RunStatus, Table,
+};
+
+use crate::{CellEngine, Limits, TypeRegistry};
+
+const OUTCOME_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Does what the protocol does for the cell `test/cell`: waits for outcomes and applies writes.
+pub struct EngineDriver {
+    pub engine: CellEngine,
+    pub registry: TypeRegistry,
+    pub state: Table,
+    cell: CellName,
+    state_deployment: DeploymentNumber,
+    run_count: u64,
+    outcomes: Receiver<(u64, RunOutcome)>,
+}
+
+impl EngineDriver {
+    pub fn new(module: impl AsRef<[u8]>) -> Self {
+        Self::with_limits(module, Limits::default())
+    }
+
+    pub fn with_limits(module: impl AsRef<[u8]>, limits: Limits) -> Self {
+        let registry = TypeRegistry::default();
+        let (sender, outcomes) = channel();
+        // A test may end while runs are pending, so a failed send is ignored.
+        let handle_outcome = move |run_id, outcome| drop(sender.send((run_id, outcome)));
+        let driver = Self {
+            engine: CellEngine::new(registry.clone(), limits, handle_outcome),
+            registry,
+            state: Table::default(),
+            cell: CellName::new("test", "cell").expect("the name is valid"),
+            state_deployment: 0,
+            run_count: 0,
+            outcomes,
+        };
+        driver.deploy_module(module);
+        driver
+    }
+
+    /// Installs `module` as the next deployment of the cell's type.
+    pub fn deploy_module(&self, module: impl AsRef<[u8]>) {
+        let type_name = self.cell.type_name();
+        let number = self.registry.get_deployment(type_name).unwrap_or(0) + 1;
+        self.registry.install(type_name, number, Bytes::copy_from_slice(module.as_ref()));
+    }
+
+    pub fn create_invocation(&mut self, method: &str, payload: &str) -> Invocation {
+        self.run_count += 1;
+        Invocation {
+            run_id: self.run_count,
+            cell: self.cell.clone(),
+            method: method.to_owned(),
+            payload: Bytes::copy_from_slice(payload.as_bytes()),
+            state: self.state.clone(),
+            is_read_only: false,
+            min_deployment: 1,
+            state_deployment: self.state_deployment,
+            time: 1000 * self.run_count,
+            random_seed: self.run_count,
+        }
+    }
+
+    /// Returns the run ID and outcome of the next deferred run that finishes.
+    pub fn wait_for_outcome(&self) -> (u64, RunOutcome) {
+        self.outcomes.recv_timeout(OUTCOME_TIMEOUT).expect("a deferred run has an outcome")
+    }
+
+    /// Runs `invocation` to its end and applies its writes. Panics on `NotReady`.
+    pub fn run_invocation(&mut self, invocation: Invocation) -> RunOutcome {
+        let is_read_only = invocation.is_read_only;
+        let outcome = match self.engine.run_handler(invocation) {
+            RunStatus::Finished(outcome) => outcome,
+            RunStatus::Deferred => self.wait_for_outcome().1,
+            RunStatus::NotReady => panic!("the engine is not ready"),
+        };
+        if let (Ok(effects), false) = (&outcome.result, is_read_only) {
+            self.state_deployment = outcome.deployment;
+            for (key, value) in &effects.writes {
+                self.state.set(key, value.clone());
+            }
+        }
+        outcome
+    }
+
+    pub fn run_method(&mut self, method: &str, payload: &str) -> RunOutcome {
+        let invocation = self.create_invocation(method, payload);
+        self.run_invocation(invocation)
+    }
+
+    /// Runs `method` and returns its reply as text.
+    pub fn call_method(&mut self, method: &str, payload: &str) -> Result<String, CellError> {
+        let effects = self.run_method(method, payload).result?;
+        Ok(String::from_utf8(effects.reply.into()).expect("the reply is UTF-8"))
+    }
+}
+
+/// Asserts that `result` is an error with `code` whose message contains `text`.
+#[track_caller]
+pub fn assert_error<T: std::fmt::Debug>(
+    result: Result<T, CellError>,
+    code: cellswarm_types::ErrorCode,
+    text: &str,
+) {
+    let error = result.expect_err(text);
+    assert!(error.code == code && error.message.contains(text), "expected {text}, got {error}");
+}

@@ -1,0 +1,111 @@
+//! One instance of a Wasm module, and the translation of its traps to errors.
+
+use cellswarm_host::Transaction;
+use cellswarm_types::{CellError, ErrorCode};
+use rustc_hash::FxHashMap;
+use wasmi::{Linker, Module, Store, StoreLimits, StoreLimitsBuilder, TrapCode, TypedFunc};
+
+use super::imports::{HostFailure, HostState};
+use super::{MEMORY_EXPORT, MIGRATION_EXPORT, parse_method_export};
+use crate::description::create_module_error;
+use crate::run::{Attempt, Budget};
+
+const MAX_TABLE_ELEMENTS: usize = 10_000;
+
+type EntryPoint = TypedFunc<u32, ()>;
+
+pub(super) struct WasmInstance {
+    store: Store<HostState>,
+    /// The entry point and read-only flag of each method.
+    methods: FxHashMap<String, (EntryPoint, bool)>,
+    migration_hook: Option<EntryPoint>,
+}
+
+impl WasmInstance {
+    pub fn new(module: &Module, linker: &Linker<HostState>) -> Result<Self, CellError> {
+        let limits = create_store_limits(Budget::INLINE);
+        let state = HostState { limits, memory: None, transaction: None };
+        let mut store = Store::new(module.engine(), state);
+        store.limiter(|state| &mut state.limits);
+        let instance =
+            linker.instantiate_and_start(&mut store, module).map_err(create_module_error)?;
+        store.data_mut().memory = instance.get_memory(&store, MEMORY_EXPORT);
+        let get_entry_point = |name: &str| {
+            instance.get_typed_func(&store, name).map_err(|_| {
+                create_module_error(format!("export \"{name:.80}\" must have the type (i32) -> ()"))
+            })
+        };
+        let (mut methods, mut migration_hook) = (FxHashMap::default(), None);
+        for name in module.exports().map(|export| export.name()) {
+            if let Some(method) = parse_method_export(name) {
+                methods.insert(method.name, (get_entry_point(name)?, method.is_read_only));
+            } else if name == MIGRATION_EXPORT {
+                migration_hook = Some(get_entry_point(name)?);
+            }
+        }
+        Ok(Self { store, methods, migration_hook })
+    }
+
+    pub fn run_method(
+        &mut self,
+        method: &str,
+        transaction: Transaction,
+        budget: Budget,
+    ) -> Attempt {
+        self.store.set_fuel(budget.fuel).expect("fuel metering is enabled");
+        let state = self.store.data_mut();
+        state.limits = create_store_limits(budget);
+        state.transaction = Some(transaction);
+        let result = self.call_entry_points(method);
+        let trap_code = result.as_ref().err().and_then(wasmi::Error::as_trap_code);
+        let transaction = self.store.data_mut().transaction.take().expect("it was stored above");
+        Attempt {
+            outcome: transaction.finish(result.map_err(|error| describe_failure(&error, budget))),
+            is_exhausted: matches!(
+                trap_code,
+                Some(TrapCode::OutOfFuel | TrapCode::GrowthOperationLimited)
+            ),
+        }
+    }
+
+    fn call_entry_points(&mut self, method: &str) -> Result<(), wasmi::Error> {
+        let transaction = self.store.data_mut().transaction_mut();
+        let Some(&(entry_point, is_read_only)) = self.methods.get(method) else {
+            return Err(HostFailure(transaction.create_unknown_method_error()).into());
+        };
+        let payload_length = transaction.payload().len() as u32;
+        if let Some((hook, source)) = self.migration_hook.zip(transaction.get_migration_source()) {
+            hook.call(&mut self.store, source)?;
+        }
+        self.store.data_mut().transaction_mut().begin_method(is_read_only);
+        entry_point.call(&mut self.store, payload_length)
+    }
+}
+
+fn create_store_limits(budget: Budget) -> StoreLimits {
+    StoreLimitsBuilder::new()
+        .memory_size(budget.memory_bytes)
+        .tables(1)
+        .table_elements(MAX_TABLE_ELEMENTS)
+        .trap_on_grow_failure(true)
+        .build()
+}
+
+fn describe_failure(error: &wasmi::Error, budget: Budget) -> CellError {
+    if let Some(HostFailure(error)) = error.downcast_ref() {
+        return error.clone();
+    }
+    ErrorCode::HandlerTrapped.with_message(match error.as_trap_code() {
+        Some(TrapCode::OutOfFuel) => format!(
+            "the handler exceeded the fuel limit of {}; check it for an infinite loop",
+            budget.fuel
+        ),
+        Some(TrapCode::GrowthOperationLimited) => {
+            format!("the handler exceeded the memory limit of {} bytes", budget.memory_bytes)
+        }
+        Some(TrapCode::MemoryOutOfBounds) => {
+            format!("the handler trapped: {error}; the usual cause is a stack overflow")
+        }
+        _ => format!("the handler trapped: {error}"),
+    })
+}

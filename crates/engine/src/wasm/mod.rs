@@ -1,0 +1,102 @@
+//! Validates and compiles a Wasm module for the wasmi interpreter.
+//!
+//! A module exports `memory`, a function `call:NAME` or `read:NAME` for each method, which receives
+//! the payload length, and optionally `migrate`, which receives the state's deployment number.
+
+mod imports;
+mod instance;
+
+use cellswarm_host::Transaction;
+use cellswarm_types::CellError;
+use wasmi::{CompilationMode, Config, CustomFuelCosts, EnforcedLimits, Linker, Module};
+
+use self::imports::HostState;
+use self::instance::WasmInstance;
+use crate::description::{Language, ModuleDescription, create_module_error};
+use crate::run::{Attempt, Budget};
+
+const MEMORY_EXPORT: &str = "memory";
+const MIGRATION_EXPORT: &str = "migrate";
+const BYTES_PER_FUEL: u32 = 8;
+/// An upper estimate of the bytes of wasmi bytecode per byte of Wasm.
+const CODE_EXPANSION_FACTOR: usize = 6;
+
+pub(crate) struct WasmModule {
+    module: Module,
+    linker: Linker<HostState>,
+    memory_bytes: usize,
+}
+
+impl WasmModule {
+    pub fn compile(bytes: &[u8]) -> Result<Self, CellError> {
+        if Language::from_module(bytes) != Language::Wasm {
+            return Err(create_module_error("expected the Wasm binary format"));
+        }
+        // wasmi frees compiled code only with its engine, so each module has its own.
+        let engine = wasmi::Engine::new(&create_config());
+        let module = Module::new(&engine, bytes).map_err(create_module_error)?;
+        imports::validate_imports(&module)?;
+        let memory_bytes = bytes.len() * CODE_EXPANSION_FACTOR + get_initial_memory_bytes(&module)?;
+        let linker = imports::create_linker(&engine).map_err(create_module_error)?;
+        WasmInstance::new(&module, &linker)?;
+        Ok(Self { module, linker, memory_bytes })
+    }
+
+    /// An upper estimate of the memory that the module occupies between runs.
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    pub fn describe_exports(&self) -> ModuleDescription {
+        let exports = self.module.exports();
+        ModuleDescription {
+            language: Language::Wasm,
+            methods: exports.filter_map(|export| parse_method_export(export.name())).collect(),
+            has_migration: self.module.get_export(MIGRATION_EXPORT).is_some(),
+        }
+    }
+
+    pub fn run_method(&self, method: &str, transaction: Transaction, budget: Budget) -> Attempt {
+        match WasmInstance::new(&self.module, &self.linker) {
+            Ok(mut instance) => instance.run_method(method, transaction, budget),
+            Err(error) => Attempt { outcome: transaction.finish(Err(error)), is_exhausted: false },
+        }
+    }
+}
+
+fn parse_method_export(export_name: &str) -> Option<crate::Method> {
+    let (kind @ ("call" | "read"), name) = export_name.split_once(':')? else { return None };
+    Some(crate::Method { name: name.to_owned(), is_read_only: kind == "read" })
+}
+
+fn create_config() -> Config {
+    let mut config = Config::default();
+    config
+        .consume_fuel(true)
+        .fuel_cost(CustomFuelCosts {
+            bytes_copied_per_fuel: BYTES_PER_FUEL,
+            fuel_per_bytes_translated: 0,
+            fuel_per_bytes_validated: 0,
+        })
+        // Lazy translation would happen on the event-loop thread.
+        .compilation_mode(CompilationMode::Eager)
+        .enforced_limits(EnforcedLimits::strict())
+        .allow_start_fn(false)
+        .ignore_custom_sections(true)
+        .set_max_stack_height(256 << 10)
+        .set_max_cached_stacks(1);
+    config
+}
+
+fn get_initial_memory_bytes(module: &Module) -> Result<usize, CellError> {
+    let Some(wasmi::ExternType::Memory(memory)) = module.get_export(MEMORY_EXPORT) else {
+        return Err(create_module_error("it does not export its linear memory as \"memory\""));
+    };
+    let (initial_bytes, limit) = (memory.minimum() << 16, Budget::INLINE.memory_bytes);
+    usize::try_from(initial_bytes).ok().filter(|bytes| *bytes <= limit).ok_or_else(|| {
+        create_module_error(format!(
+            "its initial memory has {initial_bytes} bytes, above the limit of {limit}; reduce its \
+             static data or link it with -zstack-size=32768"
+        ))
+    })
+}

@@ -1,0 +1,10 @@
+//! The built modules of the cell types in `examples/`, embedded so that running them needs no Wasm
+//! toolchain. `scripts/build-examples` rebuilds them.
+
+pub const KV: &[u8] = include_bytes!("../modules/kv.wasm");
+pub const BLOB: &[u8] = include_bytes!("../modules/blob.wasm");
+/// Fails in every way that a handler can. It is for tests, and not in [`EXAMPLE_TYPES`].
+pub const FAULTY: &[u8] = include_bytes!("../modules/faulty.wasm");
+
+/// The type name and module of each example that a development cluster deploys.
+pub const EXAMPLE_TYPES: &[(&str, &[u8])] = &[("kv", KV), ("blob", BLOB)];

@@ -1,0 +1,31 @@
+//! The limits of one run, in addition to those of `cellswarm_types`.
+
+use cellswarm_types::{CellError, ErrorCode};
+
+/// The default limit on the total length of a cell's keys and values.
+pub const DEFAULT_MAX_STATE_BYTES: usize = 256 << 10;
+/// Bounds the per-entry memory overhead, which the state's byte count does not include.
+pub const MAX_KEY_COUNT: usize = 16_384;
+pub const MAX_KEY_BYTES: usize = 1024;
+/// The limit on the total payload length of a run's events, sends and timers.
+pub const MAX_TOTAL_EFFECT_BYTES: usize = 128 << 10;
+pub const MIN_TIMER_PERIOD_MS: u64 = 100;
+/// Ten years. Keeps due times far from integer overflow.
+pub const MAX_TIMER_DELAY_MS: u64 = 3650 * 24 * 3600 * 1000;
+/// Longer log lines and error messages are truncated.
+pub const MAX_TEXT_BYTES: usize = 1024;
+/// The limit on a run's Wasm linear memory or JavaScript heap.
+pub const MAX_MEMORY_BYTES: usize = 8 << 20;
+
+/// Returns a `handler_error` that names `quantity` if `value` is above `limit`.
+pub(crate) fn check_limit(quantity: &str, value: usize, limit: usize) -> Result<(), CellError> {
+    if value <= limit {
+        return Ok(());
+    }
+    Err(ErrorCode::HandlerError
+        .with_message(format!("{quantity} is {value}, above the limit of {limit}")))
+}
+
+pub(crate) fn truncate_text(text: &str) -> String {
+    text[..text.floor_char_boundary(MAX_TEXT_BYTES)].to_owned()
+}

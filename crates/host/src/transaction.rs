@@ -1,0 +1,238 @@
+//! One run of a handler: its input, its view of the state and the effects that it has requested.
+//!
+//! # Invariant
+//!
+//! Effects leave only through [`Transaction::finish`] with a successful result. A binding must
+//! fail the run at the first error of any method, so that a handler cannot commit partial effects.
+
+use bytes::Bytes;
+use cellswarm_types::{
+    CellError, CellName, CellSend, DeploymentNumber, Effects, ErrorCode, Invocation,
+    MAX_EFFECT_PAYLOAD_BYTES, MAX_EFFECTS_PER_RUN, MAX_PAYLOAD_BYTES, RunOutcome, SwarmTime,
+    TimerSetting, validate_identifier,
+};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::limits::{
+    MAX_TIMER_DELAY_MS, MAX_TOTAL_EFFECT_BYTES, MIN_TIMER_PERIOD_MS, check_limit, truncate_text,
+};
+use crate::state::StateOverlay;
+
+/// Calling order: `new`; the migration hook, if [`Self::get_migration_source`] returns a
+/// deployment; [`Self::begin_method`]; the method; [`Self::finish`].
+pub struct Transaction {
+    invocation: Invocation,
+    deployment: DeploymentNumber,
+    state: StateOverlay,
+    effects: Effects,
+    effect_bytes: usize,
+    log_lines: Vec<String>,
+    random_count: u64,
+    is_read_only: bool,
+}
+
+impl Transaction {
+    pub fn new(
+        mut invocation: Invocation,
+        deployment: DeploymentNumber,
+        max_state_bytes: usize,
+    ) -> Self {
+        Self {
+            state: StateOverlay::new(std::mem::take(&mut invocation.state), max_state_bytes),
+            invocation,
+            deployment,
+            effects: Effects::default(),
+            effect_bytes: 0,
+            log_lines: Vec::new(),
+            random_count: 0,
+            is_read_only: false,
+        }
+    }
+
+    pub fn cell(&self) -> &CellName {
+        &self.invocation.cell
+    }
+
+    pub fn payload(&self) -> &Bytes {
+        &self.invocation.payload
+    }
+
+    /// Returns the deployment that wrote the state, if it is earlier than the one that runs.
+    pub fn get_migration_source(&self) -> Option<DeploymentNumber> {
+        let source = self.invocation.state_deployment;
+        (1..self.deployment).contains(&source).then_some(source)
+    }
+
+    /// Ends the migration phase, in which even a read-only run may write.
+    pub fn begin_method(&mut self, is_declared_read_only: bool) {
+        self.is_read_only = self.invocation.is_read_only || is_declared_read_only;
+    }
+
+    pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {
+        self.state.get(key)
+    }
+
+    /// Returns the keys with `prefix` in byte order, and the number of entries that were visited.
+    pub fn list_keys<'a>(&'a self, prefix: &'a [u8]) -> (Vec<&'a [u8]>, usize) {
+        self.state.list_keys(prefix)
+    }
+
+    pub fn put_value(&mut self, key: &[u8], value: &[u8]) -> Result<(), CellError> {
+        self.check_writable("write state")?;
+        self.state.put(key, value)
+    }
+
+    /// Overwrites or extends the value at `key`. `offset` must not exceed its length.
+    pub fn write_range(&mut self, key: &[u8], offset: usize, data: &[u8]) -> Result<(), CellError> {
+        self.check_writable("write state")?;
+        self.state.write_range(key, offset, data)
+    }
+
+    pub fn delete_value(&mut self, key: &[u8]) -> Result<(), CellError> {
+        self.check_writable("delete state")?;
+        self.state.delete(key);
+        Ok(())
+    }
+
+    pub fn emit_event(&mut self, name: &str, payload: &[u8]) -> Result<(), CellError> {
+        self.check_writable("emit an event")?;
+        check_identifier("event name", name)?;
+        check_limit("the event count", self.effects.events.len() + 1, MAX_EFFECTS_PER_RUN)?;
+        let payload = self.reserve_payload(payload)?;
+        self.effects.events.push((name.to_owned(), payload));
+        Ok(())
+    }
+
+    pub fn send_message(
+        &mut self,
+        destination: &str,
+        method: &str,
+        payload: &[u8],
+    ) -> Result<(), CellError> {
+        self.check_writable("send a message")?;
+        let destination = destination.parse().map_err(convert_to_handler_error)?;
+        check_identifier("method name", method)?;
+        check_limit("the send count", self.effects.sends.len() + 1, MAX_EFFECTS_PER_RUN)?;
+        let payload = self.reserve_payload(payload)?;
+        self.effects.sends.push(CellSend { destination, method: method.to_owned(), payload });
+        Ok(())
+    }
+
+    pub fn set_timer(
+        &mut self,
+        name: &str,
+        method: &str,
+        payload: &[u8],
+        delay_ms: u64,
+        period_ms: Option<u64>,
+    ) -> Result<(), CellError> {
+        self.check_timer_change(name)?;
+        check_identifier("method name", method)?;
+        check_duration(name, "delay", delay_ms, 0)?;
+        if let Some(period_ms) = period_ms {
+            check_duration(name, "period", period_ms, MIN_TIMER_PERIOD_MS)?;
+        }
+        let payload = self.reserve_payload(payload)?;
+        let setting = TimerSetting { method: method.to_owned(), payload, delay_ms, period_ms };
+        self.effects.timers.push((name.to_owned(), Some(setting)));
+        Ok(())
+    }
+
+    pub fn cancel_timer(&mut self, name: &str) -> Result<(), CellError> {
+        self.check_timer_change(name)?;
+        self.effects.timers.push((name.to_owned(), None));
+        Ok(())
+    }
+
+    /// Returns the swarm time, which is constant during a run.
+    pub fn read_time(&mut self) -> SwarmTime {
+        self.effects.has_read_time = true;
+        self.invocation.time
+    }
+
+    /// Returns the next number of the sequence that the invocation's seed determines.
+    pub fn generate_random(&mut self) -> u64 {
+        self.random_count += 1;
+        xxh3_64_with_seed(&u128::from(self.random_count).to_le_bytes(), self.invocation.random_seed)
+    }
+
+    /// Never fails a run: long lines are truncated, and lines above the limit are dropped.
+    pub fn write_log(&mut self, line: &str) {
+        if self.log_lines.len() + 1 < MAX_EFFECTS_PER_RUN {
+            self.log_lines.push(truncate_text(line));
+        } else if self.log_lines.len() < MAX_EFFECTS_PER_RUN {
+            self.log_lines.push(format!("log truncated at {MAX_EFFECTS_PER_RUN} lines per run"));
+        }
+    }
+
+    pub fn set_reply(&mut self, reply: &[u8]) -> Result<(), CellError> {
+        check_limit("the reply length in bytes", reply.len(), MAX_PAYLOAD_BYTES)?;
+        self.effects.reply = Bytes::copy_from_slice(reply);
+        Ok(())
+    }
+
+    /// Returns the error for a type that does not define the invoked method.
+    pub fn create_unknown_method_error(&self) -> CellError {
+        ErrorCode::UnknownMethod.with_message(format!(
+            "deployment {} of type {} has no method \"{}\"",
+            self.deployment,
+            self.cell().type_name(),
+            self.invocation.method
+        ))
+    }
+
+    /// Ends the run. A read-only invocation discards the effects of the migration hook.
+    pub fn finish(self, result: Result<(), CellError>) -> RunOutcome {
+        let result = match result {
+            Ok(()) if self.invocation.is_read_only => {
+                let Effects { reply, has_read_time, .. } = self.effects;
+                Ok(Effects { reply, has_read_time, ..Effects::default() })
+            }
+            Ok(()) => Ok(Effects { writes: self.state.into_writes(), ..self.effects }),
+            Err(error) => Err(error.code.with_message(truncate_text(&error.message))),
+        };
+        RunOutcome { deployment: self.deployment, result, log_lines: self.log_lines }
+    }
+
+    fn check_writable(&self, operation: &str) -> Result<(), CellError> {
+        if !self.is_read_only {
+            return Ok(());
+        }
+        let method = &self.invocation.method;
+        Err(ErrorCode::HandlerError
+            .with_message(format!("method {method} is read-only and cannot {operation}")))
+    }
+
+    fn check_timer_change(&self, name: &str) -> Result<(), CellError> {
+        self.check_writable("change a timer")?;
+        check_identifier("timer name", name)?;
+        check_limit("the timer change count", self.effects.timers.len() + 1, MAX_EFFECTS_PER_RUN)
+    }
+
+    fn reserve_payload(&mut self, payload: &[u8]) -> Result<Bytes, CellError> {
+        let quantity = "the payload length in bytes of an event, send or timer";
+        check_limit(quantity, payload.len(), MAX_EFFECT_PAYLOAD_BYTES)?;
+        self.effect_bytes += payload.len();
+        let quantity = "the total payload length in bytes of events, sends and timers";
+        check_limit(quantity, self.effect_bytes, MAX_TOTAL_EFFECT_BYTES)?;
+        Ok(Bytes::copy_from_slice(payload))
+    }
+}
+
+/// An invalid name is the handler's fault, not the client's.
+fn convert_to_handler_error(error: CellError) -> CellError {
+    ErrorCode::HandlerError.with_message(error.message)
+}
+
+fn check_identifier(kind: &str, text: &str) -> Result<(), CellError> {
+    validate_identifier(kind, text).map_err(convert_to_handler_error)
+}
+
+fn check_duration(timer: &str, kind: &str, value_ms: u64, min_ms: u64) -> Result<(), CellError> {
+    if (min_ms..=MAX_TIMER_DELAY_MS).contains(&value_ms) {
+        return Ok(());
+    }
+    Err(ErrorCode::HandlerError.with_message(format!(
+        "the {kind} of timer {timer} is {value_ms} ms; it must be {min_ms} to {MAX_TIMER_DELAY_MS}"
+    )))
+}

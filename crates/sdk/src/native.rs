@@ -1,0 +1,107 @@
+//! The host API in native unit tests: the engine's own [`Transaction`], in a thread-local variable.
+//!
+//! Where the engine would end a run with a trap, these functions unwind with the [`CellError`].
+
+use std::cell::RefCell;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+use cellswarm_host::Transaction;
+use cellswarm_types::{CellError, ErrorCode, RunOutcome};
+
+use crate::Result;
+
+thread_local! {
+    static TRANSACTION: RefCell<Option<Transaction>> = const { RefCell::new(None) };
+}
+
+/// Directs the host calls of `body` to `transaction`, and returns the outcome.
+pub fn run_transaction(transaction: Transaction, body: impl FnOnce()) -> RunOutcome {
+    TRANSACTION.set(Some(transaction));
+    let result = catch_unwind(AssertUnwindSafe(body)).map_err(|panic| {
+        panic.downcast_ref::<CellError>().cloned().unwrap_or_else(|| {
+            let message = panic.downcast_ref::<String>().map(String::as_str);
+            let message = message.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
+            ErrorCode::HandlerTrapped.with_message(format!("the handler panicked: {message}"))
+        })
+    });
+    TRANSACTION.take().expect("runs are not nested").finish(result)
+}
+
+pub fn call_host<T>(body: impl FnOnce(&mut Transaction) -> Result<T, CellError>) -> T {
+    let result = TRANSACTION.with_borrow_mut(|transaction| {
+        body(transaction.as_mut().expect("a `Cell` exists only during a run"))
+    });
+    result.unwrap_or_else(|error| resume_unwind(Box::new(error)))
+}
+
+/// Runs `body`, and ends the run with the message of its error.
+pub fn run_entry_point(body: impl FnOnce() -> Result) {
+    let result = body();
+    call_host(|_| result.map_err(|error| ErrorCode::HandlerError.with_message(error.0)));
+}
+
+pub fn read_name() -> String {
+    call_host(|transaction| Ok(transaction.cell().to_string()))
+}
+
+pub fn read_range(key: &[u8], offset: usize, length: usize) -> Option<Vec<u8>> {
+    let copy_range = |value: &[u8]| value.iter().skip(offset).take(length).copied().collect();
+    call_host(|transaction| Ok(transaction.get_value(key).map(copy_range)))
+}
+
+pub fn get_length(key: &[u8]) -> Option<usize> {
+    call_host(|transaction| Ok(transaction.get_value(key).map(<[u8]>::len)))
+}
+
+pub fn list_keys(prefix: &[u8]) -> Vec<Vec<u8>> {
+    call_host(|transaction| {
+        Ok(transaction.list_keys(prefix).0.into_iter().map(Vec::from).collect())
+    })
+}
+
+pub fn put_value(key: &[u8], value: &[u8]) {
+    call_host(|transaction| transaction.put_value(key, value));
+}
+
+pub fn write_range(key: &[u8], offset: usize, data: &[u8]) {
+    call_host(|transaction| transaction.write_range(key, offset, data));
+}
+
+pub fn delete_value(key: &[u8]) {
+    call_host(|transaction| transaction.delete_value(key));
+}
+
+pub fn emit_event(name: &str, payload: &[u8]) {
+    call_host(|transaction| transaction.emit_event(name, payload));
+}
+
+pub fn send_message(destination: &str, method: &str, payload: &[u8]) {
+    call_host(|transaction| transaction.send_message(destination, method, payload));
+}
+
+pub fn set_timer(name: &str, method: &str, payload: &[u8], delay_ms: u64, period_ms: Option<u64>) {
+    call_host(|transaction| transaction.set_timer(name, method, payload, delay_ms, period_ms));
+}
+
+pub fn cancel_timer(name: &str) {
+    call_host(|transaction| transaction.cancel_timer(name));
+}
+
+pub fn read_time() -> u64 {
+    call_host(|transaction| Ok(transaction.read_time()))
+}
+
+pub fn generate_random() -> u64 {
+    call_host(|transaction| Ok(transaction.generate_random()))
+}
+
+pub fn write_log(line: &str) {
+    call_host(|transaction| {
+        transaction.write_log(line);
+        Ok(())
+    });
+}
+
+pub fn set_reply(reply: &[u8]) {
+    call_host(|transaction| transaction.set_reply(reply));
+}

@@ -1,0 +1,189 @@
+//! Unit tests of a cell type with `cargo test`, with no cluster and no Wasm toolchain.
+//!
+//! Transactions and size limits are the node's own code. Fuel, memory and stack limits do not apply.
+
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::time::Duration;
+
+use cellswarm_host::Transaction;
+use cellswarm_host::limits::DEFAULT_MAX_STATE_BYTES;
+pub use cellswarm_types::{CellError, ErrorCode};
+use cellswarm_types::{CellName, DeploymentNumber, Effects, Invocation, SwarmTime, Table, Timer};
+
+use crate::export::{CellType, Method, call_migration_hook};
+use crate::{Decode, Encode, Value, host};
+
+/// A committed message to another cell.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SentMessage {
+    pub destination: String,
+    pub method: String,
+    pub payload: Value,
+}
+
+/// One cell with a manual clock that starts at 0.
+///
+/// Replies and payloads are returned as JSON values; one that is not JSON appears as a string.
+pub struct TestCell {
+    cell_type: &'static CellType,
+    name: CellName,
+    deployment: DeploymentNumber,
+    state_deployment: DeploymentNumber,
+    state: Table,
+    time: SwarmTime,
+    run_count: u64,
+    timers: BTreeMap<String, Timer>,
+    events: Vec<(String, Value)>,
+    sends: Vec<SentMessage>,
+    log_lines: Vec<String>,
+}
+
+impl TestCell {
+    /// Creates an empty cell. Panics unless `name` has the form `TYPE/NAME`.
+    pub fn new(cell_type: &'static CellType, name: &str) -> Self {
+        Self {
+            cell_type,
+            name: name.parse().unwrap_or_else(|error| panic!("{error}")),
+            deployment: 1,
+            state_deployment: 0,
+            state: Table::default(),
+            time: 0,
+            run_count: 0,
+            timers: BTreeMap::new(),
+            events: Vec::new(),
+            sends: Vec::new(),
+            log_lines: Vec::new(),
+        }
+    }
+
+    /// Runs `method`, and commits its effects if it succeeds.
+    pub fn call(
+        &mut self,
+        method: &str,
+        payload: &(impl Encode + ?Sized),
+    ) -> Result<Value, CellError> {
+        let payload = payload.encode();
+        let definition = self.cell_type.methods.iter().find(|candidate| candidate.name == method);
+        let is_read_only = definition.is_some_and(|definition| definition.is_read_only);
+        self.run_count += 1;
+        let invocation = Invocation {
+            run_id: self.run_count,
+            cell: self.name.clone(),
+            method: method.to_owned(),
+            payload: payload.to_vec().into(),
+            state: self.state.clone(),
+            is_read_only,
+            min_deployment: self.deployment,
+            state_deployment: self.state_deployment,
+            time: self.time,
+            random_seed: self.run_count,
+        };
+        let transaction = Transaction::new(invocation, self.deployment, DEFAULT_MAX_STATE_BYTES);
+        let outcome = host::run_transaction(transaction, || self.run_method(definition, &payload));
+        self.log_lines.extend(outcome.log_lines);
+        let effects = outcome.result?;
+        let reply = convert_to_value(&effects.reply);
+        if !is_read_only {
+            self.commit_effects(effects);
+        }
+        Ok(reply)
+    }
+
+    /// Advances the clock and fires the timers that become due, in order. Stops at the first error.
+    pub fn advance_time(&mut self, duration: Duration) -> Result<(), CellError> {
+        let end_time = self.time + duration.as_millis() as u64;
+        while let Some((name, timer)) = self.timers.iter().min_by_key(|(_, timer)| timer.due_time)
+            && timer.due_time <= end_time
+        {
+            let (name, timer) = (name.clone(), timer.clone());
+            self.time = timer.due_time;
+            self.timers.remove(&name);
+            if let Some(period_ms) = timer.period_ms {
+                self.timers
+                    .insert(name, Timer { due_time: self.time + period_ms, ..timer.clone() });
+            }
+            self.call(&timer.method, &crate::Raw(timer.payload))?;
+        }
+        self.time = end_time;
+        Ok(())
+    }
+
+    /// Deploys `cell_type` over the current state, so that the next call runs its migration hook.
+    pub fn upgrade_type(&mut self, cell_type: &'static CellType) {
+        self.cell_type = cell_type;
+        self.deployment += 1;
+    }
+
+    pub fn get_state(&self, key: impl AsRef<[u8]>) -> Option<Value> {
+        self.state.get(key.as_ref()).map(|value| convert_to_value(value))
+    }
+
+    /// Stores `value` as if the current deployment had written it.
+    pub fn put_state(&mut self, key: impl AsRef<[u8]>, value: &(impl Encode + ?Sized)) {
+        self.state.set(key.as_ref(), Some(value.encode().into_owned().into()));
+        self.state_deployment = self.deployment;
+    }
+
+    /// Returns the time until the timer `name` fires, or `None` if it is not set.
+    pub fn get_timer_delay(&self, name: &str) -> Option<Duration> {
+        self.timers.get(name).map(|timer| Duration::from_millis(timer.due_time - self.time))
+    }
+
+    /// Removes and returns the name and payload of each committed event.
+    pub fn take_events(&mut self) -> Vec<(String, Value)> {
+        take(&mut self.events)
+    }
+
+    pub fn take_sends(&mut self) -> Vec<SentMessage> {
+        take(&mut self.sends)
+    }
+
+    pub fn take_log_lines(&mut self) -> Vec<String> {
+        take(&mut self.log_lines)
+    }
+
+    fn run_method(&self, method: Option<&Method>, payload: &[u8]) {
+        let (method, source) = host::call_host(|transaction| {
+            let method = method.ok_or_else(|| transaction.create_unknown_method_error())?;
+            Ok((method, transaction.get_migration_source()))
+        });
+        if let Some((hook, source)) = self.cell_type.migration_hook.zip(source) {
+            host::run_entry_point(|| call_migration_hook(hook, source));
+        }
+        host::call_host(|transaction| {
+            transaction.begin_method(method.is_read_only);
+            Ok(())
+        });
+        host::run_entry_point(|| (method.handler)(payload));
+    }
+
+    fn commit_effects(&mut self, effects: Effects) {
+        self.state_deployment = self.deployment;
+        for (key, value) in effects.writes {
+            self.state.set(&key, value);
+        }
+        for (name, payload) in effects.events {
+            self.events.push((name, convert_to_value(&payload)));
+        }
+        self.sends.extend(effects.sends.into_iter().map(|send| SentMessage {
+            destination: send.destination.to_string(),
+            method: send.method,
+            payload: convert_to_value(&send.payload),
+        }));
+        for (name, setting) in effects.timers {
+            self.timers.remove(&name);
+            let timer = setting.map(|setting| Timer {
+                due_time: self.time + setting.delay_ms,
+                period_ms: setting.period_ms,
+                method: setting.method,
+                payload: setting.payload,
+            });
+            self.timers.extend(timer.map(|timer| (name, timer)));
+        }
+    }
+}
+
+fn convert_to_value(bytes: &[u8]) -> Value {
+    Value::decode(bytes).unwrap_or_else(|_| String::from_utf8_lossy(bytes).into())
+}
