@@ -1,0 +1,85 @@
+//! Round-trip estimation and the send window of fragmented messages.
+//!
+//! Each receiver has one fixed window per priority, which its current senders share equally. That
+//! bounds the queue in front of its link without knowledge of the link rate, and random loss does
+//! not reduce throughput. The background window also shrinks as queueing delay rises. A window
+//! below one fragment becomes a pause between fragments. See journal/transport.md.
+
+use std::time::Duration;
+
+use cellswarm_types::Priority;
+
+/// 39 ms of a 10 Mbit/s link.
+const FOREGROUND_WINDOW: f32 = 32.0;
+/// Two fragments in flight let an ack reveal a loss before the probe timeout.
+const MIN_FOREGROUND_WINDOW: f32 = 2.0;
+const BACKGROUND_WINDOW: f32 = 8.0;
+const BACKGROUND_DELAY_TARGET: Duration = Duration::from_millis(5);
+/// Assumed until the first ack reports the actual count.
+const INITIAL_SENDER_COUNT: u16 = 4;
+const INITIAL_PROBE_TIMEOUT: Duration = Duration::from_millis(30);
+/// Covers timer granularity and the serialization of a full packet on a slow link.
+const MIN_TIMEOUT_MARGIN: Duration = Duration::from_millis(3);
+const MAX_SEND_INTERVAL: Duration = Duration::from_millis(400);
+
+#[derive(Clone, Copy)]
+struct RoundTrip {
+    minimum: Duration,
+    smoothed: Duration,
+    deviation: Duration,
+}
+
+#[derive(Default)]
+pub struct CongestionController {
+    round_trip: Option<RoundTrip>,
+    /// From the latest ack.
+    pub sender_count: Option<u16>,
+}
+
+impl CongestionController {
+    pub fn record_round_trip(&mut self, sample: Duration) {
+        self.round_trip = Some(match self.round_trip {
+            None => RoundTrip { minimum: sample, smoothed: sample, deviation: sample / 2 },
+            Some(RoundTrip { minimum, smoothed, deviation }) => RoundTrip {
+                // The minimum rises slowly, so that it follows a permanent change of the path.
+                minimum: sample.min(minimum + Duration::from_micros(1)),
+                smoothed: (smoothed * 7 + sample) / 8,
+                deviation: (deviation * 3 + smoothed.abs_diff(sample)) / 4,
+            },
+        });
+    }
+
+    /// Returns how long to wait for an ack after `timeout_count` consecutive timeouts.
+    pub fn get_probe_timeout(&self, timeout_count: u32) -> Duration {
+        let timeout = self.round_trip.map_or(INITIAL_PROBE_TIMEOUT, |round_trip| {
+            round_trip.smoothed + MIN_TIMEOUT_MARGIN.max(round_trip.deviation * 4)
+        });
+        MAX_SEND_INTERVAL.min(timeout * (1 << timeout_count.min(8)))
+    }
+
+    pub fn get_max_in_flight(&self, priority: Priority) -> usize {
+        (self.get_window(priority) as usize).max(1)
+    }
+
+    /// Returns the minimum time between two fragments.
+    pub fn get_send_interval(&self, priority: Priority) -> Duration {
+        let window = self.get_window(priority);
+        let round_trip = self.round_trip.filter(|_| window < 1.0);
+        round_trip.map_or(Duration::ZERO, |round_trip| {
+            MAX_SEND_INTERVAL.min(round_trip.smoothed.div_f32(window))
+        })
+    }
+
+    /// Returns the window in fragments.
+    fn get_window(&self, priority: Priority) -> f32 {
+        let sender_count = f32::from(self.sender_count.unwrap_or(INITIAL_SENDER_COUNT).max(1));
+        if priority != Priority::Background {
+            return MIN_FOREGROUND_WINDOW.max(FOREGROUND_WINDOW / sender_count);
+        }
+        let delay_factor = self.round_trip.map_or(1.0, |round_trip| {
+            let queue_delay = round_trip.smoothed.saturating_sub(round_trip.minimum);
+            BACKGROUND_DELAY_TARGET.div_duration_f32(queue_delay.max(BACKGROUND_DELAY_TARGET))
+        });
+        BACKGROUND_WINDOW * delay_factor / sender_count
+    }
+}

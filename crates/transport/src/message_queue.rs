@@ -1,0 +1,125 @@
+//! The unfragmented messages that wait for one peer at one priority.
+//!
+//! Messages are framed into batches of at most one packet. Batch buffers are reused through a
+//! pool, so queueing allocates nothing in steady state and an idle peer holds no buffer.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cellswarm_types::{Priority, Timestamp};
+
+use crate::quota::{Quota, Reservation};
+use crate::wire::{Frame, MAX_FRAMES_BYTES, MAX_MESSAGE_HEADER_BYTES};
+
+/// Callers have retransmitted or given up on a message of this age.
+const MAX_MESSAGE_AGE: Duration = Duration::from_secs(1);
+/// The limit of batches over all peers, by priority.
+const BATCH_LIMITS: [usize; 3] = [1536, 1536, 512];
+const MAX_BATCHES_PER_QUEUE: usize = 384;
+const MAX_POOLED_BUFFERS: usize = 128;
+
+#[derive(Default)]
+pub struct BatchPool {
+    buffers: Vec<Vec<u8>>,
+    quotas: [Quota; 3],
+}
+
+struct Batch {
+    frames: Vec<u8>,
+    message_count: u64,
+    first_queued_at: Timestamp,
+    last_queued_at: Timestamp,
+    _reservation: Reservation,
+}
+
+impl Batch {
+    /// The age condition makes a batch expire even if messages keep arriving.
+    fn can_append(&self, now: Timestamp, message: &[u8]) -> bool {
+        self.frames.len() + MAX_MESSAGE_HEADER_BYTES + message.len() <= MAX_FRAMES_BYTES
+            && now - self.first_queued_at < MAX_MESSAGE_AGE / 4
+    }
+}
+
+#[derive(Default)]
+pub struct MessageQueue {
+    batches: VecDeque<Batch>,
+}
+
+impl MessageQueue {
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    /// Returns `None` if this queue or `pool` is full.
+    pub fn push_message(
+        &mut self,
+        now: Timestamp,
+        priority: Priority,
+        message: &[u8],
+        pool: &mut BatchPool,
+    ) -> Option<()> {
+        if !self.batches.back().is_some_and(|batch| batch.can_append(now, message)) {
+            match self.batches.len() {
+                0 => self.batches.reserve_exact(1),
+                MAX_BATCHES_PER_QUEUE => return None,
+                _ => {}
+            }
+            let limit = BATCH_LIMITS[priority as usize];
+            self.batches.push_back(Batch {
+                _reservation: pool.quotas[priority as usize].try_reserve(1, limit)?,
+                frames: pool.buffers.pop().unwrap_or_else(|| Vec::with_capacity(MAX_FRAMES_BYTES)),
+                message_count: 0,
+                first_queued_at: now,
+                last_queued_at: now,
+            });
+        }
+        let batch = self.batches.back_mut()?;
+        Frame::Message(message).encode_into(&mut batch.frames);
+        batch.message_count += 1;
+        batch.last_queued_at = now;
+        Some(())
+    }
+
+    /// Moves the oldest batch to `packet` unless that would exceed `max_length`, and returns the
+    /// time at which it was queued.
+    pub fn write_batch(
+        &mut self,
+        packet: &mut Vec<u8>,
+        max_length: usize,
+        pool: &mut BatchPool,
+    ) -> Option<Timestamp> {
+        let mut batch =
+            self.batches.pop_front_if(|batch| packet.len() + batch.frames.len() <= max_length)?;
+        packet.append(&mut batch.frames);
+        if pool.buffers.len() < MAX_POOLED_BUFFERS {
+            pool.buffers.push(batch.frames);
+        }
+        self.release_capacity();
+        Some(batch.first_queued_at)
+    }
+
+    /// Returns the number of messages dropped.
+    pub fn drop_stale_messages(&mut self, now: Timestamp) -> u64 {
+        self.drop_batches_while(|batch| now - batch.last_queued_at > MAX_MESSAGE_AGE)
+    }
+
+    /// Returns the number of messages dropped.
+    pub fn drop_all_messages(&mut self) -> u64 {
+        self.drop_batches_while(|_| true)
+    }
+
+    fn drop_batches_while(&mut self, predicate: impl Fn(&mut Batch) -> bool) -> u64 {
+        let mut message_count = 0;
+        while let Some(batch) = self.batches.pop_front_if(&predicate) {
+            message_count += batch.message_count;
+            self.release_capacity();
+        }
+        message_count
+    }
+
+    fn release_capacity(&mut self) {
+        if self.batches.is_empty() {
+            self.batches.shrink_to(4);
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! The state for one remote replica: its address, sessions and queues.
+//!
+//! # Invariant
+//!
+//! All of `sessions`, the reassemblers and `watermark` belong to `remote_incarnation`. Otherwise
+//! a delayed packet from before the peer's restart could complete one of its newer messages.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use cellswarm_types::{Priority, ReplicaId, Timestamp};
+
+use crate::message_queue::{BatchPool, MessageQueue};
+use crate::reassembly::Reassembler;
+use crate::scheduler::{ScheduleEntry, Scheduler};
+use crate::session::Session;
+use crate::transfer::TransferSender;
+use crate::wire::{Frame, HandshakeId, MAX_FRAMES_BYTES, SessionIndex};
+use crate::{PRIORITIES, Statistics};
+
+/// For this long, the source of an authentic packet overrides the caller's address.
+const OBSERVED_ADDRESS_LIFETIME: Duration = Duration::from_secs(3);
+
+/// A responder's session before its first data packet. The initiation may have been a replay.
+pub struct UnconfirmedSession {
+    pub session: Session,
+    pub handshake_id: HandshakeId,
+    pub initiation: Vec<u8>,
+    pub response: Vec<u8>,
+    pub payload: Vec<u8>,
+    pub expires_at: Timestamp,
+}
+
+/// The traffic with one peer at one priority.
+#[derive(Default)]
+pub struct Channel {
+    pub messages: MessageQueue,
+    pub sender: Option<Box<TransferSender>>,
+    pub reassembler: Option<Box<Reassembler>>,
+    /// Alternates, so that messages and fragments cannot starve each other.
+    is_fragment_first: bool,
+}
+
+impl Channel {
+    fn has_queued_data(&self) -> bool {
+        !self.messages.is_empty() || self.sender.as_ref().is_some_and(|sender| !sender.is_empty())
+    }
+
+    fn get_fragment_send_time(&self) -> Option<Timestamp> {
+        self.sender.as_ref()?.get_send_time()
+    }
+}
+
+pub struct Peer {
+    pub id: ReplicaId,
+    pub configured_address: Option<SocketAddr>,
+    observed_address: SocketAddr,
+    pub observed_at: Timestamp,
+    pub local_incarnation: u64,
+    pub remote_incarnation: Option<u64>,
+    pub watermark: Option<u64>,
+    /// Oldest first. The last one sends; all receive.
+    pub sessions: Vec<Session>,
+    /// Oldest first.
+    pub unconfirmed_sessions: Vec<UnconfirmedSession>,
+    /// The peer reported that it cannot decrypt the packets of the sending session.
+    pub is_session_reset: bool,
+    /// Requests a handshake even if no message is queued.
+    pub is_connect_requested: bool,
+    /// Requests a handshake with the next message, which still uses the current session.
+    pub is_rekey_requested: bool,
+    /// Requests a data packet, even an empty one, so that the responder confirms the session.
+    pub is_confirmation_due: bool,
+    pub handshake_id: Option<HandshakeId>,
+    pub earliest_handshake_at: Timestamp,
+    pub channels: [Channel; 3],
+    pub schedule: ScheduleEntry,
+}
+
+impl Peer {
+    pub fn new(id: ReplicaId, address: SocketAddr, local_incarnation: u64) -> Self {
+        Self {
+            id,
+            configured_address: None,
+            observed_address: address,
+            observed_at: Timestamp::default(),
+            local_incarnation,
+            remote_incarnation: None,
+            watermark: None,
+            sessions: Vec::new(),
+            unconfirmed_sessions: Vec::new(),
+            is_session_reset: false,
+            is_connect_requested: false,
+            is_rekey_requested: false,
+            is_confirmation_due: false,
+            handshake_id: None,
+            earliest_handshake_at: Timestamp::default(),
+            channels: Default::default(),
+            schedule: ScheduleEntry::default(),
+        }
+    }
+
+    pub fn get_address(&self, now: Timestamp) -> SocketAddr {
+        let is_observation_stale = now >= self.observed_at + OBSERVED_ADDRESS_LIFETIME;
+        self.configured_address.filter(|_| is_observation_stale).unwrap_or(self.observed_address)
+    }
+
+    pub fn configure_address(&mut self, address: SocketAddr) {
+        if self.configured_address.replace(address) != Some(address) {
+            self.observed_address = address;
+        }
+    }
+
+    pub fn observe_address(&mut self, now: Timestamp, address: SocketAddr) {
+        self.observed_address = address;
+        self.observed_at = now;
+    }
+
+    pub fn find_session(&mut self, index: SessionIndex) -> Option<&mut Session> {
+        let unconfirmed = self.unconfirmed_sessions.iter_mut().map(|entry| &mut entry.session);
+        self.sessions.iter_mut().chain(unconfirmed).find(|session| session.local_index == index)
+    }
+
+    pub fn has_usable_session(&self) -> bool {
+        !self.sessions.is_empty() && !self.is_session_reset
+    }
+
+    /// Returns when to start a handshake, or `None` if none is needed.
+    pub fn get_handshake_time(&self) -> Option<Timestamp> {
+        let needs_session = self.is_rekey_requested || !self.has_usable_session();
+        let is_needed = self.is_connect_requested
+            || needs_session && self.channels.iter().any(Channel::has_queued_data);
+        (is_needed && self.handshake_id.is_none()).then_some(self.earliest_handshake_at)
+    }
+
+    /// Returns when this peer has a packet to send at `priority`. Handshakes and acks are `Control`.
+    pub fn get_send_time(&self, now: Timestamp, priority: Priority) -> Option<Timestamp> {
+        let is_control = priority == Priority::Control;
+        let handshake_time = if is_control { self.get_handshake_time() } else { None };
+        if !self.has_usable_session() {
+            return handshake_time;
+        }
+        let channel = &self.channels[priority as usize];
+        if !channel.messages.is_empty() || is_control && self.is_ack_due() {
+            return Some(now);
+        }
+        channel.get_fragment_send_time().into_iter().chain(handshake_time).min()
+    }
+
+    fn is_ack_due(&self) -> bool {
+        let mut reassemblers = self.channels.iter().flat_map(|channel| &channel.reassembler);
+        self.is_confirmation_due || reassemblers.any(|entry| entry.pending_ack.is_some())
+    }
+
+    /// Appends acks, then the frames of `priority`, then whatever else fits.
+    pub fn write_frames(
+        &mut self,
+        now: Timestamp,
+        priority: Priority,
+        packet: &mut Vec<u8>,
+        pool: &mut BatchPool,
+        scheduler: &mut Scheduler,
+        statistics: &mut Statistics,
+    ) {
+        let max_length = packet.len() + MAX_FRAMES_BYTES;
+        let reassemblers = self.channels.iter_mut().flat_map(|channel| &mut channel.reassembler);
+        for ack in reassemblers.filter_map(|reassembler| reassembler.pending_ack.take()) {
+            Frame::Ack(ack).encode_into(packet);
+        }
+        // Background data never lengthens a packet of a higher priority.
+        let lowest_priority = priority.max(Priority::Live);
+        for &priority in &PRIORITIES[priority as usize..=lowest_priority as usize] {
+            let channel = &mut self.channels[priority as usize];
+            statistics.dropped_messages += channel.messages.drop_stale_messages(now);
+            let initial_length = packet.len();
+            for is_fragment in [channel.is_fragment_first, !channel.is_fragment_first] {
+                let is_first_write = packet.len() == initial_length;
+                let queued_at = match (is_fragment, &mut channel.sender) {
+                    (false, _) => channel.messages.write_batch(packet, max_length, pool),
+                    (true, Some(sender)) => {
+                        sender.write_fragment(now, packet, max_length, statistics)
+                    }
+                    (true, None) => None,
+                };
+                if is_first_write && packet.len() > initial_length {
+                    channel.is_fragment_first = !is_fragment;
+                }
+                if let (Some(queued_at), Priority::Live) = (queued_at, priority) {
+                    scheduler.record_live_delay(now - queued_at);
+                }
+            }
+        }
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Timestamp> {
+        let senders = self.channels.iter().flat_map(|channel| &channel.sender);
+        let reassemblers = self.channels.iter().flat_map(|channel| &channel.reassembler);
+        (senders.filter_map(|sender| sender.get_next_timeout()))
+            .chain(reassemblers.filter_map(|reassembler| reassembler.get_next_timeout()))
+            .chain(self.unconfirmed_sessions.first().map(|entry| entry.expires_at))
+            .min()
+    }
+
+    pub fn handle_transfer_timeouts(&mut self, now: Timestamp, statistics: &mut Statistics) {
+        for channel in &mut self.channels {
+            if let Some(sender) = &mut channel.sender {
+                sender.handle_timeout(now, statistics);
+            }
+            if let Some(reassembler) = &mut channel.reassembler {
+                reassembler.handle_timeout(now);
+            }
+        }
+    }
+
+    /// Discards the transfer state that was shared with the peer's previous incarnation.
+    pub fn restart_transfers(&mut self, statistics: &mut Statistics) {
+        for channel in &mut self.channels {
+            channel.reassembler = None;
+            if let Some(sender) = &mut channel.sender {
+                statistics.abandoned_transfers += sender.restart_transfers();
+            }
+        }
+    }
+
+    pub fn drop_queued_data(&mut self, statistics: &mut Statistics) {
+        for channel in &mut self.channels {
+            statistics.dropped_messages += channel.messages.drop_all_messages();
+            if let Some(sender) = &mut channel.sender {
+                statistics.abandoned_transfers += sender.abandon_all();
+            }
+        }
+    }
+}

@@ -1,0 +1,328 @@
+//! Sends the fragmented messages for one peer at one priority, and retransmits lost fragments.
+//!
+//! # Invariant
+//!
+//! Only transfers within `SequenceWindow::CAPACITY` IDs of the oldest unfinished one are sent.
+//! Otherwise the receiver would take the oldest for a duplicate, and acknowledge but not store it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cellswarm_types::{Priority, Timestamp};
+
+use crate::Statistics;
+use crate::congestion::CongestionController;
+use crate::quota::{Reservation, TransferMemory};
+use crate::sequence_window::SequenceWindow;
+use crate::wire::{Ack, FRAGMENT_BYTES, FragmentHeader, Frame};
+
+/// All transfers are abandoned after this time without an ack.
+pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+/// The pause of a transfer for which the receiver has no memory.
+const DEFERRAL_INTERVAL: Duration = Duration::from_millis(100);
+/// A fragment is lost once a fragment this many sequences later is acknowledged.
+const REORDERING_THRESHOLD: u64 = 3;
+/// An ack covers no more transmissions than this.
+const MAX_TRACKED_TRANSMISSIONS: usize = 64;
+/// Keeps one unresponsive peer from using all transfer memory. The largest message is exempt.
+const MAX_QUEUED_BYTES: usize = 2 << 20;
+
+struct Transfer {
+    id: u64,
+    key: u64,
+    message: Box<[u8]>,
+    queued_at: Timestamp,
+    is_acknowledged: Vec<bool>,
+    unacknowledged_count: usize,
+    first_unsent_index: u16,
+    lost_indexes: Vec<u16>,
+    deferred_until: Timestamp,
+    _reservation: Reservation,
+}
+
+impl Transfer {
+    fn get_next_index(&self) -> Option<u16> {
+        let has_unsent = usize::from(self.first_unsent_index) < self.is_acknowledged.len();
+        self.lost_indexes.last().copied().or(has_unsent.then_some(self.first_unsent_index))
+    }
+
+    fn acknowledge_fragment(&mut self, index: u16) {
+        if !std::mem::replace(&mut self.is_acknowledged[usize::from(index)], true) {
+            self.unacknowledged_count -= 1;
+            self.lost_indexes.retain(|&lost_index| lost_index != index);
+        }
+    }
+}
+
+/// One unacknowledged transmission of a fragment.
+struct Transmission {
+    sequence: u64,
+    transfer_id: u64,
+    index: u16,
+    sent_at: Timestamp,
+    /// False once declared lost. The entry remains, so that a late ack still counts.
+    is_in_flight: bool,
+}
+
+impl Transmission {
+    fn declare_lost(&mut self, transfers: &mut VecDeque<Transfer>) {
+        if std::mem::take(&mut self.is_in_flight)
+            && let Some(transfer) = find_transfer(transfers, self.transfer_id)
+            && !transfer.is_acknowledged[usize::from(self.index)]
+        {
+            transfer.lost_indexes.push(self.index);
+        }
+    }
+}
+
+fn find_transfer(transfers: &mut VecDeque<Transfer>, id: u64) -> Option<&mut Transfer> {
+    let position = transfers.binary_search_by_key(&id, |transfer| transfer.id).ok()?;
+    transfers.get_mut(position)
+}
+
+pub struct TransferSender {
+    priority: Priority,
+    /// Ordered by ID.
+    transfers: VecDeque<Transfer>,
+    /// Ordered by sequence.
+    transmissions: VecDeque<Transmission>,
+    congestion: CongestionController,
+    next_transfer_id: u64,
+    next_sequence: u64,
+    last_sent_at: Timestamp,
+    /// The time of the latest ack, or at which `transfers` became non-empty.
+    silent_since: Timestamp,
+    last_timeout_at: Timestamp,
+    timeout_count: u32,
+    /// Allows one fragment beyond the window after a probe timeout.
+    is_probe_due: bool,
+}
+
+impl TransferSender {
+    pub fn new(priority: Priority) -> Self {
+        Self {
+            priority,
+            transfers: VecDeque::new(),
+            transmissions: VecDeque::new(),
+            congestion: CongestionController::default(),
+            next_transfer_id: 0,
+            next_sequence: 0,
+            last_sent_at: Timestamp::default(),
+            silent_since: Timestamp::default(),
+            last_timeout_at: Timestamp::default(),
+            timeout_count: 0,
+            is_probe_due: false,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.transfers.is_empty()
+    }
+
+    pub fn contains_key(&self, key: u64) -> bool {
+        self.transfers.iter().any(|transfer| transfer.key == key)
+    }
+
+    /// Returns `None` if this queue or `memory` is full.
+    pub fn push_message(
+        &mut self,
+        now: Timestamp,
+        key: u64,
+        message: &[u8],
+        memory: &TransferMemory,
+    ) -> Option<()> {
+        let lengths = self.transfers.iter().map(|transfer| transfer.message.len());
+        let lengths = lengths.chain([message.len()]);
+        if lengths.clone().sum::<usize>() - lengths.max()? > MAX_QUEUED_BYTES {
+            return None;
+        }
+        let reservation = memory.try_reserve(message.len(), self.priority)?;
+        if self.is_empty() {
+            self.silent_since = now;
+        }
+        let fragment_count = message.len().div_ceil(FRAGMENT_BYTES);
+        self.transfers.push_back(Transfer {
+            id: self.next_transfer_id,
+            key,
+            message: message.into(),
+            queued_at: now,
+            is_acknowledged: vec![false; fragment_count],
+            unacknowledged_count: fragment_count,
+            first_unsent_index: 0,
+            lost_indexes: Vec::new(),
+            deferred_until: now,
+            _reservation: reservation,
+        });
+        self.next_transfer_id += 1;
+        Some(())
+    }
+
+    /// Returns the earliest time for the next fragment, or `None` if an ack must arrive first.
+    pub fn get_send_time(&self) -> Option<Timestamp> {
+        let in_flight_count = self.transmissions.iter().filter(|sent| sent.is_in_flight).count();
+        if !self.is_probe_due && in_flight_count >= self.congestion.get_max_in_flight(self.priority)
+        {
+            return None;
+        }
+        let ready_at = self.list_sendable().map(|transfer| transfer.deferred_until).min()?;
+        Some(ready_at.max(self.last_sent_at + self.congestion.get_send_interval(self.priority)))
+    }
+
+    fn list_sendable(&self) -> impl Iterator<Item = &Transfer> {
+        (self.transfers.iter())
+            .take_while(|transfer| transfer.id - self.transfers[0].id < SequenceWindow::CAPACITY)
+            .filter(|transfer| transfer.get_next_index().is_some())
+    }
+
+    /// Selects from the transfer that is nearest to completion, so short messages pass long ones.
+    fn select_fragment(&self, now: Timestamp) -> Option<FragmentHeader> {
+        self.get_send_time().filter(|&time| time <= now)?;
+        let transfer = (self.list_sendable())
+            .filter(|transfer| transfer.deferred_until <= now)
+            .min_by_key(|transfer| transfer.unacknowledged_count)?;
+        Some(FragmentHeader {
+            priority: self.priority,
+            sequence: self.next_sequence,
+            transfer_id: transfer.id,
+            oldest_offset: (transfer.id - self.transfers[0].id) as u8,
+            message_bytes: transfer.message.len() as u32,
+            index: transfer.get_next_index()?,
+        })
+    }
+
+    /// Appends a fragment to `packet` if the window and `max_length` allow it. For the first
+    /// fragment of a message, returns the time at which the message was queued.
+    pub fn write_fragment(
+        &mut self,
+        now: Timestamp,
+        packet: &mut Vec<u8>,
+        max_length: usize,
+        statistics: &mut Statistics,
+    ) -> Option<Timestamp> {
+        let header = (self.select_fragment(now))
+            .filter(|header| packet.len() + header.get_max_frame_bytes() <= max_length)?;
+        self.record_transmission(now, &header);
+        let transfer = find_transfer(&mut self.transfers, header.transfer_id)?;
+        Frame::Fragment(header, &transfer.message[header.get_range()]).encode_into(packet);
+        if transfer.lost_indexes.pop().is_some() {
+            statistics.retransmitted_fragments += 1;
+            return None;
+        }
+        transfer.first_unsent_index += 1;
+        (header.index == 0).then_some(transfer.queued_at)
+    }
+
+    fn record_transmission(&mut self, now: Timestamp, header: &FragmentHeader) {
+        if self.transmissions.len() == MAX_TRACKED_TRANSMISSIONS
+            && let Some(mut oldest) = self.transmissions.pop_front()
+        {
+            oldest.declare_lost(&mut self.transfers);
+        }
+        let &FragmentHeader { sequence, transfer_id, index, .. } = header;
+        let sent = Transmission { sequence, transfer_id, index, sent_at: now, is_in_flight: true };
+        self.transmissions.push_back(sent);
+        self.next_sequence += 1;
+        self.last_sent_at = now;
+        self.is_probe_due = false;
+    }
+
+    pub fn handle_ack(&mut self, now: Timestamp, ack: &Ack) {
+        self.silent_since = now;
+        self.timeout_count = 0;
+        self.congestion.sender_count = Some(ack.sender_count);
+        // No further ack follows that of the last transmission, so each gap is then a loss.
+        let is_last_ack = ack.next_sequence == self.next_sequence;
+        self.transmissions.retain_mut(|sent| {
+            if !ack.contains(sent.sequence) {
+                if is_last_ack
+                    || sent.sequence + REORDERING_THRESHOLD < ack.next_sequence
+                    || Some(sent.transfer_id) == ack.deferred_transfer_id
+                {
+                    sent.declare_lost(&mut self.transfers);
+                }
+                return true;
+            }
+            if sent.sequence + 1 == ack.next_sequence {
+                self.congestion.record_round_trip(now - sent.sent_at);
+            }
+            if let Some(transfer) = find_transfer(&mut self.transfers, sent.transfer_id) {
+                transfer.acknowledge_fragment(sent.index);
+            }
+            false
+        });
+        if let Some(id) = ack.deferred_transfer_id {
+            self.defer_transfers(now, id);
+        }
+        self.remove_transfers(|transfer| transfer.unacknowledged_count == 0);
+    }
+
+    /// Pauses transfer `id`, and all others for which the receiver would need as much new memory.
+    fn defer_transfers(&mut self, now: Timestamp, id: u64) {
+        let Some(refused) = find_transfer(&mut self.transfers, id) else { return };
+        let refused_count = refused.is_acknowledged.len();
+        for transfer in &mut self.transfers {
+            let fragment_count = transfer.is_acknowledged.len();
+            if transfer.unacknowledged_count == fragment_count && fragment_count >= refused_count {
+                transfer.deferred_until = now + DEFERRAL_INTERVAL;
+            }
+        }
+    }
+
+    /// Returns when `handle_timeout` has work to do.
+    pub fn get_next_timeout(&self) -> Option<Timestamp> {
+        let abandon_at = (!self.is_empty()).then(|| self.silent_since + SILENCE_TIMEOUT)?;
+        Some(self.get_probe_time().map_or(abandon_at, |probe_at| probe_at.min(abandon_at)))
+    }
+
+    fn get_probe_time(&self) -> Option<Timestamp> {
+        let start = self.last_sent_at.max(self.silent_since).max(self.last_timeout_at);
+        let is_awaiting_ack = self.transmissions.iter().any(|sent| sent.is_in_flight);
+        is_awaiting_ack.then(|| start + self.congestion.get_probe_timeout(self.timeout_count))
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp, statistics: &mut Statistics) {
+        if now >= self.silent_since + SILENCE_TIMEOUT {
+            statistics.abandoned_transfers += self.abandon_all();
+        } else if self.get_probe_time().is_some_and(|time| time <= now)
+            && let Some(oldest) = self.transmissions.iter_mut().find(|sent| sent.is_in_flight)
+        {
+            // The ack of this one retransmission reveals all other losses.
+            oldest.declare_lost(&mut self.transfers);
+            self.last_timeout_at = now;
+            self.timeout_count += 1;
+            self.is_probe_due = true;
+        }
+    }
+
+    /// Returns the number of transfers abandoned.
+    pub fn abandon_all(&mut self) -> u64 {
+        self.remove_transfers(|_| true)
+    }
+
+    /// Restarts each transfer for a receiver that has lost its state. A transfer that was sent in
+    /// full may have been delivered, so it is abandoned. Returns the number abandoned.
+    pub fn restart_transfers(&mut self) -> u64 {
+        self.transmissions.clear();
+        let abandoned_count = self.remove_transfers(|transfer| {
+            usize::from(transfer.first_unsent_index) == transfer.is_acknowledged.len()
+        });
+        for transfer in &mut self.transfers {
+            transfer.is_acknowledged.fill(false);
+            transfer.unacknowledged_count = transfer.is_acknowledged.len();
+            transfer.first_unsent_index = 0;
+            transfer.lost_indexes.clear();
+        }
+        abandoned_count
+    }
+
+    fn remove_transfers(&mut self, predicate: impl Fn(&Transfer) -> bool) -> u64 {
+        let initial_count = self.transfers.len();
+        self.transfers.retain(|transfer| !predicate(transfer));
+        if self.is_empty() {
+            self.transfers = VecDeque::new();
+            self.transmissions = VecDeque::new();
+            self.timeout_count = 0;
+        }
+        (initial_count - self.transfers.len()) as u64
+    }
+}

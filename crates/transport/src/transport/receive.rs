@@ -1,0 +1,201 @@
+//! The receive path: from a datagram to the messages in it.
+
+use std::borrow::Cow;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use cellswarm_types::{ReplicaId, Timestamp};
+
+use super::{HandshakePolicy, Transport};
+use crate::session::{DecryptError, Plaintext};
+use crate::wire::{
+    DataHeader, Datagram, Frame, SessionIndex, SetupHeader, decode_datagram, decode_frame,
+};
+use crate::{HandshakeError, MAX_DATAGRAM_BYTES, WIRE_VERSION};
+
+/// Replies to unauthenticated packets are limited to one per interval, after an initial burst.
+const ERROR_REPLY_INTERVAL: Duration = Duration::from_micros(500);
+const ERROR_REPLY_BURST: u32 = 1000;
+
+/// An authentic packet, and an iterator over its messages, of which there may be none.
+/// It borrows only the datagram, so the caller can send while iterating.
+pub struct Received<'a> {
+    pub peer: ReplicaId,
+    /// The peer's watermark when it sent this packet.
+    pub watermark: u64,
+    frames: &'a [u8],
+    reassembled_messages: Vec<Vec<u8>>,
+}
+
+impl<'a> Iterator for Received<'a> {
+    type Item = Cow<'a, [u8]>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        while !self.frames.is_empty() {
+            match decode_frame(&mut self.frames) {
+                Ok(Frame::Message(message)) => return Some(Cow::Borrowed(message)),
+                Ok(_) => {}
+                Err(_) => self.frames = &[],
+            }
+        }
+        self.reassembled_messages.pop().map(Cow::Owned)
+    }
+}
+
+impl Transport {
+    /// Processes `datagram`, decrypting it in place. Returns `None` for a setup packet, and for
+    /// a packet that is invalid or replayed.
+    pub fn handle_datagram<'a>(
+        &mut self,
+        now: Timestamp,
+        source: SocketAddr,
+        datagram: &'a mut [u8],
+        policy: &mut impl HandshakePolicy,
+    ) -> Option<Received<'a>> {
+        self.statistics.received_packets += 1;
+        self.statistics.received_bytes += datagram.len() as u64;
+        match decode_datagram(datagram).ok().filter(|_| datagram.len() <= MAX_DATAGRAM_BYTES) {
+            Some(Datagram::Data(header)) => {
+                return self.handle_data_packet(now, source, header, datagram, policy);
+            }
+            Some(Datagram::Setup(header, message)) => {
+                self.handle_setup_packet(now, source, header, message, policy);
+            }
+            None => self.statistics.invalid_packets += 1,
+        }
+        None
+    }
+
+    fn handle_setup_packet(
+        &mut self,
+        now: Timestamp,
+        source: SocketAddr,
+        header: SetupHeader,
+        message: &[u8],
+        policy: &mut impl HandshakePolicy,
+    ) {
+        match header {
+            SetupHeader::Initiation { version: WIRE_VERSION, id } => {
+                self.handle_initiation(now, source, id, message, policy);
+            }
+            SetupHeader::Initiation { version: remote_version, id } => {
+                let error = HandshakeError::IncompatibleVersion { remote_version };
+                self.refuse_initiation(now, source, id, error);
+            }
+            SetupHeader::Response { id } => {
+                self.handle_response(now, id, message, policy);
+            }
+            SetupHeader::Refusal { version, id } => self.handle_refusal(now, id, version),
+            // A reset is not authenticated, so it removes no session. The next message starts a
+            // handshake.
+            SetupHeader::Reset { replica, index } => self.update_peer(now, replica, |peer| {
+                let sending_index = peer.sessions.last().map(|session| session.remote_index);
+                peer.is_session_reset |= sending_index == Some(index);
+            }),
+        }
+    }
+
+    /// Queues the reply to an unauthenticated packet, unless that would exceed the rate limit.
+    pub(super) fn queue_error_reply(
+        &mut self,
+        now: Timestamp,
+        destination: SocketAddr,
+        reply: SetupHeader,
+    ) {
+        if self.error_reply_time - now < ERROR_REPLY_INTERVAL * ERROR_REPLY_BURST {
+            self.error_reply_time = self.error_reply_time.max(now) + ERROR_REPLY_INTERVAL;
+            self.queue_setup_packet(destination, reply.encode());
+        }
+    }
+
+    fn handle_data_packet<'a>(
+        &mut self,
+        now: Timestamp,
+        source: SocketAddr,
+        header: DataHeader,
+        packet: &'a mut [u8],
+        policy: &mut impl HandshakePolicy,
+    ) -> Option<Received<'a>> {
+        match self.decrypt_packet(header, packet) {
+            Ok((id, plaintext)) => {
+                self.confirm_session(now, id, source, header.index, policy)?;
+                return self.handle_plaintext(now, id, source, plaintext);
+            }
+            Err(DecryptError::Replayed) => self.statistics.replayed_packets += 1,
+            Err(DecryptError::NotAuthentic) => {
+                self.statistics.invalid_packets += 1;
+                let reset = SetupHeader::Reset { replica: self.replica, index: header.index };
+                self.queue_error_reply(now, source, reset);
+            }
+        }
+        None
+    }
+
+    fn decrypt_packet<'a>(
+        &mut self,
+        header: DataHeader,
+        packet: &'a mut [u8],
+    ) -> Result<(ReplicaId, Plaintext<'a>), DecryptError> {
+        let id = self.session_table.get_peer(header.index).ok_or(DecryptError::NotAuthentic)?;
+        let session = self.peers.get_mut(&id).and_then(|peer| peer.find_session(header.index));
+        Ok((id, session.ok_or(DecryptError::NotAuthentic)?.decrypt_packet(header, packet)?))
+    }
+
+    /// Establishes session `index` if it is unconfirmed. Returns `None` if `policy` refuses it.
+    fn confirm_session(
+        &mut self,
+        now: Timestamp,
+        id: ReplicaId,
+        source: SocketAddr,
+        index: SessionIndex,
+        policy: &mut impl HandshakePolicy,
+    ) -> Option<()> {
+        let entries = &mut self.peers.get_mut(&id)?.unconfirmed_sessions;
+        let Some(position) = entries.iter().position(|entry| entry.session.local_index == index)
+        else {
+            return Some(());
+        };
+        let entry = entries.remove(position);
+        entries.shrink_to_fit();
+        self.establish_session(now, id, source, entry.session, &entry.payload, policy)
+    }
+
+    fn handle_plaintext<'a>(
+        &mut self,
+        now: Timestamp,
+        id: ReplicaId,
+        source: SocketAddr,
+        Plaintext { watermark, frames, is_newest }: Plaintext<'a>,
+    ) -> Option<Received<'a>> {
+        let peer = self.peers.get_mut(&id)?;
+        peer.watermark = peer.watermark.max(Some(watermark));
+        if is_newest {
+            peer.observe_address(now, source);
+        }
+        let mut reassembled_messages = Vec::new();
+        let mut remaining_frames = frames;
+        while !remaining_frames.is_empty() {
+            match decode_frame(&mut remaining_frames) {
+                Ok(Frame::Message(_)) => self.statistics.received_messages += 1,
+                Ok(Frame::Fragment(header, data)) => {
+                    let channel = &mut peer.channels[header.priority as usize];
+                    let reassembler = channel.reassembler.get_or_insert_default();
+                    let message = reassembler.handle_fragment(now, &header, data, &self.reassembly);
+                    reassembled_messages.extend(message);
+                }
+                Ok(Frame::Ack(ack)) => {
+                    if let Some(sender) = &mut peer.channels[ack.priority as usize].sender {
+                        sender.handle_ack(now, &ack);
+                    }
+                }
+                Err(_) => {
+                    self.statistics.invalid_packets += 1;
+                    break;
+                }
+            }
+        }
+        self.statistics.received_messages += reassembled_messages.len() as u64;
+        self.scheduler.schedule_peer(now, peer);
+        Some(Received { peer: id, watermark, frames, reassembled_messages })
+    }
+}

@@ -1,0 +1,120 @@
+//! The send path: from a message to a queue, and from the queues to datagrams.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use cellswarm_types::{Priority, ReplicaId, Timestamp};
+
+use super::{HandshakePolicy, Transport};
+use crate::transfer::TransferSender;
+use crate::{MAX_MESSAGE_BYTES, MAX_UNFRAGMENTED_BYTES, SendError};
+
+impl Transport {
+    /// Queues a copy of `message`, and starts a handshake with `peer` if needed.
+    ///
+    /// Up to [`MAX_UNFRAGMENTED_BYTES`], it is sent once, or dropped after about a second in the
+    /// queue. A longer message is retransmitted until it is acknowledged or `peer` has been silent
+    /// for four seconds, and `transfer_key` identifies it for [`Self::is_transfer_pending`].
+    pub fn send_message(
+        &mut self,
+        now: Timestamp,
+        peer: ReplicaId,
+        priority: Priority,
+        transfer_key: u64,
+        message: &[u8],
+    ) -> Result<(), SendError> {
+        self.queue_message(now, peer, priority, transfer_key, message)
+            .inspect(|()| self.statistics.sent_messages += 1)
+            .inspect_err(|_| self.statistics.refused_messages += 1)
+    }
+
+    fn queue_message(
+        &mut self,
+        now: Timestamp,
+        id: ReplicaId,
+        priority: Priority,
+        transfer_key: u64,
+        message: &[u8],
+    ) -> Result<(), SendError> {
+        if message.len() > MAX_MESSAGE_BYTES {
+            return Err(SendError::TooLarge { message_bytes: message.len() });
+        }
+        let peer = self.peers.get_mut(&id).ok_or(SendError::UnknownPeer { peer: id })?;
+        let channel = &mut peer.channels[priority as usize];
+        let outcome = if message.len() <= MAX_UNFRAGMENTED_BYTES {
+            self.statistics.dropped_messages += channel.messages.drop_stale_messages(now);
+            channel.messages.push_message(now, priority, message, &mut self.batch_pool)
+        } else {
+            (channel.sender.get_or_insert_with(|| Box::new(TransferSender::new(priority))))
+                .push_message(now, transfer_key, message, &self.transfer_memory)
+        };
+        self.scheduler.schedule_peer(now, peer);
+        outcome.ok_or(SendError::QueueFull { peer: id })
+    }
+
+    /// Returns true while a fragmented message with `transfer_key` is queued or unacknowledged.
+    pub fn is_transfer_pending(&self, peer: ReplicaId, transfer_key: u64) -> bool {
+        let channels = self.peers.get(&peer).into_iter().flat_map(|peer| &peer.channels);
+        channels.flat_map(|channel| &channel.sender).any(|sender| sender.contains_key(transfer_key))
+    }
+
+    /// Returns how long `Live` messages currently wait for this node's link. Messages that wait
+    /// for a handshake or an ack do not count, so a dead peer does not indicate overload.
+    pub fn get_live_queue_delay(&self, now: Timestamp) -> Duration {
+        self.scheduler.get_live_queue_delay(now).unwrap_or_default()
+    }
+
+    /// Replaces the contents of `datagram` with the next one to send, and returns its destination.
+    pub fn poll_transmit(
+        &mut self,
+        now: Timestamp,
+        datagram: &mut Vec<u8>,
+        policy: &mut impl HandshakePolicy,
+    ) -> Option<SocketAddr> {
+        let destination = loop {
+            if let Some((destination, packet)) = self.setup_packets.pop_front() {
+                datagram.clone_from(&packet);
+                break destination;
+            }
+            let (id, priority) = self.scheduler.pop_ready_peer()?;
+            let destination = self.serve_peer(now, id, priority, datagram, policy);
+            self.update_peer(now, id, |peer| peer.schedule.is_ready[priority as usize] = false);
+            self.scheduler.update_live_backlog();
+            if let Some(destination) = destination {
+                break destination;
+            }
+        };
+        self.statistics.sent_packets += 1;
+        self.statistics.sent_bytes += datagram.len() as u64;
+        Some(destination)
+    }
+
+    /// Starts a handshake with peer `id` if one is due, and writes its next data packet, if any.
+    fn serve_peer(
+        &mut self,
+        now: Timestamp,
+        id: ReplicaId,
+        priority: Priority,
+        packet: &mut Vec<u8>,
+        policy: &mut impl HandshakePolicy,
+    ) -> Option<SocketAddr> {
+        let mut peer = self.peers.get_mut(&id)?;
+        let address = peer.get_address(now);
+        if peer.get_handshake_time().is_some_and(|time| time <= now) {
+            self.start_handshake(now, id, address, policy);
+            peer = self.peers.get_mut(&id)?;
+        }
+        if !peer.has_usable_session() {
+            return None;
+        }
+        peer.sessions.last()?.start_packet(self.watermark, packet);
+        let header_length = packet.len();
+        let Self { batch_pool, scheduler, statistics, .. } = self;
+        peer.write_frames(now, priority, packet, batch_pool, scheduler, statistics);
+        if !std::mem::take(&mut peer.is_confirmation_due) && packet.len() == header_length {
+            return None;
+        }
+        peer.sessions.last_mut()?.encrypt_packet(packet);
+        Some(address)
+    }
+}
