@@ -32,8 +32,10 @@ pub const INIT: &str = "/v1/init";
 /// `GET` returns [`crate::TokenList`]. `POST` with [`crate::TokenGrant`] returns
 /// [`crate::CreatedToken`].
 pub const TOKENS: &str = "/v1/tokens";
-/// `DELETE` revokes the token and returns its [`crate::TokenInfo`].
+/// `DELETE` revokes the token and returns [`crate::RevokedToken`].
 pub const TOKEN: &str = "/v1/tokens/{id}";
+/// `PUT` with [`crate::KeyRotationRequest`] returns [`crate::KeyRotationStatus`].
+pub const KEY: &str = "/v1/key";
 pub const HEALTH: &str = "/healthz";
 pub const READINESS: &str = "/readyz";
 pub const METRICS: &str = "/metrics";

@@ -1,4 +1,4 @@
-//! The bodies of `/v1/members` and `/v1/init`.
+//! The bodies of `/v1/members`, `/v1/init` and `/v1/key`.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -56,4 +56,22 @@ pub struct InitResponse {
     pub node_count: usize,
     /// A new token with the `admin` scope.
     pub token: String,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct KeyRotationRequest {
+    /// The new swarm key, in the format of a key file.
+    pub key: String,
+    /// Retires the old key even if some members lack the new one.
+    #[serde(default)]
+    pub force: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct KeyRotationStatus {
+    /// False while the old key is still accepted. Repeating the request resumes the rotation.
+    pub is_complete: bool,
+    /// The members that did not confirm the last step.
+    pub unconfirmed_members: Vec<String>,
 }

@@ -7,6 +7,8 @@ use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub const DEFAULT_MAX_REQUEST_RATE: u32 = 2_000;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Scope {
@@ -50,6 +52,13 @@ pub struct TokenGrant {
     /// The cell types that the scopes apply to. Empty means every type.
     #[serde(default)]
     pub types: Vec<String>,
+    /// The requests a second that each node accepts with this token. 0 means no limit.
+    #[serde(default = "get_default_request_rate")]
+    pub max_request_rate: u32,
+}
+
+fn get_default_request_rate() -> u32 {
+    DEFAULT_MAX_REQUEST_RATE
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -69,4 +78,11 @@ pub struct CreatedToken {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TokenList {
     pub tokens: Vec<TokenInfo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RevokedToken {
+    pub token: TokenInfo,
+    /// The members that did not confirm. Each accepts the token until it reaches another node.
+    pub unconfirmed_members: Vec<String>,
 }
