@@ -5,6 +5,7 @@
 mod cells;
 mod deployments;
 mod error;
+pub mod frame;
 pub mod headers;
 pub mod paths;
 mod swarm;

@@ -36,6 +36,8 @@ pub const TOKENS: &str = "/v1/tokens";
 pub const TOKEN: &str = "/v1/tokens/{id}";
 /// `PUT` with [`crate::KeyRotationRequest`] returns [`crate::KeyRotationStatus`].
 pub const KEY: &str = "/v1/key";
+/// `GET` with `Upgrade:` [`crate::frame::UPGRADE_PROTOCOL`] switches to the binary protocol.
+pub const PIPELINE: &str = "/v1/pipeline";
 pub const HEALTH: &str = "/healthz";
 pub const READINESS: &str = "/readyz";
 pub const METRICS: &str = "/metrics";

@@ -6,11 +6,14 @@
 //! Otherwise `--url` would disclose one site's token to another site.
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context as _, Result};
+use cellswarm_client::{Client, ClientConfig, Protocol};
 use cellswarm_launcher::{CLUSTER_FILE_NAME, ClusterFile, DEFAULT_DATA_DIRECTORY, read_json_file};
 
 use crate::contexts::{Context, ContextFile};
+use crate::parsers::parse_seconds;
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -25,11 +28,30 @@ pub struct ConnectionArguments {
     /// Named context that supplies the URLs and token
     #[arg(long, env = "CELLSWARM_CONTEXT", global = true)]
     context: Option<String>,
+    /// Time limit of each request, including its retries
+    #[arg(long, env = "CELLSWARM_TIMEOUT", value_name = "SECONDS", default_value = "10")]
+    #[arg(value_parser = parse_seconds, global = true)]
+    timeout: Duration,
 }
 
 impl ConnectionArguments {
+    /// Returns a client for a few requests, which does not pay for a member list or an upgrade.
+    pub fn create_client(&self) -> Result<Client> {
+        let config = self.resolve_config()?;
+        Ok(Client::new(ClientConfig {
+            protocol: Protocol::Http,
+            use_direct_routing: false,
+            ..config
+        })?)
+    }
+
+    pub fn resolve_config(&self) -> Result<ClientConfig> {
+        let Context { urls, token } = self.resolve_context()?;
+        Ok(ClientConfig { timeout: self.timeout, ..ClientConfig::new(urls, token) })
+    }
+
     /// Returns the URLs and token. Flags override the stored context.
-    pub fn resolve_context(&self) -> Result<Context> {
+    fn resolve_context(&self) -> Result<Context> {
         if let (false, Some(token)) = (self.urls.is_empty(), &self.token) {
             return Ok(Context { urls: self.urls.clone(), token: token.clone() });
         }

@@ -4,6 +4,8 @@ mod commands;
 mod connection;
 mod contexts;
 mod output;
+mod parsers;
+mod payload;
 
 use std::process::ExitCode;
 

@@ -43,6 +43,7 @@ pub fn format_table<const N: usize>(
     header: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> String {
+    let rows = rows.into_iter().map(|row| row.map(|field| escape_control_characters(&field)));
     let rows: Vec<_> = std::iter::once(header.map(str::to_owned)).chain(rows).collect();
     let widths: [usize; N] = std::array::from_fn(|column| {
         rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
@@ -52,4 +53,17 @@ pub fn format_table<const N: usize>(
         fields.collect::<String>().trim_end().to_owned()
     };
     rows.iter().map(format_row).collect::<Vec<_>>().join("\n")
+}
+
+/// Prevents users' text from adding lines or sending commands to the terminal.
+pub fn escape_control_characters(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        if character.is_control() {
+            escaped.extend(character.escape_default());
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
 }

@@ -1,10 +1,25 @@
 //! The commands. Each module has an `Arguments` type and a `run` function.
 
+mod call;
+mod cell;
 mod completions;
 mod context;
+mod members;
+mod status;
+mod tail;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Send one message to a cell, with safe retries
+    Call(call::Arguments),
+    /// Follow a cell's events and log lines
+    Tail(tail::Arguments),
+    /// List, inspect or delete cells
+    Cell(cell::Arguments),
+    /// Summarize the nodes and cell types
+    Status(status::Arguments),
+    /// List the nodes
+    Members(members::Arguments),
     /// Store the URLs and token of each swarm under a name
     Context(context::Arguments),
     /// Print a shell completion script
@@ -14,6 +29,11 @@ pub enum Command {
 impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Call(arguments) => call::run(arguments).await,
+            Self::Tail(arguments) => tail::run(arguments).await,
+            Self::Cell(arguments) => cell::run(arguments).await,
+            Self::Status(arguments) => status::run(arguments).await,
+            Self::Members(arguments) => members::run(arguments).await,
             Self::Context(arguments) => context::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),
         }

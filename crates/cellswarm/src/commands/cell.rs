@@ -1,0 +1,123 @@
+//! `cellswarm cell`: lists, inspects and deletes cells.
+
+use anyhow::Result;
+use cellswarm_api::{CellInfo, CellListQuery, StateEntry, StateQuery};
+use cellswarm_client::{CellName, Client};
+use serde_json::json;
+
+use crate::connection::ConnectionArguments;
+use crate::output::{OutputArguments, format_table};
+
+const PAGE_CELL_COUNT: u32 = 2000;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// List the cells, in order of name
+    List {
+        /// List only cells of this type
+        #[arg(long = "type", value_name = "TYPE")]
+        type_name: Option<String>,
+    },
+    /// Show a cell's version, host, replicas, size and timers
+    Inspect(CellArgument),
+    /// Print a cell's keys and values
+    State(CellArgument),
+    /// Clear a cell's state, timers and events. This cannot be undone
+    Delete(CellArgument),
+}
+
+#[derive(clap::Args)]
+struct CellArgument {
+    #[arg(value_name = "TYPE/NAME")]
+    cell: CellName,
+}
+
+pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<()> {
+    let client = connection.create_client()?;
+    match action {
+        Action::List { type_name } => {
+            let cells = list_all_cells(&client, type_name).await?;
+            if cells.is_empty() && !output.json {
+                return Ok(());
+            }
+            output.print_result(&json!({"cells": cells}), |_| cells.join("\n"))
+        }
+        Action::Inspect(CellArgument { cell }) => {
+            output.print_result(&client.inspect_cell(&cell).await?, format_cell)
+        }
+        Action::State(CellArgument { cell }) => {
+            let entries = read_all_entries(&client, &cell).await?;
+            output.print_result(&json!({"entries": entries}), |_| format_entries(&entries))
+        }
+        Action::Delete(CellArgument { cell }) => output
+            .print_result(&client.delete_cell(&cell).await?, |result| {
+                format!("Deleted the state of {cell} at version {}", result.version)
+            }),
+    }
+}
+
+async fn list_all_cells(client: &Client, type_name: Option<String>) -> Result<Vec<String>> {
+    let mut query = CellListQuery { type_name, after: None, limit: Some(PAGE_CELL_COUNT) };
+    let mut cells = Vec::new();
+    loop {
+        let page = client.list_cells(&query).await?;
+        cells.extend(page.cells);
+        query.after = page.next;
+        if query.after.is_none() {
+            cells.sort_unstable();
+            return Ok(cells);
+        }
+    }
+}
+
+async fn read_all_entries(client: &Client, cell: &CellName) -> Result<Vec<StateEntry>> {
+    let mut state = client.read_state(cell, &StateQuery::default()).await?;
+    while state.next.is_some() {
+        let page = client.read_state(cell, &StateQuery { prefix: None, after: state.next }).await?;
+        state.entries.extend(page.entries);
+        state.next = page.next;
+    }
+    Ok(state.entries)
+}
+
+fn format_entries(entries: &[StateEntry]) -> String {
+    let rows = entries.iter().map(|entry| {
+        let prefix = if entry.is_base64 { "base64:" } else { "" };
+        [&entry.key, &entry.value].map(|text| format!("{prefix}{text}"))
+    });
+    format_table(["KEY", "VALUE"], rows)
+}
+
+fn format_cell(info: &CellInfo) -> String {
+    let CellInfo { cell, version, epoch, host, deployment, outbox_count, .. } = info;
+    let CellInfo { key_count, state_bytes, sender_count, sender_bytes, .. } = info;
+    let replicas = info.replicas.iter().cloned();
+    let replicas = replicas.map(|replica| [replica.name, replica.power, replica.rack]);
+    let summary = format!(
+        "Cell:        {cell}\n\
+         Version:     {version} (epoch {epoch}, deployment {deployment})\n\
+         Host:        {host}\n\
+         State keys:  {key_count} ({state_bytes} bytes)\n\
+         Senders:     {sender_count} ({sender_bytes} bytes)\n\
+         Outbox:      {outbox_count}\n\n{}",
+        format_table(["REPLICA", "POWER", "RACK"], replicas)
+    );
+    if info.timers.is_empty() {
+        return summary;
+    }
+    let timers = info.timers.iter().cloned().map(|timer| {
+        let period = timer.period_ms.map(|period_ms| format!("{period_ms} ms"));
+        [timer.name, timer.method, format!("{} ms", timer.due_in_ms), period.unwrap_or_default()]
+    });
+    format!("{summary}\n\n{}", format_table(["TIMER", "METHOD", "DUE IN", "PERIOD"], timers))
+}

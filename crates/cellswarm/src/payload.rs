@@ -1,0 +1,35 @@
+//! The printable form of a reply or event payload, which may be any bytes.
+
+use std::fmt;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::{Serialize, Serializer};
+
+/// Flattened into a JSON object, it is the field `payload` or `payload_base64`.
+#[derive(Serialize)]
+pub enum Payload {
+    #[serde(rename = "payload")]
+    Json(serde_json::Value),
+    #[serde(rename = "payload_base64", serialize_with = "serialize_base64")]
+    Bytes(Vec<u8>),
+}
+
+impl Payload {
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        serde_json::from_slice(bytes).map_or_else(|_| Self::Bytes(bytes.to_vec()), Self::Json)
+    }
+}
+
+fn serialize_base64<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&BASE64_STANDARD.encode(bytes))
+}
+
+/// Escapes ASCII control characters, so that a payload cannot send commands to the terminal.
+impl fmt::Display for Payload {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Json(value) => value.fmt(formatter),
+            Self::Bytes(bytes) => bytes.escape_ascii().fmt(formatter),
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! The JSON requests of the HTTP API: members, cells and deployments.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellswarm_api::paths::{self, format_path};
+use cellswarm_api::{
+    CellInfo, CellList, CellListQuery, CellVersion, DeploymentInfo, MemberList, StateList,
+    StateQuery, TypeList,
+};
+use cellswarm_types::CellName;
+use hyper::Method;
+use hyper::header::CONTENT_TYPE;
+use hyper::http::request::Builder;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::attempts::{AttemptHistory, RetryPolicy};
+use crate::http::{add_id_headers, format_cell_path};
+use crate::message::{encode_json, parse_json};
+use crate::node::Node;
+use crate::{Client, ClientError};
+
+impl Client {
+    /// Returns the members, and updates the routes to them.
+    pub async fn list_members(&self) -> Result<MemberList, ClientError> {
+        let list: MemberList = self.get_json(paths::MEMBERS).await?;
+        if self.use_direct_routing {
+            self.dispatcher.router.set_members(&list.members);
+        }
+        Ok(list)
+    }
+
+    pub async fn list_types(&self) -> Result<TypeList, ClientError> {
+        self.get_json(paths::TYPES).await
+    }
+
+    pub async fn deploy_type(
+        &self,
+        type_name: &str,
+        module: impl Into<Bytes>,
+    ) -> Result<DeploymentInfo, ClientError> {
+        self.send_bytes(Method::PUT, &format_path(paths::TYPE, &[type_name]), module.into()).await
+    }
+
+    /// Returns one page of cell names.
+    pub async fn list_cells(&self, query: &CellListQuery) -> Result<CellList, ClientError> {
+        self.get_json(&append_query(paths::CELLS, query)).await
+    }
+
+    pub async fn inspect_cell(&self, cell: &CellName) -> Result<CellInfo, ClientError> {
+        self.get_json(&format_cell_path(paths::CELL, cell)).await
+    }
+
+    /// Returns one page of the state of `cell`.
+    pub async fn read_state(
+        &self,
+        cell: &CellName,
+        query: &StateQuery,
+    ) -> Result<StateList, ClientError> {
+        self.get_json(&append_query(&format_cell_path(paths::CELL_STATE, cell), query)).await
+    }
+
+    /// Clears the state, timers and events of `cell`, at most once.
+    pub async fn delete_cell(&self, cell: &CellName) -> Result<CellVersion, ClientError> {
+        let identity = self.assign_identity(cell).await?;
+        let add_headers = |request| add_id_headers(request, &identity);
+        let path = format_cell_path(paths::CELL, cell);
+        parse_json(&self.send_request(Method::DELETE, &path, Bytes::new(), add_headers).await?)
+    }
+
+    /// Sends `GET path`, and parses the response as JSON.
+    pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+        self.send_bytes(Method::GET, path, Bytes::new()).await
+    }
+
+    /// Like [`Self::send_bytes`], with `body` as JSON.
+    pub async fn send_json<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, ClientError> {
+        let add_headers = |request: Builder| request.header(CONTENT_TYPE, "application/json");
+        parse_json(&self.send_request(method, path, encode_json(body)?, add_headers).await?)
+    }
+
+    /// Sends a request without a message ID, and parses the response as JSON. It is retried after
+    /// status 429 or 503 or a failure to connect, and after a lost response unless it is a `POST`.
+    pub async fn send_bytes<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<T, ClientError> {
+        parse_json(&self.send_request(method, path, body, |request| request).await?)
+    }
+
+    async fn send_request(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+        add_headers: impl Fn(Builder) -> Builder,
+    ) -> Result<Bytes, ClientError> {
+        let policy = match method {
+            Method::GET => RetryPolicy::Read,
+            Method::POST => RetryPolicy::Write,
+            _ => RetryPolicy::IdempotentWrite,
+        };
+        let send_attempt = |node: Arc<Node>, timeout: Duration| {
+            let request = add_headers(node.endpoint.build_request(method.clone(), path, timeout));
+            let body = body.clone();
+            async move { node.endpoint.fetch_response(request, body).await }
+        };
+        let mut history = AttemptHistory::default();
+        match self.dispatcher.run_attempts(policy, self.timeout, &mut history, send_attempt).await {
+            Ok((_, body)) => Ok(body),
+            Err(error) if policy == RetryPolicy::Read => Err(error),
+            Err(error) => Err(history.classify_error(error)),
+        }
+    }
+}
+
+fn append_query(path: &str, query: &impl Serialize) -> String {
+    let query = serde_urlencoded::to_string(query).expect("query types have only scalar fields");
+    format!("{path}?{query}")
+}

@@ -1,0 +1,40 @@
+//! The async client of a cellswarm cluster.
+//!
+//! ```no_run
+//! use cellswarm_client::{Client, ClientConfig, ClientError};
+//! use serde_json::{Value, json};
+//!
+//! # async fn add_usage(token: &str) -> Result<(), ClientError> {
+//! let client = Client::new(ClientConfig::new(["http://127.0.0.1:7400"], token))?;
+//! let payload = json!({"key": "acid", "amount": 5});
+//! let reply: Value = client.call_json(&"kv/usage".parse()?, "add", &payload).await?;
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! A call passes through `sender` (message ID), `attempts` (retries and hedges), `router` (node
+//! selection), and `pipeline` or `http` (one attempt on one node).
+
+mod admin;
+mod attempts;
+mod client;
+mod config;
+mod error;
+mod health;
+mod hedging;
+mod http;
+mod message;
+mod node;
+mod pipeline;
+mod router;
+mod sender;
+mod subscription;
+
+pub use cellswarm_api as api;
+pub use cellswarm_types::{CellError, CellName, ErrorCode, FencingToken};
+pub use client::{Client, ClientStatistics};
+pub use config::{ClientConfig, Protocol};
+pub use error::ClientError;
+pub use hyper::Method;
+pub use message::{ExplicitId, HostId, Message, Reply};
+pub use subscription::{CellEvent, Notification, Subscription};

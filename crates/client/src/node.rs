@@ -1,0 +1,72 @@
+//! One node as the client sees it: its endpoint, its binary connection and its health.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellswarm_api::paths;
+use hyper::Method;
+use parking_lot::Mutex;
+
+use crate::health::Health;
+use crate::http::{CONNECT_TIMEOUT, Endpoint};
+use crate::message::CellRequest;
+use crate::pipeline::Pipeline;
+use crate::{ClientError, Protocol, Reply};
+
+pub(crate) struct Node {
+    pub endpoint: Endpoint,
+    pub health: Arc<Health>,
+    protocol: Protocol,
+    pipeline: Mutex<Option<Arc<Pipeline>>>,
+}
+
+impl Node {
+    pub fn new(endpoint: Endpoint, protocol: Protocol) -> Arc<Self> {
+        let health = Arc::new(Health::new_unverified());
+        Arc::new(Self { endpoint, health, protocol, pipeline: Mutex::default() })
+    }
+
+    /// Returns true if the node is responsive. Otherwise starts a probe, if one is due.
+    pub fn check_health(self: &Arc<Self>) -> bool {
+        let is_responsive = self.health.get_last_response_time().is_some();
+        if !is_responsive && self.health.try_start_probe() {
+            match self.protocol {
+                // The old connection may be in a long TCP backoff. It closes with its last request.
+                Protocol::Binary => *self.pipeline.lock() = Some(self.open_pipeline()),
+                Protocol::Http => drop(tokio::spawn(self.clone().probe_readiness())),
+            }
+        }
+        is_responsive
+    }
+
+    pub async fn send_cell_request(
+        &self,
+        request: CellRequest<'_>,
+        timeout: Duration,
+    ) -> Result<Reply, ClientError> {
+        match self.protocol {
+            Protocol::Binary => self.get_pipeline().send_cell_request(request, timeout).await,
+            // Boxed, because this future is several times the size of the binary one.
+            Protocol::Http => Box::pin(self.endpoint.send_cell_request(request, timeout)).await,
+        }
+    }
+
+    fn get_pipeline(&self) -> Arc<Pipeline> {
+        let mut pipeline = self.pipeline.lock();
+        pipeline.take_if(|pipeline| pipeline.is_closed());
+        pipeline.get_or_insert_with(|| self.open_pipeline()).clone()
+    }
+
+    fn open_pipeline(&self) -> Arc<Pipeline> {
+        Arc::new(Pipeline::open(self.endpoint.clone(), self.health.clone()))
+    }
+
+    async fn probe_readiness(self: Arc<Self>) {
+        let request = self.endpoint.build_request(Method::GET, paths::READINESS, CONNECT_TIMEOUT);
+        let response = self.endpoint.fetch_response(request, Bytes::new());
+        if let Ok(Ok(_)) = tokio::time::timeout(CONNECT_TIMEOUT, response).await {
+            self.health.mark_responsive();
+        }
+    }
+}

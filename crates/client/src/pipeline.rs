@@ -1,0 +1,205 @@
+//! One connection of the binary protocol.
+//!
+//! Callers encode their frames into a shared buffer. One task writes that buffer and distributes
+//! the responses, so concurrent calls share system calls and packets.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellswarm_api::frame::{
+    MAX_IN_FLIGHT_REQUESTS, RequestCodec, RequestFrame, ResponseCodec, UPGRADE_PROTOCOL,
+};
+use cellswarm_api::paths;
+use cellswarm_types::{CellResult, ErrorCode, Response};
+use hyper::Method;
+use hyper::header::{CONNECTION, UPGRADE};
+use hyper::upgrade::Upgraded;
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use slab::Slab;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{Notify, oneshot};
+use tokio::task::JoinHandle;
+
+use crate::health::Health;
+use crate::http::{CONNECT_TIMEOUT, Endpoint, to_timeout_ms};
+use crate::message::CellRequest;
+use crate::{ClientError, HostId, Reply};
+
+const READ_BUFFER_BYTES: usize = 8 << 10;
+const MAX_UNSENT_BYTES: usize = 8 << 20;
+
+type ReplyResult = Result<Reply, ClientError>;
+
+/// Dropping it closes the connection.
+pub(crate) struct Pipeline {
+    shared: Arc<SharedState>,
+    task: JoinHandle<()>,
+}
+
+struct SharedState {
+    endpoint: Endpoint,
+    health: Arc<Health>,
+    queue: Mutex<Queue>,
+    output_ready: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    codec: RequestCodec,
+    output: Vec<u8>,
+    /// Indexed by tag. An entry stays until its response arrives, also if the caller has left.
+    reply_senders: Slab<oneshot::Sender<ReplyResult>>,
+    is_closed: bool,
+}
+
+impl Pipeline {
+    /// Connects in the background. Requests are queued until the connection is established.
+    pub fn open(endpoint: Endpoint, health: Arc<Health>) -> Self {
+        let shared = Arc::new(SharedState {
+            endpoint,
+            health,
+            queue: Mutex::default(),
+            output_ready: Notify::new(),
+        });
+        Self { task: tokio::spawn(shared.clone().run_connection()), shared }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.task.is_finished()
+    }
+
+    pub async fn send_cell_request(
+        &self,
+        request: CellRequest<'_>,
+        timeout: Duration,
+    ) -> ReplyResult {
+        let receiver = self.enqueue_request(request, timeout)?;
+        receiver
+            .await
+            .unwrap_or_else(|error| Err(self.shared.endpoint.describe_interruption(&error)))
+    }
+
+    fn enqueue_request(
+        &self,
+        CellRequest { cell, call }: CellRequest<'_>,
+        timeout: Duration,
+    ) -> Result<oneshot::Receiver<ReplyResult>, ClientError> {
+        let endpoint = &self.shared.endpoint;
+        let queue = &mut *self.shared.queue.lock();
+        if queue.is_closed {
+            return Err(endpoint.describe_unreachable("the connection was closed"));
+        }
+        let (request_count, unsent_bytes) = (queue.reply_senders.len(), queue.output.len());
+        if request_count >= MAX_IN_FLIGHT_REQUESTS || unsent_bytes >= MAX_UNSENT_BYTES {
+            let message = format!(
+                "the connection to {} has {request_count} unanswered requests and {unsent_bytes} \
+                 unsent bytes; reduce the request rate",
+                endpoint.url
+            );
+            return Err(ErrorCode::Overloaded.with_message(message).into());
+        }
+        let (sender, receiver) = oneshot::channel();
+        let frame = RequestFrame {
+            tag: queue.reply_senders.insert(sender) as u32,
+            cell: cell.as_str(),
+            method: call.map_or("", |call| call.method),
+            timeout_ms: to_timeout_ms(timeout),
+            message_id: call.map(|call| call.identity.get_message_id()),
+            payload: call.map_or(&[], |call| call.payload),
+        };
+        queue.codec.encode_frame(&frame, &mut queue.output);
+        if unsent_bytes == 0 {
+            self.shared.output_ready.notify_one();
+        }
+        Ok(receiver)
+    }
+}
+
+impl Drop for Pipeline {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+impl SharedState {
+    async fn run_connection(self: Arc<Self>) {
+        let Err(error) = self.exchange_frames().await;
+        let mut queue = self.queue.lock();
+        queue.is_closed = true;
+        for sender in queue.reply_senders.drain() {
+            let _ = sender.send(Err(error.clone()));
+        }
+    }
+
+    async fn exchange_frames(&self) -> Result<Infallible, ClientError> {
+        // No frame is written before the upgrade completes, so its failures are never ambiguous.
+        let stream = match tokio::time::timeout(CONNECT_TIMEOUT, self.upgrade_connection()).await {
+            Err(_) => Err(self.endpoint.describe_unreachable("the connection attempt timed out")),
+            Ok(Err(error)) if error.is_ambiguous() => {
+                Err(self.endpoint.describe_unreachable(error.to_string()))
+            }
+            Ok(result) => result,
+        }?;
+        self.health.mark_responsive();
+        let (reader, writer) = tokio::io::split(TokioIo::new(stream));
+        let Err(error) = tokio::try_join!(self.write_requests(writer), self.read_responses(reader));
+        Err(self.endpoint.describe_interruption(&error))
+    }
+
+    async fn upgrade_connection(&self) -> Result<Upgraded, ClientError> {
+        let request = self.endpoint.build_request(Method::GET, paths::PIPELINE, CONNECT_TIMEOUT);
+        let request = request.header(CONNECTION, "upgrade").header(UPGRADE, UPGRADE_PROTOCOL);
+        let response = self.endpoint.open_response(request, Bytes::new()).await?;
+        hyper::upgrade::on(response)
+            .await
+            .map_err(|error| self.endpoint.describe_interruption(&error))
+    }
+
+    async fn write_requests(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
+        let mut batch = Vec::new();
+        loop {
+            self.output_ready.notified().await;
+            std::mem::swap(&mut batch, &mut self.queue.lock().output);
+            writer.write_all(&batch).await?;
+            writer.flush().await?;
+            batch.clear();
+        }
+    }
+
+    async fn read_responses(&self, mut reader: impl AsyncRead + Unpin) -> io::Result<Infallible> {
+        let mut codec = ResponseCodec::default();
+        let mut buffer = Vec::new();
+        loop {
+            buffer.reserve(READ_BUFFER_BYTES);
+            if reader.read_buf(&mut buffer).await? == 0 {
+                return Err(io::Error::other("the node closed the connection"));
+            }
+            let mut input = &buffer[..];
+            while let Some((tag, result)) =
+                codec.decode_frame(&mut input).map_err(io::Error::other)?
+            {
+                self.complete_request(tag, result)?;
+            }
+            buffer.drain(..buffer.len() - input.len());
+        }
+    }
+
+    fn complete_request(&self, tag: u32, result: CellResult) -> io::Result<()> {
+        let sender = self.queue.lock().reply_senders.try_remove(tag as usize);
+        let sender =
+            sender.ok_or_else(|| io::Error::other(format!("unknown response tag {tag}")))?;
+        self.health.record_response(result.as_ref().err().map(|error| error.code));
+        let result = result.map(|Response { version, host, is_duplicate, body }| Reply {
+            body,
+            version,
+            host: Some(HostId::Replica(host)),
+            is_duplicate,
+        });
+        let _ = sender.send(result.map_err(ClientError::from));
+        Ok(())
+    }
+}

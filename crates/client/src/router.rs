@@ -1,0 +1,140 @@
+//! Selects the node for each attempt: the cell's host if it is known and responsive, else any
+//! responsive node.
+//!
+//! A member that is not among the configured URLs is used only after a probe has reached it, so
+//! unreachable member addresses, as behind a NAT, add no latency to calls.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellswarm_api::MemberInfo;
+use cellswarm_types::{CellId, ReplicaId};
+use parking_lot::Mutex;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+use crate::http::HttpClient;
+use crate::node::Node;
+use crate::{ClientConfig, ClientError, HostId, Protocol};
+
+/// The minimum age of the member list before a host that is not in it causes a refresh.
+const UNKNOWN_HOST_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// The same for a host that answers through other nodes only: its address may have changed.
+const UNREACHABLE_HOST_REFRESH_INTERVAL: Duration = Duration::from_secs(60);
+
+pub(crate) struct Router {
+    http: HttpClient,
+    protocol: Protocol,
+    host_capacity: usize,
+    configured_nodes: Vec<Arc<Node>>,
+    table: Mutex<RoutingTable>,
+}
+
+#[derive(Default)]
+struct RoutingTable {
+    /// The configured nodes and the members.
+    nodes: Vec<Arc<Node>>,
+    members: FxHashMap<HostId, Arc<Node>>,
+    hosts: FxHashMap<CellId, Arc<Node>>,
+    last_refresh_time: Option<Instant>,
+}
+
+impl Router {
+    pub fn new(config: &ClientConfig) -> Result<Self, ClientError> {
+        if config.urls.is_empty() {
+            return Err(ClientError::InvalidArgument("at least one node URL is required".into()));
+        }
+        let http = HttpClient::new(config)?;
+        let mut nodes = Vec::new();
+        for url in &config.urls {
+            let node = Node::new(http.create_endpoint(url)?, config.protocol);
+            node.health.mark_responsive();
+            nodes.push(node);
+        }
+        Ok(Self {
+            http,
+            protocol: config.protocol,
+            host_capacity: config.cell_cache_capacity,
+            configured_nodes: nodes.clone(),
+            table: RoutingTable { nodes, ..RoutingTable::default() }.into(),
+        })
+    }
+
+    /// Returns a node for which `is_eligible` holds. If none of them is responsive, returns one of
+    /// the configured nodes.
+    pub fn select_node(
+        &self,
+        cell: Option<CellId>,
+        is_eligible: impl Fn(&Arc<Node>) -> bool,
+    ) -> Option<Arc<Node>> {
+        let table = self.table.lock();
+        let is_usable = |node: &&Arc<Node>| is_eligible(node) && node.check_health();
+        cell.and_then(|cell| table.hosts.get(&cell).filter(is_usable))
+            .or_else(|| table.nodes.choose(&mut rand::rng()).filter(is_usable))
+            .or_else(|| {
+                let nodes = table.nodes.iter().filter(|node| is_eligible(node));
+                let nodes = nodes.filter(|node| node.health.get_last_response_time().is_some());
+                nodes.choose(&mut rand::rng())
+            })
+            .or_else(|| {
+                self.configured_nodes
+                    .iter()
+                    .filter(|node| is_eligible(node))
+                    .choose(&mut rand::rng())
+            })
+            .cloned()
+    }
+
+    /// Caches `host` for `cell`. Returns true if the caller must refresh the member list.
+    pub fn record_host(&self, cell: CellId, host: &HostId) -> bool {
+        let table = &mut *self.table.lock();
+        let Some(node) = table.members.get(host) else {
+            table.hosts.remove(&cell);
+            return table.try_start_refresh(UNKNOWN_HOST_REFRESH_INTERVAL);
+        };
+        table.hosts.insert(cell, node.clone());
+        if table.hosts.len() > self.host_capacity {
+            table.hosts.retain(|_, _| rand::random());
+        }
+        !node.check_health() && table.try_start_refresh(UNREACHABLE_HOST_REFRESH_INTERVAL)
+    }
+
+    /// Replaces the member list. A node whose URL is unchanged keeps its connection.
+    pub fn set_members(&self, members: &[MemberInfo]) {
+        let table = &mut *self.table.lock();
+        let index_by_url = |nodes: &[Arc<Node>]| -> FxHashMap<_, _> {
+            nodes.iter().map(|node| (node.endpoint.url.clone(), node.clone())).collect()
+        };
+        let previous_nodes = index_by_url(&table.nodes);
+        let mut nodes = index_by_url(&self.configured_nodes);
+        table.members.clear();
+        for member in members {
+            let Some((replica, node)) = self.parse_member(member) else { continue };
+            let node = previous_nodes.get(&node.endpoint.url).cloned().unwrap_or(node);
+            table.members.insert(HostId::Name(member.name.clone()), node.clone());
+            table.members.insert(HostId::Replica(replica), node.clone());
+            nodes.insert(node.endpoint.url.clone(), node);
+        }
+        table.nodes = nodes.into_values().collect();
+        table.last_refresh_time = Some(Instant::now());
+    }
+
+    /// Members are addressed with the scheme of the first configured URL.
+    fn parse_member(&self, member: &MemberInfo) -> Option<(ReplicaId, Arc<Node>)> {
+        let replica = ReplicaId(u64::from_str_radix(&member.replica_id, 16).ok()?);
+        let (scheme, _) = self.configured_nodes[0].endpoint.url.split_once("://")?;
+        let url = format!("{scheme}://{}", member.http_address.as_ref()?);
+        Some((replica, Node::new(self.http.create_endpoint(&url).ok()?, self.protocol)))
+    }
+}
+
+impl RoutingTable {
+    fn try_start_refresh(&mut self, interval: Duration) -> bool {
+        let is_due = self.last_refresh_time.is_none_or(|time| time.elapsed() >= interval);
+        if is_due {
+            self.last_refresh_time = Some(Instant::now());
+        }
+        is_due
+    }
+}
