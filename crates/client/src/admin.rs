@@ -32,6 +32,13 @@ impl Client {
         Ok(list)
     }
 
+    /// Waits, within the timeout, until a node reports that it is ready.
+    pub async fn wait_until_ready(&self) -> Result<(), ClientError> {
+        self.send_request(Method::GET, paths::READINESS, Bytes::new(), |request| request)
+            .await
+            .map(drop)
+    }
+
     pub async fn list_types(&self) -> Result<TypeList, ClientError> {
         self.get_json(paths::TYPES).await
     }

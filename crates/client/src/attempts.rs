@@ -30,6 +30,7 @@ const MAX_BACKOFF: Duration = Duration::from_millis(320);
 pub(crate) struct Dispatcher {
     pub router: Router,
     use_hedging: bool,
+    max_attempt_count: usize,
     hedge_delay: HedgeDelay,
     hedge_budget: AttemptBudget,
     overload_budget: AttemptBudget,
@@ -73,6 +74,7 @@ impl Dispatcher {
         Ok(Self {
             router: Router::new(config)?,
             use_hedging: config.use_hedging,
+            max_attempt_count: config.max_attempt_count,
             hedge_delay: HedgeDelay::default(),
             hedge_budget: AttemptBudget::default(),
             overload_budget: AttemptBudget::default(),
@@ -174,6 +176,9 @@ impl<'a> Schedule<'a> {
                 .take()
                 .map_or(ClientError::Timeout(self.timeout), |error| *error));
         }
+        if !self.has_attempts_left() {
+            self.next_attempt_time = self.deadline;
+        }
         if now < self.next_attempt_time {
             return Ok(None);
         }
@@ -240,15 +245,15 @@ impl<'a> Schedule<'a> {
         } else {
             attempt.node.health.record_response(Some(error.get_code()));
         }
+        let has_pending_attempt = self.attempts.iter().any(|attempt| attempt.is_pending);
         let is_retryable = match error.get_code() {
             ErrorCode::Unavailable => !(is_interrupted && self.policy == RetryPolicy::Write),
             ErrorCode::Overloaded => {
-                self.attempts.iter().any(|attempt| attempt.is_pending)
-                    || self.dispatcher.overload_budget.try_acquire_attempt()
+                has_pending_attempt || self.dispatcher.overload_budget.try_acquire_attempt()
             }
             _ => false,
         };
-        if !is_retryable {
+        if !is_retryable || !(has_pending_attempt || self.has_attempts_left()) {
             return Err(error);
         }
         self.last_error = Some(error.into());
@@ -258,6 +263,10 @@ impl<'a> Schedule<'a> {
             self.backoff = MAX_BACKOFF.min(self.backoff * 2);
         }
         Ok(())
+    }
+
+    fn has_attempts_left(&self) -> bool {
+        self.attempts.len() < self.dispatcher.max_attempt_count
     }
 
     fn select_untried_node(&self) -> Option<Arc<Node>> {

@@ -1,0 +1,63 @@
+//! Reserves loopback ports that stay available while their node is down.
+//!
+//! The ports are below the ephemeral range, so no outgoing connection takes them. A node uses TCP
+//! ports `n` and `n + 1` and UDP port `n + 1`. The launcher keeps UDP port `n` bound, which excludes
+//! every other launcher from the pair.
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::ops::Range;
+
+use anyhow::{Context, Result};
+
+const PORT_RANGE: Range<u16> = 12_000..32_000;
+const MAX_CANDIDATE_COUNT: usize = 1000;
+
+pub(crate) struct PortReservation {
+    pub first_port: u16,
+    _lock_socket: UdpSocket,
+}
+
+impl PortReservation {
+    /// Reserves the pair at `preferred_port` if it is free, else a random one.
+    pub fn acquire(preferred_port: Option<u16>) -> Result<Self> {
+        let random_ports = std::iter::repeat_with(|| rand::random_range(PORT_RANGE) & !1);
+        let mut candidates =
+            preferred_port.into_iter().chain(random_ports).take(MAX_CANDIDATE_COUNT);
+        candidates
+            .find_map(Self::try_acquire)
+            .with_context(|| format!("cannot bind a loopback port in the range {PORT_RANGE:?}"))
+    }
+
+    fn try_acquire(first_port: u16) -> Option<Self> {
+        let _lock_socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, first_port)).ok()?;
+        let reservation = Self { first_port, _lock_socket };
+        TcpListener::bind(reservation.http_address()).ok()?;
+        TcpListener::bind(reservation.mqtt_address()).ok()?;
+        UdpSocket::bind(reservation.listen_address()).ok()?;
+        Some(reservation)
+    }
+
+    pub fn http_address(&self) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.first_port).into()
+    }
+
+    pub fn mqtt_address(&self) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.first_port | 1).into()
+    }
+
+    pub fn listen_address(&self) -> SocketAddr {
+        self.mqtt_address()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn does_not_reserve_a_pair_twice() {
+        let first = PortReservation::acquire(None).unwrap();
+        let second = PortReservation::acquire(Some(first.first_port)).unwrap();
+        assert_ne!(first.first_port, second.first_port);
+    }
+}
