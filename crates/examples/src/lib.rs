@@ -5,6 +5,8 @@ pub const KV: &[u8] = include_bytes!("../modules/kv.wasm");
 pub const BLOB: &[u8] = include_bytes!("../modules/blob.wasm");
 /// Fails in every way that a handler can. It is for tests, and not in [`EXAMPLE_TYPES`].
 pub const FAULTY: &[u8] = include_bytes!("../modules/faulty.wasm");
+/// Fires a periodic timer that emits an event and sends a message. It is for tests, like [`FAULTY`].
+pub const TICKER: &[u8] = include_bytes!("../modules/ticker.wasm");
 
 /// The type name and module of each example that a development cluster deploys.
 pub const EXAMPLE_TYPES: &[(&str, &[u8])] = &[("kv", KV), ("blob", BLOB)];
