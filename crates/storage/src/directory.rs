@@ -1,0 +1,161 @@
+//! Wraps a [`FileSystem`], so that every error names its file and every write is counted.
+
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use cellswarm_types::codec::decode;
+use cellswarm_types::mutation::is_mutation_active;
+use serde::de::DeserializeOwned;
+
+use crate::{File, FileSystem, StorageError, StorageResult, StorageStatistics, lock_mutex};
+
+#[derive(Clone)]
+pub(crate) struct Directory {
+    file_system: Arc<dyn FileSystem>,
+    statistics: Arc<Mutex<StorageStatistics>>,
+    page_bytes: u64,
+}
+
+impl Directory {
+    pub fn new(file_system: Arc<dyn FileSystem>, page_bytes: u64) -> Self {
+        Self { file_system, statistics: Arc::default(), page_bytes }
+    }
+
+    pub fn lock_statistics(&self) -> MutexGuard<'_, StorageStatistics> {
+        lock_mutex(&self.statistics)
+    }
+
+    pub fn get_path(&self) -> PathBuf {
+        self.file_system.get_path().into()
+    }
+
+    pub fn create_corruption_error(&self, name: &str, detail: impl ToString) -> StorageError {
+        StorageError::Corrupt { path: self.get_path().join(name), detail: detail.to_string() }
+    }
+
+    fn convert_error(&self, operation: &'static str, name: &str, cause: io::Error) -> StorageError {
+        if cause.kind() == ErrorKind::UnexpectedEof {
+            return self.create_corruption_error(name, "the file is truncated");
+        }
+        StorageError::Io { operation, path: self.get_path().join(name), cause: cause.into() }
+    }
+
+    fn wrap_file(&self, name: &str, file: Box<dyn File>) -> Arc<DataFile> {
+        Arc::new(DataFile { directory: self.clone(), name: name.into(), file })
+    }
+
+    pub fn list_files(&self) -> StorageResult<Vec<String>> {
+        self.file_system.list_files().map_err(|cause| self.convert_error("list", "", cause))
+    }
+
+    pub fn open_optional_file(&self, name: &str) -> StorageResult<Option<Arc<DataFile>>> {
+        match self.file_system.open_file(name) {
+            Ok(file) => Ok(Some(self.wrap_file(name, file))),
+            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(None),
+            Err(cause) => Err(self.convert_error("open", name, cause)),
+        }
+    }
+
+    /// Opens a file whose absence is corruption.
+    pub fn open_file(&self, name: &str) -> StorageResult<Arc<DataFile>> {
+        self.open_optional_file(name)?
+            .ok_or_else(|| self.create_corruption_error(name, "the file is missing"))
+    }
+
+    /// Creates an empty file, and replaces any file of that name.
+    pub fn create_file(&self, name: &str) -> StorageResult<Arc<DataFile>> {
+        self.remove_file(name)?;
+        let file = self.file_system.create_file(name);
+        Ok(self.wrap_file(name, file.map_err(|cause| self.convert_error("create", name, cause))?))
+    }
+
+    pub fn rename_file(&self, old_name: &str, new_name: &str) -> StorageResult<()> {
+        let result = self.file_system.rename_file(old_name, new_name);
+        result.map_err(|cause| self.convert_error("replace", new_name, cause))
+    }
+
+    /// Succeeds if `name` is already absent.
+    pub fn remove_file(&self, name: &str) -> StorageResult<()> {
+        match self.file_system.remove_file(name) {
+            Err(cause) if cause.kind() != ErrorKind::NotFound => {
+                Err(self.convert_error("remove", name, cause))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn remove_files(&self, is_obsolete: impl Fn(&str) -> bool) -> StorageResult<()> {
+        let names = self.list_files()?;
+        names.iter().filter(|name| is_obsolete(name)).try_for_each(|name| self.remove_file(name))
+    }
+
+    pub fn sync_entries(&self) -> StorageResult<()> {
+        if is_mutation_active("skip_directory_sync") {
+            return Ok(());
+        }
+        self.lock_statistics().sync_count += 1;
+        self.file_system.sync_directory().map_err(|cause| self.convert_error("sync", "", cause))
+    }
+}
+
+pub(crate) struct DataFile {
+    directory: Directory,
+    name: String,
+    file: Box<dyn File>,
+}
+
+impl DataFile {
+    fn add_context<T>(&self, operation: &'static str, result: io::Result<T>) -> StorageResult<T> {
+        result.map_err(|cause| self.directory.convert_error(operation, &self.name, cause))
+    }
+
+    pub fn create_corruption_error(&self, detail: impl ToString) -> StorageError {
+        self.directory.create_corruption_error(&self.name, detail)
+    }
+
+    /// Decodes `payload`, which was read from this file.
+    pub fn decode_payload<T: DeserializeOwned>(&self, payload: &[u8]) -> StorageResult<T> {
+        decode(payload).map_err(|error| self.create_corruption_error(error))
+    }
+
+    pub fn get_length(&self) -> StorageResult<u64> {
+        self.add_context("inspect", self.file.get_length())
+    }
+
+    pub fn get_birth_time(&self) -> Option<Duration> {
+        self.file.get_birth_time()
+    }
+
+    pub fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> StorageResult<()> {
+        self.add_context("read", self.file.read_exact_at(buffer, offset))
+    }
+
+    pub fn write_all_at(&self, bytes: &[u8], offset: u64) -> StorageResult<()> {
+        self.add_context("write", self.file.write_all_at(bytes, offset))?;
+        let page_bytes = self.directory.page_bytes;
+        self.directory.lock_statistics().written_bytes +=
+            (offset % page_bytes + bytes.len() as u64).next_multiple_of(page_bytes);
+        Ok(())
+    }
+
+    pub fn sync_data(&self) -> StorageResult<()> {
+        self.directory.lock_statistics().sync_count += 1;
+        self.add_context("sync", self.file.sync_data())
+    }
+
+    pub fn evict_cache(&self, offset: u64, length: u64) {
+        self.file.evict_cache(offset, length);
+    }
+
+    /// Ensures that reads return only durable bytes. The page cache can hold others: those that a
+    /// killed process never synced, and those whose sync failed.
+    pub fn sync_and_evict_cache(&self) -> StorageResult<()> {
+        if !is_mutation_active("skip_recovery_sync") {
+            self.sync_data()?;
+            self.evict_cache(0, self.get_length()?);
+        }
+        Ok(())
+    }
+}

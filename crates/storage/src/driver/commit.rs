@@ -1,0 +1,141 @@
+//! The commit thread: appends queued records, syncs them by the policy and reports failures.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::SyncSender;
+use std::thread::Thread;
+use std::time::{Duration, Instant};
+
+use cellswarm_types::{LogPosition, Timestamp};
+
+use super::load::Load;
+use super::{Command, Context, RETRY_INTERVAL, StorageEvent};
+use crate::log_writer::LogWriter;
+use crate::sync_policy::FLASH_PAGE_BYTES;
+use crate::{StorageError, SyncPolicy, WearBudget};
+
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// A checkpoint stops pausing once the next one is this close to being due.
+const URGENT_FILL_PERCENT: u64 = 25;
+/// The capacity that a batch keeps after a burst.
+const RETAINED_COMMAND_COUNT: usize = 2048;
+
+pub(super) struct CommitLoop {
+    context: Arc<Context>,
+    writer: LogWriter,
+    policy: SyncPolicy,
+    load_sender: SyncSender<Load>,
+    maintenance_thread: Thread,
+    start_time: Instant,
+    batch: Vec<Command>,
+}
+
+impl CommitLoop {
+    pub fn new(
+        context: Arc<Context>,
+        writer: LogWriter,
+        wear_budget: WearBudget,
+        load_sender: SyncSender<Load>,
+        maintenance_thread: Thread,
+    ) -> Self {
+        let (policy, start_time, batch) =
+            (SyncPolicy::new(wear_budget), Instant::now(), Vec::new());
+        Self { context, writer, policy, load_sender, maintenance_thread, start_time, batch }
+    }
+
+    pub fn run(mut self) {
+        while !self.context.queue.is_closed() {
+            if let Some(failure) = self.context.shared.get_failure() {
+                self.handle_failure(failure);
+            } else if self.writer.is_backlogged() && self.writer.get_unsynced_bytes() == 0 {
+                self.context.queue.wait_while_open(BACKLOG_POLL_INTERVAL);
+            } else {
+                self.execute_commands();
+                self.commit_or_wait();
+            }
+        }
+        self.execute_commands();
+        if self.writer.get_unsynced_bytes() > 0 {
+            self.commit_records();
+        }
+    }
+
+    fn execute_commands(&mut self) {
+        self.context.queue.take_commands(&mut self.batch);
+        for command in self.batch.drain(..) {
+            match command {
+                Command::Append(record) => drop(self.writer.append_record(&record)),
+                Command::Load { cell, load_id } => {
+                    let load = Load { cell, load_id, chain: self.writer.find_chain(cell) };
+                    self.load_sender.send(load).expect("the load thread outlives its sender");
+                }
+            }
+        }
+        self.batch.shrink_to(RETAINED_COMMAND_COUNT);
+    }
+
+    fn commit_or_wait(&mut self) {
+        let unsynced_bytes = self.writer.get_unsynced_bytes();
+        if unsynced_bytes == 0 {
+            return self.context.queue.wait_for_commands(1, Duration::MAX);
+        }
+        let now = Timestamp::default() + self.start_time.elapsed();
+        let delay = self.policy.get_sync_delay(now, unsynced_bytes);
+        if delay.is_zero() {
+            self.policy.handle_sync(now, unsynced_bytes);
+            self.commit_records();
+        } else {
+            let free_bytes = (FLASH_PAGE_BYTES - unsynced_bytes) as usize;
+            self.context.queue.wait_for_commands(free_bytes, delay);
+        }
+    }
+
+    /// The store keeps an error as its failure, which the next iteration of `run` reports.
+    fn commit_records(&mut self) {
+        let start_time = Instant::now();
+        if let Ok(position) = self.writer.sync_log() {
+            self.report_commit(position, start_time.elapsed());
+        }
+    }
+
+    fn report_commit(&self, position: LogPosition, duration: Duration) {
+        self.context.emit_event(StorageEvent::Synced { position, duration });
+        if self.context.shared.lock_state().needs_checkpoint() {
+            let is_urgent = self.writer.get_fill_percent() >= URGENT_FILL_PERCENT;
+            self.context.is_checkpoint_urgent.store(is_urgent, Ordering::Relaxed);
+            self.maintenance_thread.unpark();
+        }
+        let mut statistics = self.context.shared.directory.lock_statistics();
+        statistics.total_commit_duration += duration;
+        statistics.max_commit_duration = statistics.max_commit_duration.max(duration);
+    }
+
+    /// Returns when the store has resumed or the queue is closed.
+    fn handle_failure(&mut self, failure: StorageError) {
+        tracing::error!(%failure, "storage failed");
+        let mut is_corrupt = failure.is_corruption();
+        self.context.emit_event(StorageEvent::Failed(failure));
+        while self.context.queue.wait_while_open(RETRY_INTERVAL) {
+            let start_time = Instant::now();
+            match self.writer.resume() {
+                Ok(position) => {
+                    tracing::info!(position, "storage resumed");
+                    self.context.emit_event(StorageEvent::Resumed);
+                    return self.report_commit(position, start_time.elapsed());
+                }
+                Err(error) if error.is_corruption() && !is_corrupt => {
+                    is_corrupt = true;
+                    self.context.emit_event(StorageEvent::Failed(error));
+                }
+                Err(error) => tracing::debug!(%error, "storage cannot resume"),
+            }
+        }
+    }
+}
+
+impl Drop for CommitLoop {
+    fn drop(&mut self) {
+        self.context.is_log_closed.store(true, Ordering::Release);
+        self.maintenance_thread.unpark();
+    }
+}

@@ -1,0 +1,39 @@
+//! The maintenance thread: paces checkpoints, records the synced position and scrubs.
+
+use std::sync::atomic::Ordering;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use super::Context;
+use crate::maintenance::Maintenance;
+
+const POSITION_INTERVAL: Duration = Duration::from_secs(1);
+/// With the default step, a scrub of 160 MB takes under two hours.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_STEP_PAUSE: Duration = Duration::from_millis(100);
+
+pub(super) fn run_maintenance(context: &Context, mut maintenance: Maintenance) {
+    let mut position_deadline = Instant::now() + POSITION_INTERVAL;
+    let mut scrub_deadline = Instant::now() + SCRUB_INTERVAL;
+    while !context.is_log_closed.load(Ordering::Acquire) {
+        let now = Instant::now();
+        if now >= position_deadline {
+            context.signal_failure(maintenance.record_synced_position());
+            position_deadline = Instant::now() + POSITION_INTERVAL;
+        } else if maintenance.has_work() {
+            context.signal_failure(maintenance.run_step());
+            if !context.is_checkpoint_urgent.load(Ordering::Relaxed) {
+                // Commits get the device for at least half of the time.
+                thread::sleep(now.elapsed().min(MAX_STEP_PAUSE));
+            }
+        } else if now >= scrub_deadline {
+            context.signal_failure(maintenance.run_scrub_step());
+            scrub_deadline = now + SCRUB_INTERVAL;
+        } else {
+            thread::park_timeout(position_deadline - now);
+        }
+    }
+    if let Err(error) = maintenance.record_synced_position() {
+        tracing::warn!(%error, "cannot record the final synced position");
+    }
+}

@@ -1,0 +1,161 @@
+//! Runs a [`Store`] on three threads, so that neither loads nor maintenance delay a commit.
+//!
+//! The commit thread appends and syncs. It resolves each load to file locations, in command order,
+//! and the load thread reads them. The maintenance thread does everything else.
+
+mod commit;
+mod load;
+mod maintenance;
+mod queue;
+
+use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use cellswarm_types::{CellId, LogPosition, LogRecord, Value};
+
+use self::commit::CommitLoop;
+use self::queue::CommandQueue;
+use crate::shared::Shared;
+use crate::{StorageError, StorageResult, StorageStatistics, Store, WearBudget, lock_mutex};
+
+/// The interval between attempts to use a failed disk.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_QUEUED_LOAD_COUNT: usize = 1024;
+
+#[derive(Debug)]
+pub enum Command {
+    /// The record's position is that of the previous record plus 1.
+    Append(LogRecord),
+    Load {
+        cell: CellId,
+        load_id: u64,
+    },
+}
+
+#[derive(Debug)]
+pub enum StorageEvent {
+    /// Every record up to `position` is durable. The write and sync took `duration`.
+    Synced {
+        position: LogPosition,
+        duration: Duration,
+    },
+    /// The value as of the commands before the load; `None` if the cell had no record.
+    Loaded {
+        cell: CellId,
+        load_id: u64,
+        value: Option<Value>,
+    },
+    /// Nothing is synced until `Resumed`, and no command is lost. If the error is corruption,
+    /// `Resumed` never follows: drop the driver and open the store again.
+    Failed(StorageError),
+    Resumed,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct DriverOptions {
+    pub wear_budget: WearBudget,
+    /// The memory of queued commands at which further batches are refused.
+    pub queue_bytes: usize,
+}
+
+impl Default for DriverOptions {
+    fn default() -> Self {
+        Self { wear_budget: WearBudget::default(), queue_bytes: 4 << 20 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the storage queue is full with {queued_bytes} bytes; submit again after the next event")]
+pub struct QueueFull {
+    pub queued_bytes: usize,
+}
+
+struct Context {
+    shared: Arc<Shared>,
+    queue: CommandQueue,
+    callback: Mutex<Box<dyn FnMut(StorageEvent) + Send>>,
+    /// True while the log grows so fast that checkpoints must run without pauses.
+    is_checkpoint_urgent: AtomicBool,
+    /// True once the commit thread has made its last commit.
+    is_log_closed: AtomicBool,
+}
+
+impl Context {
+    fn emit_event(&self, event: StorageEvent) {
+        lock_mutex(&self.callback)(event);
+    }
+
+    /// Wakes the commit thread after an error. Only that thread reports failures, in order.
+    fn signal_failure<T>(&self, result: StorageResult<T>) -> Option<T> {
+        result.inspect_err(|_| self.queue.wake_consumer()).ok()
+    }
+}
+
+/// Dropping the driver syncs the submitted records, records the position and joins the threads.
+pub struct Driver {
+    context: Arc<Context>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Driver {
+    /// Starts the threads. They call `callback`, which must not block.
+    pub fn start(
+        store: Store,
+        options: DriverOptions,
+        callback: impl FnMut(StorageEvent) + Send + 'static,
+    ) -> io::Result<Self> {
+        let Store { shared, writer, maintenance, .. } = store;
+        let context = Arc::new(Context {
+            shared,
+            queue: CommandQueue::new(options.queue_bytes),
+            callback: Mutex::new(Box::new(callback)),
+            is_checkpoint_urgent: AtomicBool::new(false),
+            is_log_closed: AtomicBool::new(false),
+        });
+        let mut driver = Self { context: context.clone(), threads: Vec::new() };
+        let (load_sender, loads) = mpsc::sync_channel(MAX_QUEUED_LOAD_COUNT);
+        driver.spawn_thread("storage-load", move |context| load::run_loads(context, &loads))?;
+        let maintenance_thread = driver.spawn_thread("storage-maintain", |context| {
+            maintenance::run_maintenance(context, maintenance);
+        })?;
+        let commit_loop =
+            CommitLoop::new(context, writer, options.wear_budget, load_sender, maintenance_thread);
+        driver.spawn_thread("storage-commit", |_| commit_loop.run())?;
+        Ok(driver)
+    }
+
+    /// Moves all of `commands` to the queue without blocking, or none if the queue is full.
+    pub fn submit_commands(&self, commands: &mut Vec<Command>) -> Result<(), QueueFull> {
+        self.context.queue.push_commands(commands)
+    }
+
+    pub fn get_statistics(&self) -> StorageStatistics {
+        *self.context.shared.directory.lock_statistics()
+    }
+
+    fn spawn_thread(
+        &mut self,
+        name: &str,
+        run: impl FnOnce(&Context) + Send + 'static,
+    ) -> io::Result<thread::Thread> {
+        let context = self.context.clone();
+        let handle = thread::Builder::new().name(name.into()).spawn(move || run(&context))?;
+        let thread = handle.thread().clone();
+        self.threads.push(handle);
+        Ok(thread)
+    }
+}
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        self.context.queue.close();
+        for thread in self.threads.drain(..) {
+            if thread.join().is_err() {
+                tracing::error!("a storage thread panicked");
+            }
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! The bounded queue of commands for the commit thread. It wakes that thread only when it can act.
+
+use std::sync::{Condvar, Mutex};
+use std::time::Duration;
+
+use cellswarm_types::{LogRecord, RecordUpdate};
+
+use super::{Command, QueueFull};
+use crate::lock_mutex;
+
+/// The typical length of a log entry without its value or delta.
+const ENTRY_OVERHEAD_BYTES: usize = 25;
+
+#[derive(Default)]
+struct QueueState {
+    commands: Vec<Command>,
+    payload_bytes: usize,
+    /// While the consumer waits: the length of log entries at which it must wake.
+    wake_threshold_bytes: Option<usize>,
+    is_wake_requested: bool,
+    is_closed: bool,
+}
+
+impl QueueState {
+    fn is_ready(&self, threshold_bytes: usize) -> bool {
+        let entry_bytes = self.payload_bytes + ENTRY_OVERHEAD_BYTES * self.commands.len();
+        self.is_wake_requested || self.is_closed || entry_bytes >= threshold_bytes
+    }
+}
+
+pub(super) struct CommandQueue {
+    state: Mutex<QueueState>,
+    condition: Condvar,
+    close_condition: Condvar,
+    capacity_bytes: usize,
+}
+
+impl CommandQueue {
+    pub fn new(capacity_bytes: usize) -> Self {
+        Self {
+            state: Mutex::default(),
+            condition: Condvar::new(),
+            close_condition: Condvar::new(),
+            capacity_bytes,
+        }
+    }
+
+    pub fn push_commands(&self, commands: &mut Vec<Command>) -> Result<(), QueueFull> {
+        if commands.is_empty() {
+            return Ok(());
+        }
+        let payload_bytes: usize = commands.iter().map(get_payload_bytes).sum();
+        let has_load = commands.iter().any(|command| matches!(command, Command::Load { .. }));
+        self.update_state(|state| {
+            let queued_bytes = state.payload_bytes + size_of_val(&state.commands[..]);
+            if queued_bytes >= self.capacity_bytes {
+                return Err(QueueFull { queued_bytes });
+            }
+            state.commands.append(commands);
+            state.payload_bytes += payload_bytes;
+            state.is_wake_requested |= has_load;
+            Ok(())
+        })
+    }
+
+    pub fn wake_consumer(&self) {
+        self.update_state(|state| state.is_wake_requested = true);
+    }
+
+    pub fn close(&self) {
+        self.update_state(|state| state.is_closed = true);
+        self.close_condition.notify_all();
+    }
+
+    /// Blocks for `duration` and returns true, or returns false as soon as the queue is closed.
+    pub fn wait_while_open(&self, duration: Duration) -> bool {
+        let state = lock_mutex(&self.state);
+        let result =
+            self.close_condition.wait_timeout_while(state, duration, |state| !state.is_closed);
+        result.is_ok_and(|(state, _)| !state.is_closed)
+    }
+
+    pub fn is_closed(&self) -> bool {
+        lock_mutex(&self.state).is_closed
+    }
+
+    fn update_state<T>(&self, update: impl FnOnce(&mut QueueState) -> T) -> T {
+        let mut state = lock_mutex(&self.state);
+        let result = update(&mut state);
+        if state.wake_threshold_bytes.is_some_and(|threshold| state.is_ready(threshold)) {
+            state.wake_threshold_bytes = None;
+            drop(state);
+            self.condition.notify_one();
+        }
+        result
+    }
+
+    /// Blocks until `threshold_bytes` of log entries or a load are queued, a wake-up is requested,
+    /// or `timeout` elapses.
+    pub fn wait_for_commands(&self, threshold_bytes: usize, timeout: Duration) {
+        let mut state = lock_mutex(&self.state);
+        state.wake_threshold_bytes = Some(threshold_bytes);
+        let (mut state, _) = self
+            .condition
+            .wait_timeout_while(state, timeout, |state| !state.is_ready(threshold_bytes))
+            .expect("a storage thread panicked");
+        state.wake_threshold_bytes = None;
+        state.is_wake_requested = false;
+    }
+
+    /// Exchanges the queued commands for the empty `batch`, so that both allocations are reused.
+    pub fn take_commands(&self, batch: &mut Vec<Command>) {
+        let mut state = lock_mutex(&self.state);
+        state.payload_bytes = 0;
+        std::mem::swap(&mut state.commands, batch);
+    }
+}
+
+fn get_payload_bytes(command: &Command) -> usize {
+    match command {
+        Command::Append(
+            LogRecord::Replace { value: payload, .. }
+            | LogRecord::Update { update: RecordUpdate::Accept { delta: payload, .. }, .. },
+        ) => payload.len(),
+        _ => 0,
+    }
+}

@@ -1,0 +1,54 @@
+//! A node's durable state: one group-commit log, snapshots, identity and small named files.
+//!
+//! [`Store`] is synchronous and deterministic, and performs all I/O through a [`FileSystem`]. The
+//! simulator calls it directly on a [`MemoryFileSystem`]; the node hands it to a [`Driver`], the
+//! only part with threads and clocks. `docs/storage-format.md` describes the files.
+//!
+//! # Invariant
+//!
+//! Under one `ReplicaId`, recovery returns the effect of a prefix of the appended records, and after
+//! a crash or power loss that prefix includes every synced record. Damage at or below the recorded
+//! synced position retires the `ReplicaId`. Otherwise a replica could forget a vote.
+
+mod atomic_file;
+mod boot;
+mod chain;
+mod checkpoint;
+mod directory;
+mod driver;
+mod entry;
+mod error;
+mod file_name;
+mod file_system;
+mod identity;
+mod layout;
+mod log_writer;
+mod maintenance;
+mod manifest;
+mod named_files;
+mod options;
+mod recovery;
+mod retired;
+mod segment;
+mod shared;
+mod snapshot;
+mod statistics;
+mod store;
+mod sync_policy;
+
+pub use boot::{BootHistory, BootId};
+pub use driver::{Command, Driver, DriverOptions, QueueFull, StorageEvent};
+pub use error::{StorageError, StorageResult};
+pub use file_system::{DiskFault, File, FileSystem, MemoryFileSystem, OsFileSystem};
+pub use identity::{Origin, read_hardware_id};
+pub use named_files::NamedFiles;
+pub use options::{OpenMode, StoreOptions};
+pub use retired::RetiredStore;
+pub use statistics::StorageStatistics;
+pub use store::{Recovered, Store};
+pub use sync_policy::{SyncPolicy, WearBudget};
+
+/// Locks `mutex`, and propagates the panic of a thread that held it.
+fn lock_mutex<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().expect("a storage thread panicked")
+}

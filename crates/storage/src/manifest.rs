@@ -1,0 +1,94 @@
+//! The manifest: which files hold a replica's records, and how far the log is known to be synced.
+//!
+//! # Invariant
+//!
+//! Two files are overwritten alternately, so a torn write leaves one intact. A change of the file
+//! set or boot history is written to both before anything depends on it. Either file therefore
+//! leads to every synced record, and the loss of one never yields an older state.
+
+use cellswarm_types::{LogPosition, ReplicaId};
+use serde::{Deserialize, Serialize};
+
+use crate::directory::Directory;
+use crate::entry::{EntryScanner, EntrySource};
+use crate::file_name::{get_manifest_name, parse_snapshot_number};
+use crate::layout::Layout;
+use crate::segment::SegmentDescriptor;
+use crate::snapshot::SnapshotDescriptor;
+use crate::{BootHistory, StorageResult};
+
+const SLOT_COUNT: u64 = 2;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub replica: ReplicaId,
+    /// Counts the successful writes. Its parity selects the file.
+    pub sequence: u64,
+    pub page_bytes: u64,
+    pub boots: BootHistory,
+    /// A log that ends below this position is corrupt.
+    pub synced_position: LogPosition,
+    /// Oldest first.
+    pub snapshots: Vec<SnapshotDescriptor>,
+    /// Oldest first. Each ends where the next starts, and the last may have an unlisted successor.
+    pub segments: Vec<SegmentDescriptor>,
+}
+
+impl Manifest {
+    /// Returns the newest intact copy.
+    pub fn read_newest(directory: &Directory, replica: ReplicaId) -> StorageResult<Self> {
+        let mut copies = Vec::new();
+        for slot in 0..SLOT_COUNT {
+            let name = get_manifest_name(replica, slot);
+            let Some(file) = directory.open_optional_file(&name)? else { continue };
+            file.sync_and_evict_cache()?;
+            let mut scanner = EntryScanner::new(EntrySource::new(file, &name))?;
+            copies.extend(scanner.read_entry::<Self>(0, 0)?.map(|(_, manifest)| manifest));
+        }
+        copies.into_iter().max_by_key(|manifest| manifest.sequence).ok_or_else(|| {
+            let name = get_manifest_name(replica, 0);
+            directory.create_corruption_error(&name, "both manifest copies are missing or damaged")
+        })
+    }
+
+    /// Returns each segment with the position at which it ends, if that is recorded.
+    pub fn list_segments(&self) -> impl Iterator<Item = (SegmentDescriptor, Option<LogPosition>)> {
+        let end_positions = self.segments.iter().skip(1).map(|next| Some(next.start_position));
+        self.segments.iter().copied().zip(end_positions.chain([None]))
+    }
+
+    pub fn set_layout(&mut self, layout: &Layout, active_segment: SegmentDescriptor) {
+        self.snapshots =
+            layout.snapshots.iter().map(|snapshot| snapshot.get_descriptor()).collect();
+        self.segments = layout.segments.iter().map(|segment| segment.descriptor).collect();
+        self.segments.push(active_segment);
+    }
+
+    /// Overwrites the older copy. After a failure, the next call overwrites the same copy.
+    pub fn write_copy(&mut self, directory: &Directory) -> StorageResult<()> {
+        let next = Self { sequence: self.sequence + 1, ..self.clone() };
+        let name = get_manifest_name(self.replica, next.sequence % SLOT_COUNT);
+        let file = directory.open_optional_file(&name)?;
+        let file = file.map_or_else(|| directory.create_file(&name), Ok)?;
+        let mut bytes = Vec::new();
+        EntrySource::new(file.clone(), &name).encode_entry(0, &next, &mut bytes);
+        // A constant file length spares the sync a metadata write.
+        bytes.resize(bytes.len().next_multiple_of(self.page_bytes as usize), 0);
+        file.write_all_at(&bytes, 0)?;
+        file.sync_data()?;
+        self.sequence = next.sequence;
+        Ok(())
+    }
+
+    pub fn write_both_copies(&mut self, directory: &Directory) -> StorageResult<()> {
+        (0..SLOT_COUNT).try_for_each(|_| self.write_copy(directory))
+    }
+
+    /// Call only while both copies on disk list the same snapshots as `self`.
+    pub fn remove_unlisted_snapshots(&self, directory: &Directory) -> StorageResult<()> {
+        directory.remove_files(|name| {
+            parse_snapshot_number(self.replica, name)
+                .is_some_and(|number| self.snapshots.iter().all(|listed| listed.number != number))
+        })
+    }
+}

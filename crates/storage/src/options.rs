@@ -1,0 +1,57 @@
+//! The parameters of [`crate::Store::open`].
+
+/// What to do with the identity that the data directory holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum OpenMode {
+    /// Refuses a copied directory with [`crate::StorageError::Copied`].
+    #[default]
+    Normal,
+    /// Keeps the replica ID of a copied directory.
+    DeclareCopyCurrent,
+    /// Retires the replica ID if the directory is a copy.
+    RetireCopy,
+    /// Retires the replica ID unconditionally, for example after a peer proved a rollback.
+    Retire,
+}
+
+#[derive(Clone, Debug)]
+pub struct StoreOptions {
+    /// The source of replica IDs and boot IDs. It must be a fresh random number at each open.
+    pub seed: u64,
+    pub mode: OpenMode,
+    /// The result of [`crate::read_hardware_id`].
+    pub hardware_id: Option<String>,
+    /// The unit that a power loss can tear. It applies when a replica ID is created.
+    pub page_bytes: u64,
+    /// The length of a log file at which a checkpoint starts.
+    pub log_bytes: u64,
+    /// The unit of bulk I/O: log preallocation, and one step of a checkpoint or scrub.
+    pub step_bytes: u64,
+    /// The number of snapshot files at which a checkpoint merges the newest ones.
+    pub max_snapshot_count: usize,
+}
+
+impl StoreOptions {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            seed,
+            mode: OpenMode::Normal,
+            hardware_id: None,
+            page_bytes: 4096,
+            log_bytes: 8 << 20,
+            step_bytes: 256 << 10,
+            max_snapshot_count: 16,
+        }
+    }
+
+    /// Returns sizes at which a few dozen commits reach checkpoints and merges.
+    pub fn new_small(seed: u64) -> Self {
+        Self {
+            page_bytes: 128,
+            log_bytes: 2048,
+            step_bytes: 512,
+            max_snapshot_count: 3,
+            ..Self::new(seed)
+        }
+    }
+}

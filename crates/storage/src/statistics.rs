@@ -1,0 +1,24 @@
+//! Counters of disk activity since the store was opened.
+
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StorageStatistics {
+    /// Bytes written to all files, with each write rounded up to whole pages.
+    pub written_bytes: u64,
+    /// The part of `written_bytes` that holds commits, including their padding.
+    pub log_bytes: u64,
+    /// The part of `written_bytes` that extended the log files. It stops rising at their full size.
+    pub preallocated_bytes: u64,
+    /// Syncs of any file or of the directory.
+    pub sync_count: u64,
+    /// Syncs of the log.
+    pub commit_count: u64,
+    pub record_count: u64,
+    pub checkpoint_count: u64,
+    pub scrubbed_bytes: u64,
+    pub failure_count: u64,
+    /// The time spent writing and syncing commits. Only a [`crate::Driver`] measures durations.
+    pub total_commit_duration: Duration,
+    pub max_commit_duration: Duration,
+}
