@@ -3,9 +3,11 @@
 mod commands;
 mod connection;
 mod contexts;
+mod load_output;
 mod output;
 mod parsers;
 mod payload;
+mod signals;
 
 use std::process::ExitCode;
 

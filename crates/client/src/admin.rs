@@ -51,6 +51,20 @@ impl Client {
         self.send_bytes(Method::PUT, &format_path(paths::TYPE, &[type_name]), module.into()).await
     }
 
+    /// Deploys each `(name, module)` of `types` unless a type of that name exists.
+    pub async fn deploy_missing_types(
+        &self,
+        types: &[(&str, &'static [u8])],
+    ) -> Result<(), ClientError> {
+        let deployed = self.list_types().await?.types;
+        for &(name, module) in types {
+            if deployed.iter().all(|deployment| deployment.type_name != name) {
+                self.deploy_type(name, module).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns one page of cell names.
     pub async fn list_cells(&self, query: &CellListQuery) -> Result<CellList, ClientError> {
         self.get_json(&append_query(paths::CELLS, query)).await

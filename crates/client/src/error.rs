@@ -40,6 +40,15 @@ impl ClientError {
         }
     }
 
+    /// True if sending the same request again may succeed.
+    pub fn is_transient(&self) -> bool {
+        match self {
+            Self::OutcomeUnknown(cause) => cause.is_transient(),
+            Self::InvalidReply(_) => false,
+            _ => matches!(self.get_code(), ErrorCode::Unavailable | ErrorCode::Overloaded),
+        }
+    }
+
     /// True if the attempt that failed with this error may nevertheless take effect.
     pub(crate) fn is_ambiguous(&self) -> bool {
         match self {

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use cellswarm_api::{
     BASE64_EVENT_SUFFIX, ERROR_EVENT, EVENT_HEARTBEAT_MS, ErrorBody, GAP_EVENT, paths,
 };
-use cellswarm_types::{CellName, ErrorCode, FencingToken};
+use cellswarm_types::{CellName, FencingToken};
 use futures_util::stream::BoxStream;
 use http_body_util::BodyExt;
 use hyper::Method;
@@ -104,9 +104,7 @@ impl Subscription {
                 Err(error) => {
                     connection.node.health.mark_unresponsive();
                     self.connection = None;
-                    if !matches!(error.get_code(), ErrorCode::Unavailable | ErrorCode::Overloaded)
-                        || matches!(error, ClientError::InvalidReply(_))
-                    {
+                    if !error.is_transient() {
                         return Err(error);
                     }
                     tokio::time::sleep(RECONNECT_DELAY).await;

@@ -189,7 +189,10 @@ async fn prepare_swarm(
             sleep(POLL_INTERVAL).await;
         }
     }
-    deploy_missing_types(&create_client(&urls[0])?, &options.types).await
+    create_client(&urls[0])?
+        .deploy_missing_types(&options.types)
+        .await
+        .context("cannot deploy the cell types")
 }
 
 async fn count_live_members(client: &Client) -> Result<usize> {
@@ -200,19 +203,6 @@ async fn count_live_members(client: &Client) -> Result<usize> {
         .iter()
         .filter(|member| member.status == "alive")
         .count())
-}
-
-async fn deploy_missing_types(client: &Client, types: &[(&str, &'static [u8])]) -> Result<()> {
-    let deployed = client.list_types().await?.types;
-    for &(name, module) in types {
-        if deployed.iter().all(|deployment| deployment.type_name != name) {
-            client
-                .deploy_type(name, module)
-                .await
-                .with_context(|| format!("cannot deploy {name}"))?;
-        }
-    }
-    Ok(())
 }
 
 /// Runs `cellswarm init`, and returns the admin token.

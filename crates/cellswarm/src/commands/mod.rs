@@ -1,15 +1,21 @@
 //! The commands. Each module has an `Arguments` type and a `run` function.
 
+mod bench;
 mod call;
 mod cell;
 mod completions;
 mod context;
+mod dev;
 mod members;
 mod status;
 mod tail;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run a local cluster in the foreground
+    Dev(dev::Arguments),
+    /// Measure throughput and latency under open-loop load, and verify every answer
+    Bench(bench::Arguments),
     /// Send one message to a cell, with safe retries
     Call(call::Arguments),
     /// Follow a cell's events and log lines
@@ -29,6 +35,8 @@ pub enum Command {
 impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Dev(arguments) => dev::run(arguments).await,
+            Self::Bench(arguments) => bench::run(arguments).await,
             Self::Call(arguments) => call::run(arguments).await,
             Self::Tail(arguments) => tail::run(arguments).await,
             Self::Cell(arguments) => cell::run(arguments).await,

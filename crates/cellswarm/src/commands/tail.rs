@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Result;
-use cellswarm_client::{CellEvent, CellName, ErrorCode, FencingToken, Notification, Subscription};
+use cellswarm_client::{CellEvent, CellName, FencingToken, Notification, Subscription};
 use serde::Serialize;
 
 use crate::connection::ConnectionArguments;
@@ -78,9 +78,7 @@ async fn follow_stream(
             Ok(notification) => {
                 arguments.output.print_result(&build_line(stream, notification), format_line)?;
             }
-            Err(error)
-                if matches!(error.get_code(), ErrorCode::Unavailable | ErrorCode::Overloaded) =>
-            {
+            Err(error) if error.is_transient() => {
                 eprintln!("warning: {error}; retrying");
                 tokio::time::sleep(RETRY_DELAY).await;
             }

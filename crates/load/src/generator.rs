@@ -1,0 +1,119 @@
+//! Runs one worker per thread, and merges their results.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::LocalSet;
+use tokio::time::Instant;
+
+use crate::arrivals::ArrivalSampler;
+use crate::recorder::Measurements;
+use crate::worker::Worker;
+use crate::{Phase, PhaseReport, Target, Verification, Workload};
+
+/// Call `create_cells` once, then `run_phase` any number of times, then `verify_counters`.
+/// After it is dropped, each thread exits when its current command ends.
+pub struct LoadGenerator {
+    command_senders: Vec<mpsc::Sender<Command>>,
+    created_count: Arc<AtomicU64>,
+}
+
+enum Command {
+    CreateCells(Arc<AtomicU64>, oneshot::Sender<Result<()>>),
+    RunPhase(Phase, Instant, oneshot::Sender<Measurements>),
+    VerifyCounters(oneshot::Sender<Verification>),
+}
+
+impl LoadGenerator {
+    /// Starts the threads, each with its own runtime and its own result of `create_target`.
+    pub fn start<T: Target + Send>(
+        workload: &Workload,
+        mut create_target: impl FnMut() -> Result<T>,
+    ) -> Result<Self> {
+        workload.validate()?;
+        let mut command_senders = Vec::new();
+        for thread_index in 0..workload.thread_count {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            let (target, workload) = (create_target()?, workload.clone());
+            let (sender, receiver) = mpsc::channel(1);
+            std::thread::Builder::new().name(format!("load-{thread_index}")).spawn(move || {
+                let commands = serve_commands(target, workload, thread_index, receiver);
+                LocalSet::new().block_on(&runtime, commands);
+            })?;
+            command_senders.push(sender);
+        }
+        Ok(Self { command_senders, created_count: Arc::default() })
+    }
+
+    pub async fn create_cells(&self) -> Result<()> {
+        let results = self
+            .broadcast_command(|sender| Command::CreateCells(self.created_count.clone(), sender));
+        results.await?.into_iter().collect()
+    }
+
+    /// The progress of `create_cells`.
+    pub fn get_created_count(&self) -> u64 {
+        self.created_count.load(Ordering::Relaxed)
+    }
+
+    pub async fn run_phase(&self, phase: Phase) -> Result<PhaseReport> {
+        phase.validate()?;
+        let wall_time = SystemTime::now();
+        let delay = phase
+            .start_time
+            .and_then(|time| time.duration_since(wall_time).ok())
+            .unwrap_or_default();
+        let start_time = Instant::now() + delay;
+        let results = self.broadcast_command(|sender| Command::RunPhase(phase, start_time, sender));
+        let measurements =
+            results.await?.into_iter().reduce(Measurements::merge).unwrap_or_default();
+        Ok(PhaseReport::new(&phase, wall_time + delay + phase.warm_up, measurements))
+    }
+
+    pub async fn verify_counters(&self) -> Result<Verification> {
+        let results = self.broadcast_command(Command::VerifyCounters).await?;
+        Ok(results.into_iter().fold(Verification::default(), Verification::merge))
+    }
+
+    async fn broadcast_command<R>(
+        &self,
+        build_command: impl Fn(oneshot::Sender<R>) -> Command,
+    ) -> Result<Vec<R>> {
+        let mut receivers = Vec::new();
+        for command_sender in &self.command_senders {
+            let (sender, receiver) = oneshot::channel();
+            // A failed send drops `sender`, which `receiver` reports.
+            let _ = command_sender.send(build_command(sender)).await;
+            receivers.push(receiver);
+        }
+        try_join_all(receivers).await.context("a load generator thread has panicked")
+    }
+}
+
+async fn serve_commands(
+    target: impl Target,
+    workload: Workload,
+    thread_index: usize,
+    mut commands: mpsc::Receiver<Command>,
+) {
+    let worker = Rc::new(Worker::new(target, &workload, thread_index));
+    let mut sampler = ArrivalSampler::new(&workload, thread_index);
+    while let Some(command) = commands.recv().await {
+        match command {
+            Command::CreateCells(created_count, sender) => {
+                let _ = sender.send(worker.create_cells(&created_count).await);
+            }
+            Command::RunPhase(phase, start_time, sender) => {
+                let _ = sender.send(worker.run_phase(&mut sampler, phase, start_time).await);
+            }
+            Command::VerifyCounters(sender) => {
+                let _ = sender.send(worker.verify_counters().await);
+            }
+        }
+    }
+}

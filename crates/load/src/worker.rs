@@ -1,0 +1,253 @@
+//! Sends the messages of one thread, one task per message, and checks their answers.
+
+use std::cell::{RefCell, RefMut};
+use std::rc::Rc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::stream::{self, StreamExt, TryStreamExt};
+use tokio::task::{spawn_local, yield_now};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::arrivals::{Action, Arrival, ArrivalSampler, list_thread_cells};
+use crate::ledger::{Ledger, Violation};
+use crate::recorder::{Measurements, Recorder};
+use crate::{Failure, Phase, Target, Verification, Workload};
+
+/// Bounds the generator's memory. A message beyond it is not sent, and counts as an error.
+const MAX_OUTSTANDING_MESSAGES: usize = 200_000;
+const BACKLOG_ERROR_CODE: &str = "generator_backlog";
+/// A generator that is behind its schedule lets the message tasks run after this many arrivals.
+const MAX_ARRIVALS_PER_YIELD: usize = 256;
+/// How long an unknown outcome, a creation or a final read is retried.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(crate) struct Worker<T> {
+    target: T,
+    cell_numbers: Vec<u64>,
+    setup_concurrency: usize,
+    ledgers: Vec<RefCell<Ledger>>,
+    /// The violations found while traffic runs.
+    verification: RefCell<Verification>,
+}
+
+/// A message that has been counted as sent. Its phase lasts until every one has been dropped.
+struct TimedMessage {
+    recorder: Rc<RefCell<Recorder>>,
+    cell_index: usize,
+    scheduled_time: Instant,
+}
+
+impl TimedMessage {
+    fn record_answer(&self, error_code: Option<&'static str>) {
+        let Self { recorder, cell_index, scheduled_time } = self;
+        recorder.borrow_mut().record_answer(
+            Instant::now(),
+            *cell_index,
+            *scheduled_time,
+            error_code,
+        );
+    }
+
+    fn record_result<V>(&self, result: &Result<V, Failure>) {
+        self.record_answer(result.as_ref().err().map(|failure| failure.code));
+    }
+}
+
+impl<T: Target> Worker<T> {
+    pub fn new(target: T, workload: &Workload, thread_index: usize) -> Self {
+        let cell_numbers: Vec<_> = list_thread_cells(workload, thread_index).collect();
+        Self {
+            target,
+            ledgers: cell_numbers.iter().map(|_| RefCell::default()).collect(),
+            cell_numbers,
+            setup_concurrency: workload.setup_concurrency,
+            verification: RefCell::default(),
+        }
+    }
+
+    pub async fn create_cells(&self, created_count: &AtomicU64) -> Result<()> {
+        let cells = stream::iter(self.cell_numbers.iter().zip(&self.ledgers)).map(Ok);
+        let create_cell = async |(&cell_number, ledger): (&u64, &RefCell<Ledger>)| {
+            let deadline = Instant::now() + RETRY_TIMEOUT;
+            let result =
+                retry_until(deadline, async || self.target.create_cell(cell_number).await).await;
+            ledger.replace(Ledger::new(
+                result.with_context(|| format!("cannot create cell {cell_number}"))?,
+            ));
+            created_count.fetch_add(1, Ordering::Relaxed);
+            Ok(())
+        };
+        cells.try_for_each_concurrent(self.setup_concurrency, create_cell).await
+    }
+
+    /// Sends traffic from `start_time`, and waits for every answer and every resolution.
+    pub async fn run_phase(
+        self: &Rc<Self>,
+        sampler: &mut ArrivalSampler,
+        phase: Phase,
+        start_time: Instant,
+    ) -> Measurements {
+        let initial_statistics = self.target.list_statistics();
+        let recorder = Recorder::new(phase, start_time + phase.warm_up, self.cell_numbers.len());
+        let recorder = Rc::new(RefCell::new(recorder));
+        let arrivals = sampler.generate_arrivals(phase.rate, phase.warm_up + phase.duration);
+        for (index, Arrival { offset, cell_index, action }) in arrivals.enumerate() {
+            let scheduled_time = start_time + offset;
+            if scheduled_time > Instant::now() {
+                sleep_until(scheduled_time).await;
+            } else if index % MAX_ARRIVALS_PER_YIELD == 0 {
+                yield_now().await;
+            }
+            recorder.borrow_mut().record_send(Instant::now(), cell_index, scheduled_time);
+            let message = TimedMessage { recorder: recorder.clone(), cell_index, scheduled_time };
+            self.spawn_message(message, action);
+        }
+        while Rc::strong_count(&recorder) > 1 {
+            sleep(DRAIN_POLL_INTERVAL).await;
+        }
+        let mut measurements =
+            recorder.borrow_mut().take_measurements(Instant::now(), &self.cell_numbers);
+        for ((name, count), (_, initial_count)) in
+            self.target.list_statistics().into_iter().zip(initial_statistics)
+        {
+            measurements.target_statistics.insert(name, count - initial_count);
+        }
+        measurements
+    }
+
+    /// Reads every counter. Stops early if no read succeeds for `RETRY_TIMEOUT`.
+    pub async fn verify_counters(&self) -> Verification {
+        let deadline = std::cell::Cell::new(Instant::now() + RETRY_TIMEOUT);
+        let verify_cell = async |(cell_index, &cell_number): (usize, &u64)| {
+            let read_counter = async || self.target.read_counter(cell_number).await;
+            let value = retry_until(deadline.get(), read_counter)
+                .await
+                .map_err(|failure| format!("cell {cell_number} is unreadable: {failure}"))?;
+            deadline.set(Instant::now() + RETRY_TIMEOUT);
+            let mut ledger = self.borrow_ledger(cell_index);
+            let lower_bound = ledger.get_lower_bound();
+            self.record_check(cell_index, ledger.check_value("the final read", value, lower_bound));
+            Ok(())
+        };
+        let cells =
+            self.cell_numbers.iter().enumerate().take_while(|_| Instant::now() < deadline.get());
+        let results: Vec<_> = stream::iter(cells)
+            .map(verify_cell)
+            .buffer_unordered(self.setup_concurrency)
+            .collect()
+            .await;
+        let mut verification = self.verification.borrow().clone();
+        self.ledgers.iter().for_each(|ledger| verification.add_ledger(&ledger.borrow()));
+        verification.unreadable_cell_count =
+            verification.cell_count - results.iter().flatten().count() as u64;
+        results
+            .into_iter()
+            .filter_map(Result::err)
+            .for_each(|problem| verification.add_problem(problem));
+        verification
+    }
+
+    fn spawn_message(self: &Rc<Self>, message: TimedMessage, action: Action) {
+        if Rc::strong_count(&message.recorder) > MAX_OUTSTANDING_MESSAGES {
+            return message.record_answer(Some(BACKLOG_ERROR_CODE));
+        }
+        match action {
+            Action::Read => spawn_local(self.clone().run_read(message)),
+            Action::Write { sender_index, is_duplicated } => {
+                spawn_local(self.clone().run_write(message, sender_index, is_duplicated))
+            }
+        };
+    }
+
+    async fn run_read(self: Rc<Self>, message: TimedMessage) {
+        let cell_index = message.cell_index;
+        let lower_bound = self.borrow_ledger(cell_index).get_lower_bound();
+        let result = self.target.read_counter(self.cell_numbers[cell_index]).await;
+        message.record_result(&result);
+        if let Ok(value) = result {
+            self.record_check(
+                cell_index,
+                self.borrow_ledger(cell_index).check_value("a read", value, lower_bound),
+            );
+        }
+    }
+
+    async fn run_write(
+        self: Rc<Self>,
+        message: TimedMessage,
+        sender_index: usize,
+        is_duplicated: bool,
+    ) {
+        let cell_index = message.cell_index;
+        let mut write =
+            match self.target.prepare_write(self.cell_numbers[cell_index], sender_index).await {
+                Ok(write) => write,
+                Err(failure) => return message.record_answer(Some(failure.code)),
+            };
+        let lower_bound = self.borrow_ledger(cell_index).start_write();
+        let mut result = self.target.send_write(&mut write).await;
+        message.record_result(&result);
+        if is_outcome_unknown(&result) {
+            let deadline = Instant::now() + RETRY_TIMEOUT;
+            result = retry_until(deadline, async || self.target.send_write(&mut write).await).await;
+            if result.is_ok() {
+                message.recorder.borrow_mut().end_outage(Instant::now(), cell_index);
+            }
+        }
+        let value = match result {
+            Ok(value) => value,
+            Err(_) if is_outcome_unknown(&result) => return,
+            Err(_) => return self.borrow_ledger(cell_index).cancel_write(),
+        };
+        self.record_check(
+            cell_index,
+            self.borrow_ledger(cell_index).acknowledge_write(value, lower_bound),
+        );
+        if is_duplicated
+            && let (Some(value), Ok(Some(duplicate_value))) =
+                (value, self.target.send_write(&mut write).await)
+            && duplicate_value != value
+        {
+            self.record_check(
+                cell_index,
+                Err(format!("a duplicate returned {duplicate_value}, expected {value}")),
+            );
+        }
+    }
+
+    fn borrow_ledger(&self, cell_index: usize) -> RefMut<'_, Ledger> {
+        self.ledgers[cell_index].borrow_mut()
+    }
+
+    fn record_check(&self, cell_index: usize, result: Result<(), Violation>) {
+        if let Err(violation) = result {
+            let mut verification = self.verification.borrow_mut();
+            verification.violation_count += 1;
+            verification
+                .add_problem(format!("cell {}: {violation}", self.cell_numbers[cell_index]));
+        }
+    }
+}
+
+fn is_outcome_unknown<V>(result: &Result<V, Failure>) -> bool {
+    matches!(result, Err(Failure { is_outcome_unknown: true, .. }))
+}
+
+/// Repeats `operation` until it succeeds, fails permanently, or fails after `deadline`.
+async fn retry_until<V>(
+    deadline: Instant,
+    mut operation: impl AsyncFnMut() -> Result<V, Failure>,
+) -> Result<V, Failure> {
+    loop {
+        match operation().await {
+            Err(failure) if failure.is_transient && Instant::now() < deadline => {
+                sleep(RETRY_DELAY).await
+            }
+            result => return result,
+        }
+    }
+}
