@@ -91,6 +91,11 @@ impl Client {
         parse_json(&self.send_request(Method::DELETE, &path, Bytes::new(), add_headers).await?)
     }
 
+    /// Sends `GET path`, and returns the response body.
+    pub async fn get_bytes(&self, path: &str) -> Result<Bytes, ClientError> {
+        self.send_request(Method::GET, path, Bytes::new(), |request| request).await
+    }
+
     /// Sends `GET path`, and parses the response as JSON.
     pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
         self.send_bytes(Method::GET, path, Bytes::new()).await

@@ -113,6 +113,14 @@ impl Client {
         self.send_message_within(message, self.timeout).await
     }
 
+    /// Sends `message` once, to one node, and returns that attempt's result. Only the node enforces
+    /// the timeout, so a test can observe whether it does. Applications use [`Self::send_message`].
+    pub async fn send_single_attempt(&self, message: &mut Message) -> Result<Reply, ClientError> {
+        let node = self.dispatcher.router.select_node(None, |_| true);
+        let node = node.expect("a client has at least one node");
+        node.send_cell_request(message.build_request()?.0, self.timeout).await
+    }
+
     /// Returns the committed version of `cell`, or 0 if it does not exist.
     pub async fn get_version(&self, cell: &CellName) -> Result<Version, ClientError> {
         let request = CellRequest { cell, call: None };
