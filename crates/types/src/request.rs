@@ -55,7 +55,7 @@ pub enum Operation {
     /// Replaces the whole value and moves the version into `generation`. Does nothing if the
     /// version is already in that generation or a later one.
     Import { generation: u64, value: Bytes },
-    /// On a directory cell: inserts `name` if absent. Returns the stored [`Config`].
+    /// On a directory cell: inserts `name` if absent, then acts as `Lookup`.
     Register { name: CellName, config: Config },
     /// On a directory cell: returns `Option<Config>`.
     Lookup { name: CellName },

@@ -96,7 +96,10 @@ pub enum Section {
     Logs,
 }
 
-const SECTION_COUNT: usize = Section::Logs as usize + 1;
+impl Section {
+    pub const ALL: [Self; 8] = [Self::State, Self::Metadata, Self::Senders, Self::Timers, Self::Outbox, Self::Events, Self::LatestEvents, Self::Logs];
+}
+
 /// The B-tree slot and the two allocation headers of one entry.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 /// The first B-tree node of a table.
@@ -104,7 +107,7 @@ const TABLE_OVERHEAD_BYTES: usize = 640;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Value {
-    tables: [Table; SECTION_COUNT],
+    tables: [Table; Section::ALL.len()],
 }
 
 impl Value {

@@ -1,0 +1,80 @@
+//! Directory cells, which agree once on the first config of every other cell.
+//!
+//! # Invariant
+//!
+//! An entry never changes. Otherwise two sides of a partition could each start the same cell.
+
+use std::ops::Bound;
+
+use cellswarm_types::codec::encode;
+use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{CellError, CellId, CellName, Config, ErrorCode, Section, Value};
+
+use super::{Transaction, decode_entry};
+
+/// Keeps a directory cell small enough to transfer in one message.
+const MAX_DIRECTORY_BYTES: usize = 4 << 20;
+
+type DirectoryEntry = (CellName, Config);
+
+fn get_key(cell: CellId) -> [u8; 8] {
+    cell.0.to_be_bytes()
+}
+
+/// Adds `name` to the `value` of a directory cell that is being recovered, unless it is present.
+/// `config` may be of any epoch: only one of epoch 0 is ever used to create the cell.
+pub fn insert_directory_entry(value: &mut Value, name: &CellName, config: &Config) {
+    let key = get_key(name.id());
+    if value[Section::State].get(&key).is_none() {
+        value[Section::State].set(&key, Some(encode(&(name, config)).into()));
+    }
+}
+
+impl Transaction<'_> {
+    fn get_directory_entry(&self, name: &CellName) -> Option<DirectoryEntry> {
+        self.value[Section::State].get(&get_key(name.id())).map(|entry| decode_entry(entry))
+    }
+
+    pub(super) fn look_up_cell(&self, name: &CellName) -> Option<Config> {
+        self.get_directory_entry(name).filter(|entry| entry.0 == *name).map(|entry| entry.1)
+    }
+
+    /// Inserts `name` if it is absent, and returns the stored config.
+    pub(super) fn register_cell(
+        &mut self,
+        name: &CellName,
+        config: &Config,
+    ) -> Result<Config, CellError> {
+        match self
+            .get_directory_entry(name)
+            .filter(|_| !is_mutation_active("overwrite_directory_entry"))
+        {
+            Some((stored_name, stored_config)) if stored_name == *name => Ok(stored_config),
+            Some((stored_name, _)) => Err(create_collision_error(name, &stored_name)),
+            None if self.value[Section::State].byte_count() >= MAX_DIRECTORY_BYTES => {
+                Err(ErrorCode::TooLarge.with_message(format!(
+                    "cell {name} was not created: {} has reached {MAX_DIRECTORY_BYTES} bytes",
+                    self.name
+                )))
+            }
+            None => {
+                self.enqueue_activation(name)?;
+                self.put_encoded(Section::State, &get_key(name.id()), &(name, config));
+                Ok(config.clone())
+            }
+        }
+    }
+
+    pub(super) fn list_cells(&self, after: Option<CellId>, limit: u32) -> Vec<CellName> {
+        let after = after.map(get_key);
+        let start = after.as_ref().map_or(Bound::Unbounded, |key| Bound::Excluded(&key[..]));
+        let entries = self.value[Section::State].iter_from(start).take(limit as usize);
+        entries.map(|(_, entry)| decode_entry::<DirectoryEntry>(entry).0).collect()
+    }
+}
+
+pub(super) fn create_collision_error(name: &CellName, existing_name: &CellName) -> CellError {
+    ErrorCode::InvalidRequest.with_message(format!(
+        "cell name {name} has the same 64-bit hash as the existing cell {existing_name}; choose another name"
+    ))
+}

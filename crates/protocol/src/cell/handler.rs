@@ -1,0 +1,65 @@
+//! Prepares a handler's run, and applies all of its effects or none.
+
+use bytes::Bytes;
+use cellswarm_types::{CellError, DeploymentNumber, Invocation, RunOutcome, Section};
+
+use super::{MetadataKey, Transaction};
+
+/// Error messages are stored in replies and events, so they are truncated to this length.
+const MAX_ERROR_MESSAGE_BYTES: usize = 2048;
+
+impl Transaction<'_> {
+    /// The caller sets `run_id` and `random_seed`.
+    pub(super) fn create_invocation(
+        &self,
+        method: &str,
+        payload: &Bytes,
+        is_read_only: bool,
+        min_deployment: DeploymentNumber,
+    ) -> Invocation {
+        Invocation {
+            run_id: 0,
+            cell: self.name.clone(),
+            method: method.to_owned(),
+            payload: payload.clone(),
+            state: self.value[Section::State].clone(),
+            is_read_only,
+            min_deployment: min_deployment.max(self.get_metadata(MetadataKey::Deployment)),
+            state_deployment: self.get_metadata(MetadataKey::StateDeployment),
+            time: self.time,
+            random_seed: 0,
+        }
+    }
+
+    /// Returns the handler's reply.
+    pub(super) fn apply_outcome(
+        &mut self,
+        outcome: RunOutcome,
+        is_read_only: bool,
+    ) -> Result<Bytes, CellError> {
+        // A read or a failure also shows a deployment to the client, so the cell may not go back.
+        if outcome.deployment > self.get_metadata(MetadataKey::Deployment) {
+            self.set_metadata(MetadataKey::Deployment, outcome.deployment);
+        }
+        outcome.log_lines.into_iter().for_each(|line| self.append_log_line(line));
+        let effects = outcome.result.map_err(|mut error| {
+            error.message.truncate(error.message.floor_char_boundary(MAX_ERROR_MESSAGE_BYTES));
+            error
+        })?;
+        if is_read_only {
+            return Ok(effects.reply);
+        }
+        self.check_outbox_capacity(&effects.sends)?;
+        self.check_timer_capacity(&effects.timers)?;
+
+        self.set_metadata(MetadataKey::StateDeployment, outcome.deployment);
+        if effects.has_read_time || !effects.timers.is_empty() {
+            self.set_metadata(MetadataKey::Time, self.time);
+        }
+        effects.writes.into_iter().for_each(|(key, entry)| self.set(Section::State, &key, entry));
+        effects.events.into_iter().for_each(|(name, payload)| self.publish_event(name, payload));
+        effects.sends.into_iter().for_each(|send| self.enqueue_send(send));
+        effects.timers.into_iter().for_each(|(name, setting)| self.set_timer(&name, setting));
+        Ok(effects.reply)
+    }
+}

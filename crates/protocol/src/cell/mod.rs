@@ -1,0 +1,125 @@
+//! What a cell's value means: how each operation reads and changes its sections.
+//!
+//! This module knows nothing of ballots or messages. The host gives it a [`Transaction`], and
+//! withholds the result until the transaction's version is committed.
+
+mod deduplication;
+pub(crate) mod directory;
+mod events;
+mod handler;
+mod operations;
+pub(crate) mod outbox;
+pub(crate) mod timers;
+mod validation;
+
+use bytes::Bytes;
+use cellswarm_types::codec::{decode, encode};
+use cellswarm_types::{CellName, DeltaBuilder, RecordHeader, Section, SwarmTime, Value, Version};
+pub(crate) use operations::{Answer, Step};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// The keys of [`Section::Metadata`]. The discriminants are stored.
+#[derive(Clone, Copy)]
+enum MetadataKey {
+    /// The latest deployment that has run.
+    Deployment = 0,
+    /// The deployment that last wrote the state.
+    StateDeployment = 1,
+    /// The latest swarm time that a handler has observed.
+    Time = 2,
+    NextSendSequence = 3,
+    EvictableSenderCount = 4,
+    EvictedThrough = 5,
+    LastDroppedEvent = 6,
+    LastDroppedLog = 7,
+}
+
+/// Decodes an entry of a section that only this module writes.
+fn decode_entry<'a, T: Deserialize<'a>>(entry: &'a [u8]) -> T {
+    decode(entry)
+        .expect("entries are written or validated by this module, and protected by checksums")
+}
+
+/// One atomic step of a cell. It creates a version if it changes anything.
+pub(crate) struct Transaction<'a> {
+    header: &'a RecordHeader,
+    name: &'a CellName,
+    value: &'a mut Value,
+    changes: &'a mut DeltaBuilder,
+    base_version: Version,
+    new_version: Version,
+    time: SwarmTime,
+    is_changed: bool,
+    has_published: bool,
+}
+
+impl<'a> Transaction<'a> {
+    pub fn new(
+        header: &'a RecordHeader,
+        value: &'a mut Value,
+        changes: &'a mut DeltaBuilder,
+        version: Version,
+        time: SwarmTime,
+    ) -> Self {
+        let mut transaction = Self {
+            header,
+            name: &header.name,
+            value,
+            changes,
+            base_version: version,
+            new_version: version + 1,
+            time,
+            is_changed: false,
+            has_published: false,
+        };
+        transaction.time = time.max(transaction.get_metadata(MetadataKey::Time));
+        transaction
+    }
+
+    /// The cell's version after this transaction.
+    pub fn version(&self) -> Version {
+        if self.is_changed { self.new_version } else { self.base_version }
+    }
+
+    /// The swarm time, raised to the latest that the cell has observed.
+    pub fn time(&self) -> SwarmTime {
+        self.time
+    }
+
+    /// True if the transaction added an event or a log line.
+    pub fn has_published(&self) -> bool {
+        self.has_published
+    }
+
+    fn set(&mut self, section: Section, key: &[u8], entry: Option<Bytes>) {
+        self.changes.set(self.value, section, key, entry);
+        self.is_changed = true;
+    }
+
+    fn put_encoded(&mut self, section: Section, key: &[u8], entry: &impl Serialize) {
+        self.set(section, key, Some(encode(entry).into_boxed_slice().into()));
+    }
+
+    fn clear_section(&mut self, section: Section) {
+        for (key, _) in self.value[section].clone().iter() {
+            self.set(section, key, None);
+        }
+    }
+
+    fn get_metadata<T: DeserializeOwned + Default>(&self, key: MetadataKey) -> T {
+        self.value[Section::Metadata]
+            .get(&[key as u8])
+            .map_or_else(T::default, |entry| decode_entry(entry))
+    }
+
+    fn set_metadata<T: DeserializeOwned + Serialize + Default + PartialEq>(
+        &mut self,
+        key: MetadataKey,
+        entry: T,
+    ) {
+        if self.get_metadata::<T>(key) != entry {
+            self.put_encoded(Section::Metadata, &[key as u8], &entry);
+        }
+    }
+}

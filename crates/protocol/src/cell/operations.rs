@@ -1,0 +1,237 @@
+//! Executes each [`Operation`] against a cell's value.
+
+use std::ops::Bound;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellswarm_types::codec::encode;
+use cellswarm_types::{
+    CellDescription, CellError, CellResult, ErrorCode, Invocation, KeyState, Operation, ReplicaId,
+    Request, Response, RunOutcome, Section, StatePage, Version, get_generation,
+    get_generation_start,
+};
+use serde::Serialize;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::deduplication::PayloadHash;
+use super::directory::create_collision_error;
+use super::timers::list_timers;
+use super::validation::decode_untrusted_value;
+use super::{MetadataKey, Transaction};
+
+/// The state limit for `Transact`. The engine enforces the limit for handlers.
+const MAX_SYSTEM_STATE_BYTES: usize = (2 << 20) + (64 << 10);
+
+pub(crate) struct Answer {
+    pub version: Version,
+    pub is_duplicate: bool,
+    pub result: Result<Bytes, CellError>,
+}
+
+impl Answer {
+    pub fn into_result(self, host: ReplicaId) -> CellResult {
+        let Self { version, is_duplicate, result } = self;
+        result
+            .map(|body| Response { version, host, is_duplicate, body })
+            .map_err(|error| CellError { is_duplicate, ..error })
+    }
+}
+
+/// What the caller of [`Transaction::start_request`] must do next.
+pub(crate) enum Step {
+    Answer(Answer),
+    /// Run the handler, then call [`Transaction::finish_request`] before any other change.
+    Run(Invocation),
+    /// Start the request again when the cell publishes, or after the duration.
+    AwaitEvents(Duration),
+    /// Drop the request, whose predecessor has not arrived.
+    AwaitPredecessor,
+}
+
+fn hash_operation(operation: &Operation) -> PayloadHash {
+    let hash = match operation {
+        Operation::Call { method, payload, .. } => {
+            xxh3_64_with_seed(payload, xxh3_64(method.as_bytes()))
+        }
+        _ => xxh3_64(&encode(operation)),
+    };
+    (hash as u32).to_le_bytes()
+}
+
+fn encode_body(body: impl Serialize) -> Bytes {
+    encode(&body).into()
+}
+
+impl Transaction<'_> {
+    /// `age` is the time since the request reached this node.
+    pub fn start_request(
+        &mut self,
+        request: &Request,
+        predecessor: Option<u64>,
+        age: Duration,
+    ) -> Step {
+        if request.cell != *self.name {
+            return Step::Answer(
+                self.create_answer(Err(create_collision_error(&request.cell, self.name))),
+            );
+        }
+        if let Some(id) = &request.message_id {
+            if let Some(answer) = self.check_message(id, hash_operation(&request.operation)) {
+                return Step::Answer(answer);
+            }
+            if predecessor.is_some_and(|sequence| !self.is_sequence_settled(id, sequence)) {
+                return Step::AwaitPredecessor;
+            }
+        }
+        let result = match &request.operation {
+            Operation::Call { method, payload, is_read_only, min_deployment } => {
+                return Step::Run(self.create_invocation(
+                    method,
+                    payload,
+                    *is_read_only,
+                    *min_deployment,
+                ));
+            }
+            Operation::ReadEvents { stream, after, wait_ms } => {
+                let page = self.read_events(*stream, *after);
+                let wait = Duration::from_millis((*wait_ms).into()).saturating_sub(age);
+                if after.is_some() && page.events.is_empty() && !page.has_gap && !wait.is_zero() {
+                    return Step::AwaitEvents(wait);
+                }
+                Ok(encode_body(page))
+            }
+            Operation::GetVersion => Ok(Bytes::new()),
+            Operation::Inspect => Ok(encode_body(self.describe_cell())),
+            Operation::Scan { prefix, after, max_bytes } => {
+                Ok(encode_body(self.scan_state(prefix, after.as_deref(), *max_bytes as usize)))
+            }
+            Operation::Transact { conditions, writes } => {
+                self.write_state(conditions, writes).map(|()| Bytes::new())
+            }
+            Operation::Delete => {
+                self.delete_cell();
+                Ok(Bytes::new())
+            }
+            Operation::Export => Ok(self.value.encode()),
+            Operation::Import { generation, value } => {
+                self.import_value(*generation, value).map(|()| Bytes::new())
+            }
+            _ if !self.name.is_directory() => Err(ErrorCode::InvalidRequest
+                .with_message(format!("cell {} is not a directory cell", self.name))),
+            Operation::Register { name, config } => {
+                self.register_cell(name, config).map(Some).map(encode_body)
+            }
+            Operation::Lookup { name } => Ok(encode_body(self.look_up_cell(name))),
+            Operation::ListCells { after, limit } => {
+                Ok(encode_body(self.list_cells(*after, *limit)))
+            }
+        };
+        Step::Answer(self.record_result(request, result))
+    }
+
+    pub fn finish_request(&mut self, request: &Request, outcome: RunOutcome) -> Answer {
+        let is_read_only = matches!(request.operation, Operation::Call { is_read_only: true, .. });
+        let result = self.apply_outcome(outcome, is_read_only);
+        self.record_result(request, result)
+    }
+
+    pub(super) fn create_answer(&self, result: Result<Bytes, CellError>) -> Answer {
+        Answer { version: self.version(), is_duplicate: false, result }
+    }
+
+    fn record_result(&mut self, request: &Request, result: Result<Bytes, CellError>) -> Answer {
+        if let Some(id) = &request.message_id {
+            self.record_message(id, hash_operation(&request.operation), &result);
+        }
+        self.create_answer(result)
+    }
+
+    fn describe_cell(&self) -> CellDescription {
+        let (state, senders) = (&self.value[Section::State], &self.value[Section::Senders]);
+        CellDescription {
+            config: self.header.config.clone(),
+            ballot_round: self.header.promised.round,
+            deployment: self.get_metadata(MetadataKey::Deployment),
+            key_count: state.len() as u64,
+            state_bytes: state.byte_count() as u64,
+            sender_count: senders.len() as u64,
+            sender_bytes: senders.byte_count() as u64,
+            outbox_count: self.value[Section::Outbox].len() as u64,
+            time: self.time,
+            timers: list_timers(self.value).collect(),
+        }
+    }
+
+    fn scan_state(&self, prefix: &[u8], after: Option<&[u8]>, max_bytes: usize) -> StatePage {
+        let start =
+            after.filter(|&after| after >= prefix).map_or(Bound::Included(prefix), Bound::Excluded);
+        let (mut page, mut byte_count) = (StatePage::default(), 0);
+        for (key, entry) in self.value[Section::State]
+            .iter_from(start)
+            .take_while(|(key, _)| key.starts_with(prefix))
+        {
+            if byte_count >= max_bytes && !page.entries.is_empty() {
+                page.has_more = true;
+                break;
+            }
+            byte_count += key.len() + entry.len();
+            page.entries.push((key.clone(), entry.clone()));
+        }
+        page
+    }
+
+    fn write_state(
+        &mut self,
+        conditions: &[KeyState],
+        writes: &[KeyState],
+    ) -> Result<(), CellError> {
+        let mut state = self.value[Section::State].clone();
+        if let Some((key, _)) =
+            conditions.iter().find(|(key, expected)| state.get(key) != expected.as_ref())
+        {
+            return Err(ErrorCode::Conflict.with_message(format!(
+                "key \"{}\" of cell {} does not have the expected value",
+                key.escape_ascii(),
+                self.name
+            )));
+        }
+        for (key, entry) in writes {
+            state.set(key, entry.clone());
+        }
+        if state.byte_count() > MAX_SYSTEM_STATE_BYTES {
+            return Err(ErrorCode::StateTooLarge.with_message(format!(
+                "state of cell {} would be {} bytes, above the limit of {MAX_SYSTEM_STATE_BYTES}; nothing was changed",
+                self.name,
+                state.byte_count()
+            )));
+        }
+        writes.iter().for_each(|(key, entry)| self.set(Section::State, key, entry.clone()));
+        Ok(())
+    }
+
+    fn delete_cell(&mut self) {
+        self.clear_section(Section::State);
+        self.clear_section(Section::Timers);
+        self.clear_events();
+        self.set_metadata(MetadataKey::StateDeployment, 0u32);
+    }
+
+    fn import_value(&mut self, generation: u64, encoded_value: &[u8]) -> Result<(), CellError> {
+        if get_generation(self.base_version) >= generation {
+            return Ok(());
+        }
+        let imported = decode_untrusted_value(encoded_value, get_generation_start(generation))
+            .map_err(|error| {
+                ErrorCode::InvalidRequest
+                    .with_message(format!("cannot import cell {}: {error}", self.name))
+            })?;
+        for section in Section::ALL {
+            self.clear_section(section);
+            imported[section]
+                .iter()
+                .for_each(|(key, entry)| self.set(section, key, Some(entry.clone())));
+        }
+        (self.new_version, self.is_changed) = (get_generation_start(generation), true);
+        Ok(())
+    }
+}

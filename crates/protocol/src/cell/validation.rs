@@ -1,0 +1,50 @@
+//! Checks a value from outside the swarm, so that no later operation fails to decode its entries.
+
+use cellswarm_types::codec::{DecodeError, decode};
+use cellswarm_types::{Event, FencingToken, Section, Timer, Value, Version};
+
+use super::MetadataKey;
+use super::deduplication::SenderEntry;
+use super::outbox::OutboxEntry;
+
+/// `version` is the version that the value will have.
+pub(super) fn decode_untrusted_value(
+    encoded_value: &[u8],
+    version: Version,
+) -> Result<Value, DecodeError> {
+    let value = Value::decode(encoded_value)?;
+    let is_valid = Section::ALL.into_iter().all(|section| {
+        value[section].iter().all(|(key, entry)| is_valid_entry(section, key, entry, version))
+    });
+    if is_valid { Ok(value) } else { Err(DecodeError("value")) }
+}
+
+fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) -> bool {
+    use MetadataKey::*;
+    let is_any_of = |keys: &[MetadataKey]| keys.iter().any(|&candidate| key == [candidate as u8]);
+    match section {
+        Section::State => true,
+        Section::Metadata if is_any_of(&[Deployment, StateDeployment, EvictableSenderCount]) => {
+            decode::<u32>(entry).is_ok()
+        }
+        Section::Metadata if is_any_of(&[LastDroppedEvent, LastDroppedLog]) => {
+            decode::<FencingToken>(entry).is_ok()
+        }
+        Section::Metadata => decode::<u64>(entry).is_ok(),
+        Section::Senders => decode::<SenderEntry>(entry).is_ok(),
+        Section::Timers => str::from_utf8(key).is_ok() && decode::<Timer>(entry).is_ok(),
+        Section::Outbox => {
+            key.len() == 16
+                && decode::<OutboxEntry>(entry).is_ok_and(|send| send.version <= version)
+        }
+        Section::Events | Section::LatestEvents | Section::Logs => decode::<Event>(entry)
+            .is_ok_and(|event| {
+                event.token.version <= version
+                    && if section == Section::LatestEvents {
+                        key == event.name.as_bytes()
+                    } else {
+                        key == super::events::get_key(event.token)
+                    }
+            }),
+    }
+}

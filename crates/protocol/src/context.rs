@@ -1,0 +1,216 @@
+//! The node-wide state and services that the ingress and every replica use.
+//!
+//! # Invariant
+//!
+//! A message passed to [`Context::send_after_sync`] leaves only after its log position is synced,
+//! so no driver can send a vote before the record that backs it.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
+
+use cellswarm_types::codec::encode_into;
+use cellswarm_types::{
+    CellId, Invocation, LogPosition, PeerStatus, Priority, ReplicaId, RunStatus, Timestamp,
+};
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::delivery::DeliveryRegistry;
+use crate::ingress::Submission;
+use crate::message::{Message, get_cell_transfer_key};
+use crate::peer_monitor::PeerMonitor;
+use crate::{Environment, Settings, Statistics};
+
+/// The delay before a run that the engine did not take is offered again.
+pub(crate) const ENGINE_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// A larger encoding buffer is released after use.
+const MAX_RETAINED_BUFFER_BYTES: usize = 16 << 10;
+
+/// Keys in order of their due time. An entry cannot be cancelled, so its consumer must tolerate
+/// entries that are no longer relevant.
+pub(crate) struct Schedule<K>(BinaryHeap<Reverse<(Timestamp, K)>>);
+
+impl<K: Ord> Default for Schedule<K> {
+    fn default() -> Self {
+        Self(BinaryHeap::new())
+    }
+}
+
+impl<K: Ord> Schedule<K> {
+    pub fn insert(&mut self, time: Timestamp, key: K) {
+        self.0.push(Reverse((time, key)));
+    }
+
+    pub fn get_next_time(&self) -> Option<Timestamp> {
+        self.0.peek().map(|Reverse((time, _))| *time)
+    }
+
+    /// Removes the earliest entries for as long as `is_obsolete` holds for them.
+    pub fn discard_leading(&mut self, is_obsolete: impl Fn(&K) -> bool) {
+        while self.0.peek().is_some_and(|Reverse((_, key))| is_obsolete(key)) {
+            self.0.pop();
+        }
+    }
+
+    pub fn pop_due(&mut self, now: Timestamp) -> Option<(Timestamp, K)> {
+        if self.get_next_time()? > now {
+            return None;
+        }
+        self.0.pop().map(|Reverse(entry)| entry)
+    }
+}
+
+/// The receiver of a deferred run's outcome.
+#[derive(Clone, Copy)]
+pub(crate) enum RunOwner {
+    Host(CellId),
+    /// The counter of a read-only call to a cell that does not exist.
+    Ingress(u64),
+}
+
+#[derive(Default)]
+pub(crate) struct NodeState {
+    pub peers: PeerMonitor,
+    pub deliveries: DeliveryRegistry,
+    pub statistics: Statistics,
+    /// Messages from this node to itself.
+    pub local_messages: VecDeque<Message>,
+    /// Requests that this node's cells and ingress make.
+    pub submissions: VecDeque<Submission>,
+    /// The cells to poll before the current `advance` returns.
+    pub ready_cells: VecDeque<CellId>,
+    pub cell_schedule: Schedule<CellId>,
+    pub deferred_runs: FxHashMap<u64, RunOwner>,
+    /// The cells that may have a value in memory, in eviction order.
+    pub resident_cells: VecDeque<CellId>,
+    synced_position: LogPosition,
+    awaiting_sync: VecDeque<(LogPosition, ReplicaId, Message)>,
+    last_id: u64,
+    buffer: Vec<u8>,
+}
+
+pub(crate) struct Context<'a> {
+    pub environment: &'a mut dyn Environment,
+    pub settings: &'a Settings,
+    pub node: &'a mut NodeState,
+    pub now: Timestamp,
+}
+
+impl Context<'_> {
+    pub fn local_replica(&self) -> ReplicaId {
+        self.settings.replica
+    }
+
+    /// Returns a number that no earlier call has returned since the node started.
+    pub fn allocate_id(&mut self) -> u64 {
+        self.node.last_id += 1;
+        self.node.last_id
+    }
+
+    pub fn draw_random(&mut self) -> u64 {
+        xxh3_64_with_seed(&self.allocate_id().to_le_bytes(), self.settings.seed)
+    }
+
+    pub fn send(&mut self, peer: ReplicaId, message: Message) {
+        if peer == self.local_replica() {
+            return self.node.local_messages.push_back(message);
+        }
+        let buffer = &mut self.node.buffer;
+        encode_into(&message, buffer);
+        self.environment.send_message(
+            peer,
+            message.get_priority(),
+            message.get_transfer_key(),
+            buffer,
+        );
+        buffer.clear();
+        buffer.shrink_to(MAX_RETAINED_BUFFER_BYTES);
+    }
+
+    pub fn send_after_sync(&mut self, position: LogPosition, peer: ReplicaId, message: Message) {
+        if position <= self.node.synced_position {
+            self.send(peer, message);
+        } else {
+            self.node.awaiting_sync.push_back((position, peer, message));
+        }
+    }
+
+    pub fn handle_sync(&mut self, position: LogPosition) {
+        self.node.synced_position = self.node.synced_position.max(position);
+        while let Some((_, peer, message)) =
+            self.node.awaiting_sync.pop_front_if(|entry| entry.0 <= position)
+        {
+            self.send(peer, message);
+        }
+    }
+
+    /// True while a multi-packet message about `cell` is on its way to `peer`. Urgent traffic
+    /// does not wait for a background transfer, so `is_urgent` ignores those.
+    pub fn is_transferring(&self, peer: ReplicaId, cell: CellId, is_urgent: bool) -> bool {
+        let is_pending = |priority| {
+            self.environment.is_transfer_pending(peer, get_cell_transfer_key(cell, priority))
+        };
+        is_pending(Priority::Live) || (!is_urgent && is_pending(Priority::Background))
+    }
+
+    /// Pings `peer`, unless it has just answered or just been pinged.
+    pub fn probe_peer(&mut self, peer: ReplicaId) {
+        let had_failed = self.has_failed(peer);
+        if peer != self.local_replica() && self.node.peers.start_probe(peer, self.now) {
+            self.send(peer, Message::Ping);
+            if !had_failed && self.has_failed(peer) {
+                self.environment.report_unresponsive(peer);
+            }
+        }
+    }
+
+    /// Pings `peer` if that is needed to keep [`Self::can_vote`] up to date.
+    pub fn refresh_vote_ability(&mut self, peer: ReplicaId) {
+        if peer != self.local_replica()
+            && self.is_alive(peer)
+            && self.node.peers.start_health_check(peer, self.now)
+        {
+            self.send(peer, Message::Ping);
+        }
+    }
+
+    pub fn can_vote(&self, peer: ReplicaId) -> bool {
+        peer == self.local_replica()
+            || (self.node.peers.can_vote(peer, self.now) && !self.is_suspected(peer))
+    }
+
+    pub fn is_suspected(&self, peer: ReplicaId) -> bool {
+        self.node.peers.is_suspected(peer, self.now)
+    }
+
+    pub fn has_failed(&self, peer: ReplicaId) -> bool {
+        self.node.peers.has_failed(peer, self.now)
+    }
+
+    pub fn get_status(&self, peer: ReplicaId) -> PeerStatus {
+        self.environment.get_peer_status(peer)
+    }
+
+    pub fn is_alive(&self, peer: ReplicaId) -> bool {
+        peer == self.local_replica() || self.get_status(peer).is_alive()
+    }
+
+    pub fn is_willing_to_host(&self, peer: ReplicaId) -> bool {
+        matches!(self.get_status(peer), PeerStatus::Stable | PeerStatus::Starting)
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.get_status(self.local_replica()) == PeerStatus::Draining
+    }
+
+    /// Gives `invocation` its run ID and random seed, and starts it. Returns the run ID too.
+    pub fn run_handler(&mut self, owner: RunOwner, invocation: Invocation) -> (u64, RunStatus) {
+        let (run_id, random_seed) = (self.allocate_id(), self.draw_random());
+        let status = self.environment.run_handler(Invocation { run_id, random_seed, ..invocation });
+        if matches!(status, RunStatus::Deferred) {
+            self.node.deferred_runs.insert(run_id, owner);
+        }
+        (run_id, status)
+    }
+}

@@ -1,0 +1,144 @@
+//! A request while a replica holds it: admission, relaying and answering.
+//!
+//! # Invariant
+//!
+//! Each copy of a request is in one place at a time, and remembers whether a host has proposed it.
+//! The ingress relies on that to tell "did not take effect" from "outcome unknown".
+
+use std::time::Duration;
+
+use cellswarm_types::{CellError, ErrorCode, Operation, ReplicaId, Request, Timestamp};
+use rustc_hash::FxHashSet;
+
+use crate::context::Context;
+use crate::message::{ForwardedReply, ForwardedRequest, Message, ReplyStatus, RequestNumber};
+
+/// The limits on the requests that one node holds as an ingress, and again as a replica.
+pub(crate) const MAX_NODE_REQUESTS: usize = 8192;
+pub(crate) const MAX_NODE_REQUEST_BYTES: usize = 4 << 20;
+pub(crate) const MAX_CELL_REQUESTS: usize = 4096;
+const MAX_RELAY_COUNT: usize = 3;
+
+/// Returns the length of the variable-size parts of `request`.
+pub(crate) fn get_request_bytes(request: &Request) -> usize {
+    match &request.operation {
+        Operation::Call { payload, .. } => payload.len(),
+        Operation::Import { value, .. } => value.len(),
+        Operation::Transact { conditions, writes } => conditions
+            .iter()
+            .chain(writes)
+            .map(|(key, value)| key.len() + value.as_ref().map_or(0, |value| value.len()))
+            .sum(),
+        _ => 0,
+    }
+}
+
+/// True if `request` may wait at the host for much longer than other requests.
+pub(crate) fn is_subscription(request: &Request) -> bool {
+    matches!(request.operation, Operation::ReadEvents { wait_ms: 1.., .. })
+}
+
+pub(crate) fn create_overload_error(request: &Request) -> CellError {
+    ErrorCode::Overloaded.with_message(format!(
+        "cell {} or its node has more requests than it can serve; retry after a delay",
+        request.cell
+    ))
+}
+
+/// The deliveries that this node's replicas hold, by ingress and request number.
+#[derive(Default)]
+pub(crate) struct DeliveryRegistry {
+    keys: FxHashSet<(ReplicaId, RequestNumber)>,
+    byte_count: usize,
+}
+
+/// Must end through `reply` or `relay`, which release its registry entry.
+pub(crate) struct Delivery {
+    pub forwarded: Box<ForwardedRequest>,
+    pub received_at: Timestamp,
+    sender: ReplicaId,
+    is_registered: bool,
+}
+
+impl Delivery {
+    pub fn new(sender: ReplicaId, forwarded: Box<ForwardedRequest>, now: Timestamp) -> Self {
+        Self { forwarded, received_at: now, sender, is_registered: false }
+    }
+
+    /// Registers the delivery, or answers it if it is a retransmission or there is no capacity.
+    pub fn admit(mut self, context: &mut Context, is_cell_full: bool) -> Option<Self> {
+        let reply_key = self.forwarded.number.get_reply_transfer_key();
+        let is_remote = self.sender != context.local_replica();
+        let registry = &mut context.node.deliveries;
+        let request = &self.forwarded.request;
+        if registry.keys.contains(&self.get_key())
+            || (is_remote && context.environment.is_transfer_pending(self.sender, reply_key))
+        {
+            self.reply(context, ReplyStatus::Pending);
+            return None;
+        }
+        if is_cell_full
+            || registry.keys.len() >= MAX_NODE_REQUESTS
+            || registry.byte_count >= MAX_NODE_REQUEST_BYTES
+            || (context.environment.is_overloaded() && !request.cell.is_system())
+        {
+            let error = create_overload_error(request);
+            self.reply(context, ReplyStatus::Completed(Err(error)));
+            return None;
+        }
+        registry.keys.insert(self.get_key());
+        registry.byte_count += get_request_bytes(request);
+        self.is_registered = true;
+        Some(self)
+    }
+
+    pub fn get_deadline(&self) -> Timestamp {
+        self.received_at + Duration::from_millis(self.forwarded.timeout_ms.into())
+    }
+
+    pub fn is_subscription(&self) -> bool {
+        is_subscription(&self.forwarded.request)
+    }
+
+    /// True if `replica` has already passed this request on, as a relay or as the ingress.
+    pub fn has_visited(&self, replica: ReplicaId) -> bool {
+        self.sender == replica || self.forwarded.return_path.contains(&replica)
+    }
+
+    pub fn reply(self, context: &mut Context, status: ReplyStatus) {
+        self.unregister(context);
+        let ForwardedRequest { number, return_path, proposed_version, .. } = *self.forwarded;
+        let reply = ForwardedReply {
+            number,
+            return_path,
+            was_proposed: proposed_version.is_some(),
+            status,
+        };
+        context.send(self.sender, Message::Reply(reply));
+    }
+
+    pub fn relay(mut self, context: &mut Context, destination: ReplicaId) {
+        if self.forwarded.return_path.len() >= MAX_RELAY_COUNT {
+            return self.reply(context, ReplyStatus::Refused);
+        }
+        let transfer_key = self.forwarded.number.get_request_transfer_key();
+        if context.environment.is_transfer_pending(destination, transfer_key) {
+            return self.reply(context, ReplyStatus::Pending);
+        }
+        self.unregister(context);
+        self.forwarded.timeout_ms = (self.get_deadline() - context.now).as_millis() as u32;
+        self.forwarded.return_path.push(self.sender);
+        context.send(destination, Message::Request(self.forwarded));
+    }
+
+    fn get_key(&self) -> (ReplicaId, RequestNumber) {
+        (self.forwarded.return_path.first().copied().unwrap_or(self.sender), self.forwarded.number)
+    }
+
+    fn unregister(&self, context: &mut Context) {
+        if self.is_registered {
+            context.node.deliveries.keys.remove(&self.get_key());
+            context.node.deliveries.byte_count -= get_request_bytes(&self.forwarded.request);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! What the protocol needs from its driver.
+
+use cellswarm_types::{
+    CellId, CellResult, Engine, LogPosition, LogRecord, PeerStatus, Priority, ReplicaId,
+    ReplicaSet, SwarmTime, Timestamp,
+};
+
+/// Chosen by the caller of [`crate::Protocol::submit_request`], and returned with the result.
+pub type RequestId = u64;
+
+/// The node around the protocol. No method may block or call back into the protocol.
+pub trait Environment: Engine {
+    fn now(&self) -> Timestamp;
+
+    fn get_swarm_time(&self) -> SwarmTime;
+
+    /// Reports a swarm time that a cell has already observed.
+    fn raise_swarm_time(&mut self, time: SwarmTime);
+
+    /// Sends `message`, which may be lost or reordered but is delivered at most once, and only to
+    /// `peer`. `peer` is never the local replica.
+    fn send_message(
+        &mut self,
+        peer: ReplicaId,
+        priority: Priority,
+        transfer_key: u64,
+        message: &[u8],
+    );
+
+    /// True while a multi-packet message with `transfer_key` is queued or unacknowledged.
+    fn is_transfer_pending(&self, peer: ReplicaId, transfer_key: u64) -> bool;
+
+    /// True while new requests should be refused.
+    fn is_overloaded(&self) -> bool;
+
+    /// Appends `record`, which is durable once [`crate::Protocol::handle_sync`] reports the
+    /// returned position.
+    fn append_record(&mut self, record: LogRecord) -> LogPosition;
+
+    /// Asks for a call of [`crate::Protocol::handle_loaded_value`] with the value that results
+    /// from exactly the records appended so far.
+    fn request_value(&mut self, cell: CellId, load_id: u64);
+
+    /// False while the disk is failed, full or stalled. The protocol then neither votes nor hosts.
+    fn is_disk_healthy(&self) -> bool;
+
+    /// Also answers for the local replica.
+    fn get_peer_status(&self, peer: ReplicaId) -> PeerStatus;
+
+    fn list_live_peers(&self) -> Vec<ReplicaId>;
+
+    /// Returns the target of `cell`, which is shorter than the replica count if members are too few.
+    fn select_replicas(&self, cell: CellId) -> ReplicaSet;
+
+    /// Changes whenever the result of `select_replicas` may change.
+    fn get_placement_version(&self) -> u64;
+
+    /// Reports that `peer` does not answer probes.
+    fn report_unresponsive(&mut self, peer: ReplicaId);
+
+    /// Called exactly once for each submitted request, by its deadline.
+    fn complete_request(&mut self, request_id: RequestId, result: CellResult);
+}
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub replica: ReplicaId,
+    pub replica_count: usize,
+    pub directory_count: u32,
+    /// Must differ from that of every earlier start of `replica`, and never decrease.
+    pub boot_count: u64,
+    pub seed: u64,
+    /// The memory budget for the values of hosted cells.
+    pub value_cache_bytes: usize,
+}
+
+impl Settings {
+    pub const DEFAULT_VALUE_CACHE_BYTES: usize = 16 << 20;
+
+    pub fn new(
+        replica: ReplicaId,
+        replica_count: usize,
+        directory_count: u32,
+        boot_count: u64,
+        seed: u64,
+    ) -> Self {
+        let value_cache_bytes = Self::DEFAULT_VALUE_CACHE_BYTES;
+        Self { replica, replica_count, directory_count, boot_count, seed, value_cache_bytes }
+    }
+}

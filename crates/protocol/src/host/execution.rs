@@ -1,0 +1,258 @@
+//! Runs a hosted cell's requests and timers, one at a time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cellswarm_types::{Invocation, RunOutcome, RunStatus, Section, Timestamp};
+
+use super::{Host, PendingWork};
+use crate::cell::timers::{NamedTimer, find_next_timer, get_next_due_time};
+use crate::cell::{Answer, Step, Transaction};
+use crate::context::{Context, ENGINE_RETRY_INTERVAL, RunOwner};
+use crate::delivery::Delivery;
+use crate::message::ReplyStatus;
+use crate::record::Record;
+
+/// A busy cell yields to its neighbours after this many steps.
+const MAX_STEPS_PER_POLL: usize = 64;
+/// Execution waits while more than this is proposed and not committed.
+const MAX_UNCOMMITTED_BYTES: usize = 64 << 10;
+/// A later timer is left to the polls that maintenance causes, so that it cannot pile up entries
+/// in the schedule.
+const MAX_SCHEDULED_DELAY: Duration = Duration::from_secs(10);
+
+pub(super) enum Job {
+    Request(Delivery),
+    Timer(NamedTimer),
+}
+
+/// A job whose handler runs on another thread. Nothing else changes the value meanwhile.
+pub(super) struct DeferredJob {
+    pub run_id: u64,
+    pub job: Job,
+    pub outcome: Option<RunOutcome>,
+}
+
+/// Execution cannot continue before the given time, or if `None`, before another input.
+struct Blocked(Option<Timestamp>);
+
+impl Host {
+    /// Runs what is runnable, and returns the time at which to continue.
+    pub(super) fn execute(
+        &mut self,
+        context: &mut Context,
+        record: &mut Record,
+        queue: &mut VecDeque<Delivery>,
+    ) -> Option<Timestamp> {
+        if self.replication.count_uncommitted_bytes() > MAX_UNCOMMITTED_BYTES {
+            return None;
+        }
+        for _ in 0..MAX_STEPS_PER_POLL {
+            if !self.has_runnable_step(context, queue) {
+                return self
+                    .deferred_job
+                    .is_none()
+                    .then(|| self.get_timer_poll_time(context))
+                    .flatten();
+            }
+            record.load_value(context)?;
+            if let Err(Blocked(time)) = self.run_step(context, record, queue) {
+                return time;
+            }
+        }
+        Some(context.now)
+    }
+
+    fn has_runnable_step(&self, context: &Context, queue: &VecDeque<Delivery>) -> bool {
+        match &self.deferred_job {
+            Some(deferred) => deferred.outcome.is_some(),
+            None if self.is_paused(context.now) => false,
+            None => {
+                !queue.is_empty()
+                    || self.pending_work.is_none()
+                    || self.is_timer_due(context)
+                    || self.outbox.as_ref().is_some_and(|outbox| outbox.has_finished_sends())
+            }
+        }
+    }
+
+    fn get_timer_delay(&self, context: &Context) -> Option<Duration> {
+        let due_time = self.pending_work?.next_timer?;
+        Some(Duration::from_millis(due_time.saturating_sub(context.environment.get_swarm_time())))
+    }
+
+    fn is_timer_due(&self, context: &Context) -> bool {
+        self.get_timer_delay(context).is_some_and(|delay| delay.is_zero())
+    }
+
+    fn get_timer_poll_time(&self, context: &Context) -> Option<Timestamp> {
+        self.get_timer_delay(context)
+            .filter(|_| !self.is_paused(context.now))
+            .filter(|&delay| delay <= MAX_SCHEDULED_DELAY)
+            .map(|delay| context.now + delay)
+    }
+
+    fn run_step(
+        &mut self,
+        context: &mut Context,
+        record: &mut Record,
+        queue: &mut VecDeque<Delivery>,
+    ) -> Result<(), Blocked> {
+        if let Some(DeferredJob { job, outcome: Some(outcome), .. }) =
+            self.deferred_job.take().map(|deferred| *deferred)
+        {
+            self.finish_job(context, record, queue, job, outcome);
+        } else if self.pending_work.is_none() {
+            self.transact(context, record, queue, |_| {});
+        } else if let Some((key, error)) =
+            self.outbox.as_mut().and_then(|outbox| outbox.take_finished_send(self.version + 1))
+        {
+            self.transact(context, record, queue, |transaction| {
+                transaction.finish_send(key, error)
+            });
+        } else if self.is_timer_due(context)
+            // Timers and requests alternate, so that a slow periodic timer cannot starve requests.
+            && (queue.is_empty() || !self.was_last_job_timer)
+            && let Some(timer) = record.get_value().and_then(find_next_timer)
+        {
+            self.was_last_job_timer = true;
+            let invocation = self
+                .transact(context, record, queue, |transaction| transaction.start_timer(&timer.1));
+            return self.start_job(context, record, queue, Job::Timer(timer), invocation);
+        } else if let Some(delivery) = queue.pop_front() {
+            self.was_last_job_timer = false;
+            return self.start_request(context, record, queue, delivery);
+        }
+        Ok(())
+    }
+
+    fn start_request(
+        &mut self,
+        context: &mut Context,
+        record: &mut Record,
+        queue: &mut VecDeque<Delivery>,
+        delivery: Delivery,
+    ) -> Result<(), Blocked> {
+        let (previous_version, age) = (self.version, context.now - delivery.received_at);
+        let forwarded = &delivery.forwarded;
+        let step = self.transact(context, record, queue, |transaction| {
+            transaction.start_request(&forwarded.request, forwarded.predecessor, age)
+        });
+        match step {
+            Step::Run(invocation) => {
+                return self.start_job(context, record, queue, Job::Request(delivery), invocation);
+            }
+            Step::Answer(answer) => {
+                self.withhold_answer(context, delivery, answer, self.version > previous_version)
+            }
+            Step::AwaitEvents(duration) => {
+                self.subscribers.push((context.now + duration, delivery))
+            }
+            Step::AwaitPredecessor => delivery.reply(context, ReplyStatus::Pending),
+        }
+        Ok(())
+    }
+
+    fn start_job(
+        &mut self,
+        context: &mut Context,
+        record: &mut Record,
+        queue: &mut VecDeque<Delivery>,
+        job: Job,
+        invocation: Invocation,
+    ) -> Result<(), Blocked> {
+        match context.run_handler(RunOwner::Host(record.cell), invocation) {
+            (_, RunStatus::Finished(outcome)) => {
+                self.finish_job(context, record, queue, job, outcome);
+                Ok(())
+            }
+            (run_id, RunStatus::Deferred) => {
+                self.deferred_job = Some(Box::new(DeferredJob { run_id, job, outcome: None }));
+                Err(Blocked(None))
+            }
+            (_, RunStatus::NotReady) => {
+                if let Job::Request(delivery) = job {
+                    queue.push_front(delivery);
+                }
+                Err(Blocked(Some(context.now + ENGINE_RETRY_INTERVAL)))
+            }
+        }
+    }
+
+    fn finish_job(
+        &mut self,
+        context: &mut Context,
+        record: &mut Record,
+        queue: &mut VecDeque<Delivery>,
+        job: Job,
+        outcome: RunOutcome,
+    ) {
+        let previous_version = self.version;
+        match job {
+            Job::Request(delivery) => {
+                let request = &delivery.forwarded.request;
+                let answer = self.transact(context, record, queue, |transaction| {
+                    transaction.finish_request(request, outcome)
+                });
+                self.withhold_answer(context, delivery, answer, self.version > previous_version);
+            }
+            Job::Timer(timer) => {
+                self.transact(context, record, queue, |transaction| {
+                    transaction.finish_timer(timer, outcome)
+                });
+                self.message_count += 1;
+                context.node.statistics.timer_firings_total += 1;
+            }
+        }
+    }
+
+    fn withhold_answer(
+        &mut self,
+        context: &mut Context,
+        delivery: Delivery,
+        mut answer: Answer,
+        is_write: bool,
+    ) {
+        // A request that a deposed host passed on finds its own effect, which is no duplicate.
+        answer.is_duplicate &= delivery.forwarded.proposed_version != Some(answer.version);
+        let statistics = &mut context.node.statistics;
+        statistics.duplicates_total += u64::from(answer.is_duplicate);
+        self.message_count += 1;
+        let result = answer.into_result(context.settings.replica);
+        if is_write {
+            statistics.writes_total += 1;
+            self.gate.withhold_write(delivery, self.version, result);
+        } else {
+            statistics.reads_total += 1;
+            self.gate.withhold_read(delivery, self.version, result);
+        }
+    }
+
+    /// Runs `body` on the resident value, and updates the state that derives from the value.
+    fn transact<T>(
+        &mut self,
+        context: &mut Context,
+        record: &mut Record,
+        queue: &mut VecDeque<Delivery>,
+        body: impl FnOnce(&mut Transaction) -> T,
+    ) -> T {
+        let (header, value) = record.load_value(context).expect("`execute` has loaded the value");
+        let swarm_time = context.environment.get_swarm_time();
+        let mut transaction =
+            Transaction::new(header, value, &mut self.changes, self.version, swarm_time);
+        let output = body(&mut transaction);
+        if transaction.time() > swarm_time {
+            context.environment.raise_swarm_time(transaction.time());
+        }
+        if transaction.has_published() {
+            queue.extend(self.subscribers.drain(..).map(|(_, delivery)| delivery));
+        }
+        if transaction.version() > self.version || self.pending_work.is_none() {
+            self.version = transaction.version();
+            let has_sends = !value[Section::Outbox].is_empty();
+            self.pending_work =
+                Some(PendingWork { next_timer: get_next_due_time(value), has_sends });
+        }
+        output
+    }
+}

@@ -1,0 +1,263 @@
+//! A replica that has won a ballot: it runs the cell, and proposes the changes in batches.
+//!
+//! # Invariant
+//!
+//! A host exists only while its record has promised the host's ballot. It proposes nothing after
+//! a seal, and starts no read after one.
+
+mod execution;
+mod outbox_sender;
+mod output_gate;
+mod replication;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{
+    Ballot, CellResult, Config, DeltaBuilder, ReplicaId, RunOutcome, SwarmTime, Timestamp, ValueId,
+    ValueStatus, Version,
+};
+use execution::{DeferredJob, Job};
+use outbox_sender::OutboxSender;
+use output_gate::OutputGate;
+use replication::Replication;
+
+use crate::cell::outbox::OutboxKey;
+use crate::context::Context;
+use crate::delivery::Delivery;
+use crate::message::RegisterMessage;
+use crate::record::Record;
+
+/// While a proposal is uncommitted, further changes are merged for this long.
+const BATCH_INTERVAL: Duration = Duration::from_millis(10);
+/// A host that cannot reach a majority for this long gives the cell up.
+const STALL_TIMEOUT: Duration = Duration::from_millis(1000);
+/// The longest pause for a successor that has accepted an invitation.
+const HANDOVER_PAUSE: Duration = Duration::from_millis(400);
+
+#[derive(Clone, Copy, Default)]
+struct PendingWork {
+    next_timer: Option<SwarmTime>,
+    has_sends: bool,
+}
+
+/// Execution is paused so that `successor` can take over with no request in progress.
+struct Handover {
+    successor: ReplicaId,
+    ends_at: Timestamp,
+    is_granted: bool,
+}
+
+pub(crate) struct Host {
+    pub replication: Replication,
+    pub message_count: u64,
+    gate: OutputGate,
+    /// The version of the value in memory, which includes `changes`.
+    version: Version,
+    changes: DeltaBuilder,
+    proposed_at: Timestamp,
+    /// `None` until the adopted value has been examined.
+    pending_work: Option<PendingWork>,
+    outbox: Option<Box<OutboxSender>>,
+    deferred_job: Option<Box<DeferredJob>>,
+    was_last_job_timer: bool,
+    /// Requests that wait for an event, with the end of their wait.
+    subscribers: Vec<(Timestamp, Delivery)>,
+    handover: Option<Handover>,
+}
+
+impl Host {
+    /// `record` must hold the value `adopted`.
+    pub fn new(record: &Record, ballot: Ballot, adopted: ValueId) -> Self {
+        Self {
+            replication: Replication::new(record, ballot, adopted),
+            message_count: 0,
+            gate: OutputGate::new(record.config().members.len()),
+            version: adopted.version,
+            changes: DeltaBuilder::default(),
+            proposed_at: Timestamp::default(),
+            pending_work: (record.header().status == ValueStatus::Idle).then(PendingWork::default),
+            outbox: None,
+            deferred_job: None,
+            was_last_job_timer: false,
+            subscribers: Vec::new(),
+            handover: None,
+        }
+    }
+
+    /// Does everything that is due, and returns the time of the next poll.
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        record: &mut Record,
+        queue: &mut VecDeque<Delivery>,
+    ) -> Option<Timestamp> {
+        let now = context.now;
+        self.handover.take_if(|handover| handover.ends_at <= now);
+        queue.extend(
+            self.subscribers
+                .extract_if(.., |(ends_at, _)| *ends_at <= now)
+                .map(|(_, delivery)| delivery),
+        );
+        let is_open = record.get_next_config().is_none() || is_mutation_active("serve_after_seal");
+        let execution_time = if is_open { self.execute(context, record, queue) } else { None };
+        self.gate.release_answers(context, self.replication.committed());
+        let poll_times = [
+            execution_time,
+            self.propose_when_due(context, record),
+            self.gate.confirm_reads(context, record, self.replication.ballot()),
+            self.replication.retransmit(context, record),
+            self.submit_sends(context, record),
+            self.subscribers.iter().map(|(ends_at, _)| *ends_at).min(),
+            self.handover.as_ref().map(|handover| handover.ends_at),
+        ];
+        poll_times.into_iter().flatten().min()
+    }
+
+    /// Handles the answer of the member at `rank` to one of this host's messages.
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        record: &Record,
+        rank: usize,
+        response: RegisterMessage,
+    ) {
+        let own_round = self.replication.ballot().round;
+        match response {
+            RegisterMessage::Accepted { round, version } if round == own_round => {
+                self.replication.handle_accepted(context, record, rank, version);
+            }
+            RegisterMessage::Behind { round, accepted } if round == own_round => {
+                self.replication.handle_behind(context, record, rank, accepted);
+            }
+            RegisterMessage::Confirmed { round, read_round } if round == own_round => {
+                self.gate.handle_confirmed(record, rank, read_round);
+            }
+            RegisterMessage::NoRecord => self.replication.offer_snapshot(context, record, rank),
+            RegisterMessage::Installed => self.replication.resume_catch_up(context, record, rank),
+            _ => {}
+        }
+    }
+
+    pub fn handle_run_outcome(&mut self, run_id: u64, outcome: RunOutcome) {
+        if let Some(deferred) =
+            self.deferred_job.as_mut().filter(|deferred| deferred.run_id == run_id)
+        {
+            deferred.outcome = Some(outcome);
+        }
+    }
+
+    pub fn handle_send_result(&mut self, now: Timestamp, key: OutboxKey, result: CellResult) {
+        if let Some(outbox) = &mut self.outbox {
+            outbox.handle_result(now, key, result);
+        }
+    }
+
+    /// True if the value in memory differs from the stored one.
+    pub fn has_unproposed_changes(&self) -> bool {
+        self.version > self.replication.proposed_version()
+    }
+
+    pub fn count_requests(&self) -> usize {
+        self.gate.len() + self.subscribers.len()
+    }
+
+    pub fn is_stalled(&self, context: &Context, record: &Record) -> bool {
+        let waits = [self.replication.commit_waiting_since(), self.gate.confirm_waiting_since()];
+        waits.into_iter().flatten().any(|since| context.now - since >= STALL_TIMEOUT)
+            && !self.replication.is_transfer_progressing(context, record)
+    }
+
+    /// Proposes the changes so far, if any, without waiting for the batch interval.
+    pub fn propose_changes(&mut self, context: &mut Context, record: &mut Record) {
+        if self.has_unproposed_changes() || self.replication.needs_write_back() {
+            let status = match self.pending_work.filter(|_| record.get_next_config().is_none()) {
+                None => record.header().status.clone(),
+                Some(PendingWork { next_timer: None, has_sends: false }) => ValueStatus::Idle,
+                Some(_) => ValueStatus::PendingWork,
+            };
+            let delta =
+                record.get_value().map(|value| self.changes.take_delta(value)).unwrap_or_default();
+            self.replication.propose(context, record, self.version, status, delta);
+            self.proposed_at = context.now;
+        }
+    }
+
+    /// Proposes the current value as the last of its epoch.
+    pub fn propose_seal(&mut self, context: &mut Context, record: &mut Record, next: Config) {
+        self.propose_changes(context, record);
+        let has_pending_work = record.header().status == ValueStatus::PendingWork;
+        let status = ValueStatus::Sealed { next: Box::new(next), has_pending_work };
+        self.version += 1;
+        self.replication.propose(context, record, self.version, status, bytes::Bytes::new());
+    }
+
+    /// Pauses execution for `successor`, which asks to take over by invitation.
+    pub fn start_handover(&mut self, now: Timestamp, successor: ReplicaId) {
+        let ends_at =
+            self.handover.as_ref().map_or(now + HANDOVER_PAUSE, |handover| handover.ends_at);
+        self.handover = Some(Handover { successor, ends_at, is_granted: false });
+    }
+
+    /// Returns the successor that may now take over, once per request from it.
+    pub fn take_handover_grant(&mut self) -> Option<ReplicaId> {
+        let is_idle = self.is_idle();
+        let handover = self.handover.as_mut().filter(|handover| is_idle && !handover.is_granted)?;
+        handover.is_granted = true;
+        Some(handover.successor)
+    }
+
+    /// Releases the spare capacity of an idle host's queues.
+    pub fn release_memory(&mut self) {
+        if self.is_idle() {
+            self.gate.release_memory();
+            self.replication.release_memory();
+            self.subscribers.shrink_to_fit();
+            self.outbox.take_if(|_| self.pending_work.is_some_and(|work| !work.has_sends));
+        }
+    }
+
+    /// Returns every request that this host has taken and not answered.
+    pub fn into_deliveries(self) -> impl Iterator<Item = Delivery> {
+        let running = self.deferred_job.and_then(|deferred| match deferred.job {
+            Job::Request(delivery) => Some(delivery),
+            Job::Timer(_) => None,
+        });
+        self.gate
+            .into_deliveries()
+            .chain(running)
+            .chain(self.subscribers.into_iter().map(|(_, delivery)| delivery))
+    }
+
+    fn is_idle(&self) -> bool {
+        self.replication.committed() == Some(self.version) && self.gate.len() == 0
+    }
+
+    fn is_paused(&self, now: Timestamp) -> bool {
+        self.handover.as_ref().is_some_and(|handover| now < handover.ends_at)
+    }
+
+    fn propose_when_due(
+        &mut self,
+        context: &mut Context,
+        record: &mut Record,
+    ) -> Option<Timestamp> {
+        let due_at = self.proposed_at + BATCH_INTERVAL;
+        if self.replication.commit_waiting_since().is_none() || due_at <= context.now {
+            self.propose_changes(context, record);
+        }
+        self.has_unproposed_changes().then_some(due_at)
+    }
+
+    fn submit_sends(&mut self, context: &mut Context, record: &mut Record) -> Option<Timestamp> {
+        self.pending_work.filter(|work| work.has_sends)?;
+        let (outbox, committed, cell) =
+            (self.outbox.get_or_insert_default(), self.replication.committed(), record.cell);
+        if outbox.is_scan_due(context.now, committed) || is_mutation_active("send_before_commit") {
+            let (_, value) = record.load_value(context)?;
+            outbox.submit_sends(context, cell, value, committed);
+        }
+        outbox.retry_at()
+    }
+}

@@ -1,0 +1,146 @@
+//! Withholds a host's answers until they are true.
+//!
+//! # Invariant
+//!
+//! An answer leaves only when the version that it saw is committed. One that created no version
+//! also needs a majority to confirm the host's ballot, in a round that started after its request
+//! arrived. Otherwise a deposed host could answer from stale state.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{Ballot, CellResult, Timestamp, Version};
+use smallvec::{SmallVec, smallvec};
+
+use crate::context::Context;
+use crate::delivery::Delivery;
+use crate::message::{RegisterMessage, ReplyStatus};
+use crate::record::{Record, get_quorum_value};
+
+const CONFIRM_RETRY_INTERVAL: Duration = Duration::from_millis(40);
+
+struct WithheldAnswer {
+    version: Version,
+    /// 0 for an answer that needs no confirmation.
+    read_round: u64,
+    delivery: Delivery,
+    result: CellResult,
+}
+
+pub(crate) struct OutputGate {
+    writes: VecDeque<WithheldAnswer>,
+    reads: VecDeque<WithheldAnswer>,
+    started_round: u64,
+    confirmed_round: u64,
+    /// The last round that each member confirmed, by rank.
+    member_rounds: SmallVec<[u64; 5]>,
+    /// The start of the oldest unconfirmed round, if there is one.
+    confirm_waiting_since: Option<Timestamp>,
+    confirm_sent_at: Timestamp,
+}
+
+impl OutputGate {
+    pub fn new(member_count: usize) -> Self {
+        Self {
+            writes: VecDeque::new(),
+            reads: VecDeque::new(),
+            started_round: 0,
+            confirmed_round: 0,
+            member_rounds: smallvec![0; member_count],
+            confirm_waiting_since: None,
+            confirm_sent_at: Timestamp::default(),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.writes.len() + self.reads.len()
+    }
+
+    pub fn confirm_waiting_since(&self) -> Option<Timestamp> {
+        self.confirm_waiting_since
+    }
+
+    /// Withholds the answer to a request that created `version`.
+    pub fn withhold_write(&mut self, mut delivery: Delivery, version: Version, result: CellResult) {
+        delivery.forwarded.proposed_version = Some(version);
+        self.writes.push_back(WithheldAnswer { version, read_round: 0, delivery, result });
+    }
+
+    /// Withholds the answer to a request that saw `version` and changed nothing.
+    pub fn withhold_read(&mut self, delivery: Delivery, version: Version, result: CellResult) {
+        let read_round =
+            if is_mutation_active("read_without_quorum") { 0 } else { self.started_round + 1 };
+        self.reads.push_back(WithheldAnswer { version, read_round, delivery, result });
+    }
+
+    pub fn handle_confirmed(&mut self, record: &Record, rank: usize, read_round: u64) {
+        self.member_rounds[rank] = self.member_rounds[rank].max(read_round);
+        let confirmed_round =
+            get_quorum_value(self.member_rounds.iter().copied(), record.config().quorum_size());
+        if confirmed_round > self.confirmed_round {
+            self.confirmed_round = confirmed_round;
+            self.confirm_waiting_since = None;
+        }
+    }
+
+    /// Sends the answers that are now true.
+    pub fn release_answers(&mut self, context: &mut Context, committed: Option<Version>) {
+        let committed =
+            if is_mutation_active("answer_before_commit") { Some(Version::MAX) } else { committed };
+        for queue in [&mut self.writes, &mut self.reads] {
+            while let Some(answer) = queue.pop_front_if(|answer| {
+                Some(answer.version) <= committed && answer.read_round <= self.confirmed_round
+            }) {
+                answer.delivery.reply(context, ReplyStatus::Completed(answer.result));
+            }
+        }
+    }
+
+    /// Starts a confirmation round if reads wait for one, and returns the time to try again.
+    ///
+    /// A round first goes to the smallest majority, of the members that answered most recently.
+    /// If it times out, the next one goes to all.
+    pub fn confirm_reads(
+        &mut self,
+        context: &mut Context,
+        record: &Record,
+        ballot: Ballot,
+    ) -> Option<Timestamp> {
+        self.reads.back().filter(|read| read.read_round > self.confirmed_round)?;
+        let is_retry = self.confirm_waiting_since.is_some();
+        if !is_retry || context.now - self.confirm_sent_at >= CONFIRM_RETRY_INTERVAL {
+            self.started_round += 1;
+            self.confirm_sent_at = context.now;
+            self.confirm_waiting_since.get_or_insert(context.now);
+            let members = &record.config().members;
+            let mut ranks: SmallVec<[usize; 7]> = (0..members.len()).collect();
+            if !is_retry {
+                ranks.sort_by_cached_key(|&rank| {
+                    let member = members[rank];
+                    let is_down = !context.is_alive(member) || context.is_suspected(member);
+                    (member != ballot.proposer, is_down, !self.member_rounds[rank])
+                });
+                ranks.truncate(record.config().quorum_size());
+            }
+            for rank in ranks {
+                let confirm = RegisterMessage::Confirm {
+                    round: ballot.round,
+                    read_round: self.started_round,
+                };
+                record.send(context, members[rank], confirm);
+            }
+        }
+        Some(self.confirm_sent_at + CONFIRM_RETRY_INTERVAL)
+    }
+
+    pub fn release_memory(&mut self) {
+        self.writes.shrink_to_fit();
+        self.reads.shrink_to_fit();
+    }
+
+    /// Discards the answers and returns their requests.
+    pub fn into_deliveries(self) -> impl Iterator<Item = Delivery> {
+        self.writes.into_iter().chain(self.reads).map(|answer| answer.delivery)
+    }
+}

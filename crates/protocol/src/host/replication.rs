@@ -1,0 +1,366 @@
+//! The accept phase: streams a host's deltas to its followers and finds what is committed.
+//!
+//! # Invariant
+//!
+//! The proposals of one ballot form one chain, so an acknowledgement of a version covers all
+//! earlier versions, and any run of consecutive deltas may be sent as one.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{Ballot, RecordUpdate, ReplicaId, Timestamp, ValueId, ValueStatus, Version};
+
+use crate::context::Context;
+use crate::message::{Accept, RegisterMessage};
+use crate::record::{Record, get_quorum_value};
+
+/// The retransmission timeout while a commit waits. It exceeds a commit window plus a slow fsync.
+const COMMIT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// The retransmission timeout for a follower that no commit waits for.
+const CATCH_UP_RETRY_INTERVAL: Duration = Duration::from_millis(400);
+/// After this many unanswered retransmissions, a follower is left to maintenance.
+const MAX_CATCH_UP_RETRIES: u8 = 2;
+/// Each pipelined `Accept` behind a lost one reports the same gap. Repeats within this time are ignored.
+const GAP_REPORT_INTERVAL: Duration = Duration::from_millis(60);
+const MAX_CHAIN_BATCHES: usize = 512;
+const MAX_CHAIN_BYTES: usize = 128 << 10;
+/// A larger retransmission is replaced by a probe, because only the acknowledgement may be lost.
+const MAX_BLIND_RETRANSMISSION_BYTES: usize = 1000;
+
+struct Batch {
+    base: ValueId,
+    version: Version,
+    delta: Bytes,
+}
+
+/// What the host knows of one member. The host is its own follower too.
+struct Follower {
+    replica: ReplicaId,
+    acknowledged: Option<Version>,
+    /// The value that the follower has once it has received everything sent to it.
+    sent: ValueId,
+    /// The time of the last retransmission or progress, while an acknowledgement is missing.
+    waiting_since: Option<Timestamp>,
+    /// The retransmissions since the follower last answered.
+    retry_count: u8,
+    needs_snapshot: bool,
+    last_gap_report: Option<(Version, Timestamp)>,
+}
+
+impl Follower {
+    fn is_streaming(&self) -> bool {
+        self.retry_count == 0 && !self.needs_snapshot
+    }
+}
+
+pub(crate) struct Replication {
+    ballot: Ballot,
+    /// The last proposed value; before the first proposal, the adopted one.
+    proposed: ValueId,
+    committed: Option<Version>,
+    /// Since when the oldest uncommitted proposal has been the oldest.
+    commit_waiting_since: Option<Timestamp>,
+    chain: VecDeque<Batch>,
+    chain_bytes: usize,
+    /// In the order of the config's members.
+    followers: Box<[Follower]>,
+}
+
+impl Replication {
+    pub fn new(record: &Record, ballot: Ballot, adopted: ValueId) -> Self {
+        let followers = record.config().members.iter().map(|&replica| Follower {
+            replica,
+            acknowledged: None,
+            sent: adopted,
+            waiting_since: None,
+            retry_count: 0,
+            needs_snapshot: false,
+            last_gap_report: None,
+        });
+        Self {
+            ballot,
+            proposed: adopted,
+            committed: is_mutation_active("skip_write_back").then_some(adopted.version),
+            commit_waiting_since: None,
+            chain: VecDeque::new(),
+            chain_bytes: 0,
+            followers: followers.collect(),
+        }
+    }
+
+    pub fn ballot(&self) -> Ballot {
+        self.ballot
+    }
+
+    pub fn proposed_version(&self) -> Version {
+        self.proposed.version
+    }
+
+    /// The highest version committed under this ballot; `None` until the write-back commits.
+    pub fn committed(&self) -> Option<Version> {
+        self.committed
+    }
+
+    pub fn commit_waiting_since(&self) -> Option<Timestamp> {
+        self.commit_waiting_since
+    }
+
+    pub fn needs_write_back(&self) -> bool {
+        self.proposed.ballot != self.ballot && self.committed.is_none()
+    }
+
+    pub fn count_uncommitted_bytes(&self) -> usize {
+        let uncommitted =
+            self.chain.iter().rev().take_while(|batch| Some(batch.version) > self.committed);
+        uncommitted.map(|batch| batch.delta.len()).sum()
+    }
+
+    /// True if `replica` has accepted this ballot and keeps up with the proposals.
+    pub fn is_current(&self, replica: ReplicaId) -> bool {
+        self.followers.iter().any(|follower| {
+            follower.replica == replica
+                && follower.acknowledged.is_some()
+                && follower.is_streaming()
+        })
+    }
+
+    /// True while a large message that a commit may need is moving to a responsive follower.
+    pub fn is_transfer_progressing(&self, context: &Context, record: &Record) -> bool {
+        self.followers.iter().any(|&Follower { replica, .. }| {
+            replica != context.local_replica()
+                && context.is_transferring(replica, record.cell, true)
+                && !context.has_failed(replica)
+        })
+    }
+
+    /// Stores and sends the value that `delta` makes of the last proposed one.
+    pub fn propose(
+        &mut self,
+        context: &mut Context,
+        record: &mut Record,
+        version: Version,
+        status: ValueStatus,
+        delta: Bytes,
+    ) {
+        let ballot = (record.header().accepted.ballot != self.ballot).then_some(self.ballot);
+        record.append_update(
+            context,
+            RecordUpdate::Accept { ballot, version, status, delta: delta.clone() },
+        );
+        let own_vote = RegisterMessage::Accepted { round: self.ballot.round, version };
+        if is_mutation_active("count_own_vote_before_sync") {
+            record.send(context, self.ballot.proposer, own_vote);
+        } else {
+            record.send_after_sync(context, self.ballot.proposer, own_vote);
+        }
+        self.chain_bytes += delta.len();
+        self.chain.push_back(Batch { base: self.proposed, version, delta });
+        self.proposed = ValueId { ballot: self.ballot, version };
+        self.commit_waiting_since.get_or_insert(context.now);
+
+        for rank in 0..self.followers.len() {
+            let follower = &mut self.followers[rank];
+            follower.waiting_since.get_or_insert(context.now);
+            if follower.replica != self.ballot.proposer
+                && (follower.retry_count == 0 || context.is_alive(follower.replica))
+            {
+                self.send_unsent(context, record, rank);
+            }
+        }
+        self.trim_chain();
+    }
+
+    pub fn handle_accepted(
+        &mut self,
+        context: &mut Context,
+        record: &Record,
+        rank: usize,
+        version: Version,
+    ) {
+        let follower = &mut self.followers[rank];
+        (follower.retry_count, follower.needs_snapshot) = (0, false);
+        if Some(version) <= follower.acknowledged {
+            return;
+        }
+        follower.acknowledged = Some(version);
+        follower.waiting_since = (version < self.proposed.version).then_some(context.now);
+        follower.sent = follower.sent.max(ValueId { ballot: self.ballot, version });
+        if follower.replica != self.ballot.proposer {
+            self.send_unsent(context, record, rank);
+        }
+        let quorum_size =
+            record.config().quorum_size() - usize::from(is_mutation_active("commit_with_minority"));
+        let committed = get_quorum_value(
+            self.followers.iter().map(|follower| follower.acknowledged),
+            quorum_size,
+        );
+        if committed > self.committed {
+            self.committed = committed;
+            self.commit_waiting_since =
+                (committed < Some(self.proposed.version)).then_some(context.now);
+        }
+        self.trim_chain();
+    }
+
+    /// Handles a follower's report that it holds `accepted` instead of the base of an `Accept`.
+    pub fn handle_behind(
+        &mut self,
+        context: &mut Context,
+        record: &Record,
+        rank: usize,
+        accepted: ValueId,
+    ) {
+        let follower = &mut self.followers[rank];
+        let is_repeat = follower.last_gap_report.is_some_and(|(version, time)| {
+            version == accepted.version && context.now - time < GAP_REPORT_INTERVAL
+        });
+        let acknowledged =
+            follower.acknowledged.map(|version| ValueId { ballot: self.ballot, version });
+        if is_repeat || Some(accepted) < acknowledged || accepted == self.proposed {
+            return;
+        }
+        follower.last_gap_report = Some((accepted.version, context.now));
+        (follower.sent, follower.retry_count) = (accepted, 0);
+        if self.chain.iter().any(|batch| batch.base == accepted) {
+            self.send_unsent(context, record, rank);
+        } else {
+            self.offer_snapshot(context, record, rank);
+        }
+    }
+
+    /// Starts the catch-up of a follower whose value is not in the chain, or that has no record.
+    pub fn offer_snapshot(&mut self, context: &mut Context, record: &Record, rank: usize) {
+        let follower = &mut self.followers[rank];
+        if follower.waiting_since.is_none() {
+            return;
+        }
+        (follower.needs_snapshot, follower.retry_count) = (true, 0);
+        let replica = follower.replica;
+        let streaming = self
+            .followers
+            .iter()
+            .filter(|other| other.is_streaming() && context.is_alive(other.replica));
+        let is_urgent = streaming.count() < record.config().quorum_size();
+        if !context.is_transferring(replica, record.cell, is_urgent) {
+            record.send(
+                context,
+                replica,
+                RegisterMessage::Offer { accepted: self.proposed, is_urgent },
+            );
+        }
+    }
+
+    /// Asks the follower at `rank` for its value, and resumes retransmission to it.
+    pub fn resume_catch_up(&mut self, context: &mut Context, record: &Record, rank: usize) {
+        let follower = &mut self.followers[rank];
+        if follower.waiting_since.is_some() && follower.replica != self.ballot.proposer {
+            follower.retry_count = follower.retry_count.min(1);
+            follower.waiting_since = Some(context.now);
+            self.send_accept(context, record, rank, self.proposed, 0);
+        }
+    }
+
+    /// Retransmits what is due, and returns the time of the next retransmission.
+    pub fn retransmit(&mut self, context: &mut Context, record: &Record) -> Option<Timestamp> {
+        for rank in 0..self.followers.len() {
+            if self.get_retry_time(&self.followers[rank]).is_none_or(|time| time > context.now) {
+                continue;
+            }
+            let follower = &mut self.followers[rank];
+            follower.waiting_since = Some(context.now);
+            context.probe_peer(follower.replica);
+            let is_transferring = context.is_transferring(follower.replica, record.cell, true);
+            if !is_transferring || context.is_suspected(follower.replica) {
+                follower.retry_count = follower.retry_count.saturating_add(1);
+            }
+            if !is_transferring {
+                let acknowledged =
+                    follower.acknowledged.map(|version| ValueId { ballot: self.ballot, version });
+                let base = acknowledged
+                    .or(self.chain.front().map(|batch| batch.base))
+                    .unwrap_or(self.proposed);
+                self.send_accept(context, record, rank, base, MAX_BLIND_RETRANSMISSION_BYTES);
+                context.node.statistics.retransmissions_total += 1;
+            }
+            self.trim_chain();
+        }
+        self.followers.iter().filter_map(|follower| self.get_retry_time(follower)).min()
+    }
+
+    pub fn release_memory(&mut self) {
+        self.chain.shrink_to_fit();
+    }
+
+    fn get_retry_time(&self, follower: &Follower) -> Option<Timestamp> {
+        let since = follower.waiting_since.filter(|_| follower.replica != self.ballot.proposer)?;
+        let for_commit =
+            self.commit_waiting_since.map(|time| time.max(since) + COMMIT_RETRY_INTERVAL);
+        let for_catch_up =
+            (follower.retry_count < MAX_CATCH_UP_RETRIES).then(|| since + CATCH_UP_RETRY_INTERVAL);
+        for_commit.into_iter().chain(for_catch_up).min()
+    }
+
+    /// A small `Accept` would overtake a large one and find a gap, so it waits for the transfer.
+    fn send_unsent(&mut self, context: &mut Context, record: &Record, rank: usize) {
+        let Follower { replica, sent, .. } = self.followers[rank];
+        if sent != self.proposed && !context.is_transferring(replica, record.cell, true) {
+            self.send_accept(context, record, rank, sent, usize::MAX);
+        }
+    }
+
+    /// Sends the deltas from `base` on. If they are gone or exceed `max_bytes`, sends an empty
+    /// `Accept` instead, which the follower answers with `Accepted` or `Behind`.
+    fn send_accept(
+        &mut self,
+        context: &mut Context,
+        record: &Record,
+        rank: usize,
+        base: ValueId,
+        max_bytes: usize,
+    ) {
+        let (base, delta) = match self.concatenate_deltas(base, max_bytes) {
+            Some(delta) => (base, delta),
+            None => (self.proposed, Bytes::new()),
+        };
+        let accept = Accept {
+            round: self.ballot.round,
+            version: self.proposed.version,
+            base_ballot: (base.ballot != self.ballot).then_some(base.ballot),
+            version_step: self.proposed.version - base.version,
+            status: record.header().status.clone(),
+            delta,
+        };
+        self.followers[rank].sent = self.proposed;
+        record.send(context, self.followers[rank].replica, RegisterMessage::Accept(accept));
+    }
+
+    fn concatenate_deltas(&self, base: ValueId, max_bytes: usize) -> Option<Bytes> {
+        let start = self.chain.iter().rposition(|batch| batch.base == base)?;
+        let batches = self.chain.range(start..);
+        if batches.clone().map(|batch| batch.delta.len()).sum::<usize>() > max_bytes {
+            return None;
+        }
+        if batches.len() == 1 {
+            return Some(self.chain[start].delta.clone());
+        }
+        Some(batches.map(|batch| &batch.delta[..]).collect::<Vec<_>>().concat().into())
+    }
+
+    /// Drops the committed batches that no responsive follower needs or that exceed the limits.
+    fn trim_chain(&mut self) {
+        let responsive =
+            self.followers.iter().filter(|follower| follower.retry_count < MAX_CATCH_UP_RETRIES);
+        let acknowledged_by_all = responsive.map(|follower| follower.acknowledged).min().flatten();
+        while let Some(batch) = self.chain.front()
+            && Some(batch.version) <= self.committed
+            && (Some(batch.version) <= acknowledged_by_all
+                || self.chain.len() > MAX_CHAIN_BATCHES
+                || self.chain_bytes > MAX_CHAIN_BYTES)
+        {
+            self.chain_bytes -= batch.delta.len();
+            self.chain.pop_front();
+        }
+    }
+}

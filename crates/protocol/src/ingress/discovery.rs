@@ -1,0 +1,224 @@
+//! Finds a cell that is not where the ingress expected it, or creates it.
+//!
+//! # Invariant
+//!
+//! Only the directory decides that a cell does not exist, by a read that started after the request
+//! arrived. The silence of any other nodes proves nothing.
+
+use std::time::Duration;
+
+use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{
+    CellId, CellResult, Config, ErrorCode, Invocation, Operation, Request, Response, RunOutcome,
+    RunStatus, Table,
+};
+
+use super::{Caller, Ingress, Stage, Submission};
+use crate::context::{Context, ENGINE_RETRY_INTERVAL, RunOwner};
+use crate::message::Message;
+use crate::replica_table::ReplicaTable;
+
+const SEARCH_INTERVAL: Duration = Duration::from_millis(400);
+/// A request is at least this old before every member is asked.
+const BROADCAST_DELAY: Duration = Duration::from_millis(700);
+/// Limits broadcasts to about 2% of a 10 Mbit/s link.
+const BROADCAST_INTERVAL_PER_PEER: Duration = Duration::from_millis(3);
+
+impl Ingress {
+    /// Asks the target and the directory for the cell of request `counter`, and last, every member.
+    pub(super) fn search_for_cell(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        counter: u64,
+    ) {
+        let now = context.now;
+        let Some(pending) = self.pending.get(&counter).filter(|pending| pending.search_at <= now)
+        else {
+            return;
+        };
+        let cell = pending.cell;
+        let target = context.environment.select_replicas(cell);
+        let is_directory = pending.submission.request.cell.is_directory();
+        let is_lost = self.get_config(replicas, cell).map_or(
+            is_directory || pending.stage == Stage::AwaitingDirectory,
+            |config| {
+                config.members.iter().filter(|&&member| context.is_alive(member)).count()
+                    < config.quorum_size()
+            },
+        );
+        let mut peers = target.to_vec();
+        if is_lost && now - pending.started_at >= BROADCAST_DELAY && self.next_broadcast_at <= now {
+            peers = context.environment.list_live_peers();
+            self.next_broadcast_at = now + BROADCAST_INTERVAL_PER_PEER * peers.len() as u32;
+        }
+        for peer in peers.into_iter().filter(|peer| !pending.excluded.contains(peer)) {
+            context.send(peer, Message::Locate { cell });
+        }
+
+        let Some(pending) = self.pending.get_mut(&counter) else { return };
+        pending.search_at = now + SEARCH_INTERVAL;
+        if is_directory || pending.stage != Stage::Routing {
+            return;
+        }
+        let Request { cell: name, operation, .. } = &pending.submission.request;
+        let operation =
+            if operation.creates_cell() && target.len() == context.settings.replica_count {
+                let config = Config { epoch: 0, members: target };
+                if is_mutation_active("create_without_directory") {
+                    return self.install_first_config(context, replicas, counter, config);
+                }
+                Operation::Register { name: name.clone(), config }
+            } else {
+                Operation::Lookup { name: name.clone() }
+            };
+        pending.stage = Stage::AwaitingDirectory;
+        context.node.submissions.push_back(Submission {
+            caller: Caller::Discovery(counter),
+            request: Request {
+                cell: name.get_directory(context.settings.directory_count),
+                message_id: None,
+                operation,
+            },
+            predecessor: None,
+            deadline: pending.submission.deadline,
+        });
+    }
+
+    /// Handles the news that `config` is, or was, a config of `cell`.
+    pub fn handle_location(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        cell: CellId,
+        config: Config,
+    ) {
+        if !self.routes.learn_config(cell, config.clone()) {
+            return;
+        }
+        for counter in self.counters_by_cell.get(&cell).cloned().unwrap_or_default() {
+            let Some(pending) = self.pending.get(&counter) else { continue };
+            let is_misrouted = |destination| {
+                pending.excluded.contains(&destination) || !config.contains(destination)
+            };
+            if pending.destination.is_none_or(is_misrouted) {
+                self.restart_routing(context, replicas, counter);
+            }
+        }
+    }
+
+    pub(super) fn handle_directory_result(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        counter: u64,
+        result: CellResult,
+    ) {
+        let Some(pending) = self.pending.get_mut(&counter) else { return };
+        pending.stage = Stage::Routing;
+        let Request { cell: name, operation, .. } = &pending.submission.request;
+        let error = match result.and_then(|response| response.decode_body()) {
+            Ok(Some(config)) => return self.install_first_config(context, replicas, counter, config),
+            // An error would claim that this write has no effect, so it waits for the other copies.
+            _ if pending.open_copy_count > 0 && (operation.needs_message_id() || operation.creates_cell()) => return,
+            Ok(None) if operation.creates_cell() => ErrorCode::Unavailable.with_message(format!(
+                "cell {name} cannot be created: the swarm has fewer than {} members; add nodes",
+                context.settings.replica_count
+            )),
+            Ok(None) if matches!(operation, Operation::Call { .. }) => return self.run_on_empty_state(context, replicas, counter),
+            Ok(None) => ErrorCode::UnknownCell.with_message(format!(
+                "cell {name} does not exist; the first call of a method that is not read-only creates it"
+            )),
+            Err(error) if error.code == ErrorCode::Unavailable => return,
+            Err(error) => error,
+        };
+        self.complete_request(context, replicas, counter, Err(error));
+    }
+
+    /// Repeats the creation that the directory has recorded, which is harmless if it is complete.
+    fn install_first_config(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        counter: u64,
+        config: Config,
+    ) {
+        let Some(pending) = self.pending.get(&counter) else { return };
+        if self.get_config(replicas, pending.cell).is_some_and(|known| known.epoch > config.epoch) {
+            return;
+        }
+        // The host is told last, so that its first proposal finds the other records.
+        for &member in config.members.iter().rev().filter(|_| config.epoch == 0) {
+            context.send(
+                member,
+                Message::Create {
+                    name: pending.submission.request.cell.clone(),
+                    config: config.clone(),
+                },
+            );
+        }
+        self.routes.learn_config(pending.cell, config);
+        self.restart_routing(context, replicas, counter);
+    }
+
+    fn restart_routing(&mut self, context: &mut Context, replicas: &ReplicaTable, counter: u64) {
+        if let Some(pending) = self.pending.get_mut(&counter) {
+            pending.excluded.clear();
+            pending.destination = None;
+            self.route_request(context, replicas, counter);
+        }
+    }
+
+    /// Runs a read-only call of a cell that does not exist.
+    pub(super) fn run_on_empty_state(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        counter: u64,
+    ) {
+        let Some(pending) = self.pending.get_mut(&counter) else { return };
+        let request = &pending.submission.request;
+        let Operation::Call { method, payload, min_deployment, .. } = request.operation.clone()
+        else {
+            return;
+        };
+        let invocation = Invocation {
+            run_id: 0,
+            cell: request.cell.clone(),
+            method,
+            payload,
+            state: Table::default(),
+            is_read_only: true,
+            min_deployment,
+            state_deployment: 0,
+            time: context.environment.get_swarm_time(),
+            random_seed: 0,
+        };
+        let (stage, wake_at) = match context.run_handler(RunOwner::Ingress(counter), invocation).1 {
+            RunStatus::Finished(outcome) => {
+                return self.handle_run_outcome(context, replicas, counter, outcome);
+            }
+            RunStatus::Deferred => (Stage::Running, pending.submission.deadline),
+            RunStatus::NotReady => (Stage::AwaitingEngine, context.now + ENGINE_RETRY_INTERVAL),
+        };
+        pending.stage = stage;
+        self.schedule_wake(counter, wake_at);
+    }
+
+    pub fn handle_run_outcome(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        counter: u64,
+        outcome: RunOutcome,
+    ) {
+        let host = context.local_replica();
+        let result = outcome.result.map(|effects| Response {
+            version: 0,
+            host,
+            is_duplicate: false,
+            body: effects.reply,
+        });
+        self.complete_request(context, replicas, counter, result);
+    }
+}

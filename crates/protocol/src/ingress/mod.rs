@@ -1,0 +1,242 @@
+//! Takes requests for any cell, and ends each by its deadline with a result or an explicit error.
+//!
+//! # Invariant
+//!
+//! Every write carries a message ID before it is first sent, so the ingress may send any number of
+//! copies to any replicas. It reports "did not take effect" only if it can account for every copy.
+
+mod discovery;
+mod route_cache;
+mod routing;
+
+use std::time::Duration;
+
+use cellswarm_types::{
+    CellId, CellResult, ErrorCode, MessageId, ReplicaId, ReplicaSet, Request, SenderId, Timestamp,
+};
+use route_cache::RouteCache;
+use routing::LatencyEstimator;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::RequestId;
+use crate::cell::outbox::OutboxKey;
+use crate::context::{Context, Schedule};
+use crate::delivery::{
+    MAX_CELL_REQUESTS, MAX_NODE_REQUEST_BYTES, MAX_NODE_REQUESTS, create_overload_error,
+    get_request_bytes,
+};
+use crate::replica_table::ReplicaTable;
+
+/// The bits of an assigned sequence below the boot count.
+const COUNTER_BITS: u32 = 44;
+/// Cells' sends are retried until they succeed, so they leave most of the capacity to clients.
+const MAX_REQUESTS_FOR_OUTBOX: usize = MAX_NODE_REQUESTS / 4;
+/// The time without any answer after which a request avoids its destination and searches further.
+const PROGRESS_TIMEOUT: Duration = Duration::from_millis(1000);
+
+/// The receiver of a request's result.
+#[derive(Clone, Copy)]
+pub(crate) enum Caller {
+    Client(RequestId),
+    Outbox {
+        source: CellId,
+        key: OutboxKey,
+    },
+    /// The counter of the request whose cell this one looks up in the directory.
+    Discovery(u64),
+}
+
+pub(crate) struct Submission {
+    pub caller: Caller,
+    pub request: Request,
+    pub predecessor: Option<u64>,
+    pub deadline: Timestamp,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Routing,
+    /// Routing continues while the directory is asked.
+    AwaitingDirectory,
+    /// A read-only call of a cell that does not exist, which the engine has not taken yet.
+    AwaitingEngine,
+    Running,
+}
+
+struct PendingRequest {
+    submission: Submission,
+    cell: CellId,
+    stage: Stage,
+    started_at: Timestamp,
+    wake_at: Timestamp,
+    resend_at: Timestamp,
+    /// The destination is given up at this time, unless it answers.
+    progress_deadline: Timestamp,
+    /// The earliest time of the next search for the cell.
+    search_at: Timestamp,
+    destination: Option<ReplicaId>,
+    /// The nodes that could not serve this request.
+    excluded: ReplicaSet,
+    /// The copies that were sent and may have taken effect, or still may.
+    open_copy_count: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Ingress {
+    /// By counter.
+    pending: FxHashMap<u64, Box<PendingRequest>>,
+    /// The counters of each cell's pending requests, ascending.
+    counters_by_cell: FxHashMap<CellId, SmallVec<[u64; 2]>>,
+    pending_bytes: usize,
+    last_counter: u64,
+    schedule: Schedule<u64>,
+    routes: RouteCache,
+    latency: LatencyEstimator,
+    next_broadcast_at: Timestamp,
+    /// Results for [`Caller::Outbox`], which the owner of the replicas must pass on.
+    pub send_results: Vec<(CellId, OutboxKey, CellResult)>,
+}
+
+impl Ingress {
+    pub fn count_requests(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub fn submit(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        mut submission: Submission,
+    ) {
+        let cell = submission.request.cell.id();
+        if !self.has_capacity(context, cell, &submission) {
+            let result = Err(create_overload_error(&submission.request));
+            return self.deliver_result(context, replicas, submission.caller, result);
+        }
+        self.last_counter += 1;
+        let counter = self.last_counter;
+        let counters = self.counters_by_cell.entry(cell).or_default();
+        counters.push(counter);
+        let request = &mut submission.request;
+        request.message_id = request.operation.needs_message_id().then(|| {
+            request.message_id.unwrap_or(MessageId {
+                sender: SenderId(context.local_replica().0),
+                sequence: context.settings.boot_count << COUNTER_BITS | counter,
+                since: None,
+                retry_window: Some(counter - counters[0]),
+            })
+        });
+        self.pending_bytes += get_request_bytes(request);
+        let now = context.now;
+        let pending = PendingRequest {
+            submission,
+            cell,
+            stage: Stage::Routing,
+            started_at: now,
+            wake_at: now,
+            resend_at: now,
+            progress_deadline: now + PROGRESS_TIMEOUT,
+            search_at: now,
+            destination: None,
+            excluded: ReplicaSet::new(),
+            open_copy_count: 0,
+        };
+        self.pending.insert(counter, Box::new(pending));
+        self.route_request(context, replicas, counter);
+    }
+
+    /// Retries and expires the requests that are due.
+    pub fn handle_timeouts(&mut self, context: &mut Context, replicas: &ReplicaTable) {
+        while let Some((time, counter)) = self.schedule.pop_due(context.now) {
+            let Some(pending) =
+                self.pending.get(&counter).filter(|pending| pending.wake_at == time)
+            else {
+                continue;
+            };
+            if pending.submission.deadline <= context.now {
+                let error = ErrorCode::Unavailable.with_message(format!(
+                    "cell {} gave no answer backed by a majority of its replicas within {} ms; the \
+                     outcome is unknown, retry with the same message ID",
+                    pending.submission.request.cell,
+                    (pending.submission.deadline - pending.started_at).as_millis()
+                ));
+                self.complete_request(context, replicas, counter, Err(error));
+            } else if pending.stage == Stage::AwaitingEngine {
+                self.run_on_empty_state(context, replicas, counter);
+            } else {
+                self.retry_request(context, replicas, counter);
+            }
+        }
+    }
+
+    pub fn get_next_timeout(&mut self) -> Option<Timestamp> {
+        // Most requests complete before their first timeout, which then need not wake the node.
+        self.schedule.discard_leading(|counter| !self.pending.contains_key(counter));
+        self.schedule.get_next_time()
+    }
+
+    fn has_capacity(&self, context: &Context, cell: CellId, submission: &Submission) -> bool {
+        let limit = match submission.caller {
+            // Each belongs to a request that was admitted.
+            Caller::Discovery(_) => return true,
+            Caller::Outbox { .. } => MAX_REQUESTS_FOR_OUTBOX,
+            Caller::Client(_) => MAX_NODE_REQUESTS,
+        };
+        self.pending.len() < limit
+            && self.pending_bytes < MAX_NODE_REQUEST_BYTES
+            && self
+                .counters_by_cell
+                .get(&cell)
+                .is_none_or(|counters| counters.len() < MAX_CELL_REQUESTS)
+            && (!context.environment.is_overloaded() || submission.request.cell.is_system())
+    }
+
+    fn schedule_wake(&mut self, counter: u64, time: Timestamp) {
+        if let Some(pending) = self.pending.get_mut(&counter) {
+            pending.wake_at = time.min(pending.submission.deadline);
+            self.schedule.insert(pending.wake_at, counter);
+        }
+    }
+
+    fn complete_request(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        counter: u64,
+        result: CellResult,
+    ) {
+        let Some(pending) = self.pending.remove(&counter) else { return };
+        self.pending_bytes -= get_request_bytes(&pending.submission.request);
+        if let Some(counters) = self.counters_by_cell.get_mut(&pending.cell) {
+            counters.remove(counters.partition_point(|&other| other < counter));
+            if counters.is_empty() {
+                self.counters_by_cell.remove(&pending.cell);
+            }
+        }
+        self.deliver_result(context, replicas, pending.submission.caller, result);
+    }
+
+    fn deliver_result(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        caller: Caller,
+        result: CellResult,
+    ) {
+        match caller {
+            Caller::Client(request_id) => {
+                let code = result.as_ref().err().map(|error| error.code);
+                context.node.statistics.overloaded_total +=
+                    u64::from(code == Some(ErrorCode::Overloaded));
+                context.node.statistics.unavailable_total +=
+                    u64::from(code == Some(ErrorCode::Unavailable));
+                context.environment.complete_request(request_id, result);
+            }
+            Caller::Outbox { source, key } => self.send_results.push((source, key, result)),
+            Caller::Discovery(counter) => {
+                self.handle_directory_result(context, replicas, counter, result)
+            }
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! Chooses the node for each attempt of a request, retransmits, and fails over.
+
+use std::time::Duration;
+
+use cellswarm_types::{CellId, CellResult, Config, ErrorCode, ReplicaId, ReplicaSet};
+
+use super::{Ingress, PROGRESS_TIMEOUT, PendingRequest, Stage};
+use crate::context::Context;
+use crate::delivery::is_subscription;
+use crate::message::{
+    ForwardedReply, ForwardedRequest, Message, ReplyStatus, RequestNumber, ReturnPath,
+};
+use crate::peer_monitor::PROBE_INTERVAL;
+use crate::replica_table::ReplicaTable;
+
+const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(30);
+const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+/// The interval at which a waiting subscription checks that its host still holds it.
+const SUBSCRIPTION_CHECK_INTERVAL: Duration = Duration::from_millis(800);
+/// The pause after every replica has been tried.
+const EXHAUSTION_DELAY: Duration = Duration::from_millis(50);
+
+/// The smoothed mean and deviation of the time to an answer, as in TCP.
+#[derive(Default)]
+pub(super) struct LatencyEstimator {
+    mean: Duration,
+    deviation: Duration,
+}
+
+impl LatencyEstimator {
+    fn record_sample(&mut self, latency: Duration) {
+        let latency = latency.min(MAX_RETRANSMISSION_TIMEOUT);
+        self.deviation = (self.deviation * 15 + self.mean.abs_diff(latency)) / 16;
+        self.mean = (self.mean * 15 + latency) / 16;
+    }
+
+    /// The timeout grows with the `age` of the request, which limits the copies of a slow one.
+    fn get_timeout(&self, age: Duration) -> Duration {
+        (self.mean + self.deviation * 4)
+            .max(age / 4)
+            .clamp(MIN_RETRANSMISSION_TIMEOUT, MAX_RETRANSMISSION_TIMEOUT)
+    }
+}
+
+impl Ingress {
+    /// Returns the latest config of `cell` that this node knows.
+    pub(super) fn get_config<'a>(
+        &'a self,
+        replicas: &'a ReplicaTable,
+        cell: CellId,
+    ) -> Option<&'a Config> {
+        let cached = self.routes.get(cell).and_then(|route| route.config.as_deref());
+        cached.into_iter().chain(replicas.get_config(cell)).max_by_key(|config| config.epoch)
+    }
+
+    /// Returns the last known host if it is responsive, and otherwise the best remaining replica.
+    fn choose_destination(
+        &self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        pending: &PendingRequest,
+    ) -> Option<ReplicaId> {
+        let replica = replicas.get(pending.cell);
+        if replica.is_some_and(|replica| replica.get_host().is_some()) {
+            return Some(context.local_replica());
+        }
+        let promised = replica
+            .map(|replica| replica.record.header().promised)
+            .filter(|ballot| ballot.round > 0);
+        let known_host =
+            promised.map(|ballot| ballot.proposer).or_else(|| self.routes.get(pending.cell)?.host);
+        // Staying with a responsive destination avoids starting a second campaign.
+        for candidate in pending.destination.into_iter().chain(known_host) {
+            if context.is_suspected(candidate) {
+                context.probe_peer(candidate);
+            } else if context.is_alive(candidate) && !pending.excluded.contains(&candidate) {
+                return Some(candidate);
+            }
+        }
+        let members: ReplicaSet = match self.get_config(replicas, pending.cell) {
+            Some(config) => config.members.clone(),
+            None => context.environment.select_replicas(pending.cell),
+        };
+        members.into_iter().filter(|member| !pending.excluded.contains(member)).min_by_key(
+            |&member| {
+                if context.is_suspected(member) {
+                    context.probe_peer(member);
+                }
+                (
+                    context.is_suspected(member),
+                    !context.is_alive(member),
+                    !context.is_willing_to_host(member),
+                )
+            },
+        )
+    }
+
+    /// Sends the request if its destination has changed or a retransmission is due.
+    pub(super) fn route_request(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        counter: u64,
+    ) {
+        let Some(pending) = self.pending.get(&counter) else { return };
+        if matches!(pending.stage, Stage::AwaitingEngine | Stage::Running) {
+            return;
+        }
+        let (now, destination) = (context.now, self.choose_destination(context, replicas, pending));
+        let Some(pending) = self.pending.get_mut(&counter) else { return };
+        if std::mem::replace(&mut pending.destination, destination) != destination {
+            (pending.resend_at, pending.progress_deadline) = (now, now + PROGRESS_TIMEOUT);
+        }
+        let Some(destination) = destination else {
+            pending.excluded.clear();
+            self.schedule_wake(counter, now + EXHAUSTION_DELAY);
+            return self.search_for_cell(context, replicas, counter);
+        };
+        if pending.resend_at <= now {
+            pending.resend_at = now + self.latency.get_timeout(now - pending.started_at);
+            send_copy(context, pending, counter, destination);
+        }
+        let is_probing = context.node.peers.is_awaiting_answer(destination, now);
+        let wake_at = if is_probing {
+            pending.resend_at.min(now + PROBE_INTERVAL)
+        } else {
+            pending.resend_at
+        };
+        self.schedule_wake(counter, wake_at);
+    }
+
+    /// Handles the timeout of an attempt.
+    pub(super) fn retry_request(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        counter: u64,
+    ) {
+        let Some(pending) = self.pending.get_mut(&counter) else { return };
+        if let Some(destination) = pending.destination {
+            context.probe_peer(destination);
+            if pending.progress_deadline <= context.now || context.has_failed(destination) {
+                pending.excluded.push(destination);
+            }
+            if pending.progress_deadline <= context.now || !context.is_alive(destination) {
+                self.search_for_cell(context, replicas, counter);
+            }
+        }
+        self.route_request(context, replicas, counter);
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        from: ReplicaId,
+        reply: ForwardedReply,
+    ) {
+        let counter = reply.number.counter;
+        let is_from_this_boot = reply.number.boot_count == context.settings.boot_count;
+        let Some(pending) = self.pending.get_mut(&counter).filter(|_| is_from_this_boot) else {
+            return;
+        };
+        if !reply.was_proposed {
+            pending.open_copy_count = pending.open_copy_count.saturating_sub(1);
+        }
+        let (cell, is_from_destination) = (pending.cell, pending.destination == Some(from));
+        let config = match reply.status {
+            ReplyStatus::Completed(result) => {
+                return self.handle_result(context, replicas, counter, result);
+            }
+            _ if !is_from_destination => return,
+            ReplyStatus::Pending => {
+                pending.progress_deadline = context.now + PROGRESS_TIMEOUT;
+                if is_subscription(&pending.submission.request) {
+                    pending.resend_at = context.now + SUBSCRIPTION_CHECK_INTERVAL;
+                }
+                return;
+            }
+            ReplyStatus::Refused => None,
+            ReplyStatus::NotReplica(config) => Some(config),
+        };
+        pending.excluded.push(from);
+        self.routes.set_host(cell, None);
+        match config {
+            Some(Some(config)) => self.handle_location(context, replicas, cell, config),
+            // The search asks all other members of the target at once.
+            Some(None) if self.get_config(replicas, cell).is_none() => {
+                return self.search_for_cell(context, replicas, counter);
+            }
+            _ => {}
+        }
+        self.route_request(context, replicas, counter);
+    }
+
+    fn handle_result(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        counter: u64,
+        mut result: CellResult,
+    ) {
+        let Some(pending) = self.pending.get_mut(&counter) else { return };
+        let is_only_delivery = pending.open_copy_count == 0;
+        match &mut result {
+            Ok(response) => {
+                if response.host != context.local_replica() {
+                    self.routes.set_host(pending.cell, Some(response.host));
+                }
+                if !is_subscription(&pending.submission.request) {
+                    self.latency.record_sample(context.now - pending.started_at);
+                }
+                // A client that sent no ID cannot have retried.
+                let sender = pending.submission.request.message_id.map(|id| id.sender.0);
+                response.is_duplicate &= sender != Some(context.local_replica().0);
+            }
+            // Another copy may take effect, so `overloaded` would be untrue.
+            Err(error) if error.code == ErrorCode::Overloaded && !is_only_delivery => {
+                pending.progress_deadline = context.now + PROGRESS_TIMEOUT;
+                return;
+            }
+            Err(error) => {
+                if let Some(details) = &mut error.sequence {
+                    details.is_only_delivery = is_only_delivery;
+                }
+            }
+        }
+        self.complete_request(context, replicas, counter, result);
+    }
+}
+
+fn send_copy(
+    context: &mut Context,
+    pending: &mut PendingRequest,
+    counter: u64,
+    destination: ReplicaId,
+) {
+    let number = RequestNumber { boot_count: context.settings.boot_count, counter };
+    if pending.open_copy_count > 0
+        && destination != context.local_replica()
+        && context.environment.is_transfer_pending(destination, number.get_request_transfer_key())
+    {
+        return;
+    }
+    pending.open_copy_count += 1;
+    let timeout = pending.submission.deadline - context.now;
+    let forwarded = ForwardedRequest {
+        number,
+        return_path: ReturnPath::new(),
+        timeout_ms: u32::try_from(timeout.as_millis()).unwrap_or(u32::MAX),
+        proposed_version: None,
+        predecessor: pending.submission.predecessor,
+        request: pending.submission.request.clone(),
+    };
+    context.send(destination, Message::Request(Box::new(forwarded)));
+}

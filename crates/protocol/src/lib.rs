@@ -1,0 +1,31 @@
+//! The protocol of one node: per-cell CASPaxos, routing, deduplication, effects and repair.
+//!
+//! # Invariant
+//!
+//! Gossip, hashing and clocks decide what to try; only quorums decide what is true. Every timeout
+//! in this crate affects speed alone.
+//!
+//! This crate performs no I/O and reads no clock or entropy, so the same inputs produce the same
+//! outputs in the node and in the simulator. [`Protocol`] is the entry point.
+
+mod cell;
+mod context;
+mod delivery;
+mod environment;
+mod host;
+mod ingress;
+mod maintenance;
+mod message;
+mod peer_monitor;
+mod protocol;
+mod record;
+mod replica;
+mod replica_table;
+mod snapshot;
+mod statistics;
+
+pub use cell::directory::insert_directory_entry;
+pub use environment::{Environment, RequestId, Settings};
+pub use message::{Message, RegisterMessage};
+pub use protocol::Protocol;
+pub use statistics::{ReplicaSummary, Statistics};

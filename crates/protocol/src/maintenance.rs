@@ -1,0 +1,115 @@
+//! Visits every replica in turn, and paces the background work that the visits find.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use cellswarm_types::{CellId, Timestamp};
+
+use crate::context::Context;
+use crate::replica::MaintenanceBudget;
+use crate::replica_table::ReplicaTable;
+
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const TICKS_PER_PASS: usize = 5;
+const MAX_VISITS_PER_TICK: usize = 1000;
+const ACTIONS_PER_TICK: usize = 48;
+const DRAINING_ACTIONS_PER_TICK: usize = 256;
+/// An overloaded node still makes slow progress, so that no load can prevent repair.
+const OVERLOADED_ACTIONS_PER_TICK: usize = 8;
+const MAX_CONCURRENT_REPAIRS: usize = 32;
+const OVERLOADED_CONCURRENT_REPAIRS: usize = 2;
+/// A repair that takes longer stops counting against the concurrency limit.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
+/// Cells move only after the placement has been unchanged for this long, so that several joins or
+/// a partly gossiped change cause one move.
+const PLACEMENT_SETTLING_TIME: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Maintenance {
+    next_tick_at: Timestamp,
+    unvisited: Vec<CellId>,
+    /// The repairs that the current pass has found, with their counts of current members.
+    found_repairs: Vec<(usize, CellId)>,
+    /// The unstarted repairs of the previous pass, the most endangered cell last.
+    queued_repairs: Vec<(usize, CellId)>,
+    running_repairs: Vec<(CellId, Timestamp)>,
+    /// The placement version and the time at which it was first seen.
+    placement: Option<(u64, Timestamp)>,
+}
+
+impl Maintenance {
+    /// Runs a tick if one is due, and returns the time of the next.
+    pub fn advance(&mut self, context: &mut Context, replicas: &mut ReplicaTable) -> Timestamp {
+        if self.next_tick_at <= context.now {
+            self.next_tick_at = context.now + TICK_INTERVAL;
+            if self.unvisited.is_empty() {
+                self.start_pass(context, replicas);
+            }
+            self.visit_replicas(context, replicas);
+            if context.environment.is_disk_healthy() {
+                self.start_repairs(context, replicas);
+            }
+        }
+        self.next_tick_at
+    }
+
+    fn start_pass(&mut self, context: &mut Context, replicas: &ReplicaTable) {
+        self.unvisited = replicas.list_cells();
+        self.queued_repairs = std::mem::take(&mut self.found_repairs);
+        // The random tie-break keeps repairs that cannot finish from always going first.
+        self.queued_repairs.sort_by_cached_key(|&(current_count, _)| {
+            (Reverse(current_count), context.draw_random())
+        });
+        context.node.statistics.pending_repair_count = self.queued_repairs.len() as u64;
+        context.node.peers.remove_expired(context.now);
+    }
+
+    fn visit_replicas(&mut self, context: &mut Context, replicas: &mut ReplicaTable) {
+        let mut budget = MaintenanceBudget(if context.environment.is_overloaded() {
+            OVERLOADED_ACTIONS_PER_TICK
+        } else if context.is_draining() {
+            DRAINING_ACTIONS_PER_TICK
+        } else {
+            ACTIONS_PER_TICK
+        });
+        let visit_count =
+            replicas.iter().len().div_ceil(TICKS_PER_PASS).clamp(1, MAX_VISITS_PER_TICK);
+        for _ in 0..visit_count {
+            let Some(cell) = self.unvisited.pop_if(|_| budget.0 > 0) else { return };
+            replicas.update(context, cell, |replica, context| {
+                replica.run_maintenance(context, &mut budget);
+                self.found_repairs
+                    .extend(replica.get_repair_priority(context).map(|priority| (priority, cell)));
+            });
+        }
+    }
+
+    fn start_repairs(&mut self, context: &mut Context, replicas: &mut ReplicaTable) {
+        let (now, version) = (context.now, context.environment.get_placement_version());
+        self.placement.take_if(|(seen_version, _)| *seen_version != version);
+        let may_move =
+            now - self.placement.get_or_insert((version, now)).1 >= PLACEMENT_SETTLING_TIME;
+        let is_repairing = |replicas: &ReplicaTable, context: &Context, cell| {
+            replicas.get(cell).is_some_and(|replica| replica.is_repairing(context))
+        };
+        self.running_repairs.retain(|&(cell, started_at)| {
+            now - started_at < REPAIR_TIMEOUT && is_repairing(replicas, context, cell)
+        });
+        let limit = if context.environment.is_overloaded() {
+            OVERLOADED_CONCURRENT_REPAIRS
+        } else {
+            MAX_CONCURRENT_REPAIRS
+        };
+        while let Some((_, cell)) =
+            self.queued_repairs.pop_if(|_| self.running_repairs.len() < limit)
+        {
+            replicas
+                .update(context, cell, |replica, context| replica.start_repair(context, may_move));
+            if is_repairing(replicas, context, cell)
+                && self.running_repairs.iter().all(|repair| repair.0 != cell)
+            {
+                self.running_repairs.push((cell, now));
+            }
+        }
+    }
+}

@@ -1,0 +1,248 @@
+//! The messages between nodes. The encoding is positional: changing an order changes the wire format.
+
+use bytes::Bytes;
+use cellswarm_types::{
+    Ballot, CellId, CellName, CellResult, Config, Epoch, Priority, RecordHeader, ReplicaId,
+    Request, ValueId, ValueStatus, Version,
+};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::snapshot::SnapshotPatch;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    Register {
+        cell: CellId,
+        epoch: Epoch,
+        body: RegisterMessage,
+    },
+    Request(Box<ForwardedRequest>),
+    Reply(ForwardedReply),
+    Ping,
+    Pong {
+        can_vote: bool,
+    },
+    /// Asks for the latest config of `cell`. Only a node that knows one answers.
+    Locate {
+        cell: CellId,
+    },
+    Location {
+        cell: CellId,
+        config: Config,
+    },
+    /// Installs the empty value. `config` is the epoch-0 config that the directory stores.
+    Create {
+        name: CellName,
+        config: Config,
+    },
+}
+
+/// A message about one epoch of one cell.
+///
+/// `round` stands for a ballot whose proposer is the sender of a request or the receiver of a vote.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RegisterMessage {
+    Accept(Accept),
+    Accepted {
+        round: u64,
+        version: Version,
+    },
+    /// The base of an `Accept` differs from the acceptor's value, which is `accepted`.
+    Behind {
+        round: u64,
+        accepted: ValueId,
+    },
+    Confirm {
+        round: u64,
+        read_round: u64,
+    },
+    Confirmed {
+        round: u64,
+        read_round: u64,
+    },
+    Prepare {
+        round: u64,
+    },
+    /// `is_restored` means that the acceptor has accepted nothing since it restarted.
+    Promise {
+        round: u64,
+        accepted: ValueId,
+        is_restored: bool,
+    },
+    Rejected {
+        promised: Ballot,
+    },
+
+    /// `is_invited` means that the host asked the sender to take over.
+    PreVote {
+        is_invited: bool,
+    },
+    PreVoteGranted {
+        promised_round: u64,
+    },
+    PreVoteDeclined {
+        host: ReplicaId,
+    },
+    QueryClaim,
+    Claim {
+        is_claimed: bool,
+    },
+    /// The host asks the receiver to take over.
+    Invite,
+
+    /// Tells a replica with an older value, or none, to send `Pull`.
+    Offer {
+        accepted: ValueId,
+        is_urgent: bool,
+    },
+    /// Asks for a `Snapshot` relative to the value with `signature`.
+    Pull {
+        signature: Bytes,
+        is_urgent: bool,
+    },
+    Snapshot(Box<Snapshot>),
+
+    /// The seal `sealed` is committed, and `host` will activate the `next` epoch.
+    SealCommitted {
+        sealed: ValueId,
+        next: Box<Config>,
+        host: ReplicaId,
+    },
+    QueryInstalled,
+    /// The sender holds a synced record of the epoch. This is never a vote.
+    Installed,
+    NoRecord,
+    Moved(Box<Config>),
+}
+
+impl RegisterMessage {
+    /// True if a node without a record of the epoch answers with `NoRecord` or `Moved`.
+    pub(crate) fn is_request(&self) -> bool {
+        matches!(
+            self,
+            Self::Accept(_)
+                | Self::Confirm { .. }
+                | Self::Prepare { .. }
+                | Self::PreVote { .. }
+                | Self::QueryClaim
+                | Self::Pull { .. }
+                | Self::QueryInstalled
+        )
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Accept {
+    pub round: u64,
+    pub version: Version,
+    /// The ballot of the value that `delta` applies to, if it differs from this message's ballot.
+    pub base_ballot: Option<Ballot>,
+    /// `version` minus the version that `delta` applies to.
+    pub version_step: u64,
+    pub status: ValueStatus,
+    pub delta: Bytes,
+}
+
+/// A copy of the sender's record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub header: RecordHeader,
+    pub patch: SnapshotPatch,
+    pub is_urgent: bool,
+}
+
+/// Identifies a request among all that one replica ID has ever taken as an ingress.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RequestNumber {
+    pub boot_count: u64,
+    pub counter: u64,
+}
+
+/// The nodes that a request passed before its last sender, the ingress first.
+pub type ReturnPath = SmallVec<[ReplicaId; 2]>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForwardedRequest {
+    pub number: RequestNumber,
+    pub return_path: ReturnPath,
+    pub timeout_ms: u32,
+    /// The version that an earlier host proposed for this copy of the request, outcome unknown.
+    pub proposed_version: Option<Version>,
+    /// A sequence of the same sender that must take effect first.
+    pub predecessor: Option<u64>,
+    pub request: Request,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForwardedReply {
+    pub number: RequestNumber,
+    pub return_path: ReturnPath,
+    /// True if an earlier host proposed this copy of the request.
+    pub was_proposed: bool,
+    pub status: ReplyStatus,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplyStatus {
+    Completed(CellResult),
+    /// This copy was dropped, and the ingress should keep asking the same node.
+    Pending,
+    /// The node is not a replica of the cell. It may know a config.
+    NotReplica(Option<Config>),
+    /// The node is a replica, but can neither host the cell nor reach a host.
+    Refused,
+}
+
+impl Message {
+    /// True if the message shows that its sender receives this node's messages.
+    pub(crate) fn is_answer(&self) -> bool {
+        use RegisterMessage::{Accepted, Confirmed};
+        matches!(
+            self,
+            Self::Pong { .. }
+                | Self::Reply(_)
+                | Self::Register { body: Accepted { .. } | Confirmed { .. }, .. }
+        )
+    }
+
+    pub(crate) fn get_priority(&self) -> Priority {
+        match self {
+            Self::Register { body, .. } => match body {
+                RegisterMessage::Accept(_) => Priority::Live,
+                RegisterMessage::Pull { is_urgent, .. } => get_transfer_priority(*is_urgent),
+                RegisterMessage::Snapshot(snapshot) => get_transfer_priority(snapshot.is_urgent),
+                _ => Priority::Control,
+            },
+            Self::Ping | Self::Pong { .. } => Priority::Control,
+            _ => Priority::Live,
+        }
+    }
+
+    pub(crate) fn get_transfer_key(&self) -> u64 {
+        match self {
+            Self::Register { cell, .. } => get_cell_transfer_key(*cell, self.get_priority()),
+            Self::Request(request) => request.number.get_request_transfer_key(),
+            Self::Reply(reply) => reply.number.get_reply_transfer_key(),
+            _ => 0,
+        }
+    }
+}
+
+impl RequestNumber {
+    pub(crate) fn get_request_transfer_key(self) -> u64 {
+        self.counter
+    }
+
+    pub(crate) fn get_reply_transfer_key(self) -> u64 {
+        !self.counter
+    }
+}
+
+fn get_transfer_priority(is_urgent: bool) -> Priority {
+    if is_urgent { Priority::Live } else { Priority::Background }
+}
+
+pub(crate) fn get_cell_transfer_key(cell: CellId, priority: Priority) -> u64 {
+    cell.0 ^ priority as u64
+}

@@ -1,0 +1,251 @@
+//! The entry point: passes each input to the ingress or to a replica.
+
+use std::time::Duration;
+
+use cellswarm_types::codec::decode;
+use cellswarm_types::{
+    CellId, CellName, Config, LogPosition, RecordHeader, ReplicaId, Request, RunOutcome,
+    StoredCell, Timestamp, Value,
+};
+
+use crate::context::{Context, NodeState, RunOwner};
+use crate::delivery::Delivery;
+use crate::ingress::{Caller, Ingress, Submission};
+use crate::maintenance::Maintenance;
+use crate::message::Message;
+use crate::replica::Replica;
+use crate::replica_table::ReplicaTable;
+use crate::{Environment, ReplicaSummary, RequestId, Settings, Statistics};
+
+/// The protocol state of one node.
+///
+/// Call [`Self::advance`] after each batch of other calls, and again at the time that it returns.
+/// Proposals leave only from `advance`, so a larger batch shares more work.
+pub struct Protocol {
+    settings: Settings,
+    node: NodeState,
+    components: Components,
+}
+
+struct Components {
+    ingress: Ingress,
+    replicas: ReplicaTable,
+    maintenance: Maintenance,
+}
+
+impl Protocol {
+    /// `stored` is the recovered contents of the log, all of which must be durable.
+    pub fn new(settings: Settings, stored: impl IntoIterator<Item = (CellId, StoredCell)>) -> Self {
+        let replicas = ReplicaTable::new(stored);
+        let components = Components {
+            ingress: Ingress::default(),
+            replicas,
+            maintenance: Maintenance::default(),
+        };
+        Self { settings, node: NodeState::default(), components }
+    }
+
+    /// Installs the empty value of a cell whose epoch-0 `config` the genesis record fixes. Does
+    /// nothing if `config` does not name this replica, or if the replica has ever held the cell.
+    pub fn create_initial_cell(
+        &mut self,
+        environment: &mut dyn Environment,
+        name: CellName,
+        config: Config,
+    ) {
+        let (components, context) = &mut self.split(environment);
+        components.replicas.create_cell(context, name, config);
+    }
+
+    pub fn submit_request(
+        &mut self,
+        environment: &mut dyn Environment,
+        request_id: RequestId,
+        request: Request,
+        timeout: Duration,
+    ) {
+        let (components, context) = &mut self.split(environment);
+        let submission = Submission {
+            caller: Caller::Client(request_id),
+            request,
+            predecessor: None,
+            deadline: context.now + timeout,
+        };
+        components.ingress.submit(context, &components.replicas, submission);
+    }
+
+    /// Handles a message from the authenticated peer `from`. A malformed one is dropped.
+    pub fn handle_message(
+        &mut self,
+        environment: &mut dyn Environment,
+        from: ReplicaId,
+        message: &[u8],
+    ) {
+        let Ok(message) = decode::<Message>(message) else { return };
+        let (components, context) = &mut self.split(environment);
+        if message.is_answer() {
+            context.node.peers.record_answer(from, context.now);
+        }
+        components.dispatch_message(context, from, message);
+    }
+
+    /// Reports that every record up to `position` is durable.
+    pub fn handle_sync(&mut self, environment: &mut dyn Environment, position: LogPosition) {
+        self.split(environment).1.handle_sync(position);
+    }
+
+    pub fn handle_loaded_value(
+        &mut self,
+        environment: &mut dyn Environment,
+        cell: CellId,
+        load_id: u64,
+        value: Value,
+    ) {
+        let (components, context) = &mut self.split(environment);
+        let mut messages = Vec::new();
+        components.replicas.update(context, cell, |replica, _| {
+            messages = replica.record.finish_load(load_id, value)
+        });
+        for (from, epoch, message) in messages {
+            components.replicas.handle_message(context, from, cell, epoch, message);
+        }
+    }
+
+    pub fn handle_run_outcome(
+        &mut self,
+        environment: &mut dyn Environment,
+        run_id: u64,
+        outcome: RunOutcome,
+    ) {
+        let (Components { ingress, replicas, .. }, context) = &mut self.split(environment);
+        match context.node.deferred_runs.remove(&run_id) {
+            Some(RunOwner::Ingress(counter)) => {
+                ingress.handle_run_outcome(context, replicas, counter, outcome)
+            }
+            Some(RunOwner::Host(cell)) => replicas.update(context, cell, |replica, _| {
+                if let Some(host) = replica.get_host_mut() {
+                    host.handle_run_outcome(run_id, outcome);
+                }
+            }),
+            None => {}
+        }
+    }
+
+    /// Does all work that is due, and returns the time at which more will be.
+    pub fn advance(&mut self, environment: &mut dyn Environment) -> Timestamp {
+        let (components, context) = &mut self.split(environment);
+        components.replicas.wake_due_cells(context);
+        components.process_ready_work(context);
+        components.ingress.handle_timeouts(context, &components.replicas);
+        let next_tick_at = components.maintenance.advance(context, &mut components.replicas);
+        components.process_ready_work(context);
+        components.replicas.evict_values(context);
+        let timeouts =
+            [components.ingress.get_next_timeout(), context.node.cell_schedule.get_next_time()];
+        timeouts.into_iter().flatten().fold(next_tick_at, Timestamp::min)
+    }
+
+    /// For `recover`: makes the record of `cell` stop voting for good, and returns its header.
+    /// The caller must wait for the log to be synced before it relies on either.
+    pub fn freeze_record(
+        &mut self,
+        environment: &mut dyn Environment,
+        cell: CellId,
+    ) -> Option<RecordHeader> {
+        let (components, context) = &mut self.split(environment);
+        components.replicas.update(context, cell, Replica::freeze);
+        components.replicas.get(cell).map(|replica| replica.record.header().clone())
+    }
+
+    /// For `recover`: installs the initial value of a new generation. Returns false if the config
+    /// does not name this replica, the disk is unhealthy, or the epoch is not a later one.
+    pub fn install_record(
+        &mut self,
+        environment: &mut dyn Environment,
+        header: RecordHeader,
+        value: &Value,
+    ) -> bool {
+        let (components, context) = &mut self.split(environment);
+        components.replicas.install_record(context, header, value.encode())
+    }
+
+    /// Takes time linear in the number of replicas.
+    pub fn get_statistics(&self) -> Statistics {
+        let Components { ingress, replicas, .. } = &self.components;
+        Statistics {
+            replica_count: replicas.iter().len() as u64,
+            hosted_cell_count: replicas.iter().filter_map(Replica::get_host).count() as u64,
+            tombstone_count: replicas.count_tombstones() as u64,
+            pending_request_count: ingress.count_requests() as u64,
+            ..self.node.statistics.clone()
+        }
+    }
+
+    pub fn list_replicas(&self) -> impl Iterator<Item = ReplicaSummary> {
+        self.components.replicas.iter().map(Replica::create_summary)
+    }
+
+    fn split<'a>(
+        &'a mut self,
+        environment: &'a mut dyn Environment,
+    ) -> (&'a mut Components, Context<'a>) {
+        let now = environment.now();
+        (
+            &mut self.components,
+            Context { environment, settings: &self.settings, node: &mut self.node, now },
+        )
+    }
+}
+
+impl Components {
+    fn dispatch_message(&mut self, context: &mut Context, from: ReplicaId, message: Message) {
+        let Self { ingress, replicas, .. } = self;
+        match message {
+            Message::Register { cell, epoch, body } => {
+                replicas.handle_message(context, from, cell, epoch, body)
+            }
+            Message::Request(forwarded) => {
+                replicas.handle_request(context, Delivery::new(from, forwarded, context.now))
+            }
+            Message::Reply(mut reply) => match reply.return_path.pop() {
+                Some(previous_hop) => context.send(previous_hop, Message::Reply(reply)),
+                None => ingress.handle_reply(context, replicas, from, reply),
+            },
+            Message::Ping => context
+                .send(from, Message::Pong { can_vote: context.environment.is_disk_healthy() }),
+            Message::Pong { can_vote } => {
+                context.node.peers.record_pong(from, can_vote, context.now)
+            }
+            Message::Locate { cell } => {
+                if let Some(config) = replicas.get_config(cell) {
+                    context.send(from, Message::Location { cell, config: config.clone() });
+                }
+            }
+            Message::Location { cell, config } => {
+                ingress.handle_location(context, replicas, cell, config)
+            }
+            Message::Create { name, config } => replicas.create_cell(context, name, config),
+        }
+    }
+
+    /// Cells are polled last, so that one poll sees all the inputs that are waiting.
+    fn process_ready_work(&mut self, context: &mut Context) {
+        loop {
+            if let Some(message) = context.node.local_messages.pop_front() {
+                self.dispatch_message(context, context.local_replica(), message);
+            } else if let Some(submission) = context.node.submissions.pop_front() {
+                self.ingress.submit(context, &self.replicas, submission);
+            } else if let Some((source, key, result)) = self.ingress.send_results.pop() {
+                self.replicas.update(context, source, |replica, context| {
+                    if let Some(host) = replica.get_host_mut() {
+                        host.handle_send_result(context.now, key, result);
+                    }
+                });
+            } else if let Some(cell) = context.node.ready_cells.pop_front() {
+                self.replicas.poll_cell(context, cell);
+            } else {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! One stored register: its header, which is always in memory, and its value, which may be on disk.
+//!
+//! # Invariant
+//!
+//! The header changes only together with a log record. A resident value equals the stored one,
+//! except for a host's changes that it has not proposed yet.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellswarm_types::{
+    CellId, Config, Epoch, LogPosition, LogRecord, RecordHeader, RecordUpdate, ReplicaId,
+    Timestamp, Value, ValueStatus,
+};
+
+use crate::context::Context;
+use crate::message::{Message, RegisterMessage};
+
+/// A load that a disk failure interrupted is started again after this long.
+const LOAD_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_DEFERRED_MESSAGES: usize = 8;
+
+/// A message that needs the value, with its sender and epoch.
+pub(crate) type DeferredMessage = (ReplicaId, Epoch, RegisterMessage);
+
+struct PendingLoad {
+    load_id: u64,
+    started_at: Timestamp,
+    /// The deltas that were appended after the load was requested.
+    later_deltas: Vec<u8>,
+    messages: Vec<DeferredMessage>,
+}
+
+#[derive(Default)]
+enum ValueSlot {
+    #[default]
+    OnDisk,
+    Loading(Box<PendingLoad>),
+    Resident(Box<Value>),
+}
+
+pub(crate) struct Record {
+    pub cell: CellId,
+    header: RecordHeader,
+    value: ValueSlot,
+    last_position: LogPosition,
+}
+
+impl Record {
+    /// Wraps a header that is already on disk.
+    pub fn new(header: RecordHeader) -> Self {
+        Self { cell: header.name.id(), header, value: ValueSlot::OnDisk, last_position: 0 }
+    }
+
+    /// Appends a record that replaces whatever is stored for the cell.
+    pub fn store(context: &mut Context, header: RecordHeader, value: Bytes) -> Self {
+        let record = LogRecord::Replace { header: Box::new(header.clone()), value };
+        Self { last_position: context.environment.append_record(record), ..Self::new(header) }
+    }
+
+    pub fn header(&self) -> &RecordHeader {
+        &self.header
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.header.config
+    }
+
+    /// Returns the next config if the accepted value is a seal.
+    pub fn get_next_config(&self) -> Option<&Config> {
+        match &self.header.status {
+            ValueStatus::Sealed { next, .. } => Some(next),
+            _ => None,
+        }
+    }
+
+    pub fn append_update(&mut self, context: &mut Context, update: RecordUpdate) {
+        self.header.apply_update(&update);
+        self.last_position =
+            context.environment.append_record(LogRecord::Update { cell: self.cell, update });
+    }
+
+    /// Accounts for another node's `delta`, which is stored without being applied.
+    pub fn invalidate_value(&mut self, delta: &[u8]) {
+        match &mut self.value {
+            ValueSlot::Loading(load) => load.later_deltas.extend_from_slice(delta),
+            ValueSlot::Resident(_) if !delta.is_empty() => self.value = ValueSlot::OnDisk,
+            _ => {}
+        }
+    }
+
+    pub fn get_value(&self) -> Option<&Value> {
+        match &self.value {
+            ValueSlot::Resident(value) => Some(value),
+            _ => None,
+        }
+    }
+
+    /// Returns the header and the value, or starts to load the value and returns `None`.
+    pub fn load_value(&mut self, context: &mut Context) -> Option<(&RecordHeader, &mut Value)> {
+        self.cancel_expired_load(context.now);
+        if matches!(self.value, ValueSlot::OnDisk) {
+            let load_id = context.allocate_id();
+            context.environment.request_value(self.cell, load_id);
+            context.node.statistics.value_loads_total += 1;
+            let load = PendingLoad {
+                load_id,
+                started_at: context.now,
+                later_deltas: Vec::new(),
+                messages: Vec::new(),
+            };
+            self.value = ValueSlot::Loading(Box::new(load));
+        }
+        match &mut self.value {
+            ValueSlot::Resident(value) => Some((&self.header, value)),
+            _ => None,
+        }
+    }
+
+    pub fn cancel_expired_load(&mut self, now: Timestamp) {
+        if matches!(&self.value, ValueSlot::Loading(load) if now - load.started_at > LOAD_TIMEOUT) {
+            self.value = ValueSlot::OnDisk;
+        }
+    }
+
+    /// Keeps `message`, in place of any earlier one from its sender, until the current load ends.
+    pub fn defer_message(&mut self, message: DeferredMessage) {
+        if let ValueSlot::Loading(load) = &mut self.value {
+            load.messages.retain(|(sender, ..)| *sender != message.0);
+            load.messages.truncate(MAX_DEFERRED_MESSAGES - 1);
+            load.messages.push(message);
+        }
+    }
+
+    /// Returns the messages that waited for the value.
+    pub fn finish_load(&mut self, load_id: u64, mut value: Value) -> Vec<DeferredMessage> {
+        match &mut self.value {
+            ValueSlot::Loading(load)
+                if load.load_id == load_id && value.apply_delta(&load.later_deltas).is_ok() =>
+            {
+                let messages = std::mem::take(&mut load.messages);
+                self.set_resident_value(value);
+                messages
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// `value` must equal the stored value.
+    pub fn set_resident_value(&mut self, value: Value) {
+        self.value = ValueSlot::Resident(Box::new(value));
+    }
+
+    pub fn evict_value(&mut self) {
+        if self.get_value().is_some() {
+            self.value = ValueSlot::OnDisk;
+        }
+    }
+
+    pub fn send(&self, context: &mut Context, peer: ReplicaId, body: RegisterMessage) {
+        context.send(peer, self.wrap_message(body));
+    }
+
+    /// Sends `body` once every change of this record so far is synced.
+    pub fn send_after_sync(&self, context: &mut Context, peer: ReplicaId, body: RegisterMessage) {
+        context.send_after_sync(self.last_position, peer, self.wrap_message(body));
+    }
+
+    /// Sends `body` to each member, the local one too, that is not in `excluded`.
+    pub fn broadcast(&self, context: &mut Context, excluded: VoteSet, body: &RegisterMessage) {
+        for (rank, &member) in self.config().members.iter().enumerate() {
+            if !excluded.contains(rank) {
+                self.send(context, member, body.clone());
+            }
+        }
+    }
+
+    fn wrap_message(&self, body: RegisterMessage) -> Message {
+        Message::Register { cell: self.cell, epoch: self.config().epoch, body }
+    }
+}
+
+/// A set of ranks in a config.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct VoteSet(u32);
+
+impl VoteSet {
+    pub fn insert(&mut self, rank: usize) {
+        self.0 |= 1 << rank;
+    }
+
+    pub fn contains(self, rank: usize) -> bool {
+        self.0 >> rank & 1 == 1
+    }
+
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+}
+
+/// Returns the highest value that at least `quorum_size` of `values` reach.
+pub(crate) fn get_quorum_value<T: Copy + Ord>(
+    values: impl Iterator<Item = T>,
+    quorum_size: usize,
+) -> T {
+    let mut values: smallvec::SmallVec<[T; 7]> = values.collect();
+    values.sort_unstable();
+    values[values.len() - quorum_size]
+}

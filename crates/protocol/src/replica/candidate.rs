@@ -1,0 +1,337 @@
+//! Activation: a pre-vote, the prepare phase, and the adoption of the highest accepted value.
+//!
+//! # Invariant
+//!
+//! A candidate syncs its own promise before any other node learns of its ballot, so it never uses
+//! one ballot twice, even across a power loss.
+
+use std::time::Duration;
+
+use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{Ballot, RecordUpdate, ReplicaId, Timestamp, ValueId};
+
+use super::{Replica, Role};
+use crate::context::Context;
+use crate::host::Host;
+use crate::message::{RegisterMessage, ReplyStatus};
+use crate::peer_monitor::PROBE_INTERVAL;
+use crate::record::{Record, VoteSet};
+
+/// Reserved for the first member of an epoch. No lower ballot can have proposed anything, so its
+/// owner needs no promises from others.
+const FIRST_ROUND: u64 = 1;
+const PRE_VOTE_TIMEOUT: Duration = Duration::from_millis(600);
+const PREPARE_TIMEOUT: Duration = Duration::from_millis(1200);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+const PREPARE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const FETCH_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a majority that includes a restarted acceptor waits for the other live ones. They may
+/// hold a value that a disk lost without a trace.
+const RESTART_GRACE: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CampaignReason {
+    Request,
+    /// Nothing waits, so the other members are asked only if the host does not claim the cell.
+    HostCheck,
+    /// The host asked this replica to take over, and must itself grant the pre-vote.
+    Invitation {
+        host_rank: usize,
+    },
+}
+
+#[derive(Clone, Copy)]
+enum Phase {
+    PreVoting(CampaignReason),
+    Preparing(Ballot),
+    Fetching(Ballot),
+}
+
+pub(super) struct Candidate {
+    phase: Phase,
+    expires_at: Timestamp,
+    retry_at: Timestamp,
+    /// The grants or promises of the current phase.
+    votes: VoteSet,
+    highest_round: u64,
+    /// The highest value among the promises, and a member that holds it.
+    highest_value: Option<(ValueId, ReplicaId)>,
+    /// Set once a restarted acceptor has promised.
+    grace_ends_at: Option<Timestamp>,
+}
+
+impl Candidate {
+    pub fn get_ballot(&self) -> Option<Ballot> {
+        match self.phase {
+            Phase::PreVoting(_) => None,
+            Phase::Preparing(ballot) | Phase::Fetching(ballot) => Some(ballot),
+        }
+    }
+
+    /// Returns the ballot, the value to adopt and its holder, while that value is being fetched.
+    pub fn get_fetch(&self) -> Option<(Ballot, ValueId, ReplicaId)> {
+        let (Phase::Fetching(ballot), Some((value, holder))) = (self.phase, self.highest_value)
+        else {
+            return None;
+        };
+        Some((ballot, value, holder))
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        record: &Record,
+        rank: usize,
+        response: RegisterMessage,
+    ) {
+        let member = record.config().members[rank];
+        match (self.phase, response) {
+            (Phase::PreVoting(reason), RegisterMessage::PreVoteGranted { promised_round }) => {
+                if reason == CampaignReason::HostCheck {
+                    self.enter_phase(Phase::PreVoting(CampaignReason::Request), context.now);
+                }
+                self.votes.insert(rank);
+                self.highest_round = self.highest_round.max(promised_round);
+            }
+            (
+                Phase::Preparing(ballot),
+                RegisterMessage::Promise { round, accepted, is_restored },
+            ) if round == ballot.round && !self.votes.contains(rank) => {
+                self.votes.insert(rank);
+                if self.highest_value.is_none_or(|(highest, _)| is_preferred(accepted, highest)) {
+                    self.highest_value = Some((accepted, member));
+                }
+                if is_restored {
+                    self.grace_ends_at = Some(context.now + RESTART_GRACE);
+                }
+                if member == ballot.proposer {
+                    self.retry_at = context.now;
+                }
+            }
+            (_, RegisterMessage::NoRecord) => {
+                record.send(
+                    context,
+                    member,
+                    RegisterMessage::Offer {
+                        accepted: record.header().accepted,
+                        is_urgent: self.is_short_of_votes(context.now),
+                    },
+                );
+            }
+            _ => {}
+        }
+    }
+
+    /// True once the members that have a record have had time to answer, and were too few.
+    fn is_short_of_votes(&self, now: Timestamp) -> bool {
+        self.expires_at - now < self.phase.get_timeout() - PREPARE_RETRY_INTERVAL
+    }
+
+    fn enter_phase(&mut self, phase: Phase, now: Timestamp) {
+        (self.phase, self.votes) = (phase, VoteSet::default());
+        (self.expires_at, self.retry_at) = (now + phase.get_timeout(), now);
+    }
+
+    /// Returns true, and schedules the next retry, if a transmission is due.
+    fn start_retry(&mut self, now: Timestamp, interval: Duration) -> bool {
+        let is_due = self.retry_at <= now;
+        if is_due {
+            self.retry_at = now + interval;
+        }
+        is_due
+    }
+}
+
+impl Phase {
+    fn get_timeout(self) -> Duration {
+        match self {
+            Self::PreVoting(_) => PRE_VOTE_TIMEOUT,
+            Self::Preparing(_) => PREPARE_TIMEOUT,
+            Self::Fetching(_) => FETCH_TIMEOUT,
+        }
+    }
+}
+
+fn is_preferred(value: ValueId, other: ValueId) -> bool {
+    if is_mutation_active("adopt_by_version") {
+        return value.version > other.version;
+    }
+    value > other && !is_mutation_active("adopt_first_promise")
+}
+
+impl Replica {
+    /// Campaigns if this replica is the first member of an epoch that has never had a host.
+    pub fn activate_if_first(&mut self, context: &mut Context) {
+        if self.owns_first_round(context) {
+            self.start_campaign(context, CampaignReason::Request);
+        }
+    }
+
+    pub(super) fn start_campaign(&mut self, context: &mut Context, reason: CampaignReason) {
+        if !matches!(self.role, Role::Follower) || !self.can_propose(context) {
+            return;
+        }
+        let phase = Phase::PreVoting(reason);
+        let mut candidate = Box::new(Candidate {
+            phase,
+            expires_at: context.now + phase.get_timeout(),
+            retry_at: context.now,
+            votes: VoteSet::default(),
+            highest_round: self.election.highest_round,
+            highest_value: None,
+            grace_ends_at: None,
+        });
+        if self.owns_first_round(context) {
+            start_prepare(context, &mut self.record, &mut candidate, FIRST_ROUND);
+        }
+        self.role = Role::Candidate(candidate);
+    }
+
+    fn owns_first_round(&self, context: &Context) -> bool {
+        self.record.header().promised == Ballot::ZERO
+            && self.record.config().members.first() == Some(&context.local_replica())
+    }
+
+    /// Advances a campaign, and returns the time of the next poll if it continues.
+    pub(super) fn poll_candidate(&mut self, context: &mut Context) -> Option<Timestamp> {
+        let Role::Candidate(candidate) = &mut self.role else { return None };
+        if let Phase::PreVoting(reason) = candidate.phase {
+            poll_pre_vote(context, &mut self.record, candidate, reason);
+        }
+        if let Phase::Preparing(ballot) = candidate.phase {
+            poll_prepare(context, &self.record, candidate, ballot);
+        }
+        let fetch = candidate.get_fetch();
+        let is_fetch_due =
+            fetch.is_some() && candidate.start_retry(context.now, FETCH_RETRY_INTERVAL);
+        let grace_ends_at = candidate.grace_ends_at.filter(|&time| time > context.now);
+        let poll_time = grace_ends_at.unwrap_or(candidate.retry_at).min(candidate.retry_at);
+        let mut has_failed = candidate.expires_at <= context.now;
+        match fetch {
+            Some((ballot, value, _)) if value == self.record.header().accepted => {
+                self.become_host(context, ballot, value);
+                return None;
+            }
+            Some((_, value, holder)) if is_fetch_due => {
+                context.probe_peer(holder);
+                has_failed |=
+                    context.has_failed(holder) || context.node.peers.has_disk_failure(holder);
+                self.handle_offer(context, holder, self.record.config().epoch, value, true);
+            }
+            _ => {}
+        }
+        if has_failed {
+            self.resign(context);
+            self.answer_queue(context, &ReplyStatus::Refused);
+            return None;
+        }
+        Some(poll_time)
+    }
+
+    pub(super) fn become_host(&mut self, context: &mut Context, ballot: Ballot, adopted: ValueId) {
+        self.role = Role::Host(Box::new(Host::new(&self.record, ballot, adopted)));
+        self.is_restored = false;
+        context.node.statistics.activations_total += 1;
+    }
+
+    /// Ends a pre-vote because `decliner` knows that `host` claims the cell.
+    pub(super) fn handle_pre_vote_declined(
+        &mut self,
+        context: &mut Context,
+        decliner: ReplicaId,
+        host: ReplicaId,
+    ) {
+        if !matches!(self.role, Role::Candidate(_))
+            || self.claims_cell()
+            || host == context.local_replica()
+        {
+            return;
+        }
+        self.step_down();
+        self.maintenance.record_live_host(context.now);
+        context.probe_peer(host);
+        let next_hop = if context.is_suspected(host) && decliner != context.local_replica() {
+            decliner
+        } else {
+            host
+        };
+        if self.election.get_next_hop(context) != Some(next_hop) {
+            self.election.record_next_hop(next_hop, context.now);
+        }
+        std::mem::take(&mut self.queue)
+            .into_iter()
+            .for_each(|delivery| delivery.relay(context, next_hop));
+    }
+
+    /// A candidate passes its requests to the winner. A host may have been rejected by a minority
+    /// only, so it campaigns again, and the pre-vote shows whether it has a successor.
+    pub(super) fn handle_rejection(&mut self, context: &mut Context, promised: Ballot) {
+        if self.get_own_ballot().is_none_or(|ballot| promised <= ballot) {
+            return;
+        }
+        let was_host = self.get_host().is_some();
+        self.election.highest_round = self.election.highest_round.max(promised.round);
+        self.step_down();
+        if was_host {
+            self.start_campaign(context, CampaignReason::Request);
+        } else {
+            self.election.record_next_hop(promised.proposer, context.now);
+        }
+    }
+}
+
+fn poll_pre_vote(
+    context: &mut Context,
+    record: &mut Record,
+    candidate: &mut Candidate,
+    reason: CampaignReason,
+) {
+    let (is_invited, has_consent) = match reason {
+        CampaignReason::Invitation { host_rank } => (true, candidate.votes.contains(host_rank)),
+        _ => (false, true),
+    };
+    if has_consent && candidate.votes.len() >= record.config().quorum_size() {
+        context.node.statistics.handovers_total += u64::from(is_invited);
+        let round =
+            candidate.highest_round.max(record.header().promised.round).max(FIRST_ROUND) + 1;
+        start_prepare(context, record, candidate, round);
+    } else if candidate.start_retry(context.now, PROBE_INTERVAL) {
+        let pre_vote = RegisterMessage::PreVote { is_invited };
+        if reason == CampaignReason::HostCheck {
+            record.send(context, context.local_replica(), pre_vote);
+        } else {
+            record.broadcast(context, candidate.votes, &pre_vote);
+        }
+    }
+}
+
+fn start_prepare(
+    context: &mut Context,
+    record: &mut Record,
+    candidate: &mut Candidate,
+    round: u64,
+) {
+    let ballot = Ballot { round, proposer: context.local_replica() };
+    record.append_update(context, RecordUpdate::Promise(ballot));
+    record.send(context, ballot.proposer, RegisterMessage::Prepare { round });
+    candidate.enter_phase(Phase::Preparing(ballot), context.now);
+    context.node.statistics.ballots_total += 1;
+}
+
+fn poll_prepare(context: &mut Context, record: &Record, candidate: &mut Candidate, ballot: Ballot) {
+    let (config, votes) = (record.config(), candidate.votes);
+    let has_own_promise = config.get_rank(ballot.proposer).is_some_and(|rank| votes.contains(rank));
+    let awaits_live_member = candidate.grace_ends_at.is_some_and(|time| context.now < time)
+        && config.members.iter().enumerate().any(|(rank, &member)| {
+            !votes.contains(rank) && context.is_alive(member) && !context.is_suspected(member)
+        });
+    let quorum_size =
+        config.quorum_size() - usize::from(is_mutation_active("prepare_with_minority"));
+    if has_own_promise
+        && (ballot.round == FIRST_ROUND || (votes.len() >= quorum_size && !awaits_live_member))
+    {
+        candidate.enter_phase(Phase::Fetching(ballot), context.now);
+    } else if candidate.start_retry(context.now, PREPARE_RETRY_INTERVAL) && has_own_promise {
+        record.broadcast(context, votes, &RegisterMessage::Prepare { round: ballot.round });
+    }
+}

@@ -1,0 +1,208 @@
+//! What maintenance does for one replica, so that every cell, idle or not, has a host, is hosted
+//! by its preferred member, has current followers, and is stored on its target.
+
+use std::time::Duration;
+
+use cellswarm_types::{Ballot, PeerStatus, ReplicaId, Timestamp, ValueStatus};
+
+use super::reconfiguration::plan_next_config;
+use super::{CampaignReason, Replica, Role};
+use crate::context::Context;
+use crate::message::RegisterMessage;
+
+/// Each live member of better rank gets this long to take over before this one tries.
+const RANK_DELAY: Duration = Duration::from_millis(700);
+const ACTION_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a follower checks a live host, if the cell has pending work or is off its target.
+const HOST_CHECK_INTERVAL: Duration = Duration::from_secs(30);
+
+/// The number of campaigns, invitations and queries that may still start in one maintenance tick.
+pub(crate) struct MaintenanceBudget(pub usize);
+
+#[derive(Default)]
+pub(super) struct MaintenanceState {
+    pub is_on_target: bool,
+    /// The placement version for which `is_on_target` holds.
+    placement_version: Option<u64>,
+    /// When a host was last known to exist.
+    host_seen_at: Option<Timestamp>,
+    /// Since when a check of the host has been necessary.
+    check_needed_since: Option<Timestamp>,
+    next_action_at: Timestamp,
+}
+
+impl MaintenanceState {
+    pub fn record_live_host(&mut self, now: Timestamp) {
+        (self.host_seen_at, self.check_needed_since) = (Some(now), None);
+    }
+
+    pub fn record_missing_host(&mut self) {
+        self.host_seen_at = None;
+    }
+
+    /// Returns true, and charges `budget`, if an action may start now.
+    fn start_action(&mut self, now: Timestamp, budget: &mut MaintenanceBudget) -> bool {
+        let may_start = budget.0 > 0 && self.next_action_at <= now;
+        if may_start {
+            budget.0 -= 1;
+            self.next_action_at = now + ACTION_INTERVAL;
+        }
+        may_start
+    }
+}
+
+impl Replica {
+    pub fn run_maintenance(&mut self, context: &mut Context, budget: &mut MaintenanceBudget) {
+        let placement_version = Some(context.environment.get_placement_version());
+        if self.maintenance.placement_version != placement_version {
+            self.maintenance.placement_version = placement_version;
+            self.maintenance.is_on_target = context.environment.select_replicas(self.record.cell)
+                == self.record.config().members;
+        }
+        self.record.cancel_expired_load(context.now);
+        if self.queue.is_empty() {
+            self.queue.shrink_to_fit();
+        }
+        match &mut self.role {
+            Role::Candidate(_) => {}
+            Role::Host(host) => {
+                host.release_memory();
+                if !self.maintenance.is_on_target {
+                    // The answers arrive before `start_repair` needs them.
+                    let target = context.environment.select_replicas(self.record.cell);
+                    target
+                        .iter()
+                        .chain(&self.record.config().members)
+                        .for_each(|&peer| context.refresh_vote_ability(peer));
+                }
+                if let Some(successor) = self.find_preferred_host(context)
+                    && self.maintenance.start_action(context.now, budget)
+                {
+                    self.record.send(context, successor, RegisterMessage::Invite);
+                }
+            }
+            Role::Follower if self.successor.is_some() => {
+                if self.maintenance.start_action(context.now, budget) {
+                    self.query_successor(context);
+                }
+            }
+            Role::Follower => {
+                self.record.evict_value();
+                if self.is_host_check_due(context)
+                    && self.maintenance.start_action(context.now, budget)
+                {
+                    self.check_host(context);
+                }
+            }
+        }
+    }
+
+    fn is_host_check_due(&mut self, context: &Context) -> bool {
+        let (header, local_replica) = (self.record.header(), context.local_replica());
+        let host = header.promised.proposer;
+        let needs_periodic_check =
+            header.status == ValueStatus::PendingWork || !self.maintenance.is_on_target;
+        let is_host_trusted =
+            self.maintenance.host_seen_at.is_some_and(|time| {
+                !needs_periodic_check || context.now - time < HOST_CHECK_INTERVAL
+            }) && header.promised == header.accepted.ballot
+                && self.record.get_next_config().is_none()
+                && host != local_replica
+                && context.is_alive(host);
+        if is_host_trusted {
+            self.maintenance.check_needed_since = None;
+            return false;
+        }
+        let members = header.config.members.iter().copied();
+        let preferred =
+            members.take_while(|&member| member != local_replica || context.is_draining());
+        let preferred_count =
+            preferred.filter(|&member| context.is_willing_to_host(member)).count();
+        // Only a host that is down needs replacing at once. Otherwise an activation may be under way.
+        let is_host_down = header.promised != Ballot::ZERO && !context.is_alive(host);
+        let delay = RANK_DELAY * (preferred_count as u32 + u32::from(!is_host_down));
+        context.now - *self.maintenance.check_needed_since.get_or_insert(context.now) >= delay
+    }
+
+    fn check_host(&mut self, context: &mut Context) {
+        let config = self.record.config();
+        let live_count = config.members.iter().filter(|&&member| context.is_alive(member)).count();
+        self.maintenance.check_needed_since = None;
+        if live_count >= config.quorum_size() && !self.is_frozen() {
+            return self.start_campaign(context, CampaignReason::HostCheck);
+        }
+        // No campaign can succeed, but the cell may have moved on while this replica was away.
+        let mut peers = context.environment.select_replicas(self.record.cell);
+        peers.extend_from_slice(&config.members);
+        peers.retain(|&mut peer| peer != context.local_replica() && context.is_alive(peer));
+        if let Some(index) = (context.draw_random() as usize).checked_rem(peers.len()) {
+            self.record.send(context, peers[index], RegisterMessage::QueryInstalled);
+        }
+    }
+
+    /// Returns the member that should host the cell instead of this one.
+    fn find_preferred_host(&self, context: &Context) -> Option<ReplicaId> {
+        let host = self.get_host().filter(|_| self.record.get_next_config().is_none())?;
+        let is_draining = context.is_draining();
+        let members = self.record.config().members.iter().copied();
+        members.take_while(|&member| is_draining || member != context.local_replica()).find(
+            |&member| {
+                let is_willing = if is_draining {
+                    context.is_willing_to_host(member)
+                } else {
+                    context.get_status(member) == PeerStatus::Stable
+                };
+                is_willing && host.replication.is_current(member) && !context.is_suspected(member)
+            },
+        )
+    }
+
+    /// If this host has a repair to make, returns the number of live members that are up to date.
+    pub fn get_repair_priority(&self, context: &Context) -> Option<usize> {
+        let replication = &self.get_host()?.replication;
+        let live_members =
+            self.record.config().members.iter().filter(|&&member| context.is_alive(member));
+        let current_count =
+            live_members.clone().filter(|&&member| replication.is_current(member)).count();
+        (!self.maintenance.is_on_target || current_count < live_members.count())
+            .then_some(current_count)
+    }
+
+    /// True while this replica has a seal in progress or a live follower to catch up.
+    pub fn is_repairing(&self, context: &Context) -> bool {
+        let header = self.record.header();
+        let is_lagging = |&member: &ReplicaId| {
+            context.is_alive(member)
+                && self.get_host().is_some_and(|host| !host.replication.is_current(member))
+        };
+        self.successor.is_none()
+            && (self.record.get_next_config().is_some()
+                || header.accepted.ballot == Ballot::ZERO
+                || header.config.members.iter().any(is_lagging))
+    }
+
+    /// Catches up lagging followers and, if `may_move`, takes one step toward the target.
+    pub fn start_repair(&mut self, context: &mut Context, may_move: bool) {
+        let Role::Host(host) = &mut self.role else { return };
+        let config = self.record.config();
+        for (rank, &member) in config.members.iter().enumerate() {
+            if context.is_alive(member) && !host.replication.is_current(member) {
+                host.replication.resume_catch_up(context, &self.record, rank);
+            }
+        }
+        if self.maintenance.is_on_target || !may_move || self.record.get_next_config().is_some() {
+            return;
+        }
+        let target = context.environment.select_replicas(self.record.cell);
+        if target.len() < context.settings.replica_count {
+            return;
+        }
+        let is_current = |member| context.can_vote(member) && host.replication.is_current(member);
+        if let Some(next) =
+            plan_next_config(config, &target, |member| context.can_vote(member), is_current)
+        {
+            host.propose_seal(context, &mut self.record, next);
+            context.node.statistics.reconfigurations_total += 1;
+        }
+    }
+}

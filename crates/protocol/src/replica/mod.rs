@@ -1,0 +1,310 @@
+//! This node's part in one cell: always an acceptor, and at times a candidate or the host.
+//!
+//! The files of this module each add one group of methods to [`Replica`].
+
+mod acceptor;
+mod candidate;
+mod maintenance;
+mod pre_vote;
+mod reconfiguration;
+mod transfer;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use candidate::{CampaignReason, Candidate};
+use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{Ballot, Epoch, ReplicaId, Timestamp};
+pub(crate) use maintenance::MaintenanceBudget;
+use maintenance::MaintenanceState;
+use pre_vote::Election;
+use reconfiguration::Successor;
+pub(crate) use transfer::{request_snapshot, unpack_snapshot};
+
+use crate::ReplicaSummary;
+use crate::context::Context;
+use crate::delivery::{Delivery, MAX_CELL_REQUESTS};
+use crate::host::Host;
+use crate::message::{Message, RegisterMessage, ReplyStatus};
+use crate::record::{Record, VoteSet};
+
+/// A host refuses new requests while its oldest queued one has waited for longer than this.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+enum Role {
+    #[default]
+    Follower,
+    Candidate(Box<Candidate>),
+    Host(Box<Host>),
+}
+
+pub(crate) struct Replica {
+    pub record: Record,
+    role: Role,
+    /// Requests that wait for execution, or for a host to be found.
+    queue: VecDeque<Delivery>,
+    election: Election,
+    /// A later config that does not name this replica.
+    successor: Option<Box<Successor>>,
+    maintenance: MaintenanceState,
+    /// True from a restart until the first accepted value.
+    is_restored: bool,
+}
+
+impl Replica {
+    pub fn new(record: Record, is_restored: bool) -> Self {
+        Self {
+            record,
+            role: Role::Follower,
+            queue: VecDeque::new(),
+            election: Election::default(),
+            successor: None,
+            maintenance: MaintenanceState::default(),
+            is_restored,
+        }
+    }
+
+    pub fn get_host(&self) -> Option<&Host> {
+        if let Role::Host(host) = &self.role { Some(host) } else { None }
+    }
+
+    pub fn get_host_mut(&mut self) -> Option<&mut Host> {
+        if let Role::Host(host) = &mut self.role { Some(host) } else { None }
+    }
+
+    /// False for a follower with no requests, which only ever reacts to messages.
+    pub fn needs_poll(&self) -> bool {
+        !matches!(self.role, Role::Follower) || !self.queue.is_empty()
+    }
+
+    pub fn can_evict_value(&self) -> bool {
+        self.get_host().is_none_or(|host| !host.has_unproposed_changes() && self.queue.is_empty())
+    }
+
+    pub fn create_summary(&self) -> ReplicaSummary {
+        let (host, members) = (self.get_host(), &self.record.config().members);
+        let is_current =
+            |member: &&ReplicaId| host.is_some_and(|host| host.replication.is_current(**member));
+        ReplicaSummary {
+            header: self.record.header().clone(),
+            is_host: host.is_some(),
+            is_on_target: self.maintenance.is_on_target,
+            current_voter_count: members.iter().filter(is_current).count(),
+            message_count: host.map_or(0, |host| host.message_count),
+        }
+    }
+
+    pub fn handle_request(&mut self, context: &mut Context, delivery: Delivery) {
+        let host = self.get_host();
+        let queue_delay = self.queue.front().map(|oldest| context.now - oldest.received_at);
+        let is_full = self.queue.len() + host.map_or(0, Host::count_requests) >= MAX_CELL_REQUESTS
+            || (host.is_some()
+                && queue_delay > Some(MAX_QUEUE_DELAY)
+                && !self.queue[0].is_subscription());
+        self.queue.extend(delivery.admit(context, is_full));
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        from: ReplicaId,
+        epoch: Epoch,
+        message: RegisterMessage,
+    ) {
+        use RegisterMessage::*;
+        let own_epoch = self.record.config().epoch;
+        if self.is_frozen() && epoch <= own_epoch && !matches!(message, Moved(_)) {
+            return;
+        }
+        let cell = self.record.cell;
+        match message {
+            Moved(config) => self.handle_later_config(context, from, *config),
+            _ if epoch < own_epoch => {
+                if message.is_request() {
+                    let body = Moved(Box::new(self.record.config().clone()));
+                    context.send(from, Message::Register { cell, epoch, body });
+                }
+            }
+            Offer { accepted, is_urgent } => {
+                self.handle_offer(context, from, epoch, accepted, is_urgent)
+            }
+            Snapshot(snapshot) => self.handle_snapshot(context, from, snapshot),
+            Installed if epoch > own_epoch => self.handle_successor_installed(from, epoch),
+            _ if epoch > own_epoch => {
+                if message.is_request() {
+                    context.send(from, Message::Register { cell, epoch, body: NoRecord });
+                }
+            }
+            Pull { signature, is_urgent } => self.handle_pull(context, from, signature, is_urgent),
+            QueryInstalled => self.record.send_after_sync(context, from, Installed),
+            _ => {
+                if let Some(rank) = self.record.config().get_rank(from) {
+                    self.handle_member_message(context, from, rank, message);
+                }
+            }
+        }
+    }
+
+    /// Handles a message of this record's epoch from the member at `rank`.
+    fn handle_member_message(
+        &mut self,
+        context: &mut Context,
+        from: ReplicaId,
+        rank: usize,
+        message: RegisterMessage,
+    ) {
+        use RegisterMessage::*;
+        let get_ballot = |round| Ballot { round, proposer: from };
+        match message {
+            Accept(accept) => self.handle_accept(context, get_ballot(accept.round), accept),
+            Confirm { round, read_round } => {
+                self.handle_confirm(context, get_ballot(round), read_round)
+            }
+            Prepare { round } => self.handle_prepare(context, get_ballot(round)),
+            Rejected { promised } => self.handle_rejection(context, promised),
+            PreVote { is_invited } => self.handle_pre_vote(context, from, is_invited),
+            PreVoteDeclined { host } => self.handle_pre_vote_declined(context, from, host),
+            QueryClaim => self.record.send(context, from, Claim { is_claimed: self.claims_cell() }),
+            Claim { is_claimed } => self.handle_claim(context, from, is_claimed),
+            Invite => self.start_campaign(context, CampaignReason::Invitation { host_rank: rank }),
+            SealCommitted { sealed, next, host } => {
+                self.handle_committed_seal(context, sealed, *next, host)
+            }
+            response => match &mut self.role {
+                Role::Host(host) => host.handle_response(context, &self.record, rank, response),
+                Role::Candidate(candidate) => {
+                    candidate.handle_response(context, &self.record, rank, response)
+                }
+                Role::Follower => {}
+            },
+        }
+    }
+
+    /// Does everything that is due, and returns the time of the next poll.
+    pub fn poll(&mut self, context: &mut Context) -> Option<Timestamp> {
+        while let Some(expired) =
+            self.queue.pop_front_if(|delivery| delivery.get_deadline() < context.now)
+        {
+            expired.reply(context, ReplyStatus::Pending);
+        }
+        if !self.can_propose(context) {
+            self.resign(context);
+            let later_config = self.successor.as_ref().map(|successor| successor.config.clone());
+            self.answer_queue(
+                context,
+                &later_config
+                    .map_or(ReplyStatus::Refused, |config| ReplyStatus::NotReplica(Some(config))),
+            );
+            return None;
+        }
+        if matches!(self.role, Role::Follower) && !self.queue.is_empty() {
+            self.find_host(context);
+        }
+        self.poll_candidate(context).or_else(|| self.poll_host(context))
+    }
+
+    fn poll_host(&mut self, context: &mut Context) -> Option<Timestamp> {
+        let Role::Host(host) = &mut self.role else { return None };
+        let poll_time = host.poll(context, &mut self.record, &mut self.queue);
+        if let Some(successor) = host.take_handover_grant() {
+            let promised_round = host.replication.ballot().round;
+            self.record.send(
+                context,
+                successor,
+                RegisterMessage::PreVoteGranted { promised_round },
+            );
+        }
+        let is_committed =
+            host.replication.committed() == Some(self.record.header().accepted.version);
+        if self.record.get_next_config().is_some()
+            && (is_committed || is_mutation_active("install_before_seal_commits"))
+        {
+            self.announce_committed_seal(context);
+        } else if host.is_stalled(context, &self.record) {
+            self.resign(context);
+            self.answer_queue(context, &ReplyStatus::Refused);
+        }
+        poll_time
+    }
+
+    /// Passes a follower's requests to the host if one is known, and otherwise campaigns.
+    fn find_host(&mut self, context: &mut Context) {
+        if let Some(next_hop) = self.election.get_next_hop(context) {
+            context.probe_peer(next_hop);
+            for delivery in std::mem::take(&mut self.queue) {
+                if delivery.has_visited(next_hop) {
+                    self.queue.push_back(delivery);
+                } else {
+                    delivery.relay(context, next_hop);
+                }
+            }
+        }
+        if self.should_leave_hosting_to_others(context) {
+            self.answer_queue(context, &ReplyStatus::Refused);
+        } else if !self.queue.is_empty() {
+            self.start_campaign(context, CampaignReason::Request);
+        }
+    }
+
+    fn should_leave_hosting_to_others(&self, context: &Context) -> bool {
+        context.is_draining()
+            && self.record.config().members.iter().any(|&member| context.is_willing_to_host(member))
+    }
+
+    fn is_frozen(&self) -> bool {
+        self.record.header().promised == Ballot::FROZEN
+    }
+
+    fn can_propose(&self, context: &Context) -> bool {
+        context.environment.is_disk_healthy() && !self.is_frozen() && self.successor.is_none()
+    }
+
+    /// Returns the ballot under which this replica prepares or hosts.
+    fn get_own_ballot(&self) -> Option<Ballot> {
+        match &self.role {
+            Role::Follower => None,
+            Role::Candidate(candidate) => candidate.get_ballot(),
+            Role::Host(host) => Some(host.replication.ballot()),
+        }
+    }
+
+    fn claims_cell(&self) -> bool {
+        self.get_own_ballot().is_some()
+    }
+
+    /// Becomes a follower. Unanswered requests return to the queue: deduplication makes it safe
+    /// to run them again, here or elsewhere.
+    fn step_down(&mut self) {
+        if let Role::Host(host) = std::mem::take(&mut self.role) {
+            if host.has_unproposed_changes() && !is_mutation_active("reuse_cached_state") {
+                self.record.evict_value();
+            }
+            self.queue = host.into_deliveries().chain(self.queue.drain(..)).collect();
+        }
+    }
+
+    /// Steps down with no successor, and tells the other members to look for a host.
+    fn resign(&mut self, context: &mut Context) {
+        if self.claims_cell() {
+            self.record.broadcast(
+                context,
+                VoteSet::default(),
+                &RegisterMessage::Claim { is_claimed: false },
+            );
+        }
+        self.step_down();
+    }
+
+    /// Forgets everything that belongs to the record's previous epoch.
+    fn reset_for_new_epoch(&mut self) {
+        self.step_down();
+        (self.election, self.successor, self.maintenance) = Default::default();
+    }
+
+    fn answer_queue(&mut self, context: &mut Context, status: &ReplyStatus) {
+        std::mem::take(&mut self.queue)
+            .into_iter()
+            .for_each(|delivery| delivery.reply(context, status.clone()));
+    }
+}

@@ -1,0 +1,176 @@
+//! The acceptor's side of the pre-vote, which keeps candidates from deposing a working host.
+//!
+//! A pre-vote changes nothing on disk, and safety does not depend on it.
+
+use std::time::Duration;
+
+use cellswarm_types::{Ballot, ReplicaId, Timestamp};
+
+use super::{Replica, Role};
+use crate::context::Context;
+use crate::message::RegisterMessage;
+use crate::peer_monitor::{FAILURE_TIMEOUT, PROBE_INTERVAL};
+
+/// How long a message from a proposer counts as evidence that it claims the cell.
+const HINT_LIFETIME: Duration = Duration::from_millis(80);
+/// A claim query ends when no candidate has asked for this long.
+const QUERY_LIFETIME: Duration = Duration::from_millis(150);
+/// After a grant, candidates of worse rank get none for this long.
+const EXCLUSIVE_GRANT_DURATION: Duration = Duration::from_millis(150);
+/// Exclusive grants are this far apart, so that a candidate that cannot receive blocks no other.
+const EXCLUSIVE_GRANT_INTERVAL: Duration = Duration::from_millis(600);
+
+/// The member through which the host was recently reachable.
+#[derive(Clone, Copy)]
+struct HostHint {
+    next_hop: ReplicaId,
+    time: Timestamp,
+    /// True if `next_hop` itself claimed the cell. Only such hints are passed on, or two replicas
+    /// could keep renewing each other's.
+    is_direct: bool,
+}
+
+/// An acceptor's question to the proposer of its promised ballot.
+struct ClaimQuery {
+    started_at: Timestamp,
+    sent_at: Timestamp,
+    is_released: bool,
+    candidate: ReplicaId,
+}
+
+#[derive(Default)]
+pub(super) struct Election {
+    /// The highest round that another acceptor has reported.
+    pub highest_round: u64,
+    hint: Option<HostHint>,
+    query: Option<Box<ClaimQuery>>,
+    /// The rank and time of the last exclusive grant.
+    grant: Option<(u8, Timestamp)>,
+}
+
+impl Election {
+    pub fn record_claim(&mut self, proposer: ReplicaId, now: Timestamp) {
+        self.hint = Some(HostHint { next_hop: proposer, time: now, is_direct: true });
+        self.query = None;
+    }
+
+    pub fn record_next_hop(&mut self, next_hop: ReplicaId, now: Timestamp) {
+        self.hint = Some(HostHint { next_hop, time: now, is_direct: false });
+    }
+
+    pub fn get_next_hop(&self, context: &Context) -> Option<ReplicaId> {
+        self.get_hint(context).map(|hint| hint.next_hop)
+    }
+
+    fn get_hint(&self, context: &Context) -> Option<HostHint> {
+        self.hint.filter(|hint| {
+            context.now - hint.time < HINT_LIFETIME
+                && hint.next_hop != context.local_replica()
+                && !context.is_suspected(hint.next_hop)
+        })
+    }
+
+    /// Returns false if a candidate of better rank holds the exclusive grant.
+    fn acquire_grant(&mut self, rank: u8, now: Timestamp) -> bool {
+        match self.grant {
+            Some((granted_rank, time))
+                if granted_rank <= rank && now - time < EXCLUSIVE_GRANT_INTERVAL =>
+            {
+                granted_rank == rank || now - time >= EXCLUSIVE_GRANT_DURATION
+            }
+            _ => {
+                self.grant = Some((rank, now));
+                true
+            }
+        }
+    }
+}
+
+impl Replica {
+    /// Answers `candidate`, unless the answer is not known yet: the candidate then asks again.
+    pub(super) fn handle_pre_vote(
+        &mut self,
+        context: &mut Context,
+        candidate: ReplicaId,
+        is_invited: bool,
+    ) {
+        if let (Role::Host(host), true) = (&mut self.role, is_invited) {
+            return host.start_handover(context.now, candidate);
+        }
+        let promised = self.record.header().promised;
+        let is_claimed = if self.claims_cell() {
+            Some(true)
+        } else if is_invited
+            || promised == Ballot::ZERO
+            || [candidate, context.local_replica()].contains(&promised.proposer)
+        {
+            Some(false)
+        } else {
+            self.query_claim(context, promised.proposer, candidate)
+        };
+        let rank = self.record.config().get_rank(candidate).unwrap_or_default() as u8;
+        let answer = match is_claimed {
+            Some(true) => RegisterMessage::PreVoteDeclined { host: promised.proposer },
+            Some(false) if is_invited || self.election.acquire_grant(rank, context.now) => {
+                RegisterMessage::PreVoteGranted { promised_round: promised.round }
+            }
+            _ => return,
+        };
+        self.record.send(context, candidate, answer);
+    }
+
+    pub(super) fn handle_claim(
+        &mut self,
+        context: &mut Context,
+        from: ReplicaId,
+        is_claimed: bool,
+    ) {
+        if from != self.record.header().promised.proposer {
+            return;
+        }
+        let candidate = self.election.query.as_ref().map(|query| query.candidate);
+        if is_claimed {
+            self.election.record_claim(from, context.now);
+        } else {
+            self.maintenance.record_missing_host();
+            if let Some(query) = &mut self.election.query {
+                query.is_released = true;
+            }
+        }
+        if let Some(candidate) = candidate {
+            self.handle_pre_vote(context, candidate, false);
+        }
+    }
+
+    /// Returns whether `proposer` is responsive and claims the cell, or `None` while it is being asked.
+    fn query_claim(
+        &mut self,
+        context: &mut Context,
+        proposer: ReplicaId,
+        candidate: ReplicaId,
+    ) -> Option<bool> {
+        let now = context.now;
+        context.probe_peer(proposer);
+        if self
+            .election
+            .get_hint(context)
+            .is_some_and(|hint| hint.is_direct && hint.next_hop == proposer)
+        {
+            return Some(true);
+        }
+        if context.has_failed(proposer) {
+            return Some(false);
+        }
+        self.election.query.take_if(|query| now - query.sent_at >= QUERY_LIFETIME);
+        let is_new = self.election.query.is_none();
+        let query = self.election.query.get_or_insert_with(|| {
+            Box::new(ClaimQuery { started_at: now, sent_at: now, is_released: false, candidate })
+        });
+        query.candidate = candidate;
+        if !query.is_released && (is_new || now - query.sent_at >= 2 * PROBE_INTERVAL) {
+            query.sent_at = now;
+            self.record.send(context, proposer, RegisterMessage::QueryClaim);
+        }
+        (query.is_released || now - query.started_at >= FAILURE_TIMEOUT).then_some(false)
+    }
+}

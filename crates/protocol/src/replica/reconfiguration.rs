@@ -1,0 +1,197 @@
+//! Moves a cell to another set of replicas: the host seals one epoch, and the next starts from
+//! the sealed value.
+//!
+//! Each step keeps a majority of the members. They enter the next epoch without any transfer, so
+//! the cell serves requests while the new members are installed in the background.
+//!
+//! # Invariant
+//!
+//! An outgoing member keeps its record until a majority of a later epoch holds that epoch on disk.
+
+use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{Config, Epoch, RecordUpdate, ReplicaId, ReplicaSet, ValueId};
+
+use super::{CampaignReason, Replica};
+use crate::context::Context;
+use crate::message::{Message, RegisterMessage, ReplyStatus};
+use crate::record::VoteSet;
+
+pub(super) struct Successor {
+    pub config: Config,
+    installed: VoteSet,
+}
+
+/// Returns the next step from `current` toward `target`, or `None` if no step is safe now.
+///
+/// `can_join` says whether a new member can store a record, and `is_current` whether a present
+/// member is responsive and up to date.
+pub(super) fn plan_next_config(
+    current: &Config,
+    target: &[ReplicaId],
+    can_join: impl Fn(ReplicaId) -> bool,
+    is_current: impl Fn(ReplicaId) -> bool,
+) -> Option<Config> {
+    let has_quorum = |members: &ReplicaSet| {
+        members.iter().filter(|&&member| current.contains(member) && is_current(member)).count()
+            >= current.quorum_size()
+    };
+    let incoming =
+        target.iter().copied().filter(|&member| !current.contains(member) && can_join(member));
+    let mut outgoing_ranks: Vec<usize> = (0..current.members.len())
+        .rev()
+        .filter(|&rank| !target.contains(&current.members[rank]))
+        .collect();
+    outgoing_ranks.sort_by_key(|&rank| is_current(current.members[rank]));
+
+    let mut members = current.members.clone();
+    for (rank, member) in outgoing_ranks.into_iter().zip(incoming) {
+        members[rank] = member;
+        if !has_quorum(&members) {
+            members[rank] = current.members[rank];
+        }
+    }
+    members.sort_by_key(|member| {
+        target.iter().position(|other| other == member).unwrap_or(usize::MAX)
+    });
+    (members != current.members && has_quorum(&members))
+        .then(|| Config { epoch: current.epoch + 1, members })
+}
+
+impl Replica {
+    /// Ends hosting after the seal has committed, and tells every member to enter the next epoch.
+    pub(super) fn announce_committed_seal(&mut self, context: &mut Context) {
+        let (Some(next), Some(host)) = (self.record.get_next_config(), self.get_host()) else {
+            return;
+        };
+        let next_host = next.members.iter().copied().min_by_key(|&member| {
+            (
+                !self.record.config().contains(member),
+                !host.replication.is_current(member),
+                !context.is_willing_to_host(member),
+            )
+        });
+        let announcement = RegisterMessage::SealCommitted {
+            sealed: self.record.header().accepted,
+            next: Box::new(next.clone()),
+            host: next_host.unwrap_or_default(),
+        };
+        self.step_down();
+        self.record.broadcast(context, VoteSet::default(), &announcement);
+    }
+
+    pub(super) fn handle_committed_seal(
+        &mut self,
+        context: &mut Context,
+        sealed: ValueId,
+        next: Config,
+        next_host: ReplicaId,
+    ) {
+        if !next.contains(context.local_replica()) {
+            return self.start_leaving(context, next);
+        }
+        if self.record.header().accepted == sealed {
+            self.reset_for_new_epoch();
+            self.record.append_update(context, RecordUpdate::EnterNextEpoch);
+            self.election.record_next_hop(next_host, context.now);
+        }
+        if next_host == context.local_replica() {
+            self.start_campaign(context, CampaignReason::Request);
+        }
+    }
+
+    /// Handles the news from `from` that `config` exists.
+    pub(super) fn handle_later_config(
+        &mut self,
+        context: &mut Context,
+        from: ReplicaId,
+        config: Config,
+    ) {
+        if config.epoch <= self.record.config().epoch {
+            return;
+        }
+        if !config.contains(context.local_replica()) {
+            return self.start_leaving(context, config);
+        }
+        let random_member = config.members[context.draw_random() as usize % config.members.len()];
+        let holder = if config.contains(from) { from } else { random_member };
+        if holder != context.local_replica() {
+            self.handle_offer(
+                context,
+                holder,
+                config.epoch,
+                ValueId::default(),
+                !self.queue.is_empty(),
+            );
+        }
+    }
+
+    pub(super) fn handle_successor_installed(&mut self, from: ReplicaId, epoch: Epoch) {
+        if let Some(successor) =
+            self.successor.as_mut().filter(|successor| successor.config.epoch == epoch)
+            && let Some(rank) = successor.config.get_rank(from)
+        {
+            successor.installed.insert(rank);
+        }
+    }
+
+    /// Returns the config for this replica's tombstone, once its record is no longer needed.
+    pub fn get_tombstone(&self) -> Option<&Config> {
+        let Successor { config, installed } = self.successor.as_deref()?;
+        (installed.len() >= config.quorum_size() || is_mutation_active("early_tombstone"))
+            .then_some(config)
+    }
+
+    /// Asks the members of the successor config whether they hold it.
+    pub(super) fn query_successor(&self, context: &mut Context) {
+        let Some(Successor { config, installed }) = self.successor.as_deref() else { return };
+        for (_, &member) in
+            config.members.iter().enumerate().filter(|&(rank, _)| !installed.contains(rank))
+        {
+            let body = RegisterMessage::QueryInstalled;
+            context.send(
+                member,
+                Message::Register { cell: self.record.cell, epoch: config.epoch, body },
+            );
+        }
+    }
+
+    fn start_leaving(&mut self, context: &mut Context, config: Config) {
+        if self.successor.as_ref().is_none_or(|successor| successor.config.epoch < config.epoch) {
+            self.step_down();
+            self.answer_queue(context, &ReplyStatus::NotReplica(Some(config.clone())));
+            self.successor = Some(Box::new(Successor { config, installed: VoteSet::default() }));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn plan_members(target: [u64; 5], unavailable: &[u64]) -> Option<Vec<u64>> {
+        let current = Config { epoch: 0, members: (1..=5).map(ReplicaId).collect() };
+        let is_available = |member: ReplicaId| !unavailable.contains(&member.0);
+        let next = plan_next_config(&current, &target.map(ReplicaId), is_available, is_available)?;
+        Some(next.members.iter().map(|member| member.0).collect())
+    }
+
+    #[test]
+    fn one_step_keeps_a_majority_of_the_members() {
+        assert_eq!(plan_members([6, 7, 8, 9, 10], &[]), Some(vec![6, 7, 1, 2, 3]));
+    }
+
+    #[test]
+    fn failed_members_are_replaced_first() {
+        assert_eq!(plan_members([6, 7, 8, 9, 10], &[1, 2]), Some(vec![6, 7, 3, 4, 5]));
+    }
+
+    #[test]
+    fn live_member_stays_while_the_majority_needs_it() {
+        assert_eq!(plan_members([1, 2, 3, 4, 6], &[1, 2]), None);
+    }
+
+    #[test]
+    fn unavailable_node_does_not_join() {
+        assert_eq!(plan_members([1, 2, 3, 4, 6], &[6]), None);
+    }
+}

@@ -1,0 +1,268 @@
+//! All of a node's replicas and tombstones: their creation, polling, removal and cached values.
+//!
+//! # Invariant
+//!
+//! A node with no record of an epoch never votes in it, and never enters an epoch twice. So a
+//! tombstone stays for as long as the replica ID does.
+
+use bytes::Bytes;
+use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{
+    Ballot, CellId, CellName, Config, Epoch, LogRecord, RecordHeader, ReplicaId, StoredCell,
+    Timestamp, Value, ValueId, ValueStatus,
+};
+use rustc_hash::FxHashMap;
+
+use crate::context::Context;
+use crate::delivery::Delivery;
+use crate::message::{Message, RegisterMessage, ReplyStatus};
+use crate::record::Record;
+use crate::replica::{Replica, request_snapshot, unpack_snapshot};
+
+/// Bounds the work of one eviction pass, in which every value may be in use.
+const MAX_EVICTION_STEPS: usize = 512;
+
+struct Entry {
+    replica: Replica,
+    is_ready: bool,
+    scheduled_at: Option<Timestamp>,
+    /// The size with which the value is counted in `resident_value_bytes`.
+    value_bytes: usize,
+    is_in_eviction_queue: bool,
+    /// Set by each request; gives the value a second chance in the eviction queue.
+    is_recently_used: bool,
+}
+
+impl Entry {
+    fn new(replica: Replica) -> Box<Self> {
+        Box::new(Self {
+            replica,
+            is_ready: false,
+            scheduled_at: None,
+            value_bytes: 0,
+            is_in_eviction_queue: false,
+            is_recently_used: false,
+        })
+    }
+
+    fn account_for_value(&mut self, context: &mut Context) {
+        let value_bytes = self.replica.record.get_value().map_or(0, Value::estimate_memory_bytes);
+        let total = &mut context.node.statistics.resident_value_bytes;
+        *total = *total + value_bytes as u64 - self.value_bytes as u64;
+        self.value_bytes = value_bytes;
+        if value_bytes > 0 && !std::mem::replace(&mut self.is_in_eviction_queue, true) {
+            context.node.resident_cells.push_back(self.replica.record.cell);
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct ReplicaTable {
+    entries: FxHashMap<CellId, Box<Entry>>,
+    tombstones: FxHashMap<CellId, Config>,
+}
+
+impl ReplicaTable {
+    pub fn new(stored: impl IntoIterator<Item = (CellId, StoredCell)>) -> Self {
+        let mut table = Self::default();
+        for (cell, stored_cell) in stored {
+            match stored_cell {
+                StoredCell::Record(header) => {
+                    table.entries.insert(cell, Entry::new(Replica::new(Record::new(header), true)));
+                }
+                StoredCell::Tombstone(config) => {
+                    table.tombstones.insert(cell, config);
+                }
+            }
+        }
+        table
+    }
+
+    pub fn get(&self, cell: CellId) -> Option<&Replica> {
+        self.entries.get(&cell).map(|entry| &entry.replica)
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Replica> {
+        self.entries.values().map(|entry| &entry.replica)
+    }
+
+    pub fn list_cells(&self) -> Vec<CellId> {
+        self.entries.keys().copied().collect()
+    }
+
+    pub fn count_tombstones(&self) -> usize {
+        self.tombstones.len()
+    }
+
+    /// Returns the config of the record or tombstone of `cell`.
+    pub fn get_config(&self, cell: CellId) -> Option<&Config> {
+        self.get(cell).map(|replica| replica.record.config()).or_else(|| self.tombstones.get(&cell))
+    }
+
+    /// Runs `update` on the replica of `cell`, if there is one, and arranges for the consequences.
+    pub fn update(
+        &mut self,
+        context: &mut Context,
+        cell: CellId,
+        update: impl FnOnce(&mut Replica, &mut Context),
+    ) {
+        let Some(entry) = self.entries.get_mut(&cell) else { return };
+        update(&mut entry.replica, context);
+        let tombstone = entry.replica.get_tombstone().cloned();
+        if tombstone.is_some() {
+            entry.replica.record.evict_value();
+        }
+        entry.account_for_value(context);
+        if let Some(config) = tombstone {
+            self.entries.remove(&cell);
+            context
+                .environment
+                .append_record(LogRecord::Tombstone { cell, config: config.clone() });
+            if !is_mutation_active("delete_tombstone") {
+                self.tombstones.insert(cell, config);
+            }
+        } else if entry.replica.needs_poll() && !std::mem::replace(&mut entry.is_ready, true) {
+            context.node.ready_cells.push_back(cell);
+        }
+    }
+
+    /// Marks the cells whose poll time has come as ready.
+    pub fn wake_due_cells(&mut self, context: &mut Context) {
+        while let Some((time, cell)) = context.node.cell_schedule.pop_due(context.now) {
+            let entry = self.entries.get_mut(&cell);
+            if entry.is_some_and(|entry| {
+                entry.scheduled_at.take_if(|scheduled_at| *scheduled_at == time).is_some()
+            }) {
+                self.update(context, cell, |_, _| {});
+            }
+        }
+    }
+
+    pub fn poll_cell(&mut self, context: &mut Context, cell: CellId) {
+        let Some(entry) = self.entries.get_mut(&cell) else { return };
+        entry.is_ready = false;
+        if let Some(time) = entry.replica.poll(context)
+            && entry.scheduled_at.is_none_or(|scheduled_at| time < scheduled_at)
+        {
+            entry.scheduled_at = Some(time);
+            context.node.cell_schedule.insert(time, cell);
+        }
+        entry.account_for_value(context);
+    }
+
+    pub fn handle_request(&mut self, context: &mut Context, delivery: Delivery) {
+        let cell = delivery.forwarded.request.cell.id();
+        let Some(entry) = self.entries.get_mut(&cell) else {
+            return delivery
+                .reply(context, ReplyStatus::NotReplica(self.tombstones.get(&cell).cloned()));
+        };
+        entry.is_recently_used = true;
+        self.update(context, cell, |replica, context| replica.handle_request(context, delivery));
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        from: ReplicaId,
+        cell: CellId,
+        epoch: Epoch,
+        message: RegisterMessage,
+    ) {
+        if !context.environment.is_disk_healthy() {
+            return;
+        }
+        if self.entries.contains_key(&cell) {
+            return self.update(context, cell, |replica, context| {
+                replica.handle_message(context, from, epoch, message)
+            });
+        }
+        let tombstone = self.tombstones.get(&cell).filter(|config| config.epoch >= epoch);
+        match (message, tombstone) {
+            (RegisterMessage::Offer { is_urgent, .. }, None) => {
+                request_snapshot(context, from, cell, epoch, &[], is_urgent)
+            }
+            (RegisterMessage::Snapshot(snapshot), None) => {
+                if let Some((header, value)) = unpack_snapshot(context, from, *snapshot, &[])
+                    && self.install_record(context, header, value)
+                {
+                    self.update(context, cell, |replica, context| {
+                        replica.record.send_after_sync(context, from, RegisterMessage::Installed);
+                    });
+                }
+            }
+            (message, tombstone) if message.is_request() => {
+                let body = tombstone.map_or(RegisterMessage::NoRecord, |config| {
+                    RegisterMessage::Moved(Box::new(config.clone()))
+                });
+                context.send(from, Message::Register { cell, epoch, body });
+            }
+            _ => {}
+        }
+    }
+
+    /// Installs the empty value of epoch 0.
+    pub fn create_cell(&mut self, context: &mut Context, name: CellName, config: Config) {
+        let cell = name.id();
+        let header = RecordHeader {
+            name,
+            config,
+            promised: Ballot::ZERO,
+            accepted: ValueId::default(),
+            status: ValueStatus::Idle,
+        };
+        if header.config.epoch == 0
+            && self.install_record(context, header, Value::default().encode())
+        {
+            self.update(context, cell, |replica, context| {
+                replica.record.set_resident_value(Value::default());
+                replica.activate_if_first(context);
+            });
+        }
+    }
+
+    /// Enters the epoch of `header`. Returns false if this node may not, or has done so before.
+    pub fn install_record(
+        &mut self,
+        context: &mut Context,
+        header: RecordHeader,
+        value: Bytes,
+    ) -> bool {
+        let cell = header.name.id();
+        if !context.environment.is_disk_healthy()
+            || !header.config.contains(context.local_replica())
+            || self.get_config(cell).is_some_and(|config| config.epoch >= header.config.epoch)
+        {
+            return false;
+        }
+        if self.entries.contains_key(&cell) {
+            self.update(context, cell, |replica, context| {
+                replica.install_record(context, header, value)
+            });
+        } else {
+            self.tombstones.remove(&cell);
+            self.entries.insert(
+                cell,
+                Entry::new(Replica::new(Record::store(context, header, value), false)),
+            );
+        }
+        true
+    }
+
+    /// Evicts values, least recently requested first, until they fit the cache budget.
+    pub fn evict_values(&mut self, context: &mut Context) {
+        for _ in 0..MAX_EVICTION_STEPS.min(2 * context.node.resident_cells.len()) {
+            if context.node.statistics.resident_value_bytes
+                <= context.settings.value_cache_bytes as u64
+            {
+                return;
+            }
+            let Some(cell) = context.node.resident_cells.pop_front() else { return };
+            let Some(entry) = self.entries.get_mut(&cell) else { continue };
+            entry.is_in_eviction_queue = false;
+            if !std::mem::take(&mut entry.is_recently_used) && entry.replica.can_evict_value() {
+                entry.replica.record.evict_value();
+            }
+            entry.account_for_value(context);
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! What the protocol reports about itself.
+
+use cellswarm_types::RecordHeader;
+use serde::{Deserialize, Serialize};
+
+/// The fields that end in `_total` count from the start of the node; the others are gauges.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statistics {
+    pub replica_count: u64,
+    pub hosted_cell_count: u64,
+    pub tombstone_count: u64,
+    pub pending_request_count: u64,
+    pub resident_value_bytes: u64,
+    /// Hosted cells that wait for a reconfiguration or for the catch-up of a live replica.
+    pub pending_repair_count: u64,
+    pub writes_total: u64,
+    pub reads_total: u64,
+    pub duplicates_total: u64,
+    pub overloaded_total: u64,
+    pub unavailable_total: u64,
+    pub ballots_total: u64,
+    pub activations_total: u64,
+    pub handovers_total: u64,
+    pub reconfigurations_total: u64,
+    pub retransmissions_total: u64,
+    pub value_loads_total: u64,
+    pub snapshot_bytes_total: u64,
+    pub timer_firings_total: u64,
+}
+
+/// One record that this node stores.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaSummary {
+    pub header: RecordHeader,
+    pub is_host: bool,
+    /// Whether the config equalled the target when they were last compared.
+    pub is_on_target: bool,
+    /// On the host: the voters that keep up with its proposals. Elsewhere 0.
+    pub current_voter_count: usize,
+    /// The requests and timers that this node has run for the cell since it became the host.
+    pub message_count: u64,
+}
