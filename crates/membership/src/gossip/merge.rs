@@ -9,8 +9,8 @@
 use cellswarm_types::{ReplicaId, SwarmTime};
 
 use super::Membership;
-use super::message::{Body, Update};
-use crate::{Incarnation, Liveness, Member, Mode};
+use super::message::{Body, Destination, Update};
+use crate::{Incarnation, Liveness, Member, Mode, Profile};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Source {
@@ -54,7 +54,7 @@ impl Membership {
         if member.profile.name == self.settings.profile.name {
             return self.handle_name_conflict(member);
         }
-        if !self.is_replacement(&member) {
+        if !self.is_new_record(&member) || !self.arbitrate_name(&member) {
             return;
         }
         if source == Source::Table && self.is_disputed(&member) {
@@ -71,16 +71,32 @@ impl Membership {
         }
     }
 
-    /// True if `member` overrides the stored records with its replica ID and with its name.
-    fn is_replacement(&self, member: &Member) -> bool {
-        let is_newer = match self.get_member(member.profile.replica) {
+    fn is_new_record(&self, member: &Member) -> bool {
+        match self.get_member(member.profile.replica) {
             Some(stored) => member.is_newer_than(stored),
             None => !self.is_expired(member),
-        };
-        is_newer
-            && self.get_member_by_name(&member.profile.name).is_none_or(|holder| {
-                holder.profile.replica == member.profile.replica || can_take_name(member, holder)
-            })
+        }
+    }
+
+    /// Returns false if another replica ID keeps the name of `claimant`.
+    fn arbitrate_name(&mut self, claimant: &Member) -> bool {
+        let Profile { name, replica, node_address, .. } = &claimant.profile;
+        let holder =
+            self.get_member_by_name(name).filter(|holder| holder.profile.replica != *replica);
+        let Some(holder) = holder else { return true };
+        if claimant.name_generation != holder.name_generation {
+            return claimant.name_generation > holder.name_generation;
+        }
+        if claimant.is_alive() {
+            // The claimant probes the holder, then fails or claims a higher generation.
+            self.send_message(
+                Destination::Address(*node_address),
+                Body::Records(vec![holder.into()]),
+            );
+            return false;
+        }
+        // Between two nodes that are down, the replica ID decides, so that tables converge.
+        !holder.is_alive() && *replica > holder.profile.replica
     }
 
     /// True if `member` reports the failure of an incarnation that is alive in the local table.
@@ -132,13 +148,4 @@ impl Membership {
             self.table.put_member(self.now, member.with_liveness(liveness, time));
         }
     }
-}
-
-/// A live node takes a name only with a higher generation, which it claims after probing the
-/// holder. Between two nodes that are down, the replica ID decides, so that tables converge.
-fn can_take_name(claimant: &Member, holder: &Member) -> bool {
-    if claimant.name_generation != holder.name_generation {
-        return claimant.name_generation > holder.name_generation;
-    }
-    !claimant.is_alive() && !holder.is_alive() && claimant.profile.replica > holder.profile.replica
 }

@@ -1,0 +1,48 @@
+//! Validation of the genesis record and the configs that derive from it.
+
+use cellswarm_membership::{DEFAULT_DIRECTORY_COUNT, Genesis, GenesisError, Placement};
+use cellswarm_types::{CellName, Config};
+
+use crate::placement::create_members;
+
+fn create_genesis(member_count: usize) -> Genesis {
+    Genesis {
+        swarm_id: 1,
+        creation_time: 2,
+        replica_count: 5,
+        directory_count: DEFAULT_DIRECTORY_COUNT,
+        members: create_members(member_count, |index| (index % 6, index % 6)),
+        bootstrap: vec![3; 32],
+    }
+}
+
+#[test]
+fn directory_cells_start_at_their_targets() {
+    let genesis = create_genesis(7);
+    assert_eq!(genesis.validate(), Ok(()));
+    let placement = Placement::new(&genesis.members, 5);
+    let expected = (0..256).map(CellName::new_directory).map(|name| {
+        let config = Config { epoch: 0, members: placement.select_replicas(name.id()) };
+        (name, config)
+    });
+    assert!(genesis.derive_directory_configs().eq(expected));
+}
+
+#[test]
+fn rejects_invalid_records() {
+    let valid = create_genesis(5);
+    let duplicates = [&valid.members[..], &valid.members[..1]].concat();
+    let cases = [
+        (create_genesis(4), GenesisError::TooFewMembers { member_count: 4, replica_count: 5 }),
+        (Genesis { replica_count: 4, ..valid.clone() }, GenesisError::InvalidReplicaCount(4)),
+        (Genesis { directory_count: 0, ..valid.clone() }, GenesisError::InvalidDirectoryCount(0)),
+        (
+            Genesis { bootstrap: vec![0; 5000], ..valid.clone() },
+            GenesisError::BootstrapTooLarge(5000),
+        ),
+        (Genesis { members: duplicates, ..valid }, GenesisError::DuplicateMember("node-0".into())),
+    ];
+    for (genesis, expected) in cases {
+        assert_eq!(genesis.validate(), Err(expected));
+    }
+}

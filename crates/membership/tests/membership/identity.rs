@@ -1,0 +1,124 @@
+//! Names, replica IDs and addresses that change or collide.
+
+use cellswarm_membership::{MembershipError, Profile, ProfileError};
+use cellswarm_types::{PeerStatus, ReplicaId};
+
+use crate::network::{Network, SECOND, create_address};
+
+#[test]
+fn wiped_node_replaces_its_old_replica_id() {
+    // Node 0 is the seed, so after a wipe it knows no peer and must be contacted.
+    for (index, address_number, timeout) in
+        [(3, 3, SECOND), (3, 500, 2 * SECOND), (0, 0, 5 * SECOND)]
+    {
+        let mut network = Network::new_converged(10, 1);
+        let old_replica = network.get_replica(index);
+        network.kill_node(index);
+        network.wipe_disk(index);
+        network.nodes[index].settings.profile.node_address = create_address(address_number);
+        network.start_node(index);
+        network.wait_for_status(timeout, index, PeerStatus::Starting);
+        for view in network.list_views() {
+            assert_eq!(view.get_peer_status(old_replica), PeerStatus::Unknown);
+            assert_eq!(
+                view.get_member(network.get_replica(index)).unwrap().retired_replicas,
+                [old_replica]
+            );
+        }
+    }
+}
+
+#[test]
+fn duplicate_name_fails_without_affecting_the_original() {
+    // The duplicate joins through node 0, which in the second case is the original.
+    for index in [3, 0] {
+        for seed in 0..10 {
+            let mut network = Network::new_converged(10, seed);
+            let (name, versions) = (format!("node-{index}"), network.list_placement_versions());
+            let duplicate_index = network.add_node(&name);
+            let [original, duplicate] =
+                [index, duplicate_index].map(|index| network.get_replica(index));
+            network.assert_invariant(10 * SECOND, |view| {
+                view.get_local_member().profile.replica == duplicate
+                    || view.get_peer_status(original) == PeerStatus::Stable
+            });
+            let expected = MembershipError::DuplicateName { name, address: create_address(index) };
+            assert_eq!(network.get_view(duplicate_index).get_fatal_error(), Some(&expected));
+            assert_eq!(network.list_placement_versions(), versions);
+        }
+    }
+}
+
+#[test]
+fn exactly_one_of_two_simultaneous_duplicates_fails() {
+    for seed in 0..30 {
+        let mut network = Network::new(10, seed);
+        network.add_node("node-3");
+        network.run_for(5 * SECOND);
+        assert_eq!(network.list_views().count(), 10, "seed {seed}");
+        network.wait_until_converged(5 * SECOND);
+    }
+}
+
+#[test]
+fn replaced_node_fails_when_it_returns() {
+    let mut network = Network::new_converged(10, 2);
+    network.kill_node(3);
+    let replacement_index = network.add_node("node-3");
+    network.wait_for_status(10 * SECOND, replacement_index, PeerStatus::Stable);
+    let versions = network.list_placement_versions();
+    network.start_node(3);
+    network.run_for(5 * SECOND);
+    assert!(matches!(
+        network.get_view(3).get_fatal_error(),
+        Some(MembershipError::DuplicateName { .. })
+    ));
+    assert_eq!(network.list_placement_versions(), versions);
+}
+
+#[test]
+fn tables_stay_bounded_through_1000_restarts_with_new_addresses() {
+    let mut network = Network::new_converged(7, 3);
+    for restart_index in 0..1000 {
+        network.kill_node(3);
+        if restart_index % 10 == 0 {
+            network.wipe_disk(3);
+        }
+        let profile = &mut network.nodes[3].settings.profile;
+        profile.node_address = create_address(100 + restart_index);
+        profile.rack = Some(format!("rack-{restart_index}"));
+        network.start_node(3);
+        network.run_for(SECOND / 2 * (1 + restart_index as u32 % 7));
+    }
+    network.wait_until_converged(3 * SECOND);
+    for view in network.list_views() {
+        assert_eq!(view.list_members().count(), 7);
+        assert_eq!(view.get_member_by_name("node-3").unwrap().retired_replicas.len(), 4);
+    }
+}
+
+#[test]
+fn rejoins_with_a_new_name_and_a_lower_boot_count() {
+    let mut network = Network::new_converged(7, 4);
+    for (name, boot_count) in [("node-3", 50), ("renamed", 0)] {
+        network.kill_node(3);
+        let node = &mut network.nodes[3];
+        (node.settings.profile.name, node.settings.boot_count, node.snapshot) =
+            (name.into(), boot_count, None);
+        network.start_node(3);
+        network.run_for(SECOND);
+        network.wait_until_converged(2 * SECOND);
+    }
+    assert!(network.list_views().all(|view| view.get_member_by_name("node-3").is_none()));
+}
+
+#[test]
+fn rejects_invalid_profiles() {
+    let valid = Profile::new("node-1", ReplicaId(1), create_address(1));
+    for name in ["", "node\r", " node", &"n".repeat(65)] {
+        let result = Profile { name: name.into(), ..valid.clone() }.validate();
+        assert!(matches!(result, Err(ProfileError::InvalidText { field: "node name", .. })));
+    }
+    assert!(Profile { power: Some(String::new()), ..valid.clone() }.validate().is_err());
+    assert_eq!(Profile { weight: 0, ..valid }.validate(), Err(ProfileError::InvalidWeight(0)));
+}

@@ -1,0 +1,10 @@
+//! Tests of gossip on a simulated network, of placement and of the genesis record.
+
+mod decoding;
+mod detection;
+mod genesis;
+mod identity;
+mod lifecycle;
+mod measurements;
+mod network;
+mod placement;
