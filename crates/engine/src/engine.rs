@@ -9,7 +9,7 @@ use cellswarm_types::{CellId, Engine, Invocation, RunOutcome, RunStatus};
 use rustc_hash::FxHashSet;
 
 use crate::registry::TypeRegistry;
-use crate::run::{Budget, Limits, Run};
+use crate::run::{Budget, Limits, Run, create_failed_outcome};
 use crate::workers::Workers;
 
 const MAX_REFUSED_CELLS: usize = 4096;
@@ -46,11 +46,12 @@ impl CellEngine {
 impl Engine for CellEngine {
     fn run_handler(&mut self, invocation: Invocation) -> RunStatus {
         let type_name = invocation.cell.type_name();
-        let Some(deployment) =
-            self.registry.request_deployment(type_name, invocation.min_deployment)
-        else {
-            return RunStatus::NotReady;
-        };
+        let deployment =
+            match self.registry.request_deployment(type_name, invocation.min_deployment) {
+                Ok(Some(deployment)) => deployment,
+                Ok(None) => return RunStatus::NotReady,
+                Err(error) => return RunStatus::Finished(create_failed_outcome(0, error)),
+            };
         let cell = invocation.cell.id();
         let run = Run { deployment, invocation, limits: self.limits };
         let Some(workers) = &self.workers else {

@@ -6,15 +6,17 @@
 //! used types are evicted, and are reported as missing when a run needs them again.
 
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cellswarm_types::{CellError, DeploymentNumber};
+use cellswarm_types::{CellError, DeploymentNumber, ErrorCode};
 use rustc_hash::FxHashMap;
 
 use crate::lock_mutex;
 use crate::wasm::WasmModule;
 
 const MAX_REGISTRY_BYTES: usize = 12 << 20;
+const UNKNOWN_TYPE_LIFETIME: Duration = Duration::from_secs(2);
 
 type MissingHandler = Arc<dyn Fn(&str, DeploymentNumber) + Send + Sync>;
 
@@ -42,6 +44,8 @@ struct Entry {
 struct Registry {
     entries: FxHashMap<String, Entry>,
     use_count: u64,
+    /// The time at which each type was marked as unknown.
+    unknown_types: FxHashMap<String, Instant>,
     missing_handler: Option<MissingHandler>,
 }
 
@@ -78,12 +82,21 @@ impl TypeRegistry {
         lock_mutex(&self.0).missing_handler = Some(Arc::new(handler));
     }
 
-    /// Returns the code for a run, or calls the missing handler.
+    /// Records that the catalog has no type `type_name`. For the next two seconds, or until it is
+    /// installed, a run that requires no particular deployment of it fails with `unknown_type`.
+    pub fn mark_unknown(&self, type_name: &str) {
+        let unknown_types = &mut lock_mutex(&self.0).unknown_types;
+        unknown_types.retain(|_, mark_time| mark_time.elapsed() < UNKNOWN_TYPE_LIFETIME);
+        unknown_types.insert(type_name.to_owned(), Instant::now());
+    }
+
+    /// Returns the code for a run. If it is not installed, calls the missing handler and returns
+    /// `None`, unless the type is marked as unknown.
     pub(crate) fn request_deployment(
         &self,
         type_name: &str,
         min_deployment: DeploymentNumber,
-    ) -> Option<Arc<Deployment>> {
+    ) -> Result<Option<Arc<Deployment>>, CellError> {
         let missing_handler = {
             let registry = &mut *lock_mutex(&self.0);
             if let Some(entry) = registry.entries.get_mut(type_name)
@@ -91,12 +104,19 @@ impl TypeRegistry {
             {
                 registry.use_count += 1;
                 entry.last_use = registry.use_count;
-                return Some(entry.deployment.clone());
+                return Ok(Some(entry.deployment.clone()));
             }
-            registry.missing_handler.clone()?
+            let mark_time = registry.unknown_types.get(type_name).filter(|_| min_deployment == 0);
+            if mark_time.is_some_and(|time| time.elapsed() < UNKNOWN_TYPE_LIFETIME) {
+                let message = format!("type {type_name} is not deployed");
+                return Err(ErrorCode::UnknownType.with_message(message));
+            }
+            registry.missing_handler.clone()
         };
-        missing_handler(type_name, min_deployment);
-        None
+        if let Some(missing_handler) = missing_handler {
+            missing_handler(type_name, min_deployment);
+        }
+        Ok(None)
     }
 
     /// Restores the memory bound. Call after an entry has been added or compiled.

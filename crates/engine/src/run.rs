@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use cellswarm_host::Transaction;
 use cellswarm_host::limits::{DEFAULT_MAX_STATE_BYTES, MAX_MEMORY_BYTES};
-use cellswarm_types::{CellError, ErrorCode, Invocation, RunOutcome};
+use cellswarm_types::{CellError, DeploymentNumber, ErrorCode, Invocation, RunOutcome};
 
 use crate::registry::{Deployment, TypeRegistry};
 use crate::wasm::WasmModule;
@@ -17,13 +17,13 @@ use crate::wasm::WasmModule;
 pub struct Limits {
     /// The limit on the total length of one cell's keys and values.
     pub max_state_bytes: usize,
-    /// The fuel of one run. One unit is about one Wasm instruction.
+    /// The fuel of one run. The interpreter charges one unit per instruction of each block that it enters.
     pub max_fuel: u64,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { max_state_bytes: DEFAULT_MAX_STATE_BYTES, max_fuel: 500_000_000 }
+        Self { max_state_bytes: DEFAULT_MAX_STATE_BYTES, max_fuel: 1_000_000_000 }
     }
 }
 
@@ -36,8 +36,8 @@ pub(crate) struct Budget {
 
 impl Budget {
     /// For the event-loop thread: about 1 ms.
-    pub const INLINE: Self = Self { fuel: 1_000_000, memory_bytes: 2 << 20 };
-    pub const SHORT: Self = Self { fuel: 25_000_000, memory_bytes: 4 << 20 };
+    pub const INLINE: Self = Self { fuel: 2_000_000, memory_bytes: 2 << 20 };
+    pub const SHORT: Self = Self { fuel: 50_000_000, memory_bytes: 4 << 20 };
     pub const FULL: Self = Self { fuel: u64::MAX, memory_bytes: MAX_MEMORY_BYTES };
 }
 
@@ -73,10 +73,11 @@ impl Run {
 
     /// Returns the outcome of a run that failed outside its handler.
     pub fn create_trap(&self, cause: &CellError) -> RunOutcome {
-        RunOutcome {
-            deployment: self.deployment.number,
-            result: Err(ErrorCode::HandlerTrapped.with_message(&cause.message)),
-            log_lines: Vec::new(),
-        }
+        let error = ErrorCode::HandlerTrapped.with_message(&cause.message);
+        create_failed_outcome(self.deployment.number, error)
     }
+}
+
+pub(crate) fn create_failed_outcome(deployment: DeploymentNumber, error: CellError) -> RunOutcome {
+    RunOutcome { deployment, result: Err(error), log_lines: Vec::new() }
 }

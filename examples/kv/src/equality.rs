@@ -1,80 +1,135 @@
 //! Semantic equality of JSON texts: whitespace, field order, string escapes and number notation
 //! are ignored. Numbers are compared as exact decimals, never as floats.
+//!
+//! Each text is converted to a canonical byte string in one pass. Trees of `serde_json::Value`
+//! would round numbers, and would exceed the memory limit for values near the state limit.
 
 use std::collections::BTreeMap;
 
-use cellswarm_sdk::serde_json::{from_str, value::RawValue};
-use cellswarm_sdk::{Result, ensure};
+use cellswarm_sdk::{Decode, Result, ensure};
 
-/// Each level parses its text again, so this bounds the time as well as the stack.
+/// Bounds the recursion, and with it the stack.
 const MAX_DEPTH: usize = 64;
 
-/// Both arguments must be valid JSON without surrounding whitespace.
-pub fn is_equal(left: &str, right: &str) -> Result<bool> {
-    compare_values(left, right, 0)
+/// Both arguments must be valid JSON.
+pub fn is_equal(left: &[u8], right: &[u8]) -> Result<bool> {
+    Ok(left == right || Cursor(left).read_value(0)? == Cursor(right).read_value(0)?)
 }
 
-fn compare_values(left: &str, right: &str, depth: usize) -> Result<bool> {
-    if left == right {
-        return Ok(true);
+/// The unread remainder of a valid JSON text.
+struct Cursor<'a>(&'a [u8]);
+
+impl<'a> Cursor<'a> {
+    fn read_value(&mut self, depth: usize) -> Result<Vec<u8>> {
+        let mut output = Vec::new();
+        self.append_value(&mut output, depth)?;
+        Ok(output)
     }
-    ensure!(depth <= MAX_DEPTH, "cas cannot compare values nested deeper than {MAX_DEPTH} levels");
-    match (left.as_bytes()[0], right.as_bytes()[0]) {
-        (b'"', b'"') => Ok(from_str::<String>(left)? == from_str::<String>(right)?),
-        (b'[', b'[') => {
-            let [left, right] = [left, right].map(from_str::<Vec<&RawValue>>);
-            compare_elements(&left?, &right?, depth)
+
+    fn append_value(&mut self, output: &mut Vec<u8>, depth: usize) -> Result {
+        ensure!(
+            depth <= MAX_DEPTH,
+            "cas cannot compare values nested deeper than {MAX_DEPTH} levels"
+        );
+        match self.peek_token() {
+            b'[' => return self.append_array(output, depth),
+            b'{' => return self.append_object(output, depth),
+            b'"' => return self.append_string(output),
+            _ => {}
         }
-        (b'{', b'{') => {
-            let ((left_names, left), (right_names, right)) =
-                (parse_fields(left)?, parse_fields(right)?);
-            Ok(left_names == right_names && compare_elements(&left, &right, depth)?)
+        match self.take_while(|byte| byte.is_ascii_alphanumeric() || b"+-.".contains(&byte)) {
+            literal @ [b't' | b'f' | b'n', ..] => output.push(literal[0]),
+            number => append_number(output, number)?,
         }
-        (b'-' | b'0'..=b'9', b'-' | b'0'..=b'9') => {
-            Ok(normalize_number(left)? == normalize_number(right)?)
+        Ok(())
+    }
+
+    // Fuel is charged for a whole function or loop body on entry, so the cases are not inlined.
+    #[inline(never)]
+    fn append_array(&mut self, output: &mut Vec<u8>, depth: usize) -> Result {
+        output.extend(self.0.split_off_first());
+        while self.peek_token() != b']' {
+            self.append_value(output, depth + 1)?;
         }
-        _ => Ok(false),
+        output.extend(self.0.split_off_first());
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn append_object(&mut self, output: &mut Vec<u8>, depth: usize) -> Result {
+        output.extend(self.0.split_off_first());
+        let mut fields = BTreeMap::new();
+        while self.peek_token() != b'}' {
+            fields.insert(self.read_value(depth)?, self.read_value(depth + 1)?);
+        }
+        for (name, value) in fields {
+            output.extend(name);
+            output.extend(value);
+        }
+        output.extend(self.0.split_off_first());
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn append_string(&mut self, output: &mut Vec<u8>) -> Result {
+        let mut end = 1;
+        while self.0[end] != b'"' {
+            end += if self.0[end] == b'\\' { 2 } else { 1 };
+        }
+        let (literal, remainder) = self.0.split_at(end + 1);
+        self.0 = remainder;
+        output.push(b'"');
+        output.extend(String::decode(literal)?.as_bytes());
+        // A terminator that never occurs in UTF-8.
+        output.push(0xff);
+        Ok(())
+    }
+
+    /// Skips whitespace and separators, and returns the first byte of the next token.
+    fn peek_token(&mut self) -> u8 {
+        self.take_while(|byte| byte <= b' ' || byte == b',' || byte == b':');
+        self.0[0]
+    }
+
+    fn take_while(&mut self, is_included: impl Fn(u8) -> bool) -> &'a [u8] {
+        let length = self.0.iter().take_while(|byte| is_included(**byte)).count();
+        self.0.split_off(..length).unwrap_or_default()
     }
 }
 
-fn compare_elements(left: &[&RawValue], right: &[&RawValue], depth: usize) -> Result<bool> {
-    if left.len() != right.len() {
-        return Ok(false);
-    }
-    for (left, right) in left.iter().zip(right) {
-        if !compare_values(left.get(), right.get(), depth + 1)? {
-            return Ok(false);
-        }
-    }
-    Ok(true)
-}
-
-/// Returns the names and the values of an object's fields, in order of name.
-fn parse_fields(object: &str) -> Result<(Vec<String>, Vec<&RawValue>)> {
-    Ok(from_str::<BTreeMap<String, &RawValue>>(object)?.into_iter().unzip())
-}
-
-/// Returns the sign, the significant digits and the exponent of the last one, or `None` for zero.
-fn normalize_number(number: &str) -> Result<Option<(bool, Vec<u8>, i64)>> {
-    let (mut digits, mut exponent, mut is_fraction) = (Vec::new(), 0, false);
-    for (index, byte) in number.bytes().enumerate() {
+/// Appends `0` for zero; otherwise the significant digits, the sign and the last digit's exponent.
+#[inline(never)]
+fn append_number(output: &mut Vec<u8>, number: &[u8]) -> Result {
+    let (start, mut exponent, mut is_fraction) = (output.len(), 0, false);
+    for (index, byte) in number.iter().enumerate() {
         match byte {
             b'-' => {}
             b'.' => is_fraction = true,
             b'e' | b'E' => {
-                exponent += i64::from(number[index + 1..].parse::<i32>()?);
+                exponent += parse_exponent(&number[index + 1..])?;
                 break;
             }
             digit => {
                 exponent -= i64::from(is_fraction);
-                if digit != b'0' || !digits.is_empty() {
-                    digits.push(digit);
+                if *digit != b'0' || output.len() > start {
+                    output.push(*digit);
                 }
             }
         }
     }
-    while digits.pop_if(|digit| *digit == b'0').is_some() {
+    if output.len() == start {
+        output.push(b'0');
+        return Ok(());
+    }
+    while output.pop_if(|digit| *digit == b'0').is_some() {
         exponent += 1;
     }
-    Ok((!digits.is_empty()).then(|| (number.starts_with('-'), digits, exponent)))
+    output.push(if number[0] == b'-' { b'-' } else { b'+' });
+    output.extend(exponent.to_le_bytes());
+    Ok(())
+}
+
+#[inline(never)]
+fn parse_exponent(text: &[u8]) -> Result<i64> {
+    Ok(str::from_utf8(text)?.parse::<i32>()?.into())
 }

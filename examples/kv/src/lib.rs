@@ -11,7 +11,7 @@ mod tests;
 use std::borrow::Cow;
 
 use cellswarm_sdk::serde_json::value::RawValue;
-use cellswarm_sdk::{Cell, Raw, Result, bail, export_cell};
+use cellswarm_sdk::{Cell, Encode, Raw, Result, bail, export_cell};
 use serde::Deserialize;
 
 #[derive(Deserialize)]
@@ -42,11 +42,6 @@ struct CasRequest<'a> {
     value: &'a RawValue,
 }
 
-#[derive(serde::Serialize)]
-struct AddReply {
-    value: i64,
-}
-
 fn get(cell: &Cell, KeyRequest { key }: KeyRequest) -> Result<Raw> {
     Ok(format_reply(r#"{"value":"#, &load_value(cell, &key)?))
 }
@@ -56,15 +51,16 @@ fn put(cell: &mut Cell, ValueRequest { key, value }: ValueRequest) -> Result<Raw
     Ok(format_reply(r#"{"value":"#, value.get().as_bytes()))
 }
 
-fn add(cell: &mut Cell, AddRequest { key, amount }: AddRequest) -> Result<AddReply> {
+fn add(cell: &mut Cell, AddRequest { key, amount }: AddRequest) -> Result<Raw> {
     let Ok(current) = cell.get::<i64>(&*key).map(Option::unwrap_or_default) else {
         bail!("the value at key \"{key}\" is not a 64-bit signed integer");
     };
     let Some(value) = current.checked_add(amount) else {
         bail!("adding {amount} to {current} at key \"{key}\" overflows a 64-bit signed integer");
     };
-    cell.put(&*key, &value);
-    Ok(AddReply { value })
+    let text = value.encode();
+    cell.put(&*key, &Raw(&text));
+    Ok(format_reply(r#"{"value":"#, &text))
 }
 
 fn append(cell: &mut Cell, ValueRequest { key, value }: ValueRequest) -> Result<Raw> {
@@ -75,7 +71,7 @@ fn append(cell: &mut Cell, ValueRequest { key, value }: ValueRequest) -> Result<
 /// An absent key equals `null`. The reply has the value after the call.
 fn cas(cell: &mut Cell, CasRequest { key, expected, value }: CasRequest) -> Result<Raw> {
     let current = load_value(cell, &key)?;
-    if !equality::is_equal(str::from_utf8(&current)?, expected.get())? {
+    if !equality::is_equal(&current, expected.get().as_bytes())? {
         return Ok(format_reply(r#"{"swapped":false,"value":"#, &current));
     }
     store_value(cell, &key, value);

@@ -5,7 +5,7 @@
 //! If a key has a cached length, its value is an array with that many elements. Every other write
 //! that can replace an array must call [`delete_cached_length`].
 
-use cellswarm_sdk::{Cell, Result, bail};
+use cellswarm_sdk::{Cell, Raw, Result, bail};
 use serde::de::IgnoredAny;
 
 /// Shorter arrays are counted on each append, which saves a state entry.
@@ -21,7 +21,7 @@ pub fn append_element(cell: &mut Cell, key: &str, element: &str) -> Result<usize
         None => count_elements(cell, key)?,
     };
     if length == 0 {
-        cell.put(key, &cellswarm_sdk::Raw(["[", element, "]"].concat()));
+        cell.put(key, &Raw(["[", element, "]"].concat()));
         return Ok(1);
     }
     let closing_bracket_offset = cell.get_length(key).expect("the array has elements") - 1;

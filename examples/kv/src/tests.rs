@@ -51,7 +51,7 @@ fn equality_ignores_notation() {
         ("0.050", "5e-2"),
         ("-0", "0.0"),
     ] {
-        assert_eq!(is_equal(left, right), Ok(true), "{left} and {right}");
+        assert_eq!(is_equal(left.as_bytes(), right.as_bytes()), Ok(true), "{left} and {right}");
     }
 }
 
@@ -66,7 +66,10 @@ fn equality_distinguishes_values() {
         ("[1]", "[1,1]"),
         (r#"{"a":1}"#, r#"{"b":1}"#),
         ("null", "false"),
+        ("[[1],2]", "[[1,2]]"),
+        ("[1,0]", "[10]"),
+        (r#"["a","b"]"#, r#"["a\"b"]"#),
     ] {
-        assert_eq!(is_equal(left, right), Ok(false), "{left} and {right}");
+        assert_eq!(is_equal(left.as_bytes(), right.as_bytes()), Ok(false), "{left} and {right}");
     }
 }

@@ -32,6 +32,10 @@ pub(super) struct HostState {
 }
 
 impl HostState {
+    pub fn memory(&self) -> Memory {
+        self.memory.expect("validation requires a memory export")
+    }
+
     pub fn transaction_mut(&mut self) -> &mut Transaction {
         self.transaction.as_mut().expect("guest code executes only during a run")
     }
@@ -100,7 +104,7 @@ fn call_host<T>(
     mut caller: Caller,
     body: impl FnOnce(&mut Transaction, &mut GuestMemory) -> Result<T, CellError>,
 ) -> Result<T, wasmi::Error> {
-    let memory = caller.data().memory.expect("validation requires a memory export");
+    let memory = caller.data().memory();
     let (bytes, state) = memory.data_and_store_mut(&mut caller);
     let mut memory = GuestMemory { bytes, fuel_cost: FUEL_PER_CALL.into() };
     let result = body(state.transaction_mut(), &mut memory).map_err(HostFailure)?;

@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 use wasmi::{Linker, Module, Store, StoreLimits, StoreLimitsBuilder, TrapCode, TypedFunc};
 
 use super::imports::{HostFailure, HostState};
+use super::snapshot::Snapshot;
 use super::{MEMORY_EXPORT, MIGRATION_EXPORT, parse_method_export};
 use crate::description::create_module_error;
 use crate::run::{Attempt, Budget};
@@ -16,6 +17,7 @@ type EntryPoint = TypedFunc<u32, ()>;
 
 pub(super) struct WasmInstance {
     store: Store<HostState>,
+    snapshot: Snapshot,
     /// The entry point and read-only flag of each method.
     methods: FxHashMap<String, (EntryPoint, bool)>,
     migration_hook: Option<EntryPoint>,
@@ -43,7 +45,12 @@ impl WasmInstance {
                 migration_hook = Some(get_entry_point(name)?);
             }
         }
-        Ok(Self { store, methods, migration_hook })
+        Ok(Self { snapshot: Snapshot::capture(&store, instance), store, methods, migration_hook })
+    }
+
+    /// Restores the initial memory and globals, or returns false if that is not possible.
+    pub fn try_reset(&mut self) -> bool {
+        self.snapshot.try_restore(&mut self.store)
     }
 
     pub fn run_method(

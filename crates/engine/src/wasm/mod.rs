@@ -5,6 +5,10 @@
 
 mod imports;
 mod instance;
+mod rewrite;
+mod snapshot;
+
+use std::sync::Mutex;
 
 use cellswarm_host::Transaction;
 use cellswarm_types::CellError;
@@ -13,11 +17,14 @@ use wasmi::{CompilationMode, Config, CustomFuelCosts, EnforcedLimits, Linker, Mo
 use self::imports::HostState;
 use self::instance::WasmInstance;
 use crate::description::{Language, ModuleDescription, create_module_error};
+use crate::lock_mutex;
 use crate::run::{Attempt, Budget};
 
 const MEMORY_EXPORT: &str = "memory";
 const MIGRATION_EXPORT: &str = "migrate";
 const BYTES_PER_FUEL: u32 = 8;
+/// A call zeroes the locals of its function without a fuel charge, so their number is limited.
+const MAX_LOCAL_COUNT: u64 = 1024;
 /// An upper estimate of the bytes of wasmi bytecode per byte of Wasm.
 const CODE_EXPANSION_FACTOR: usize = 6;
 
@@ -25,6 +32,9 @@ pub(crate) struct WasmModule {
     module: Module,
     linker: Linker<HostState>,
     memory_bytes: usize,
+    is_resettable: bool,
+    /// An instance in its initial state. A run that finds none creates one.
+    idle_instance: Mutex<Option<Box<WasmInstance>>>,
 }
 
 impl WasmModule {
@@ -34,12 +44,23 @@ impl WasmModule {
         }
         // wasmi frees compiled code only with its engine, so each module has its own.
         let engine = wasmi::Engine::new(&create_config());
-        let module = Module::new(&engine, bytes).map_err(create_module_error)?;
+        Module::validate(&engine, bytes).map_err(create_module_error)?;
+        let (bytes, properties) = rewrite::rewrite_module(bytes).map_err(create_module_error)?;
+        if properties.max_local_count > MAX_LOCAL_COUNT {
+            return Err(create_module_error(format!(
+                "a function has {} locals, above the limit of {MAX_LOCAL_COUNT}; build with --release",
+                properties.max_local_count
+            )));
+        }
+        let module = Module::new(&engine, &bytes).map_err(create_module_error)?;
         imports::validate_imports(&module)?;
-        let memory_bytes = bytes.len() * CODE_EXPANSION_FACTOR + get_initial_memory_bytes(&module)?;
+        // The idle instance and its snapshot each hold up to the initial memory.
+        let memory_bytes =
+            bytes.len() * CODE_EXPANSION_FACTOR + 2 * get_initial_memory_bytes(&module)?;
         let linker = imports::create_linker(&engine).map_err(create_module_error)?;
-        WasmInstance::new(&module, &linker)?;
-        Ok(Self { module, linker, memory_bytes })
+        let idle_instance = Mutex::new(Some(Box::new(WasmInstance::new(&module, &linker)?)));
+        let is_resettable = !properties.has_irreversible_instruction;
+        Ok(Self { module, linker, memory_bytes, is_resettable, idle_instance })
     }
 
     /// An upper estimate of the memory that the module occupies between runs.
@@ -57,10 +78,19 @@ impl WasmModule {
     }
 
     pub fn run_method(&self, method: &str, transaction: Transaction, budget: Budget) -> Attempt {
-        match WasmInstance::new(&self.module, &self.linker) {
-            Ok(mut instance) => instance.run_method(method, transaction, budget),
-            Err(error) => Attempt { outcome: transaction.finish(Err(error)), is_exhausted: false },
+        let idle_instance = lock_mutex(&self.idle_instance).take();
+        let create_instance = || WasmInstance::new(&self.module, &self.linker).map(Box::new);
+        let mut instance = match idle_instance.map_or_else(create_instance, Ok) {
+            Ok(instance) => instance,
+            Err(error) => {
+                return Attempt { outcome: transaction.finish(Err(error)), is_exhausted: false };
+            }
+        };
+        let attempt = instance.run_method(method, transaction, budget);
+        if self.is_resettable && instance.try_reset() {
+            *lock_mutex(&self.idle_instance) = Some(instance);
         }
+        attempt
     }
 }
 

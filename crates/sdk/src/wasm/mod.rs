@@ -1,5 +1,7 @@
 //! The host API inside a Wasm module: safe wrappers of the engine's imports.
 
+mod allocator;
+
 use crate::Result;
 
 /// The result of `read_value` for an absent key.

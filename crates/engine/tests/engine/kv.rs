@@ -1,0 +1,90 @@
+//! The `kv` and `blob` examples, run as Wasm.
+
+use cellswarm_engine::inspect_module;
+use cellswarm_engine::testing::{EngineDriver, assert_error};
+use cellswarm_examples::{BLOB, KV};
+use cellswarm_host::limits::DEFAULT_MAX_STATE_BYTES;
+use cellswarm_types::ErrorCode;
+
+#[test]
+fn kv_declares_only_get_as_read_only() {
+    let methods = inspect_module(KV).unwrap().methods;
+    let names: Vec<_> = methods.iter().map(|method| method.name.as_str()).collect();
+    assert_eq!(names, ["add", "append", "cas", "delete", "get", "put"]);
+    assert!(methods.iter().all(|method| method.is_read_only == (method.name == "get")));
+}
+
+#[test]
+fn kv_returns_the_documented_replies() {
+    let mut driver = EngineDriver::new(KV);
+    for (method, payload, expected_reply) in [
+        ("get", r#"{"key":"a"}"#, r#"{"value":null}"#),
+        ("add", r#"{"key":"a","amount":5}"#, r#"{"value":5}"#),
+        ("add", r#"{ "amount": -7, "key": "\u0061" }"#, r#"{"value":-2}"#),
+        ("cas", r#"{"key":"a","expected":1,"value":2}"#, r#"{"swapped":false,"value":-2}"#),
+        ("cas", r#"{"key":"a","expected":-2.0,"value":[ ] }"#, r#"{"swapped":true,"value":[ ]}"#),
+        ("append", r#"{"key":"a","value":"x"}"#, r#"{"length":1}"#),
+        ("append", r#"{"key":"a","value":null}"#, r#"{"length":2}"#),
+        ("get", r#"{"key":"a"}"#, r#"{"value":["x",null]}"#),
+        ("delete", r#"{"key":"a"}"#, "{}"),
+        ("cas", r#"{"key":"a","expected":null,"value":1}"#, r#"{"swapped":true,"value":1}"#),
+        ("put", r#"{"key":"","value":{"é":1e400}}"#, r#"{"value":{"é":1e400}}"#),
+    ] {
+        assert_eq!(driver.call_method(method, payload).unwrap(), expected_reply, "{payload}");
+    }
+}
+
+#[test]
+fn kv_rejects_invalid_calls() {
+    let mut driver = EngineDriver::new(KV);
+    assert_error(driver.call_method("add", r#"{"key":"a"}"#), ErrorCode::HandlerError, "`amount`");
+    assert_error(driver.call_method("put", "{"), ErrorCode::HandlerError, "invalid payload");
+    assert_error(driver.call_method("pop", "{}"), ErrorCode::UnknownMethod, "\"pop\"");
+    let payload = format!(r#"{{"key":"a","value":"{}"}}"#, "x".repeat(500 << 10));
+    assert_error(driver.call_method("put", &payload), ErrorCode::StateTooLarge, "262144");
+    assert!(driver.state.is_empty());
+}
+
+#[test]
+fn kv_handles_values_at_the_state_limit() {
+    let length = DEFAULT_MAX_STATE_BYTES - 16;
+    let fields: Vec<_> = (0..length / 9).map(|index| format!("\"{index:04x}\":0")).collect();
+    let (text, digits) = ("x".repeat(length), "7,".repeat(length / 2));
+    for (value, equivalent_value) in [
+        (format!("\"{text}a\""), format!("\"{text}\\u0061\"")),
+        (format!("[{digits}1]"), format!("[{digits}1.0]")),
+        (format!("{{{}}}", fields.join(",")), format!("{{ {}}}", fields.join(","))),
+    ] {
+        let mut driver = EngineDriver::new(KV);
+        driver.call_method("put", &format!(r#"{{"key":"a","value":{value}}}"#)).unwrap();
+        let reply = driver.call_method("get", r#"{"key":"a"}"#).unwrap();
+        assert!(reply == format!(r#"{{"value":{value}}}"#));
+        let payload = format!(r#"{{"key":"a","expected":{equivalent_value},"value":0}}"#);
+        assert_eq!(driver.call_method("cas", &payload).unwrap(), r#"{"swapped":true,"value":0}"#);
+    }
+}
+
+#[test]
+fn blob_edit_changes_only_its_range() {
+    let mut driver = EngineDriver::new(BLOB);
+    driver.call_method("fill", r#"{"key_count":1,"value_bytes":65536,"seed":1}"#).unwrap();
+    let before = driver.state.get(b"v\0\0").unwrap().clone();
+    let reply = driver.call_method("edit", r#"{"offset":1000,"length":16}"#).unwrap();
+    let after = driver.state.get(b"v\0\0").unwrap();
+    assert_eq!(reply, r#"{"value":1}"#);
+    assert!(before[..1000] == after[..1000] && before[1016..] == after[1016..]);
+    assert_ne!(before[1000..1016], after[1000..1016]);
+}
+
+#[test]
+fn blob_checksum_depends_on_the_seed_and_not_on_the_layout() {
+    let compute_checksum = |key_count: usize, seed: u64| {
+        let mut driver = EngineDriver::new(BLOB);
+        let payload = format!(r#"{{"key_count":{key_count},"value_bytes":{}}}"#, 65536 / key_count);
+        driver.call_method("fill", &payload).unwrap();
+        driver.call_method("rewrite", &format!(r#"{{"seed":{seed}}}"#)).unwrap();
+        driver.call_method("checksum", "").unwrap()
+    };
+    assert_eq!(compute_checksum(1, 7), compute_checksum(1024, 7));
+    assert_ne!(compute_checksum(1, 7), compute_checksum(1, 8));
+}

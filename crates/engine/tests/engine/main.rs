@@ -1,0 +1,3 @@
+//! Tests of the engine with Wasm modules.
+
+mod kv;
