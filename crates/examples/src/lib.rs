@@ -9,4 +9,11 @@ pub const FAULTY: &[u8] = include_bytes!("../modules/faulty.wasm");
 pub const TICKER: &[u8] = include_bytes!("../modules/ticker.wasm");
 
 /// The type name and module of each example that a development cluster deploys.
-pub const EXAMPLE_TYPES: &[(&str, &[u8])] = &[("kv", KV), ("blob", BLOB)];
+pub const EXAMPLE_TYPES: &[(&str, &[u8])] = &[
+    ("kv", KV),
+    ("blob", BLOB),
+    ("grow-bed", include_bytes!("../modules/grow_bed.wasm")),
+    ("dosing-controller", include_bytes!("../modules/dosing_controller.wasm")),
+    ("pump", include_bytes!("../modules/pump.wasm")),
+    ("climate-zone", include_bytes!("../modules/climate_zone.wasm")),
+];
