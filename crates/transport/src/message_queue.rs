@@ -15,7 +15,6 @@ use crate::wire::{Frame, MAX_FRAMES_BYTES, MAX_MESSAGE_HEADER_BYTES};
 const MAX_MESSAGE_AGE: Duration = Duration::from_secs(1);
 /// The limit of batches over all peers, by priority.
 const BATCH_LIMITS: [usize; 3] = [1536, 1536, 512];
-const MAX_BATCHES_PER_QUEUE: usize = 384;
 const MAX_POOLED_BUFFERS: usize = 128;
 
 #[derive(Default)]
@@ -59,14 +58,12 @@ impl MessageQueue {
         pool: &mut BatchPool,
     ) -> Option<()> {
         if !self.batches.back().is_some_and(|batch| batch.can_append(now, message)) {
-            match self.batches.len() {
-                0 => self.batches.reserve_exact(1),
-                MAX_BATCHES_PER_QUEUE => return None,
-                _ => {}
+            let (backlog, limit) = (self.batches.len(), BATCH_LIMITS[priority as usize]);
+            if backlog == 0 {
+                self.batches.reserve_exact(1);
             }
-            let limit = BATCH_LIMITS[priority as usize];
             self.batches.push_back(Batch {
-                _reservation: pool.quotas[priority as usize].try_reserve(1, limit)?,
+                _reservation: pool.quotas[priority as usize].try_reserve(1, backlog, limit)?,
                 frames: pool.buffers.pop().unwrap_or_else(|| Vec::with_capacity(MAX_FRAMES_BYTES)),
                 message_count: 0,
                 first_queued_at: now,

@@ -24,8 +24,10 @@ impl Quota {
         Reservation { usage: self.0.clone(), amount }
     }
 
-    /// Returns `None` if the usage would exceed `limit`.
-    pub fn try_reserve(&self, amount: usize, limit: usize) -> Option<Reservation> {
+    /// Returns `None` if the usage would exceed `limit`. A queue with a `backlog` gets a lower
+    /// limit, so that the long queues of unreachable peers leave capacity for all other peers.
+    pub fn try_reserve(&self, amount: usize, backlog: usize, limit: usize) -> Option<Reservation> {
+        let limit = if backlog == 0 { limit } else { (limit * 2 / 3).saturating_sub(backlog) };
         (self.get_usage() + amount <= limit).then(|| self.reserve(amount))
     }
 }
@@ -37,7 +39,7 @@ impl Drop for Reservation {
 }
 
 /// The limit of shared memory by priority, so that a lower priority cannot exhaust it.
-const SHARED_BYTE_LIMITS: [usize; 3] = [5 << 20, 4 << 20, 2 << 20];
+const SHARED_BYTE_LIMITS: [usize; 3] = [7 << 20, 6 << 20, 3 << 20];
 const MIN_OVERSIZED_BYTES: usize = 1 << 20;
 
 /// The memory of fragmented messages in one direction: a shared part and one oversized message.
@@ -48,11 +50,16 @@ pub struct TransferMemory {
 }
 
 impl TransferMemory {
-    pub fn try_reserve(&self, message_bytes: usize, priority: Priority) -> Option<Reservation> {
+    pub fn try_reserve(
+        &self,
+        message_bytes: usize,
+        backlog_bytes: usize,
+        priority: Priority,
+    ) -> Option<Reservation> {
         if message_bytes >= MIN_OVERSIZED_BYTES && self.oversized.get_usage() == 0 {
             return Some(self.oversized.reserve(message_bytes));
         }
-        self.shared.try_reserve(message_bytes, SHARED_BYTE_LIMITS[priority as usize])
+        self.shared.try_reserve(message_bytes, backlog_bytes, SHARED_BYTE_LIMITS[priority as usize])
     }
 
     pub fn get_usage(&self) -> usize {

@@ -4,18 +4,25 @@
 //!
 //! The memory of a whole message is reserved before its first fragment is stored, so incomplete
 //! messages cannot deadlock. Without memory, the ack defers the transfer and the sender retries.
+//! Only a few background messages are admitted at a time, over all peers, so that any number of
+//! senders cannot fill the queue in front of this node's link.
 
 use std::time::Duration;
 
-use cellswarm_types::Timestamp;
+use cellswarm_types::{Priority, Timestamp};
 
 use crate::quota::{Quota, Reservation, TransferMemory};
 use crate::sequence_window::SequenceWindow;
 use crate::transfer::SILENCE_TIMEOUT;
-use crate::wire::{Ack, FRAGMENT_BYTES, FragmentHeader};
+use crate::wire::{Ack, Deferral, FRAGMENT_BYTES, FragmentHeader};
 
 /// Longer than the sender's timeout, so that no active transfer loses acknowledged fragments.
 const REASSEMBLY_TIMEOUT: Duration = SILENCE_TIMEOUT.saturating_add(Duration::from_secs(1));
+const MAX_BACKGROUND_MESSAGES: usize = 4;
+/// Deferred senders retry in turn at these intervals, by priority. A background retry is an empty
+/// fragment and any other is a full one, so each uses at most 3% of a 10 Mbit/s link.
+const RETRY_INTERVALS_MS: [u64; 3] = [40, 40, 2];
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// The state that the reassemblers of all peers share.
 #[derive(Default)]
@@ -23,6 +30,18 @@ pub struct ReassemblyResources {
     pub memory: TransferMemory,
     /// The number of peers with an incomplete message, by priority.
     sender_counts: [Quota; 3],
+    background_messages: Quota,
+    /// The latest retry time given to a deferred sender, by priority.
+    last_retry_times: [Timestamp; 3],
+}
+
+impl ReassemblyResources {
+    fn schedule_retry(&mut self, now: Timestamp, priority: Priority) -> Timestamp {
+        let interval = Duration::from_millis(RETRY_INTERVALS_MS[priority as usize]);
+        let retry_time = &mut self.last_retry_times[priority as usize];
+        *retry_time = (now.max(*retry_time) + interval).min(now + MAX_RETRY_DELAY);
+        *retry_time
+    }
 }
 
 struct PartialMessage {
@@ -30,7 +49,8 @@ struct PartialMessage {
     message: Vec<u8>,
     is_received: Vec<bool>,
     missing_count: usize,
-    _reservation: Reservation,
+    _memory: Reservation,
+    _background_slot: Option<Reservation>,
 }
 
 #[derive(Default)]
@@ -41,6 +61,8 @@ pub struct Reassembler {
     /// The sender has finished or abandoned all transfers below this ID.
     oldest_transfer_id: u64,
     last_received_at: Timestamp,
+    /// Shared by all fragments that are deferred before this time.
+    retry_at: Timestamp,
     sender_registration: Option<Reservation>,
     pub pending_ack: Option<Ack>,
 }
@@ -55,7 +77,7 @@ impl Reassembler {
         now: Timestamp,
         header: &FragmentHeader,
         data: &[u8],
-        resources: &ReassemblyResources,
+        resources: &mut ReassemblyResources,
     ) -> Option<Vec<u8>> {
         let oldest_id = header.transfer_id.saturating_sub(header.oldest_offset.into());
         self.oldest_transfer_id = self.oldest_transfer_id.max(oldest_id);
@@ -63,20 +85,25 @@ impl Reassembler {
         self.last_received_at = now;
         let sender_count = &resources.sender_counts[header.priority as usize];
         self.sender_registration.get_or_insert_with(|| sender_count.reserve(1));
+        let sender_count = sender_count.get_usage() as u16;
 
-        let result = self.store_fragment(header, data, &resources.memory);
-        let deferred_transfer_id = if result.is_ok() {
+        let result = self.store_fragment(header, data, resources);
+        let deferral = if result.is_ok() {
             self.stored_sequences.insert(header.sequence);
-            self.pending_ack.and_then(|ack| ack.deferred_transfer_id)
+            self.pending_ack.and_then(|ack| ack.deferral)
         } else {
-            Some(header.transfer_id)
+            if self.retry_at <= now {
+                self.retry_at = resources.schedule_retry(now, header.priority);
+            }
+            let retry_after_ms = (self.retry_at - now).as_micros().div_ceil(1000) as u16;
+            Some(Deferral { transfer_id: header.transfer_id, retry_after_ms })
         };
         self.pending_ack = Some(Ack {
             priority: header.priority,
             next_sequence: self.stored_sequences.next,
             missing_bits: self.stored_sequences.missing_bits as u64,
-            sender_count: sender_count.get_usage() as u16,
-            deferred_transfer_id,
+            sender_count,
+            deferral,
         });
         if self.partial_messages.is_empty() {
             self.release_resources();
@@ -88,20 +115,22 @@ impl Reassembler {
         &mut self,
         header: &FragmentHeader,
         data: &[u8],
-        memory: &TransferMemory,
+        resources: &ReassemblyResources,
     ) -> Result<Option<Vec<u8>>, Deferred> {
         let id = header.transfer_id;
         if id < self.oldest_transfer_id || self.completed_transfers.contains(id) {
             return Ok(None);
         }
         let position = (self.partial_messages.iter().position(|partial| partial.transfer_id == id))
-            .or_else(|| self.start_message(header, memory))
+            .or_else(|| self.start_message(header, resources))
             .ok_or(Deferred)?;
         let partial = &mut self.partial_messages[position];
         if partial.message.len() != header.message_bytes as usize {
             return Err(Deferred);
         }
-        if !std::mem::replace(&mut partial.is_received[usize::from(header.index)], true) {
+        if let Some(data_index) = header.index.checked_sub(1)
+            && !std::mem::replace(&mut partial.is_received[usize::from(data_index)], true)
+        {
             partial.message[header.get_range()].copy_from_slice(data);
             partial.missing_count -= 1;
         }
@@ -109,12 +138,24 @@ impl Reassembler {
         Ok(is_complete.then(|| self.partial_messages.swap_remove(position).message))
     }
 
-    /// Returns the new message's index in `partial_messages`, or `None` if `memory` is full.
-    fn start_message(&mut self, header: &FragmentHeader, memory: &TransferMemory) -> Option<usize> {
+    /// Returns the new message's index in `partial_messages`, or `None` if it must wait.
+    fn start_message(
+        &mut self,
+        header: &FragmentHeader,
+        resources: &ReassemblyResources,
+    ) -> Option<usize> {
         let message_bytes = header.message_bytes as usize;
         let fragment_count = message_bytes.div_ceil(FRAGMENT_BYTES);
         self.partial_messages.push(PartialMessage {
-            _reservation: memory.try_reserve(message_bytes, header.priority)?,
+            _memory: resources.memory.try_reserve(message_bytes, 0, header.priority)?,
+            _background_slot: match header.priority {
+                Priority::Background => Some(resources.background_messages.try_reserve(
+                    1,
+                    0,
+                    MAX_BACKGROUND_MESSAGES,
+                )?),
+                Priority::Control | Priority::Live => None,
+            },
             transfer_id: header.transfer_id,
             message: vec![0; message_bytes],
             is_received: vec![false; fragment_count],

@@ -14,18 +14,14 @@ use crate::Statistics;
 use crate::congestion::CongestionController;
 use crate::quota::{Reservation, TransferMemory};
 use crate::sequence_window::SequenceWindow;
-use crate::wire::{Ack, FRAGMENT_BYTES, FragmentHeader, Frame};
+use crate::wire::{Ack, Deferral, FRAGMENT_BYTES, FragmentHeader, Frame};
 
 /// All transfers are abandoned after this time without an ack.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
-/// The pause of a transfer for which the receiver has no memory.
-const DEFERRAL_INTERVAL: Duration = Duration::from_millis(100);
 /// A fragment is lost once a fragment this many sequences later is acknowledged.
 const REORDERING_THRESHOLD: u64 = 3;
 /// An ack covers no more transmissions than this.
 const MAX_TRACKED_TRANSMISSIONS: usize = 64;
-/// Keeps one unresponsive peer from using all transfer memory. The largest message is exempt.
-const MAX_QUEUED_BYTES: usize = 2 << 20;
 
 struct Transfer {
     id: u64,
@@ -36,14 +32,31 @@ struct Transfer {
     unacknowledged_count: usize,
     first_unsent_index: u16,
     lost_indexes: Vec<u16>,
+    /// The receiver has acknowledged a fragment, and so has reserved memory.
+    is_admitted: bool,
     deferred_until: Timestamp,
     _reservation: Reservation,
 }
 
 impl Transfer {
     fn get_next_index(&self) -> Option<u16> {
-        let has_unsent = usize::from(self.first_unsent_index) < self.is_acknowledged.len();
+        let is_awaiting_admission = self.first_unsent_index == 1 && !self.is_acknowledged[0];
+        let has_unsent = !is_awaiting_admission
+            && usize::from(self.first_unsent_index) < self.is_acknowledged.len();
         self.lost_indexes.last().copied().or(has_unsent.then_some(self.first_unsent_index))
+    }
+
+    /// Marks all fragments as unsent. Only a background transfer waits for admission.
+    fn reset_progress(&mut self, priority: Priority) {
+        self.unacknowledged_count = 1 + self.message.len().div_ceil(FRAGMENT_BYTES);
+        self.is_acknowledged = vec![false; self.unacknowledged_count];
+        self.first_unsent_index = 0;
+        self.lost_indexes.clear();
+        if priority != Priority::Background {
+            self.acknowledge_fragment(0);
+            self.first_unsent_index = 1;
+        }
+        self.is_admitted = false;
     }
 
     fn acknowledge_fragment(&mut self, index: u16) {
@@ -133,26 +146,27 @@ impl TransferSender {
     ) -> Option<()> {
         let lengths = self.transfers.iter().map(|transfer| transfer.message.len());
         let lengths = lengths.chain([message.len()]);
-        if lengths.clone().sum::<usize>() - lengths.max()? > MAX_QUEUED_BYTES {
-            return None;
-        }
-        let reservation = memory.try_reserve(message.len(), self.priority)?;
+        // The longest message is exempt, so that an oversized one does not exclude all others.
+        let backlog_bytes = lengths.clone().sum::<usize>() - lengths.max()?;
+        let reservation = memory.try_reserve(message.len(), backlog_bytes, self.priority)?;
         if self.is_empty() {
             self.silent_since = now;
         }
-        let fragment_count = message.len().div_ceil(FRAGMENT_BYTES);
-        self.transfers.push_back(Transfer {
+        let mut transfer = Transfer {
             id: self.next_transfer_id,
             key,
             message: message.into(),
             queued_at: now,
-            is_acknowledged: vec![false; fragment_count],
-            unacknowledged_count: fragment_count,
+            is_acknowledged: Vec::new(),
+            unacknowledged_count: 0,
             first_unsent_index: 0,
             lost_indexes: Vec::new(),
+            is_admitted: false,
             deferred_until: now,
             _reservation: reservation,
-        });
+        };
+        transfer.reset_progress(self.priority);
+        self.transfers.push_back(transfer);
         self.next_transfer_id += 1;
         Some(())
     }
@@ -209,7 +223,7 @@ impl TransferSender {
             return None;
         }
         transfer.first_unsent_index += 1;
-        (header.index == 0).then_some(transfer.queued_at)
+        (header.index == 1).then_some(transfer.queued_at)
     }
 
     fn record_transmission(&mut self, now: Timestamp, header: &FragmentHeader) {
@@ -236,7 +250,7 @@ impl TransferSender {
             if !ack.contains(sent.sequence) {
                 if is_last_ack
                     || sent.sequence + REORDERING_THRESHOLD < ack.next_sequence
-                    || Some(sent.transfer_id) == ack.deferred_transfer_id
+                    || ack.deferral.is_some_and(|deferral| deferral.transfer_id == sent.transfer_id)
                 {
                     sent.declare_lost(&mut self.transfers);
                 }
@@ -246,24 +260,29 @@ impl TransferSender {
                 self.congestion.record_round_trip(now - sent.sent_at);
             }
             if let Some(transfer) = find_transfer(&mut self.transfers, sent.transfer_id) {
+                transfer.is_admitted = true;
                 transfer.acknowledge_fragment(sent.index);
             }
             false
         });
-        if let Some(id) = ack.deferred_transfer_id {
-            self.defer_transfers(now, id);
+        if let Some(deferral) = ack.deferral {
+            self.defer_transfers(now, deferral);
         }
         self.remove_transfers(|transfer| transfer.unacknowledged_count == 0);
     }
 
-    /// Pauses transfer `id`, and all others for which the receiver would need as much new memory.
-    fn defer_transfers(&mut self, now: Timestamp, id: u64) {
-        let Some(refused) = find_transfer(&mut self.transfers, id) else { return };
-        let refused_count = refused.is_acknowledged.len();
+    /// Pauses the deferred transfer, and all others that the receiver would defer as well.
+    fn defer_transfers(&mut self, now: Timestamp, deferral: Deferral) {
+        let Some(refused) = find_transfer(&mut self.transfers, deferral.transfer_id) else {
+            return;
+        };
+        let refused_bytes = refused.message.len();
         for transfer in &mut self.transfers {
-            let fragment_count = transfer.is_acknowledged.len();
-            if transfer.unacknowledged_count == fragment_count && fragment_count >= refused_count {
-                transfer.deferred_until = now + DEFERRAL_INTERVAL;
+            if transfer.id == deferral.transfer_id
+                || !transfer.is_admitted && transfer.message.len() >= refused_bytes
+            {
+                transfer.deferred_until =
+                    now + Duration::from_millis(deferral.retry_after_ms.into());
             }
         }
     }
@@ -307,10 +326,7 @@ impl TransferSender {
             usize::from(transfer.first_unsent_index) == transfer.is_acknowledged.len()
         });
         for transfer in &mut self.transfers {
-            transfer.is_acknowledged.fill(false);
-            transfer.unacknowledged_count = transfer.is_acknowledged.len();
-            transfer.first_unsent_index = 0;
-            transfer.lost_indexes.clear();
+            transfer.reset_progress(self.priority);
         }
         abandoned_count
     }

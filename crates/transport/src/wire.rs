@@ -139,14 +139,15 @@ pub struct FragmentHeader {
     /// The sender has finished or abandoned all transfers below `transfer_id - oldest_offset`.
     pub oldest_offset: u8,
     pub message_bytes: u32,
+    /// Data starts at index 1. Fragment 0 is empty and requests admission of the message.
     pub index: u16,
 }
 
 impl FragmentHeader {
-    /// Returns the fragment's byte range in its message; empty if `index` is out of range.
+    /// Returns the fragment's byte range in its message.
     pub fn get_range(&self) -> std::ops::Range<usize> {
-        let start = usize::from(self.index) * FRAGMENT_BYTES;
-        start..(start + FRAGMENT_BYTES).min(self.message_bytes as usize)
+        let end = usize::from(self.index) * FRAGMENT_BYTES;
+        end.saturating_sub(FRAGMENT_BYTES)..end.min(self.message_bytes as usize)
     }
 
     pub(crate) fn get_max_frame_bytes(&self) -> usize {
@@ -164,8 +165,14 @@ pub struct Ack {
     pub missing_bits: u64,
     /// The number of peers that share the receiver's window at this priority.
     pub sender_count: u16,
-    /// A transfer for which the receiver has no memory yet.
-    pub deferred_transfer_id: Option<u64>,
+    pub deferral: Option<Deferral>,
+}
+
+/// The receiver cannot admit a transfer yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deferral {
+    pub transfer_id: u64,
+    pub retry_after_ms: u16,
 }
 
 impl Ack {
@@ -203,10 +210,10 @@ pub fn decode_frame<'a>(input: &mut &'a [u8]) -> Result<Frame<'a>, DecodeError> 
     let frame = match decode_next(input)? {
         FRAGMENT_KIND => {
             let header: FragmentHeader = decode_next(input)?;
-            let is_within_limit = header.message_bytes as usize <= MAX_MESSAGE_BYTES;
+            let valid_lengths = header.get_range().start + 1..=MAX_MESSAGE_BYTES;
             input
                 .split_off(..header.get_range().len())
-                .filter(|data| is_within_limit && !data.is_empty())
+                .filter(|_| valid_lengths.contains(&(header.message_bytes as usize)))
                 .map(|data| Frame::Fragment(header, data))
         }
         ACK_KIND => Some(Frame::Ack(decode_next(input)?)),

@@ -118,16 +118,18 @@ impl Transport {
     ) -> Option<Received<'a>> {
         match self.decrypt_packet(header, packet) {
             Ok((id, plaintext)) => {
-                self.confirm_session(now, id, source, header.index, policy)?;
-                return self.handle_plaintext(now, id, source, plaintext);
+                if self.confirm_session(now, id, source, header.index, policy).is_some() {
+                    return self.handle_plaintext(now, id, source, plaintext);
+                }
             }
-            Err(DecryptError::Replayed) => self.statistics.replayed_packets += 1,
-            Err(DecryptError::NotAuthentic) => {
-                self.statistics.invalid_packets += 1;
-                let reset = SetupHeader::Reset { replica: self.replica, index: header.index };
-                self.queue_error_reply(now, source, reset);
+            Err(DecryptError::Replayed) => {
+                self.statistics.replayed_packets += 1;
+                return None;
             }
+            Err(DecryptError::NotAuthentic) => self.statistics.invalid_packets += 1,
         }
+        let reset = SetupHeader::Reset { replica: self.replica, index: header.index };
+        self.queue_error_reply(now, source, reset);
         None
     }
 
@@ -180,7 +182,8 @@ impl Transport {
                 Ok(Frame::Fragment(header, data)) => {
                     let channel = &mut peer.channels[header.priority as usize];
                     let reassembler = channel.reassembler.get_or_insert_default();
-                    let message = reassembler.handle_fragment(now, &header, data, &self.reassembly);
+                    let message =
+                        reassembler.handle_fragment(now, &header, data, &mut self.reassembly);
                     reassembled_messages.extend(message);
                 }
                 Ok(Frame::Ack(ack)) => {

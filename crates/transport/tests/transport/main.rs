@@ -1,0 +1,7 @@
+//! Tests of the public API on a simulated network.
+
+mod decoding;
+mod handshake;
+mod messages;
+mod network;
+mod transfers;
