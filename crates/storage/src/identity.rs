@@ -120,7 +120,9 @@ fn open_existing(
         (_, copy_evidence) => match Recovery::read_existing(directory, identity.replica) {
             Ok(mut recovery) => {
                 recovery.start_boot(directory, options.seed as u32)?;
-                if copy_evidence.is_some() {
+                let is_hardware_id_new =
+                    identity.hardware_id.is_none() && options.hardware_id.is_some();
+                if copy_evidence.is_some() || is_hardware_id_new {
                     identity.write_file(directory, options)?;
                 }
                 return Ok((identity, recovery, Origin::Existing));

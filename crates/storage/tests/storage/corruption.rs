@@ -1,0 +1,125 @@
+//! Damage to any file either changes nothing or retires the replica ID.
+
+use std::sync::Arc;
+
+use cellswarm_storage::{FileSystem, MemoryFileSystem, Origin, RetiredStore};
+use cellswarm_types::{ReplicaId, StoredCell};
+use rand::{Rng, RngExt};
+
+use crate::model::{
+    CellStates, Model, apply_record, create_populated_disk, list_seeds, open_store,
+};
+
+fn damage_file(disk: &MemoryFileSystem, name: &str, random: &mut impl Rng) {
+    let kind = random.random_range(0..10);
+    if kind == 0 {
+        return disk.delete_file(name);
+    }
+    let damage_content = |content: &mut Vec<u8>| {
+        let start = random.random_range(0..content.len().max(1));
+        let end = content.len().min(start + random.random_range(1..200));
+        match kind {
+            1 | 2 => content.truncate(start),
+            3 => content[start..end].fill(0),
+            4 => random.fill_bytes(&mut content[start..end]),
+            5 => content.copy_within(..end - start, start),
+            _ => content.iter_mut().skip(start).take(1).for_each(|byte| *byte ^= 1 << (end % 8)),
+        }
+    };
+    disk.corrupt_file(name, damage_content).unwrap();
+}
+
+/// Asserts that each readable record of `replica` is a state that it held. Returns their count.
+fn verify_retired_records(disk: &MemoryFileSystem, replica: ReplicaId, model: &Model) -> usize {
+    let retired = RetiredStore::open(Arc::new(disk.clone()), replica).unwrap();
+    let records = retired.list_cells().filter_map(|cell| retired.load_record(cell).unwrap());
+    let mut unmatched: CellStates = records
+        .map(|(header, value)| (header.name.id(), (StoredCell::Record(header), Some(value))))
+        .collect();
+    let record_count = unmatched.len();
+    let mut cells = CellStates::new();
+    for record in &model.records {
+        apply_record(&mut cells, record);
+        unmatched.retain(|cell, state| cells.get(cell) != Some(state));
+    }
+    assert!(unmatched.is_empty(), "the replica never held {unmatched:?}");
+    record_count
+}
+
+pub fn run_random_damage(seed: u64) {
+    let (original, mut model, replica) = create_populated_disk(seed);
+    let mut retirement_count = 0;
+    for name in original.clone_disk().list_files().unwrap() {
+        for attempt in 0..40 {
+            println!("seed {seed}, file {name}, attempt {attempt}");
+            let disk = original.clone_disk();
+            damage_file(&disk, &name, &mut model.random);
+            let (store, recovered) = open_store(&disk, attempt).unwrap();
+            if recovered.replica == replica {
+                model.verify_recovery(&store, &recovered);
+                continue;
+            }
+            assert!(matches!(recovered.origin, Origin::Retired { .. }));
+            assert_eq!((recovered.cells.len(), recovered.retired_replicas), (0, vec![replica]));
+            verify_retired_records(&disk, replica, &model);
+            retirement_count += 1;
+        }
+    }
+    assert!(retirement_count >= 40, "only {retirement_count} retirements");
+}
+
+#[test]
+fn damage_never_yields_an_older_state() {
+    list_seeds(8).for_each(run_random_damage);
+}
+
+/// Flips the last byte of each snapshot, which belongs to the entry of its highest cell.
+fn damage_snapshots(disk: &MemoryFileSystem) {
+    for name in disk.list_files().unwrap().iter().filter(|name| name.contains("snapshot")) {
+        let flip_last_byte =
+            |content: &mut Vec<u8>| content.iter_mut().rev().take(1).for_each(|byte| *byte ^= 1);
+        disk.corrupt_file(name, flip_last_byte).unwrap();
+    }
+}
+
+#[test]
+fn retired_store_keeps_the_undamaged_cells() {
+    let (disk, model, replica) = create_populated_disk(1);
+    let record_count = model.cells.values().filter(|(_, value)| value.is_some()).count();
+    assert_eq!(verify_retired_records(&disk, replica, &model), record_count);
+    damage_snapshots(&disk);
+    assert!(verify_retired_records(&disk, replica, &model) >= record_count - 1);
+}
+
+#[test]
+fn scrub_detects_damage_and_the_next_open_retires() {
+    let (disk, _, replica) = create_populated_disk(1);
+    let (mut store, _) = open_store(&disk, 2).unwrap();
+    (0..100).try_for_each(|_| store.run_scrub_step()).unwrap();
+    damage_snapshots(&disk);
+    assert!((0..100).try_for_each(|_| store.run_scrub_step()).unwrap_err().is_corruption());
+    assert!(store.resume().unwrap_err().is_corruption());
+    drop(store);
+    // The second flip restores the bytes, as an intermittent fault would.
+    damage_snapshots(&disk);
+    assert_eq!(open_store(&disk, 3).unwrap().1.retired_replicas, [replica]);
+}
+
+#[test]
+fn load_returns_the_right_value_or_corruption() {
+    let mut error_count = 0;
+    for seed in list_seeds(40) {
+        let (disk, mut model, _) = create_populated_disk(seed);
+        let (store, _) = open_store(&disk, seed).unwrap();
+        for name in disk.list_files().unwrap() {
+            damage_file(&disk, &name, &mut model.random);
+        }
+        for (&cell, (_, expected)) in &model.cells {
+            match store.load_value(cell) {
+                Err(error) if error.is_corruption() => error_count += 1,
+                result => assert_eq!(&result.unwrap(), expected, "seed {seed}"),
+            }
+        }
+    }
+    assert!(error_count > 0);
+}

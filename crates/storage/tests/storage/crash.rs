@@ -1,0 +1,106 @@
+//! Process crashes, power losses and disk faults at every step of seeded workloads.
+
+use cellswarm_storage::{DiskFault, MemoryFileSystem, StorageResult};
+use cellswarm_types::ReplicaId;
+use rand::RngExt;
+
+use crate::model::{Model, list_seeds, lose_power, open_store};
+
+const FAULTS: [DiskFault; 3] = [DiskFault::ReadOnly, DiskFault::Full, DiskFault::FailingSync];
+
+struct CrashTest {
+    disk: MemoryFileSystem,
+    model: Model,
+    replica: Option<ReplicaId>,
+    boot_count: u64,
+    checkpoint_count: u64,
+}
+
+impl CrashTest {
+    fn new(seed: u64) -> Self {
+        let (disk, model) = (MemoryFileSystem::default(), Model::new(seed));
+        Self { disk, model, replica: None, boot_count: 0, checkpoint_count: 0 }
+    }
+
+    /// Opens and verifies the store, and runs operations until the first error.
+    fn run_boot(&mut self, operation_count: usize) -> StorageResult<()> {
+        let (mut store, recovered) = open_store(&self.disk, self.model.random.random())?;
+        let expected_replica = *self.replica.get_or_insert(recovered.replica);
+        assert_eq!(recovered.replica, expected_replica, "a crash caused {:?}", recovered.origin);
+        assert!(recovered.boots.get_boot_count() > self.boot_count, "the boot count repeated");
+        self.boot_count = recovered.boots.get_boot_count();
+        self.model.verify_recovery(&store, &recovered);
+        (0..operation_count).try_for_each(|_| self.model.run_operation(&mut store))?;
+        self.checkpoint_count += store.get_statistics().checkpoint_count;
+        Ok(())
+    }
+}
+
+#[test]
+fn recovers_from_power_loss_at_every_step() {
+    for seed in list_seeds(6) {
+        for step_count in 0.. {
+            println!("seed {seed}, step {step_count}");
+            let mut test = CrashTest::new(seed);
+            test.disk.schedule_fault(Some(DiskFault::ReadOnly), step_count);
+            if test.run_boot(500).and_then(|()| test.run_boot(200)).is_ok() {
+                assert!(test.checkpoint_count >= 4, "only {} checkpoints", test.checkpoint_count);
+                break;
+            }
+            test.disk.set_fault(None);
+            for operation_count in [100, 0] {
+                lose_power(&test.disk, test.model.random.random::<u64>() ^ step_count);
+                test.run_boot(operation_count).unwrap();
+            }
+        }
+    }
+}
+
+/// Ends each boot with a disk fault, often during recovery, and half of them with a power loss.
+pub fn run_repeated_crashes(seed: u64) {
+    println!("seed {seed}");
+    let mut test = CrashTest::new(seed);
+    for _ in 0..60 {
+        let random = &mut test.model.random;
+        let fault = FAULTS[random.random_range(0..FAULTS.len())];
+        test.disk.schedule_fault(Some(fault), random.random_range(0..50));
+        let operation_count = [0, 10, 200][random.random_range(0..3)];
+        if let Err(error) = test.run_boot(operation_count) {
+            assert!(!error.is_corruption(), "a crash caused {error}");
+        }
+        if test.model.random.random() {
+            lose_power(&test.disk, test.model.random.random());
+        }
+    }
+    test.disk.set_fault(None);
+    test.run_boot(0).unwrap();
+}
+
+#[test]
+fn recovers_from_repeated_crashes_and_disk_faults() {
+    list_seeds(150).for_each(run_repeated_crashes);
+}
+
+#[test]
+fn resumes_after_disk_faults_without_losing_records() {
+    for seed in list_seeds(150) {
+        println!("seed {seed}");
+        let (disk, mut model) = (MemoryFileSystem::default(), Model::new(seed));
+        let (mut store, _) = open_store(&disk, seed).unwrap();
+        for fault in FAULTS.iter().cycle().take(6 + seed as usize % 3) {
+            disk.schedule_fault(Some(*fault), model.random.random_range(0..60));
+            while model.run_operation(&mut store).is_ok() {}
+            assert!(store.resume().is_err(), "the store resumed during {fault:?}");
+            disk.set_fault(None);
+            store.append_record(&model.generate_record());
+            assert!(store.sync_log().is_err(), "a sync succeeded without resume");
+            model.synced_position = store.resume().unwrap();
+            assert_eq!(model.synced_position, model.records.len() as u64);
+        }
+        (0..seed % 20).for_each(|_| model.run_operation(&mut store).unwrap());
+        drop(store);
+        lose_power(&disk, seed);
+        let (store, recovered) = open_store(&disk, seed + 1).unwrap();
+        model.verify_recovery(&store, &recovered);
+    }
+}

@@ -1,0 +1,12 @@
+//! Tests of the store against a reference model, on the in-memory and the real file system.
+
+mod compaction;
+mod corruption;
+mod crash;
+mod driver;
+mod identity;
+mod model;
+#[cfg(debug_assertions)]
+mod mutations;
+mod named_files;
+mod sync_policy;
