@@ -35,8 +35,8 @@ impl FromStr for FencingToken {
             let (generation, remainder) = text.split_once('-')?;
             let (counter, index) = remainder.split_once('-')?;
             let start = generation.parse::<u64>().ok()?.checked_mul(1 << GENERATION_SHIFT)?;
-            let version = start.checked_add(counter.parse().ok()?)?;
-            Some(Self { version, index: index.parse().ok()? })
+            let counter = counter.parse().ok().filter(|&counter| get_generation(counter) == 0)?;
+            Some(Self { version: start + counter, index: index.parse().ok()? })
         };
         parse_token().ok_or_else(|| {
             ErrorCode::InvalidRequest.with_message(format!(

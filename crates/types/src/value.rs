@@ -97,7 +97,16 @@ pub enum Section {
 }
 
 impl Section {
-    pub const ALL: [Self; 8] = [Self::State, Self::Metadata, Self::Senders, Self::Timers, Self::Outbox, Self::Events, Self::LatestEvents, Self::Logs];
+    pub const ALL: [Self; 8] = [
+        Self::State,
+        Self::Metadata,
+        Self::Senders,
+        Self::Timers,
+        Self::Outbox,
+        Self::Events,
+        Self::LatestEvents,
+        Self::Logs,
+    ];
 }
 
 /// The B-tree slot and the two allocation headers of one entry.

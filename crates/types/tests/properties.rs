@@ -1,0 +1,172 @@
+//! Seeded property tests of the encodings and parsers.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use cellswarm_types::codec::{decode, encode};
+use cellswarm_types::patch::{apply_patch, create_patch};
+use cellswarm_types::{CellName, DeltaBuilder, FencingToken, LogRecord, Section, Table, Value};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+use proptest::test_runner::RngSeed;
+
+type Write = (Section, Vec<u8>, Option<Bytes>);
+/// The position of an edit, the number of bytes that it removes, and the bytes that it inserts.
+type Edit = (Index, usize, Vec<u8>);
+
+/// Half of the strings have only two distinct bytes, so that they contain many false matches.
+fn generate_bytes(max_length: usize) -> impl Strategy<Value = Vec<u8>> {
+    prop_oneof![vec(any::<u8>(), 0..max_length), vec(0..2u8, 0..max_length)]
+}
+
+fn generate_text(alphabet: &str, max_length: usize) -> impl Strategy<Value = String> {
+    vec(select(Vec::from_iter(alphabet.chars())), 0..max_length).prop_map(String::from_iter)
+}
+
+fn generate_edits() -> impl Strategy<Value = Vec<Edit>> {
+    vec((any::<Index>(), 0..20usize, generate_bytes(20)), 0..5)
+}
+
+fn generate_writes() -> impl Strategy<Value = Vec<Write>> {
+    let section = select(&[Section::State, Section::Senders, Section::Logs]);
+    let entry = proptest::option::weighted(0.8, generate_bytes(100).prop_map(Bytes::from));
+    vec((section, vec(0..2u8, 0..3), entry), 0..20)
+}
+
+fn apply_edits(source: &[u8], edits: &[Edit]) -> Vec<u8> {
+    let mut bytes = source.to_vec();
+    for (position, removed_length, inserted) in edits {
+        let start = position.index(bytes.len() + 1);
+        bytes.splice(start..bytes.len().min(start + removed_length), inserted.iter().copied());
+    }
+    bytes
+}
+
+/// Returns the delta of `writes`.
+fn apply_writes(value: &mut Value, writes: Vec<Write>) -> Bytes {
+    let mut builder = DeltaBuilder::default();
+    writes.into_iter().for_each(|(section, key, entry)| builder.set(value, section, &key, entry));
+    builder.take_delta(value)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 1000,
+        rng_seed: RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn patch_reproduces_its_target(
+        source in generate_bytes(2000),
+        unrelated in generate_bytes(2000),
+        edits in generate_edits(),
+    ) {
+        for target in [apply_edits(&source, &edits), unrelated] {
+            prop_assert_eq!(apply_patch(&source, &create_patch(&source, &target)), Ok(target));
+        }
+    }
+
+    #[test]
+    fn patch_of_small_edits_is_small(source in vec(any::<u8>(), 4000), edits in generate_edits()) {
+        let patch = create_patch(&source, &apply_edits(&source, &edits));
+        prop_assert!(patch.len() <= 8 + 64 * edits.len(), "the patch has {} bytes", patch.len());
+    }
+
+    #[test]
+    fn patch_that_copies_beyond_its_source_is_refused(
+        length in prop_oneof![0..40usize, any::<usize>()],
+        offset in prop_oneof![0..40usize, any::<usize>()],
+    ) {
+        let patch = encode(&(&b""[..], length, offset));
+        prop_assert_eq!(apply_patch(&[0; 32], &patch).is_ok(), offset.saturating_add(length) <= 32);
+    }
+
+    #[test]
+    fn table_matches_an_ordered_map(writes in generate_writes(), prefix in vec(0..2u8, 0..3)) {
+        let (mut table, mut expected) = (Table::default(), BTreeMap::<Bytes, Bytes>::new());
+        for (_, key, entry) in writes {
+            let previous = expected.remove(&key[..]);
+            expected.extend(entry.clone().map(|entry| (key.clone().into(), entry)));
+            let earlier_clone = table.clone();
+            prop_assert_eq!(&table.set(&key, entry), &previous);
+            prop_assert_eq!(earlier_clone.get(&key), previous.as_ref());
+        }
+        let matches = expected.iter().filter(|(key, _)| key.starts_with(&prefix));
+        prop_assert!(table.scan_prefix(&prefix).eq(matches));
+        prop_assert_eq!(table, Table::from_iter(expected));
+    }
+
+    #[test]
+    fn deltas_reproduce_the_value_singly_and_concatenated(batches in vec(generate_writes(), 0..5)) {
+        let [mut expected, mut follower, mut folded] = <[Value; 3]>::default();
+        let mut concatenated = Vec::new();
+        for writes in batches {
+            let delta = apply_writes(&mut expected, writes);
+            follower.apply_delta(&delta)?;
+            prop_assert_eq!(&follower, &expected);
+            concatenated.extend(delta);
+        }
+        folded.apply_delta(&concatenated)?;
+        prop_assert_eq!(folded.encode(), expected.encode());
+    }
+
+    #[test]
+    fn value_decodes_only_from_its_complete_encoding(writes in generate_writes(), end: Index) {
+        let mut value = Value::default();
+        apply_writes(&mut value, writes);
+        let encoding = value.encode();
+        prop_assert_eq!(Value::decode(&encoding), Ok(value));
+        prop_assert!(Value::decode(&encoding[..end.index(encoding.len())]).is_err());
+        prop_assert!(Value::decode(&[&encoding[..], &[0]].concat()).is_err());
+    }
+
+    #[test]
+    fn damaged_input_is_refused_or_decodes_consistently(
+        writes in generate_writes(),
+        edits in generate_edits(),
+    ) {
+        let mut value = Value::default();
+        let damaged_delta = apply_edits(&apply_writes(&mut value, writes), &edits);
+        let decoded = Value::decode(&apply_edits(&value.encode(), &edits));
+        let changed = value.apply_delta(&damaged_delta).map(|()| value);
+        for value in [decoded, changed].into_iter().flatten() {
+            prop_assert_eq!(Value::decode(&value.encode()), Ok(value));
+        }
+        if let Ok(record) = decode::<LogRecord>(&damaged_delta) {
+            prop_assert_eq!(decode(&encode(&record)), Ok(record));
+        }
+    }
+
+    #[test]
+    fn valid_cell_name_is_a_user_cell_and_parses_from_its_text(
+        type_name in generate_text("abAB01_-.$/é", 4),
+        instance_name in generate_text("ab1.$ /\né🌱", 4),
+    ) {
+        let parsed = format!("{type_name}/{instance_name}").parse::<CellName>().ok();
+        prop_assert_eq!(&parsed, &CellName::new(&type_name, &instance_name).ok());
+        if let Some(name) = parsed {
+            prop_assert_eq!((name.type_name(), name.instance_name()), (&*type_name, &*instance_name));
+            prop_assert!(!name.is_system() && name.get_directory(256).is_directory());
+        }
+    }
+
+    #[test]
+    fn fencing_token_parses_from_its_text(version: u64, index: u16) {
+        let token = FencingToken { version, index };
+        prop_assert_eq!(token.to_string().parse::<FencingToken>()?, token);
+    }
+
+    #[test]
+    fn fencing_token_with_a_field_out_of_range_is_refused(
+        generation in 0..1u64 << 25,
+        counter in 0..1u64 << 41,
+        index in 0..1u32 << 17,
+    ) {
+        let is_in_range = generation < 1 << 24 && counter < 1 << 40 && index < 1 << 16;
+        let text = format!("{generation}-{counter}-{index}");
+        prop_assert_eq!(text.parse::<FencingToken>().is_ok(), is_in_range);
+    }
+}
