@@ -1,0 +1,82 @@
+use cellswarm_types::{EventPage, EventStream, FencingToken, Operation, PeerStatus, Section};
+
+use crate::cluster::*;
+
+fn submit_subscription(cluster: &mut ScriptedCluster, after: FencingToken) -> RequestHandle {
+    let operation =
+        Operation::ReadEvents { stream: EventStream::Events, after: Some(after), wait_ms: 4000 };
+    cluster.submit_request(8, create_request(CELL, operation))
+}
+
+fn read_events(cluster: &mut ScriptedCluster, after: FencingToken) -> EventPage {
+    let subscription = submit_subscription(cluster, after);
+    cluster.wait_for_result(subscription).unwrap().decode_body().unwrap()
+}
+
+#[test]
+fn timer_fires_once_after_its_host_dies() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.call(0, "schedule", "").unwrap();
+    cluster.nodes[0].is_running = false;
+    cluster.set_status(0, PeerStatus::Down);
+    cluster.run_for(5000);
+    assert_eq!(cluster.get_record(2).unwrap().1[Section::State].get(b"text").unwrap(), "a!");
+}
+
+#[test]
+fn sends_take_effect_once_and_in_order_through_loss_and_failover() {
+    let mut cluster = ScriptedCluster::new();
+    let mut message_count = 0;
+    cluster.set_filter(move |_, _, _| {
+        message_count += 1;
+        if message_count % 13 == 0 { Action::Drop } else { Action::Deliver }
+    });
+    for index in 0..200 {
+        cluster.nodes[0].is_running = index < 100;
+        cluster.submit_request(7, create_call(CELL, "forward", format!("{index},")));
+        cluster.run_for(5);
+    }
+    cluster.run_for(10_000);
+    let expected = cluster.call(7, "get", "").unwrap();
+    assert_eq!(expected.matches(',').count(), 200);
+    assert_eq!(
+        get_text(cluster.execute_request(7, create_call("test/sink", "get", ""))),
+        Ok(expected)
+    );
+}
+
+#[test]
+fn failed_send_becomes_an_event() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.call(0, "forward_failure", "").unwrap();
+    let page = read_events(&mut cluster, FencingToken::default());
+    assert_eq!(
+        page.events.iter().map(|event| &event.name[..]).collect::<Vec<_>>(),
+        ["send_failed"]
+    );
+}
+
+#[test]
+fn subscription_follows_a_failover() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let subscription = submit_subscription(&mut cluster, FencingToken::default());
+    cluster.run_for(500);
+    cluster.nodes[0].is_running = false;
+    cluster.call(7, "emit", "on").unwrap();
+    let page: EventPage = cluster.wait_for_result(subscription).unwrap().decode_body().unwrap();
+    assert_eq!(
+        (page.events.len(), &page.events[0].payload[..], page.has_gap),
+        (1, &b"on"[..], false)
+    );
+}
+
+#[test]
+fn reader_of_dropped_events_is_told_of_the_gap() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    for _ in 0..257 {
+        cluster.call(0, "emit", "").unwrap();
+    }
+    let page = read_events(&mut cluster, FencingToken::default());
+    assert_eq!((page.events.len(), page.has_gap), (256, true));
+    assert!(!read_events(&mut cluster, page.events[0].token).has_gap);
+}

@@ -1,0 +1,155 @@
+//! An in-memory environment with a tiny built-in cell type.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use cellswarm_protocol::{Environment, RequestId};
+use cellswarm_types::*;
+
+#[derive(Default)]
+pub struct TestEnvironment {
+    pub now: Timestamp,
+    pub target: ReplicaSet,
+    pub placement_version: u64,
+    pub statuses: BTreeMap<ReplicaId, PeerStatus>,
+    pub has_disk_failure: bool,
+    pub log: Vec<LogRecord>,
+    pub synced_count: usize,
+    pub sent: Vec<(ReplicaId, Vec<u8>)>,
+    pub loads: Vec<(CellId, u64, Value)>,
+    pub results: BTreeMap<RequestId, CellResult>,
+}
+
+impl TestEnvironment {
+    pub fn replay_log(&self) -> BTreeMap<CellId, (StoredCell, Value)> {
+        let mut cells = BTreeMap::new();
+        for record in &self.log {
+            match record {
+                LogRecord::Replace { header, value } => {
+                    cells.insert(
+                        header.name.id(),
+                        (StoredCell::Record((**header).clone()), Value::decode(value).unwrap()),
+                    );
+                }
+                LogRecord::Tombstone { cell, config } => {
+                    cells.insert(*cell, (StoredCell::Tombstone(config.clone()), Value::default()));
+                }
+                LogRecord::Update { cell, update } => {
+                    let Some((StoredCell::Record(header), value)) = cells.get_mut(cell) else {
+                        panic!("update of cell {cell}, which has no record");
+                    };
+                    header.apply_update(update);
+                    if let RecordUpdate::Accept { delta, .. } = update {
+                        value.apply_delta(delta).unwrap();
+                    }
+                }
+            }
+        }
+        cells
+    }
+}
+
+/// The state is one string. Every method that is not read-only appends its payload to it, and every
+/// method replies with it. Some methods have a further effect.
+impl Engine for TestEnvironment {
+    fn run_handler(&mut self, invocation: Invocation) -> RunStatus {
+        let Invocation { method, payload, state, is_read_only, .. } = invocation;
+        let text =
+            Bytes::from([state.get(b"text").map_or(&[][..], |text| text), &payload].concat());
+        let mut effects = Effects { reply: text.clone(), ..Effects::default() };
+        if !is_read_only {
+            effects.writes.push(("text".into(), Some(text)));
+        }
+        match method.as_str() {
+            "append_quietly" => effects.reply = Bytes::new(),
+            "emit" => effects.events.push(("changed".to_owned(), payload)),
+            "forward" | "forward_failure" => effects.sends.push(CellSend {
+                destination: "test/sink".parse().unwrap(),
+                method: if method == "forward" { "append" } else { "fail" }.to_owned(),
+                payload,
+            }),
+            "schedule" => {
+                let setting = TimerSetting {
+                    method: "append".to_owned(),
+                    payload: "!".into(),
+                    delay_ms: 2000,
+                    period_ms: None,
+                };
+                effects.timers.push(("timer".to_owned(), Some(setting)));
+            }
+            _ => {}
+        }
+        let result = if method == "fail" {
+            Err(ErrorCode::HandlerError.with_message("failed"))
+        } else {
+            Ok(effects)
+        };
+        RunStatus::Finished(RunOutcome { deployment: 1, result, log_lines: Vec::new() })
+    }
+}
+
+impl Environment for TestEnvironment {
+    fn now(&self) -> Timestamp {
+        self.now
+    }
+
+    fn get_swarm_time(&self) -> SwarmTime {
+        self.now.0 / 1000
+    }
+
+    fn raise_swarm_time(&mut self, _: SwarmTime) {}
+
+    fn send_message(&mut self, peer: ReplicaId, _: Priority, _: u64, message: &[u8]) {
+        self.sent.push((peer, message.to_vec()));
+    }
+
+    fn is_transfer_pending(&self, _: ReplicaId, _: u64) -> bool {
+        false
+    }
+
+    fn is_overloaded(&self) -> bool {
+        false
+    }
+
+    fn append_record(&mut self, record: LogRecord) -> LogPosition {
+        self.log.push(record);
+        self.log.len() as u64
+    }
+
+    fn request_value(&mut self, cell: CellId, load_id: u64) {
+        self.loads.push((cell, load_id, self.replay_log().remove(&cell).unwrap().1));
+    }
+
+    fn is_disk_healthy(&self) -> bool {
+        !self.has_disk_failure
+    }
+
+    fn get_peer_status(&self, peer: ReplicaId) -> PeerStatus {
+        self.statuses.get(&peer).copied().unwrap_or(PeerStatus::Unknown)
+    }
+
+    fn list_live_peers(&self) -> Vec<ReplicaId> {
+        self.statuses
+            .iter()
+            .filter(|(_, status)| status.is_alive())
+            .map(|(&peer, _)| peer)
+            .collect()
+    }
+
+    fn select_replicas(&self, _: CellId) -> ReplicaSet {
+        self.target.clone()
+    }
+
+    fn get_placement_version(&self) -> u64 {
+        self.placement_version
+    }
+
+    fn report_unresponsive(&mut self, _: ReplicaId) {}
+
+    fn complete_request(&mut self, request_id: RequestId, result: CellResult) {
+        assert!(
+            self.results.insert(request_id, result).is_none(),
+            "request {request_id} completed twice"
+        );
+    }
+}

@@ -1,0 +1,121 @@
+use cellswarm_protocol::{Message, RegisterMessage};
+use cellswarm_types::{ErrorCode, Operation};
+
+use crate::cluster::*;
+
+#[test]
+fn missing_cell_reads_as_empty_and_is_not_created() {
+    let mut cluster = ScriptedCluster::new();
+    assert_eq!(cluster.call(7, "get", "").as_deref(), Ok(""));
+    let result = cluster.execute_request(7, create_request(CELL, Operation::Inspect));
+    assert_eq!(get_text(result), Err(ErrorCode::UnknownCell));
+}
+
+#[test]
+fn every_node_is_an_ingress() {
+    let mut cluster = ScriptedCluster::new();
+    for ingress in (0..NODE_COUNT).rev() {
+        cluster.call(ingress, "append", ingress.to_string()).unwrap();
+    }
+    assert_eq!(cluster.call(6, "get", "").as_deref(), Ok("9876543210"));
+    assert_eq!(cluster.sum_statistic(|statistics| statistics.ballots_total), 2);
+}
+
+#[test]
+fn idle_cell_sends_nothing() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.delivered_bytes = 0;
+    cluster.run_for(60_000);
+    assert_eq!(cluster.delivered_bytes, 0);
+}
+
+#[test]
+fn request_fails_over_without_gossip() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    (cluster.nodes[0].is_running, cluster.nodes[1].is_running) = (false, false);
+    let started_at = cluster.nodes[7].environment.now;
+    assert_eq!(cluster.call(7, "append", "b").as_deref(), Ok("ab"));
+    let elapsed = cluster.nodes[7].environment.now - started_at;
+    assert!(elapsed.as_millis() < 500, "failover took {elapsed:?} of simulated time");
+}
+
+#[test]
+fn isolated_host_answers_nothing_from_local_state() {
+    for method in ["get", "append", "fail"] {
+        let mut cluster = ScriptedCluster::with_active_host();
+        cluster.isolate_nodes(&[0, 1]);
+        assert_eq!(cluster.call(0, method, ""), Err(ErrorCode::Unavailable));
+    }
+}
+
+#[test]
+fn stale_accepts_are_refused_and_the_write_takes_effect_once() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.set_filter(
+        |from, to, _| if from == 0 || to == 0 { Action::Delay } else { Action::Deliver },
+    );
+    let stale_write = cluster.submit_request(0, create_call(CELL, "append", "c"));
+    assert_eq!(cluster.call(7, "append", "b").as_deref(), Ok("ab"));
+    cluster.isolate_nodes(&[]);
+    assert_eq!(get_text(cluster.wait_for_result(stale_write)).as_deref(), Ok("abc"));
+    assert_eq!(cluster.call(7, "get", "").as_deref(), Ok("abc"));
+}
+
+#[test]
+fn replica_relays_for_an_ingress_that_cannot_reach_the_host() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let is_cut = |from, to| from == 0 && [1, 7].contains(&to);
+    cluster.set_filter(move |from, to, _| {
+        if is_cut(from, to) || is_cut(to, from) { Action::Drop } else { Action::Deliver }
+    });
+    let response = cluster.execute_request(7, create_call(CELL, "append", "b")).unwrap();
+    assert_eq!(response.host, get_replica(0));
+}
+
+#[test]
+fn host_that_cannot_receive_loses_the_cell() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.set_filter(|_, to, _| if to == 0 { Action::Drop } else { Action::Deliver });
+    cluster.submit_request(0, create_call(CELL, "get", ""));
+    assert_eq!(cluster.call(7, "append", "b").as_deref(), Ok("ab"));
+}
+
+#[test]
+fn host_with_a_failed_disk_loses_the_cell() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.nodes[0].environment.has_disk_failure = true;
+    let record_count = cluster.nodes[0].environment.log.len();
+    assert_eq!(cluster.call(0, "append", "b").as_deref(), Ok("ab"));
+    assert_eq!(cluster.nodes[0].environment.log.len(), record_count);
+}
+
+#[test]
+fn write_survives_power_loss_of_the_only_shared_replica() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.isolate_nodes(&[3, 4]);
+    cluster.call(0, "append", "b").unwrap();
+    cluster.restart_node(2);
+    cluster.isolate_nodes(&[0, 1]);
+    assert_eq!(cluster.call(4, "get", "").as_deref(), Ok("ab"));
+}
+
+#[test]
+fn pipelined_writes_survive_the_loss_of_every_third_accept() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let mut accept_count = 0;
+    cluster.set_filter(move |_, _, message| {
+        let is_accept =
+            matches!(message, Message::Register { body: RegisterMessage::Accept(_), .. });
+        accept_count += usize::from(is_accept);
+        if is_accept && accept_count % 3 == 0 { Action::Drop } else { Action::Deliver }
+    });
+    let handles: Vec<_> = (0..500)
+        .map(|index| {
+            cluster.run_for(1);
+            cluster.submit_request(index % NODE_COUNT, create_call(CELL, "append_quietly", "x"))
+        })
+        .collect();
+    handles.into_iter().for_each(|handle| assert!(cluster.wait_for_result(handle).is_ok()));
+    assert_eq!(cluster.call(7, "get", "").unwrap().len(), 501);
+    assert_eq!(cluster.sum_statistic(|statistics| statistics.ballots_total), 2);
+}

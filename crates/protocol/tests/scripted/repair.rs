@@ -1,0 +1,70 @@
+use cellswarm_types::PeerStatus;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::cluster::*;
+
+#[test]
+fn returning_replica_fetches_only_what_changed() {
+    let mut cluster = ScriptedCluster::new();
+    let state: Vec<u8> =
+        (0..8192u64).flat_map(|index| xxh3_64(&index.to_le_bytes()).to_le_bytes()).collect();
+    cluster.call(0, "append_quietly", state).unwrap();
+    cluster.run_for(2000);
+    cluster.nodes[4].is_running = false;
+    cluster.set_status(4, PeerStatus::Down);
+    cluster.call(0, "append_quietly", "b").unwrap();
+    cluster.run_for(5000);
+
+    cluster.restart_node(4);
+    cluster.set_status(4, PeerStatus::Stable);
+    cluster.delivered_bytes = 0;
+    cluster.run_for(5000);
+    assert_eq!(cluster.get_record(4), cluster.get_record(0));
+    assert!(cluster.delivered_bytes < 6000, "catch-up moved {} bytes", cluster.delivered_bytes);
+}
+
+#[test]
+fn idle_cell_moves_to_a_disjoint_target() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.set_target([5, 6, 7, 8, 9]);
+    cluster.run_for(20_000);
+    for index in 0..5 {
+        assert_eq!(cluster.get_record(index), None);
+        assert_eq!(
+            cluster.get_record(index + 5).unwrap().0.config.members[..],
+            [5, 6, 7, 8, 9].map(get_replica)
+        );
+        cluster.nodes[index].is_running = false;
+    }
+    let response = cluster.execute_request(9, create_call(CELL, "get", "")).unwrap();
+    assert_eq!((&response.body[..], response.host), (&b"a"[..], get_replica(5)));
+}
+
+#[test]
+fn requests_stay_fast_during_a_move() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.set_target([5, 6, 7, 8, 9]);
+    for index in 0..2000 {
+        let started_at = cluster.nodes[0].environment.now;
+        cluster.call(index % 5, "append_quietly", "x").unwrap();
+        let elapsed = cluster.nodes[0].environment.now - started_at;
+        assert!(elapsed.as_millis() < 100, "request {index} took {elapsed:?} of simulated time");
+    }
+    assert_eq!(cluster.get_record(0), None);
+    assert_eq!(cluster.call(9, "get", "").unwrap().len(), 2001);
+}
+
+#[test]
+fn draining_host_hands_over_and_later_gets_the_cell_back() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    for (status, expected_count) in
+        [(PeerStatus::Draining, 0), (PeerStatus::Starting, 0), (PeerStatus::Stable, 2)]
+    {
+        cluster.set_status(0, status);
+        cluster.run_for(2000);
+        assert_eq!(cluster.nodes[0].protocol.get_statistics().hosted_cell_count, expected_count);
+        assert_eq!(cluster.sum_statistic(|statistics| statistics.hosted_cell_count), 2);
+        cluster.call(7, "append", "b").unwrap();
+    }
+    assert_eq!(cluster.call(0, "get", "").as_deref(), Ok("abbb"));
+}
