@@ -97,6 +97,9 @@ impl RequestCodec {
         self.cell.truncate(prefix_bytes);
         self.cell.push_str(suffix);
         reader.read_if_changed(HAS_METHOD, &mut self.method)?;
+        if self.method.len() > MAX_IDENTIFIER_BYTES {
+            return Err(DecodeError("method name"));
+        }
         reader.read_if_changed(HAS_TIMEOUT, &mut self.timeout_ms)?;
         reader.read_if_changed(HAS_SENDER, &mut self.sender)?;
         let sequence = reader.read_field(HAS_SEQUENCE)?;

@@ -30,7 +30,6 @@ const MAX_BACKOFF: Duration = Duration::from_millis(320);
 pub(crate) struct Dispatcher {
     pub router: Router,
     use_hedging: bool,
-    max_attempt_count: usize,
     hedge_delay: HedgeDelay,
     hedge_budget: AttemptBudget,
     overload_budget: AttemptBudget,
@@ -74,7 +73,6 @@ impl Dispatcher {
         Ok(Self {
             router: Router::new(config)?,
             use_hedging: config.use_hedging,
-            max_attempt_count: config.max_attempt_count,
             hedge_delay: HedgeDelay::default(),
             hedge_budget: AttemptBudget::default(),
             overload_budget: AttemptBudget::default(),
@@ -176,9 +174,6 @@ impl<'a> Schedule<'a> {
                 .take()
                 .map_or(ClientError::Timeout(self.timeout), |error| *error));
         }
-        if !self.has_attempts_left() {
-            self.next_attempt_time = self.deadline;
-        }
         if now < self.next_attempt_time {
             return Ok(None);
         }
@@ -253,7 +248,7 @@ impl<'a> Schedule<'a> {
             }
             _ => false,
         };
-        if !is_retryable || !(has_pending_attempt || self.has_attempts_left()) {
+        if !is_retryable {
             return Err(error);
         }
         self.last_error = Some(error.into());
@@ -263,10 +258,6 @@ impl<'a> Schedule<'a> {
             self.backoff = MAX_BACKOFF.min(self.backoff * 2);
         }
         Ok(())
-    }
-
-    fn has_attempts_left(&self) -> bool {
-        self.attempts.len() < self.dispatcher.max_attempt_count
     }
 
     fn select_untried_node(&self) -> Option<Arc<Node>> {

@@ -26,8 +26,6 @@ pub struct ClientConfig {
     pub use_direct_routing: bool,
     /// If true, a request whose node stops responding is also sent through another node.
     pub use_hedging: bool,
-    /// The limit of attempts per request, hedges included. By default only `timeout` limits them.
-    pub max_attempt_count: usize,
     /// The number of cells for which the host and the message counter are cached.
     pub cell_cache_capacity: usize,
 }
@@ -44,7 +42,6 @@ impl ClientConfig {
             protocol: Protocol::Binary,
             use_direct_routing: true,
             use_hedging: true,
-            max_attempt_count: usize::MAX,
             cell_cache_capacity: 100_000,
         }
     }

@@ -1,0 +1,119 @@
+//! Checks which attempts the client sends, and what it reports, for scripted responses.
+
+mod mock;
+
+use std::time::Duration;
+
+use cellswarm_client::{Client, ClientConfig, ClientError, Reply};
+use cellswarm_types::{CellError, ErrorCode, MAX_PAYLOAD_BYTES, SequenceDetails};
+use mock::{INITIAL_VERSION, MockSwarm, ReceivedCall, Step, respond_with_version};
+
+const CURRENT_VERSION: u64 = 90;
+
+fn respond_with_error(code: ErrorCode) -> Step {
+    Step::Respond(Err(code.with_message("scripted")))
+}
+
+fn respond_with_expiry(is_only_delivery: bool) -> Step {
+    let details =
+        SequenceDetails { highest_sequence: 0, version: CURRENT_VERSION, is_only_delivery };
+    Step::Respond(Err(CellError {
+        sequence: Some(details),
+        ..ErrorCode::SequenceExpired.with_message("scripted")
+    }))
+}
+
+async fn send_call(client: &Client) -> Result<Reply, ClientError> {
+    client.call(&"kv/a".parse().unwrap(), "add", "{}").await
+}
+
+/// Sends one call, and asserts that it reaches the nodes `N` times.
+async fn run_script<const N: usize>(
+    steps: [Step; N],
+) -> (Result<Reply, ClientError>, [ReceivedCall; N]) {
+    let use_hedging = steps.iter().any(|step| matches!(step, Step::Ignore));
+    let swarm = MockSwarm::start(2, steps).await;
+    let result =
+        send_call(&Client::new(ClientConfig { use_hedging, ..swarm.config.clone() }).unwrap())
+            .await;
+    (result, swarm.list_calls().try_into().unwrap())
+}
+
+#[tokio::test]
+async fn resends_the_same_id_through_another_node() {
+    let errors = [ErrorCode::Unavailable, ErrorCode::Overloaded].map(respond_with_error);
+    for first_step in [Step::Ignore, Step::CloseConnection].into_iter().chain(errors) {
+        let (result, [first, second]) = run_script([first_step, respond_with_version(41)]).await;
+        assert_eq!(result.unwrap().version, 41);
+        assert_eq!((first.id, first.id.since), (second.id, Some(INITIAL_VERSION)));
+        assert_ne!(first.node_index, second.node_index);
+    }
+}
+
+#[tokio::test]
+async fn renumbers_a_message_whose_only_delivery_expired() {
+    let (result, [first, second]) =
+        run_script([respond_with_expiry(true), respond_with_version(91)]).await;
+    assert_eq!(result.unwrap().version, 91);
+    assert!(second.id.sequence > first.id.sequence);
+    assert_eq!(second.id.since, Some(CURRENT_VERSION));
+}
+
+#[tokio::test]
+async fn does_not_renumber_a_message_that_may_have_been_delivered_twice() {
+    let results = [
+        run_script([respond_with_expiry(false)]).await.0,
+        run_script([Step::CloseConnection, respond_with_expiry(true)]).await.0,
+        run_script([Step::Ignore, respond_with_expiry(true)]).await.0,
+    ];
+    for result in results {
+        assert!(matches!(result, Err(ClientError::OutcomeUnknown(_))), "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn reports_a_refusal_as_final_only_if_it_holds_for_every_attempt() {
+    let refusal = respond_with_error(ErrorCode::Unauthorized);
+    let (result, _) = run_script([refusal.clone()]).await;
+    assert!(matches!(result, Err(ClientError::Rejected(_))));
+    let (result, _) = run_script([Step::CloseConnection, refusal]).await;
+    assert!(matches!(result, Err(ClientError::OutcomeUnknown(_))));
+    let (result, _) =
+        run_script([Step::CloseConnection, respond_with_error(ErrorCode::HandlerError)]).await;
+    assert_eq!(result.unwrap_err().get_code(), ErrorCode::HandlerError);
+}
+
+#[tokio::test]
+async fn keeps_the_id_and_attempt_history_of_a_message_after_a_timeout() {
+    let swarm = MockSwarm::start(1, [Step::Ignore, respond_with_expiry(true)]).await;
+    let client = Client::new(swarm.config.clone()).unwrap();
+    let mut message = client.prepare_message(&"kv/a".parse().unwrap(), "add", "{}").await.unwrap();
+    for client in [client.with_timeout(Duration::from_millis(50)), client] {
+        assert!(matches!(
+            client.send_message(&mut message).await,
+            Err(ClientError::OutcomeUnknown(_))
+        ));
+    }
+    let [first, second] = swarm.list_calls().try_into().unwrap();
+    assert_eq!(first.id, second.id);
+}
+
+#[tokio::test]
+async fn limits_the_retries_to_an_overloaded_swarm() {
+    let swarm = MockSwarm::start(2, [respond_with_error(ErrorCode::Overloaded)]).await;
+    let client = Client::new(ClientConfig { use_hedging: false, ..swarm.config.clone() }).unwrap();
+    for result in futures_util::future::join_all((0..2000).map(|_| send_call(&client))).await {
+        assert_eq!(result.unwrap_err().get_code(), ErrorCode::Overloaded);
+    }
+    // The burst of 1,000, and a tenth of the 2,000 calls and 2,000 version reads.
+    assert!((3000..=3400).contains(&swarm.list_calls().len()));
+}
+
+#[tokio::test]
+async fn refuses_an_oversized_payload_without_sending_it() {
+    let swarm = MockSwarm::start(1, [Step::Ignore]).await;
+    let client = Client::new(swarm.config.clone()).unwrap();
+    let result = client.call(&"kv/a".parse().unwrap(), "put", vec![0; MAX_PAYLOAD_BYTES + 1]).await;
+    assert_eq!(result.unwrap_err().get_code(), ErrorCode::TooLarge);
+    assert!(swarm.list_calls().is_empty());
+}
