@@ -5,6 +5,7 @@ mod call;
 mod cell;
 mod completions;
 mod context;
+mod demo;
 mod dev;
 mod members;
 mod status;
@@ -12,6 +13,8 @@ mod tail;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run a farm on a temporary local cluster, kill nodes, and verify every message
+    Demo(demo::Arguments),
     /// Run a local cluster in the foreground
     Dev(dev::Arguments),
     /// Measure throughput and latency under open-loop load, and verify every answer
@@ -35,6 +38,7 @@ pub enum Command {
 impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Demo(arguments) => demo::run(arguments).await,
             Self::Dev(arguments) => dev::run(arguments).await,
             Self::Bench(arguments) => bench::run(arguments).await,
             Self::Call(arguments) => call::run(arguments).await,
