@@ -18,7 +18,7 @@ use crate::parsers::parse_seconds;
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub struct ConnectionArguments {
-    /// URLs of nodes [default: those of the context, else of the dev cluster in ./.cellswarm]
+    /// URLs of nodes [default: those of the dev cluster in ./.cellswarm, or of the context]
     #[arg(long = "url", value_name = "URL", env = "CELLSWARM_URL", value_delimiter = ',')]
     #[arg(global = true)]
     urls: Vec<String>,
@@ -72,14 +72,16 @@ impl ConnectionArguments {
         Ok(Context { urls: self.urls.clone(), ..stored })
     }
 
-    /// Returns the named context, else the default context, else the local dev cluster.
+    /// Returns the named context, else the local dev cluster, else the default context.
     fn load_stored_context(&self) -> Result<Option<Context>> {
-        let file = ContextFile::load()?;
-        if let Some(name) = self.context.as_ref().or(file.default.as_ref()) {
-            return Ok(Some(file.get_context(name)?.clone()));
-        }
         let path = Path::new(DEFAULT_DATA_DIRECTORY).join(CLUSTER_FILE_NAME);
-        let cluster = read_json_file::<ClusterFile>(&path)?;
-        Ok(cluster.map(|cluster| Context { urls: cluster.list_urls(), token: cluster.token }))
+        if self.context.is_none()
+            && let Some(cluster) = read_json_file::<ClusterFile>(&path)?
+        {
+            return Ok(Some(Context { urls: cluster.list_urls(), token: cluster.token }));
+        }
+        let file = ContextFile::load()?;
+        let name = self.context.as_ref().or(file.default.as_ref());
+        name.map(|name| file.get_context(name).cloned()).transpose()
     }
 }

@@ -1,7 +1,7 @@
 //! Selects the node for each attempt: the cell's host if it is known and responsive, else any
 //! responsive node.
 //!
-//! A member that is not among the configured URLs is used only after a probe has reached it, so
+//! A member that is not among the configured URLs is a last resort until a probe reaches it, so
 //! unreachable member addresses, as behind a NAT, add no latency to calls.
 
 use std::sync::Arc;
@@ -61,8 +61,8 @@ impl Router {
         })
     }
 
-    /// Returns a node for which `is_eligible` holds. If none of them is responsive, returns one of
-    /// the configured nodes.
+    /// Returns a node for which `is_eligible` holds. If none of them is responsive, prefers the
+    /// configured nodes.
     pub fn select_node(
         &self,
         cell: Option<CellId>,
@@ -73,16 +73,12 @@ impl Router {
         cell.and_then(|cell| table.hosts.get(&cell).filter(is_usable))
             .or_else(|| table.nodes.choose(&mut rand::rng()).filter(is_usable))
             .or_else(|| {
-                let nodes = table.nodes.iter().filter(|node| is_eligible(node));
-                let nodes = nodes.filter(|node| node.health.get_last_response_time().is_some());
-                nodes.choose(&mut rand::rng())
+                choose_node(&table.nodes, |node| {
+                    is_eligible(node) && node.health.get_last_response_time().is_some()
+                })
             })
-            .or_else(|| {
-                self.configured_nodes
-                    .iter()
-                    .filter(|node| is_eligible(node))
-                    .choose(&mut rand::rng())
-            })
+            .or_else(|| choose_node(&self.configured_nodes, &is_eligible))
+            .or_else(|| choose_node(&table.nodes, &is_eligible))
             .cloned()
     }
 
@@ -127,6 +123,13 @@ impl Router {
         let url = format!("{scheme}://{}", member.http_address.as_ref()?);
         Some((replica, Node::new(self.http.create_endpoint(&url).ok()?, self.protocol)))
     }
+}
+
+fn choose_node(
+    nodes: &[Arc<Node>],
+    is_eligible: impl Fn(&Arc<Node>) -> bool,
+) -> Option<&Arc<Node>> {
+    nodes.iter().filter(|node| is_eligible(node)).choose(&mut rand::rng())
 }
 
 impl RoutingTable {

@@ -27,6 +27,7 @@ use crate::{
 const RESUME_FILE_NAME: &str = "resume.json";
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const REPORTED_LOG_LINES: usize = 10;
 const MAX_JOIN_ADDRESSES: usize = 16;
 
 /// What a later run in the same directory reuses.
@@ -225,17 +226,18 @@ async fn run_command(command: &mut Command) -> Result<Vec<u8>> {
     Ok(output.stdout)
 }
 
-/// Waits until a node exits, and returns an error with the last line of its log.
+/// Waits until a node exits, and returns an error with the end of its log.
 async fn wait_for_exit(nodes: &mut [NodeProcess]) -> anyhow::Error {
     loop {
         for node in &mut *nodes {
             let Some(status) = node.poll_exit() else { continue };
             let log = std::fs::read_to_string(node.log_path()).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
             return anyhow!(
-                "{} exited during startup ({status}); {} ends with: {}",
+                "{} exited during startup ({status}); {} ends with:\n{}",
                 node.options.name,
                 node.log_path().display(),
-                log.lines().last().unwrap_or_default()
+                lines[lines.len().saturating_sub(REPORTED_LOG_LINES)..].join("\n")
             );
         }
         sleep(POLL_INTERVAL).await;

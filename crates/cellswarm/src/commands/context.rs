@@ -28,7 +28,7 @@ enum Action {
     },
     /// Make a context the default
     Use { name: String },
-    /// Clear the default, so that commands use the dev cluster of the current directory
+    /// Clear the default
     Unset,
     /// Remove a context
     Remove { name: String },
