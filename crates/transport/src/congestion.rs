@@ -2,8 +2,8 @@
 //!
 //! Each receiver has one fixed window per priority, which its current senders share equally. That
 //! bounds the queue in front of its link without knowledge of the link rate, and random loss does
-//! not reduce throughput. The background window also shrinks as queueing delay rises. A window
-//! below one fragment becomes a pause between fragments. See journal/transport.md.
+//! not reduce throughput. The background window also shrinks as queueing delay rises.
+//! See journal/transport.md.
 
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ const INITIAL_SENDER_COUNT: u16 = 4;
 const INITIAL_PROBE_TIMEOUT: Duration = Duration::from_millis(30);
 /// Covers timer granularity and the serialization of a full packet on a slow link.
 const MIN_TIMEOUT_MARGIN: Duration = Duration::from_millis(3);
-const MAX_SEND_INTERVAL: Duration = Duration::from_millis(400);
+const MAX_PROBE_TIMEOUT: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy)]
 struct RoundTrip {
@@ -54,20 +54,11 @@ impl CongestionController {
         let timeout = self.round_trip.map_or(INITIAL_PROBE_TIMEOUT, |round_trip| {
             round_trip.smoothed + MIN_TIMEOUT_MARGIN.max(round_trip.deviation * 4)
         });
-        MAX_SEND_INTERVAL.min(timeout * (1 << timeout_count.min(8)))
+        MAX_PROBE_TIMEOUT.min(timeout * (1 << timeout_count.min(8)))
     }
 
     pub fn get_max_in_flight(&self, priority: Priority) -> usize {
         (self.get_window(priority) as usize).max(1)
-    }
-
-    /// Returns the minimum time between two fragments.
-    pub fn get_send_interval(&self, priority: Priority) -> Duration {
-        let window = self.get_window(priority);
-        let round_trip = self.round_trip.filter(|_| window < 1.0);
-        round_trip.map_or(Duration::ZERO, |round_trip| {
-            MAX_SEND_INTERVAL.min(round_trip.smoothed.div_f32(window))
-        })
     }
 
     /// Returns the window in fragments.

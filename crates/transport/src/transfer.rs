@@ -178,8 +178,7 @@ impl TransferSender {
         {
             return None;
         }
-        let ready_at = self.list_sendable().map(|transfer| transfer.deferred_until).min()?;
-        Some(ready_at.max(self.last_sent_at + self.congestion.get_send_interval(self.priority)))
+        self.list_sendable().map(|transfer| transfer.deferred_until).min()
     }
 
     fn list_sendable(&self) -> impl Iterator<Item = &Transfer> {
