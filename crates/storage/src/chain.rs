@@ -115,8 +115,7 @@ impl Chain {
         for ChainPart { source, locations, unsynced_records, .. } in self.parts {
             let mut visit =
                 |record| visit(record).map_err(|error| source.file.create_corruption_error(error));
-            source.read_entries(&locations, |payload| {
-                let records: RecordList = source.file.decode_payload(payload)?;
+            source.read_entries(&locations, |records: RecordList| {
                 records.into_iter().try_for_each(&mut visit)
             })?;
             unsynced_records.into_iter().try_for_each(visit)?;

@@ -9,10 +9,11 @@ use std::sync::Arc;
 use cellswarm_types::codec::{encode, encode_into};
 use cellswarm_types::mutation::is_mutation_active;
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::StorageResult;
 use crate::directory::DataFile;
+use crate::{StorageError, StorageResult};
 
 pub(crate) const HEADER_BYTES: usize = 8;
 /// Bounds the allocation that a damaged length field can cause.
@@ -23,7 +24,7 @@ const READ_AHEAD_BYTES: u64 = 64 << 10;
 #[derive(Clone)]
 pub(crate) struct EntrySource {
     pub file: Arc<DataFile>,
-    salt: u32,
+    pub salt: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -69,11 +70,16 @@ impl EntrySource {
         header == self.compute_header(index, payload)
     }
 
+    pub fn create_checksum_error(&self, offset: u64) -> StorageError {
+        self.file
+            .create_corruption_error(format!("the entry at offset {offset} fails its checksum"))
+    }
+
     /// Verifies the entries at `locations`, which ascend, and passes each payload to `visit`.
-    pub fn read_entries(
+    pub fn read_entries<T: DeserializeOwned>(
         &self,
         locations: &[EntryLocation],
-        mut visit: impl FnMut(&[u8]) -> StorageResult<()>,
+        mut visit: impl FnMut(T) -> StorageResult<()>,
     ) -> StorageResult<()> {
         /// Copying a gap of this length costs about as much as another system call.
         const MAX_GAP_BYTES: u64 = 2048;
@@ -81,7 +87,7 @@ impl EntrySource {
             right.offset - left.get_end_offset() <= MAX_GAP_BYTES
                 && left.offset / READ_AHEAD_BYTES == right.get_end_offset() / READ_AHEAD_BYTES
         };
-        let mut buffer = Vec::new();
+        let (mut buffer, mut payloads) = (Vec::new(), Vec::new());
         for group in locations.chunk_by(can_share_read) {
             let start = group[0].offset;
             buffer.resize((group[group.len() - 1].get_end_offset() - start) as usize, 0);
@@ -89,11 +95,14 @@ impl EntrySource {
             for &EntryLocation { offset, length, index } in group {
                 let entry = &buffer[(offset - start) as usize..][..length as usize];
                 if !self.is_valid(index, entry) && !is_mutation_active("ignore_corruption") {
-                    let detail = format!("the entry at offset {offset} fails its checksum");
-                    return Err(self.file.create_corruption_error(detail));
+                    return Err(self.create_checksum_error(offset));
                 }
-                visit(&entry[HEADER_BYTES..])?;
+                payloads.push(self.file.decode_payload(&entry[HEADER_BYTES..])?);
             }
+            // Releases one copy of a large value before `visit` makes another.
+            buffer.clear();
+            buffer.shrink_to(READ_AHEAD_BYTES as usize);
+            payloads.drain(..).try_for_each(&mut visit)?;
         }
         Ok(())
     }
@@ -131,7 +140,7 @@ impl EntryScanner {
     }
 
     /// Returns the location and payload of entry number `index`, if it is intact at `offset`.
-    pub fn read_entry<T: serde::de::DeserializeOwned>(
+    pub fn read_entry<T: DeserializeOwned>(
         &mut self,
         offset: u64,
         index: u32,
@@ -143,6 +152,19 @@ impl EntryScanner {
             return Ok(None);
         }
         Ok(Some((location, self.source.file.decode_payload(&entry[HEADER_BYTES..])?)))
+    }
+
+    /// As [`Self::read_entry`], but `offset` may be the end of a commit, which padding follows.
+    pub fn read_padded_entry<T: DeserializeOwned>(
+        &mut self,
+        offset: u64,
+        index: u32,
+        page_bytes: u64,
+    ) -> StorageResult<Option<(EntryLocation, T)>> {
+        match self.read_entry(offset, index)? {
+            None => self.read_entry(offset.next_multiple_of(page_bytes), index),
+            entry => Ok(entry),
+        }
     }
 
     fn read_bytes(&mut self, offset: u64, length: u32) -> StorageResult<&[u8]> {

@@ -1,6 +1,8 @@
-//! The names of the files that belong to one replica ID: `REPLICA.KIND`.
+//! The names of the store's files. Those of one replica ID have the form `REPLICA.KIND`.
 
 use cellswarm_types::ReplicaId;
+
+pub(crate) const IDENTITY_FILE_NAME: &str = "identity";
 
 pub(crate) fn get_log_name(replica: ReplicaId, is_second: bool) -> String {
     format!("{replica}.log-{}", u8::from(is_second))

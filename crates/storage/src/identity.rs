@@ -16,12 +16,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::atomic_file::{TEMPORARY_SUFFIX, read_content, write_atomically};
 use crate::directory::Directory;
 use crate::error::tolerate_corruption;
-use crate::file_name::parse_replica;
+use crate::file_name::{IDENTITY_FILE_NAME, parse_replica};
 use crate::manifest::Manifest;
 use crate::recovery::Recovery;
 use crate::{OpenMode, StorageError, StorageResult, StoreOptions};
 
-const IDENTITY_FILE_NAME: &str = "identity";
 const MAX_RETIRED_COUNT: usize = 2;
 
 /// Where the replica ID of an opened store comes from.

@@ -29,6 +29,7 @@ mod named_files;
 mod options;
 mod recovery;
 mod retired;
+mod scrub;
 mod segment;
 mod shared;
 mod snapshot;

@@ -25,8 +25,10 @@ use crate::{StorageError, StorageResult};
 const MAX_SEGMENT_COUNT: usize = 16;
 /// While a checkpoint runs, the active file may grow to this multiple of `log_bytes`.
 const MAX_LOG_GROWTH_FACTOR: u64 = 8;
-/// Bounds the index of the active segment at 3 MiB.
-const MAX_ACTIVE_ENTRY_COUNT: u32 = 220_000;
+/// The number of records at which a checkpoint is due even below `log_bytes`.
+const CHECKPOINT_ENTRY_COUNT: u32 = 110_000;
+/// Bounds the index of the active segment at 6 MiB while a checkpoint runs.
+const MAX_ACTIVE_ENTRY_COUNT: u32 = 480_000;
 
 pub(crate) struct LogWriter {
     shared: Arc<Shared>,
@@ -40,10 +42,8 @@ pub(crate) struct LogWriter {
 }
 
 impl LogWriter {
-    pub fn new(shared: Arc<Shared>, files: LogFiles) -> Self {
-        let descriptor = shared.lock_state().active_segment;
-        let segment = Segment::new(shared.replica, descriptor, &files);
-        let commit_offset = descriptor.start_offset;
+    pub fn new(shared: Arc<Shared>, files: LogFiles, segment: Segment) -> Self {
+        let commit_offset = segment.descriptor.start_offset;
         Self { shared, files, segment, file_length: None, buffer: Vec::new(), commit_offset }
     }
 
@@ -61,7 +61,7 @@ impl LogWriter {
 
     /// Returns how full the active file is. At 100 percent the next checkpoint is due.
     pub fn get_fill_percent(&self) -> u64 {
-        let entry_percent = self.segment.get_entry_count() / (MAX_ACTIVE_ENTRY_COUNT / 200);
+        let entry_percent = self.segment.get_entry_count() / (CHECKPOINT_ENTRY_COUNT / 100);
         (100 * self.commit_offset / self.shared.options.log_bytes).max(entry_percent.into())
     }
 
@@ -159,6 +159,7 @@ impl LogWriter {
             let segment = Segment::new(self.shared.replica, successor, &self.files);
             state.layout.segments.push(Arc::new(std::mem::replace(&mut self.segment, segment)));
             state.active_segment = successor;
+            state.active_source = self.segment.source.clone();
             self.commit_offset = 0;
             self.file_length = None;
         }

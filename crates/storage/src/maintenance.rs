@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use crate::StorageResult;
 use crate::checkpoint::{Checkpoint, LayoutChange};
-use crate::entry::{EntryLocation, EntrySource};
 use crate::manifest::Manifest;
+use crate::scrub::Scrub;
 use crate::shared::Shared;
 
 pub(crate) struct Maintenance {
@@ -14,13 +14,12 @@ pub(crate) struct Maintenance {
     checkpoint: Option<Checkpoint>,
     /// True after a failed step, which may have left a partial snapshot or a damaged manifest copy.
     needs_cleanup: bool,
-    /// The next source to scrub, counting snapshots and then segments, and the next entry in it.
-    scrub_cursor: (usize, u32),
+    scrub: Scrub,
 }
 
 impl Maintenance {
     pub fn new(shared: Arc<Shared>, manifest: Manifest) -> Self {
-        Self { shared, manifest, checkpoint: None, needs_cleanup: false, scrub_cursor: (0, 0) }
+        Self { shared, manifest, checkpoint: None, needs_cleanup: false, scrub: Scrub::default() }
     }
 
     pub fn has_work(&self) -> bool {
@@ -91,39 +90,7 @@ impl Maintenance {
         self.manifest.synced_position = state.synced_position;
     }
 
-    /// Verifies about `step_bytes` of the snapshots and closed segments against the device.
     pub fn run_scrub_step(&mut self) -> StorageResult<()> {
-        let layout = self.shared.lock_state().layout.clone();
-        let (source_index, start) = self.scrub_cursor;
-        if let Some(snapshot) = layout.snapshots.get(source_index) {
-            let indexes = start..snapshot.get_entry_count();
-            self.scrub_entries(&snapshot.source, indexes.map(|index| snapshot.get_location(index)))
-        } else if let Some(segment) = layout.segments.get(source_index - layout.snapshots.len()) {
-            let indexes = start..segment.get_entry_count();
-            self.scrub_entries(&segment.source, indexes.map(|index| segment.get_location(index)))
-        } else {
-            self.scrub_cursor = (0, 0);
-            Ok(())
-        }
-    }
-
-    fn scrub_entries(
-        &mut self,
-        source: &EntrySource,
-        remaining: impl Iterator<Item = EntryLocation>,
-    ) -> StorageResult<()> {
-        let mut remaining = remaining.peekable();
-        let start = remaining.peek().map_or(0, |first| first.offset);
-        let is_in_step =
-            |next: &EntryLocation| next.offset < start + self.shared.options.step_bytes;
-        let locations: Vec<_> = std::iter::from_fn(|| remaining.next_if(is_in_step)).collect();
-        let (source_index, _) = self.scrub_cursor;
-        self.scrub_cursor =
-            remaining.next().map_or((source_index + 1, 0), |next| (source_index, next.index));
-        let Some(last) = locations.last() else { return Ok(()) };
-        let length = last.get_end_offset() - start;
-        source.file.evict_cache(start, length);
-        self.shared.directory.lock_statistics().scrubbed_bytes += length;
-        self.shared.run_unless_failed(|| source.read_entries(&locations, |_| Ok(())))
+        self.shared.run_unless_failed(|| self.scrub.run_step(&self.shared))
     }
 }

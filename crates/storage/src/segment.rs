@@ -65,11 +65,7 @@ impl Segment {
         let mut scanner = EntryScanner::new(self.source.clone())?;
         while self.get_end_position() < end_position {
             let (offset, index) = (self.get_end_offset(), self.get_entry_count());
-            let mut entry = scanner.read_entry::<RecordList>(offset, index)?;
-            if entry.is_none() {
-                // The previous commit may end here. The next one then starts on a page boundary.
-                entry = scanner.read_entry(offset.next_multiple_of(page_bytes), index)?;
-            }
+            let entry = scanner.read_padded_entry::<RecordList>(offset, index, page_bytes)?;
             let Some((location, mut records)) = entry else { break };
             let Some(record) = records.pop() else { break };
             self.add_entry(&record, location.offset, location.length);

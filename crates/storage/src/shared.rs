@@ -5,6 +5,7 @@ use std::sync::{Mutex, MutexGuard};
 use cellswarm_types::{LogPosition, ReplicaId};
 
 use crate::directory::Directory;
+use crate::entry::EntrySource;
 use crate::file_name::get_corruption_marker_name;
 use crate::layout::Layout;
 use crate::segment::SegmentDescriptor;
@@ -20,6 +21,7 @@ pub(crate) struct Shared {
 pub(crate) struct SharedState {
     pub layout: Layout,
     pub active_segment: SegmentDescriptor,
+    pub active_source: EntrySource,
     pub synced_position: LogPosition,
     pub failure: Option<StorageError>,
 }

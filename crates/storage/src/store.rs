@@ -10,6 +10,7 @@ use crate::identity::open_replica;
 use crate::log_writer::LogWriter;
 use crate::maintenance::Maintenance;
 use crate::recovery::Recovery;
+use crate::segment::Segment;
 use crate::shared::{Shared, SharedState};
 use crate::{
     BootHistory, FileSystem, NamedFiles, Origin, StorageError, StorageResult, StorageStatistics,
@@ -59,16 +60,18 @@ impl Store {
             cells,
             retired_replicas: identity.retired,
         };
+        let segment = Segment::new(recovered.replica, next_segment, &log_files);
         let state = Mutex::new(SharedState {
             layout,
             active_segment: next_segment,
+            active_source: segment.source.clone(),
             synced_position: recovered.position,
             failure: None,
         });
         let named_files = NamedFiles::new(directory.clone());
         let options = StoreOptions { page_bytes: manifest.page_bytes, ..options };
         let shared = Arc::new(Shared { directory, replica: recovered.replica, options, state });
-        let writer = LogWriter::new(shared.clone(), log_files);
+        let writer = LogWriter::new(shared.clone(), log_files, segment);
         let maintenance = Maintenance::new(shared.clone(), manifest);
         Ok((Self { shared, writer, maintenance, named_files }, recovered))
     }
@@ -108,7 +111,7 @@ impl Store {
         self.maintenance.record_synced_position()
     }
 
-    /// Verifies the next `step_bytes` of stored entries, cyclically.
+    /// Verifies that no file is missing, and the next `step_bytes` of stored entries, cyclically.
     pub fn run_scrub_step(&mut self) -> StorageResult<()> {
         self.maintenance.run_scrub_step()
     }

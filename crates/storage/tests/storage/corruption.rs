@@ -106,6 +106,24 @@ fn scrub_detects_damage_and_the_next_open_retires() {
 }
 
 #[test]
+fn scrub_detects_all_damage_that_recovery_would() {
+    for seed in list_seeds(30) {
+        let (original, model, _) = create_populated_disk(seed);
+        for file_index in 0..8 {
+            let (disk, mut model) = (original.clone_disk(), model.clone());
+            let (mut store, _) = open_store(&disk, seed).unwrap();
+            model.run_operations(&mut store, 60).unwrap();
+            let names = disk.list_files().unwrap();
+            let name = &names[file_index % names.len()];
+            damage_file(&disk, name, &mut model.random);
+            let origin = open_store(&disk.clone_disk(), seed).unwrap().1.origin;
+            let result = (0..100).try_for_each(|_| store.run_scrub_step());
+            assert_eq!(result.is_ok(), origin == Origin::Existing, "seed {seed}, file {name}");
+        }
+    }
+}
+
+#[test]
 fn load_returns_the_right_value_or_corruption() {
     let mut error_count = 0;
     for seed in list_seeds(40) {
