@@ -12,10 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Placement, PlacementMember};
 
-pub const DEFAULT_REPLICA_COUNT: usize = 5;
-pub const DEFAULT_DIRECTORY_COUNT: u32 = 256;
 const MAX_DIRECTORY_COUNT: u32 = 16_384;
-const MAX_BOOTSTRAP_BYTES: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Genesis {
@@ -25,8 +22,6 @@ pub struct Genesis {
     pub replica_count: usize,
     pub directory_count: u32,
     pub members: Vec<PlacementMember>,
-    /// Opaque to this crate. The API layer stores the hash of the first token here.
-    pub bootstrap: Vec<u8>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,8 +37,6 @@ pub enum GenesisError {
     TooFewMembers { member_count: usize, replica_count: usize },
     #[error("member {0:?} has the same name or replica ID as another member")]
     DuplicateMember(String),
-    #[error("bootstrap data is {0} bytes, above the limit of {MAX_BOOTSTRAP_BYTES}")]
-    BootstrapTooLarge(usize),
 }
 
 impl Genesis {
@@ -58,9 +51,6 @@ impl Genesis {
         }
         if member_count < replica_count {
             return Err(GenesisError::TooFewMembers { member_count, replica_count });
-        }
-        if self.bootstrap.len() > MAX_BOOTSTRAP_BYTES {
-            return Err(GenesisError::BootstrapTooLarge(self.bootstrap.len()));
         }
         let (mut names, mut replicas) = (BTreeSet::new(), BTreeSet::new());
         for member in &self.members {

@@ -9,7 +9,7 @@ mod member;
 mod placement;
 mod table;
 
-pub use genesis::{DEFAULT_DIRECTORY_COUNT, DEFAULT_REPLICA_COUNT, Genesis, GenesisError};
+pub use genesis::{Genesis, GenesisError};
 pub use gossip::{
     DEFAULT_GRACE_PERIOD, Destination, MAX_GOSSIP_BYTES, Membership, MembershipError, Settings,
     Snapshot, Statistics, Transmit,

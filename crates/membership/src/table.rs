@@ -13,9 +13,11 @@ use cellswarm_types::{PeerStatus, ReplicaId, Timestamp};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{DEFAULT_REPLICA_COUNT, Liveness, Member, Mode, Placement, PlacementMember, Profile};
+use crate::{Liveness, Member, Mode, Placement, PlacementMember, Profile};
 
 pub(crate) const BUCKET_COUNT: usize = 256;
+/// Applies until the genesis record is known.
+const INITIAL_REPLICA_COUNT: usize = 5;
 /// How long a member is `Starting`. Each restart in a crash loop doubles it.
 const STARTING_PERIOD: Duration = Duration::from_secs(5);
 const MAX_STARTING_DOUBLINGS: u32 = 6;
@@ -64,7 +66,7 @@ impl MemberTable {
             down_replicas: BTreeSet::new(),
             removed_replicas: BTreeSet::new(),
             bucket_digests: [0; BUCKET_COUNT],
-            replica_count: DEFAULT_REPLICA_COUNT,
+            replica_count: INITIAL_REPLICA_COUNT,
             placement: OnceLock::new(),
             versions: Versions::default(),
         }

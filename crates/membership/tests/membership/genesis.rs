@@ -1,6 +1,6 @@
 //! Validation of the genesis record and the configs that derive from it.
 
-use cellswarm_membership::{DEFAULT_DIRECTORY_COUNT, Genesis, GenesisError, Placement};
+use cellswarm_membership::{Genesis, GenesisError, Placement};
 use cellswarm_types::{CellName, Config};
 
 use crate::placement::create_members;
@@ -10,9 +10,8 @@ fn create_genesis(member_count: usize) -> Genesis {
         swarm_id: 1,
         creation_time: 2,
         replica_count: 5,
-        directory_count: DEFAULT_DIRECTORY_COUNT,
+        directory_count: 256,
         members: create_members(member_count, |index| (index % 6, index % 6)),
-        bootstrap: vec![3; 32],
     }
 }
 
@@ -36,10 +35,6 @@ fn rejects_invalid_records() {
         (create_genesis(4), GenesisError::TooFewMembers { member_count: 4, replica_count: 5 }),
         (Genesis { replica_count: 4, ..valid.clone() }, GenesisError::InvalidReplicaCount(4)),
         (Genesis { directory_count: 0, ..valid.clone() }, GenesisError::InvalidDirectoryCount(0)),
-        (
-            Genesis { bootstrap: vec![0; 5000], ..valid.clone() },
-            GenesisError::BootstrapTooLarge(5000),
-        ),
         (Genesis { members: duplicates, ..valid }, GenesisError::DuplicateMember("node-0".into())),
     ];
     for (genesis, expected) in cases {
