@@ -15,7 +15,7 @@ use crate::Liveness;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 const RANDOM_PEERS_PER_ROUND: usize = 3;
-const ROUNDS_PER_CHANGE: u32 = 3;
+const ROUNDS_PER_CHANGE: u32 = 5;
 const MAX_QUEUED_SUBJECTS: usize = 128;
 
 #[derive(Default)]

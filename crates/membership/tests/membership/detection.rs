@@ -54,13 +54,13 @@ fn node_with_one_way_link_spreads_no_suspicion() {
     for filter in filters {
         let mut network = Network::new_converged(20, 4);
         let faulty = network.get_replica(4);
+        let healthy = network.get_view(4).list_live_peers();
         network.is_link_up = filter;
-        network.run_for(3 * SECOND);
         network.assert_invariant(30 * SECOND, |view| {
             view.get_local_member().profile.replica == faulty
-                || (view.get_peer_status(faulty) == PeerStatus::Down
-                    && view.list_live_peers().len() == 18)
+                || healthy.iter().all(|&peer| view.get_peer_status(peer) == PeerStatus::Stable)
         });
+        assert_eq!(network.get_view(0).get_peer_status(faulty), PeerStatus::Down);
     }
 }
 
