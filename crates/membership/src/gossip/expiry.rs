@@ -43,6 +43,11 @@ impl Membership {
                 > self.settings.grace_period
     }
 
+    /// True for a message that waited in a socket buffer through a long suspension.
+    pub(super) fn is_stale(&self, send_time: SwarmTime) -> bool {
+        Duration::from_millis(self.swarm_time.saturating_sub(send_time)) > MAX_SUSPENSION
+    }
+
     pub(super) fn handle_elapsed_time(&mut self, elapsed: Duration) {
         if elapsed > MAX_SUSPENSION {
             for peer in self.list_live_peers() {

@@ -171,6 +171,7 @@ impl Membership {
             }
             Body::IndirectPing { target } => self.handle_indirect_ping(from, target),
             Body::IndirectAck { target } => self.handle_ack(target, None),
+            Body::Broadcast(_) | Body::Records(_) if self.is_stale(message.swarm_time) => {}
             Body::Broadcast(updates) => self.merge_updates(updates, Source::Broadcast),
             Body::Join { sender, receiver } => self.handle_join(from, *sender, receiver),
             Body::SyncRequest(digests) => self.handle_sync_request(from, &digests),

@@ -139,8 +139,8 @@ fn large_domain_takes_more_replicas_but_no_majority() {
     let members = create_uneven_site();
     let power = Placement::new(&members, 5).get_fault_tolerance().power;
     assert_eq!((power.max_replicas_per_domain, power.tolerated_failure_count), (2, 1));
-    // With one replica per domain, the small domains would have 3 times the mean load.
-    assert!(compute_loads(&members, 20_000).iter().all(|&load| load < 2.7));
+    // With one replica per domain, the small domains would have 2.4 times the mean load.
+    assert!(compute_loads(&members, 20_000).iter().all(|&load| load < 2.1));
 }
 
 #[test]
