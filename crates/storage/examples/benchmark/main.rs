@@ -45,9 +45,6 @@ struct Arguments {
     padding_bytes_per_day: u64,
     #[arg(long, default_value_t = 0)]
     burst_bytes: u64,
-    /// In `wear` mode, the minimum time between the starts of two commits.
-    #[arg(long, default_value_t = 0)]
-    window_ms: u64,
 }
 
 impl Arguments {

@@ -52,7 +52,6 @@ fn run_workload(
     let mut policy = SyncPolicy::new(arguments.get_wear_budget());
     let mut random = Xoshiro256PlusPlus::seed_from_u64(2);
     let [mut now, mut next_arrival, mut position_deadline] = [Timestamp::default(); 3];
-    let mut window_end = now;
     let end_time = now + Duration::from_secs(arguments.seconds);
     let (mut arrivals, mut latencies) = (Vec::new(), Vec::new());
     while now < end_time || !arrivals.is_empty() {
@@ -62,13 +61,11 @@ fn run_workload(
             next_arrival = next_arrival + workload.generate_arrival_gap();
         }
         let delay = policy.get_sync_delay(now, store.get_unsynced_bytes());
-        let delay = delay.max(window_end - now);
         if arrivals.is_empty() {
             now = next_arrival;
         } else if !delay.is_zero() {
             now = next_arrival.min(now + delay);
         } else {
-            window_end = now + Duration::from_millis(arguments.window_ms);
             policy.handle_sync(now, store.get_unsynced_bytes());
             commit_and_maintain(store)?;
             now = now + generate_sync_duration(&mut random);
