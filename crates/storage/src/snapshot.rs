@@ -104,7 +104,7 @@ impl Snapshot {
         Some(ChainPart {
             source: self.source.clone(),
             locations: vec![self.get_location(index as u32)],
-            unsynced_records: Vec::new(),
+            buffered_records: Vec::new(),
             starts_with_base: self.base_flags[index],
         })
     }
