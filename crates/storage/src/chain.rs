@@ -72,8 +72,8 @@ impl CellState {
 pub(crate) struct ChainPart {
     pub source: EntrySource,
     pub locations: Vec<EntryLocation>,
-    /// The records after `locations` that are in memory, because they are unsynced or prefetched.
-    pub buffered_records: Vec<LogRecord>,
+    /// The records after `locations` that exist only in memory.
+    pub unsynced_records: Vec<LogRecord>,
     pub starts_with_base: bool,
 }
 
@@ -99,38 +99,8 @@ impl Chain {
         Self { parts }
     }
 
-    /// Returns true if a base is followed by updates.
-    pub fn is_foldable(&self) -> bool {
-        let count_entries = |part: &ChainPart| part.locations.len() + part.buffered_records.len();
+    pub fn has_base(&self) -> bool {
         self.parts.first().is_some_and(|part| part.starts_with_base)
-            && self.parts.iter().map(count_entries).sum::<usize>() > 1
-    }
-
-    /// Returns the total length of the entries in `source`.
-    pub fn count_bytes_in(&self, source: &EntrySource) -> u64 {
-        let parts = self.parts.iter().filter(|part| part.source == *source);
-        parts.flat_map(|part| &part.locations).map(|location| u64::from(location.length)).sum()
-    }
-
-    /// Reads the entries that `chains` have in `source` into memory, in one pass over the file.
-    pub fn prefetch_entries<'a>(
-        chains: impl Iterator<Item = &'a mut Self>,
-        source: &EntrySource,
-    ) -> StorageResult<()> {
-        let parts = chains.flat_map(|chain| &mut chain.parts);
-        let mut parts: Vec<_> = parts.filter(|part| part.source == *source).collect();
-        let mut entries = Vec::new();
-        for (part_index, part) in parts.iter_mut().enumerate() {
-            let locations = std::mem::take(&mut part.locations);
-            part.buffered_records.reserve_exact(locations.len());
-            entries.extend(locations.into_iter().map(|location| (location, part_index)));
-        }
-        entries.sort_unstable_by_key(|(location, _)| location.index);
-        let (locations, part_indexes): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
-        source.read_entries(&locations, |index, records: RecordList| {
-            parts[part_indexes[index]].buffered_records.extend(records);
-            Ok(())
-        })
     }
 
     /// Returns the length of each entry, oldest first.
@@ -142,13 +112,13 @@ impl Chain {
         self,
         mut visit: impl FnMut(LogRecord) -> Result<(), DecodeError>,
     ) -> StorageResult<()> {
-        for ChainPart { source, locations, buffered_records, .. } in self.parts {
+        for ChainPart { source, locations, unsynced_records, .. } in self.parts {
             let mut visit =
                 |record| visit(record).map_err(|error| source.file.create_corruption_error(error));
-            source.read_entries(&locations, |_, records: RecordList| {
+            source.read_entries(&locations, |records: RecordList| {
                 records.into_iter().try_for_each(&mut visit)
             })?;
-            buffered_records.into_iter().try_for_each(visit)?;
+            unsynced_records.into_iter().try_for_each(visit)?;
         }
         Ok(())
     }

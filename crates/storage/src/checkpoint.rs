@@ -3,7 +3,6 @@
 //! A cell's deltas are only concatenated until they are as long as its value; then they are folded
 //! into it. So rewriting values costs about as many bytes as the deltas themselves.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use cellswarm_types::{CellId, LogRecord, RecordUpdate};
@@ -19,9 +18,8 @@ use crate::snapshot::Snapshot;
 const FULL_MERGE_FACTOR: u64 = 2;
 /// Bounds the indexes of all snapshots but the oldest at about 2 MiB.
 const MAX_NEWER_ENTRY_COUNT: u32 = 120_000;
-/// The log entries of one batch of cells are at most this multiple of `step_bytes`.
-const PREFETCH_FACTOR: u64 = 3;
-const MAX_BATCH_CELL_COUNT: usize = 2048;
+/// A step reads at most this multiple of the bytes that it may write.
+const STEP_INPUT_FACTOR: u64 = 8;
 
 pub(crate) struct Checkpoint {
     /// Every source that existed at the start.
@@ -29,8 +27,6 @@ pub(crate) struct Checkpoint {
     /// The suffix of `layout` that `output` replaces.
     inputs: Layout,
     remaining_cells: std::vec::IntoIter<CellId>,
-    /// The cells that precede `remaining_cells` and are not yet written.
-    batch: VecDeque<(CellId, Chain)>,
     output: Snapshot,
 }
 
@@ -58,23 +54,23 @@ impl Checkpoint {
         let name = get_snapshot_name(shared.replica, snapshot_number);
         let file = shared.directory.create_file(&name)?;
         let output = Snapshot::new(shared.replica, snapshot_number, file);
-        let remaining_cells = inputs.list_cells().into_iter();
-        Ok(Self { layout, inputs, remaining_cells, batch: VecDeque::new(), output })
+        Ok(Self { remaining_cells: inputs.list_cells().into_iter(), layout, inputs, output })
     }
 
     pub fn is_complete(&self) -> bool {
-        self.batch.is_empty() && self.remaining_cells.len() == 0
+        self.remaining_cells.len() == 0
     }
 
     /// Writes about `step_bytes` and syncs them, so that a commit never queues behind more.
     pub fn write_step(&mut self, step_bytes: u64) -> StorageResult<()> {
-        if self.batch.is_empty() {
-            self.prefetch_batch(PREFETCH_FACTOR * step_bytes)?;
-        }
-        let (offset, mut buffer) = (self.output.get_length(), Vec::new());
+        let offset = self.output.get_length();
+        let (mut buffer, mut input_bytes) = (Vec::new(), 0);
         while (buffer.len() as u64) < step_bytes
-            && let Some((cell, chain)) = self.batch.pop_front()
+            && input_bytes < STEP_INPUT_FACTOR * step_bytes
+            && let Some(cell) = self.remaining_cells.next()
         {
+            let chain = self.select_chain(cell);
+            input_bytes += chain.list_entry_lengths().sum::<u64>();
             let records = compact_chain(cell, chain)?;
             if let Some(first) = records.first() {
                 let index = self.output.get_entry_count();
@@ -84,31 +80,6 @@ impl Checkpoint {
         }
         self.output.source.file.write_all_at(&buffer, offset)?;
         self.output.source.file.sync_data()
-    }
-
-    /// Selects the next cells and reads their log entries together, because the entries of one cell
-    /// are scattered and would need a system call each. A cell above `max_bytes` is streamed alone.
-    fn prefetch_batch(&mut self, max_bytes: u64) -> StorageResult<()> {
-        let sources = self.inputs.segments.iter().map(|segment| &segment.source);
-        let mut log_bytes = 0;
-        while self.batch.len() < MAX_BATCH_CELL_COUNT
-            && let Some(&cell) = self.remaining_cells.as_slice().first()
-        {
-            let chain = self.select_chain(cell);
-            log_bytes += sources.clone().map(|source| chain.count_bytes_in(source)).sum::<u64>();
-            if log_bytes > max_bytes && !self.batch.is_empty() {
-                break;
-            }
-            self.remaining_cells.next();
-            self.batch.push_back((cell, chain));
-            if log_bytes > max_bytes {
-                return Ok(());
-            }
-        }
-        for source in sources {
-            Chain::prefetch_entries(self.batch.iter_mut().map(|(_, chain)| chain), source)?;
-        }
-        Ok(())
     }
 
     /// Returns all entries of `cell` if its deltas are due for folding, else those in `inputs`.
@@ -152,7 +123,7 @@ fn count_retained_snapshots(snapshots: &[Arc<Snapshot>], max_count: usize) -> us
 
 /// Returns the fewest records that have the effect of `chain`.
 fn compact_chain(cell: CellId, chain: Chain) -> StorageResult<Vec<LogRecord>> {
-    if !chain.is_foldable() {
+    if !chain.has_base() || chain.list_entry_lengths().count() == 1 {
         return concatenate_deltas(chain);
     }
     Ok(match chain.read_state()? {

@@ -41,12 +41,6 @@ impl EntryLocation {
     }
 }
 
-impl PartialEq for EntrySource {
-    fn eq(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.file, &other.file) && self.salt == other.salt
-    }
-}
-
 impl EntrySource {
     /// `sequence_key` must differ from that of every other sequence that `file` could contain.
     pub fn new(file: Arc<DataFile>, sequence_key: &impl Serialize) -> Self {
@@ -81,12 +75,11 @@ impl EntrySource {
             .create_corruption_error(format!("the entry at offset {offset} fails its checksum"))
     }
 
-    /// Verifies the entries at `locations`, which ascend, and passes each one's index in
-    /// `locations` and its payload to `visit`.
+    /// Verifies the entries at `locations`, which ascend, and passes each payload to `visit`.
     pub fn read_entries<T: DeserializeOwned>(
         &self,
         locations: &[EntryLocation],
-        mut visit: impl FnMut(usize, T) -> StorageResult<()>,
+        mut visit: impl FnMut(T) -> StorageResult<()>,
     ) -> StorageResult<()> {
         /// Copying a gap of this length costs about as much as another system call.
         const MAX_GAP_BYTES: u64 = 2048;
@@ -95,7 +88,6 @@ impl EntrySource {
                 && left.offset / READ_AHEAD_BYTES == right.get_end_offset() / READ_AHEAD_BYTES
         };
         let (mut buffer, mut payloads) = (Vec::new(), Vec::new());
-        let mut indexes = 0..;
         for group in locations.chunk_by(can_share_read) {
             let start = group[0].offset;
             buffer.resize((group[group.len() - 1].get_end_offset() - start) as usize, 0);
@@ -110,9 +102,7 @@ impl EntrySource {
             // Releases one copy of a large value before `visit` makes another.
             buffer.clear();
             buffer.shrink_to(READ_AHEAD_BYTES as usize);
-            for (payload, index) in payloads.drain(..).zip(&mut indexes) {
-                visit(index, payload)?;
-            }
+            payloads.drain(..).try_for_each(&mut visit)?;
         }
         Ok(())
     }

@@ -82,7 +82,7 @@ impl LogWriter {
                 let start = (location.offset - self.commit_offset) as usize + HEADER_BYTES;
                 let records: RecordList =
                     decode(&self.buffer[start..]).expect("append_record encoded this entry");
-                part.buffered_records.extend(records);
+                part.unsynced_records.extend(records);
             }
         }
         Chain::new(newest.into_iter().chain(self.shared.lock_state().layout.find_entries(cell)))

@@ -125,7 +125,7 @@ impl Segment {
         Some(ChainPart {
             source: self.source.clone(),
             locations,
-            buffered_records: Vec::new(),
+            unsynced_records: Vec::new(),
             starts_with_base: index == BASE_ENTRY,
         })
     }

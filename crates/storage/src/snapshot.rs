@@ -104,7 +104,7 @@ impl Snapshot {
         Some(ChainPart {
             source: self.source.clone(),
             locations: vec![self.get_location(index as u32)],
-            buffered_records: Vec::new(),
+            unsynced_records: Vec::new(),
             starts_with_base: self.base_flags[index],
         })
     }

@@ -46,17 +46,11 @@ fn get_storage_cpu_time() -> anyhow::Result<Duration> {
     Ok(Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))?.saturating_sub(own_time))
 }
 
-fn read_memory(label: &str) -> anyhow::Result<String> {
-    let status = std::fs::read_to_string("/proc/self/status")?;
-    Ok(status.lines().find_map(|line| line.strip_prefix(label)).unwrap_or("unknown").trim().into())
-}
-
 pub fn measure_driver(
     store: Store,
     workload: &mut Workload,
     arguments: &Arguments,
 ) -> anyhow::Result<()> {
-    let initial_memory = read_memory("VmRSS:")?;
     let (sender, events) = mpsc::channel();
     let options = DriverOptions { wear_budget: arguments.get_wear_budget(), ..Default::default() };
     let driver =
@@ -74,7 +68,9 @@ pub fn measure_driver(
         get_storage_cpu_time()?.div_f64(statistics.record_count as f64),
         statistics.written_bytes / statistics.record_count,
     );
-    println!("resident memory: {initial_memory} at the start, peak {}", read_memory("VmHWM:")?);
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let peak_memory = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
+    println!("peak resident memory: {}", peak_memory.unwrap_or("unknown").trim());
     Ok(())
 }
 
