@@ -1,7 +1,9 @@
 //! What the protocol knows about other nodes and the links to them.
 
+use serde::{Deserialize, Serialize};
+
 /// The order in which queued messages use a link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Priority {
     /// Probes, gossip and votes: small, and never delayed by other traffic.
     Control,

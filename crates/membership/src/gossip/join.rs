@@ -3,6 +3,8 @@
 //!
 //! A `Join` and its response show each node the other's record of it, so that both can refute.
 
+use std::net::SocketAddr;
+
 use cellswarm_types::ReplicaId;
 use rand::RngExt;
 
@@ -16,6 +18,11 @@ const INITIAL_CONTACT_COUNT: usize = 3;
 const RESPONSE_PEER_COUNT: usize = 4;
 
 impl Membership {
+    /// Replaces the join addresses of the settings, for example after resolving host names.
+    pub fn set_join_addresses(&mut self, addresses: Vec<SocketAddr>) {
+        self.settings.join_addresses = addresses;
+    }
+
     pub(super) fn contact_unreachable_nodes(&mut self) {
         let join_count = self.settings.join_addresses.len();
         let other_count =

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use cellswarm_types::{CellId, LogPosition, LogRecord, Value};
+use cellswarm_types::{CellId, LogPosition, LogRecord, RecordUpdate, Value};
 
 use self::commit::CommitLoop;
 use self::queue::CommandQueue;
@@ -33,6 +33,19 @@ pub enum Command {
         cell: CellId,
         load_id: u64,
     },
+}
+
+impl Command {
+    /// Returns the length of the value or delta that the command holds.
+    pub fn get_payload_bytes(&self) -> usize {
+        match self {
+            Self::Append(
+                LogRecord::Replace { value: payload, .. }
+                | LogRecord::Update { update: RecordUpdate::Accept { delta: payload, .. }, .. },
+            ) => payload.len(),
+            _ => 0,
+        }
+    }
 }
 
 #[derive(Debug)]

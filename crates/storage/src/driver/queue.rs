@@ -3,8 +3,6 @@
 use std::sync::{Condvar, Mutex};
 use std::time::Duration;
 
-use cellswarm_types::{LogRecord, RecordUpdate};
-
 use super::{Command, QueueFull};
 use crate::lock_mutex;
 
@@ -49,7 +47,7 @@ impl CommandQueue {
         if commands.is_empty() {
             return Ok(());
         }
-        let payload_bytes: usize = commands.iter().map(get_payload_bytes).sum();
+        let payload_bytes: usize = commands.iter().map(Command::get_payload_bytes).sum();
         let has_load = commands.iter().any(|command| matches!(command, Command::Load { .. }));
         self.update_state(|state| {
             let queued_bytes = state.payload_bytes + size_of_val(&state.commands[..]);
@@ -113,15 +111,5 @@ impl CommandQueue {
         let mut state = lock_mutex(&self.state);
         state.payload_bytes = 0;
         std::mem::swap(&mut state.commands, batch);
-    }
-}
-
-fn get_payload_bytes(command: &Command) -> usize {
-    match command {
-        Command::Append(
-            LogRecord::Replace { value: payload, .. }
-            | LogRecord::Update { update: RecordUpdate::Accept { delta: payload, .. }, .. },
-        ) => payload.len(),
-        _ => 0,
     }
 }

@@ -1,0 +1,26 @@
+//! The errors that prevent a node from starting or end it.
+
+use std::io;
+use std::net::SocketAddr;
+
+use cellswarm_membership::ProfileError;
+use cellswarm_runtime::StopReason;
+use cellswarm_storage::StorageError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("cannot listen on UDP address {address}: {cause}; choose another --listen address")]
+    Bind { address: SocketAddr, cause: io::Error },
+    #[error("join address \"{0:.80}\" must have the form HOST:PORT, with the port of --listen")]
+    InvalidJoinAddress(String),
+    #[error("advertised address {0} must be an IP address and port at which peers reach this node")]
+    InvalidAdvertisedAddress(SocketAddr),
+    #[error(transparent)]
+    InvalidProfile(#[from] ProfileError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error("cannot start a storage thread: {0}")]
+    SpawnThread(io::Error),
+    #[error(transparent)]
+    Stopped(StopReason),
+}

@@ -1,0 +1,251 @@
+//! The event loop of one boot.
+//!
+//! Each iteration takes a bounded batch from every input, and only then flushes the outputs. Under
+//! load, many messages thus share each wake-up, packet, system call and storage hand-over; when
+//! idle, nothing waits for a batch to fill. See journal/event-loop.md.
+
+mod output;
+mod shutdown;
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use cellswarm_engine::CellEngine;
+use cellswarm_runtime::{CallId, Runtime, Settings, StopReason, StoredState};
+use cellswarm_storage::{Driver, DriverOptions, StorageEvent, Store};
+use cellswarm_types::{CellError, Timestamp};
+use rustc_hash::FxHashMap;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Sleep;
+
+use crate::lifecycle::run_blocking;
+use crate::shared::{Job, Receivers, Responder, Shared, Submission};
+use crate::socket::DatagramPort;
+use crate::{NodeConfig, NodeError, NodeStatistics};
+use shutdown::Shutdown;
+
+const MAX_REQUESTS_PER_ITERATION: usize = 128;
+/// Datagrams complete admitted requests, so an iteration takes more of them than of new requests.
+const MAX_RECEIVE_BATCHES_PER_ITERATION: usize = 16;
+/// After this long, an iteration stops receiving, so that its votes and replies are sent.
+const MAX_RECEIVE_DURATION: Duration = Duration::from_millis(3);
+
+/// The outcome of work that this boot started. The runtime bounds that work.
+enum Completion {
+    Storage(StorageEvent),
+    Job(Job),
+}
+
+pub struct EventLoop {
+    pub runtime: Runtime<CellEngine>,
+    shared: Arc<Shared>,
+    storage: Driver,
+    completion_sender: mpsc::UnboundedSender<Completion>,
+    completions: mpsc::UnboundedReceiver<Completion>,
+    /// The instant of `Timestamp(0)`.
+    start_time: Instant,
+    timer: Pin<Box<Sleep>>,
+    submissions: Vec<Submission>,
+    next_request_id: u64,
+    responders: FxHashMap<u64, Responder>,
+    call_responders: FxHashMap<CallId, oneshot::Sender<Result<Bytes, CellError>>>,
+    /// Since when the socket's receive buffer has not been empty.
+    receive_backlog_start: Option<Instant>,
+    shutdown: Option<Shutdown>,
+}
+
+impl EventLoop {
+    pub fn new(
+        shared: Arc<Shared>,
+        config: &NodeConfig,
+        settings: Settings,
+        store: Store,
+        stored: StoredState,
+    ) -> Result<Self, NodeError> {
+        let (completion_sender, completions) = mpsc::unbounded_channel();
+        let sender = completion_sender.clone();
+        let registry = shared.type_registry.clone();
+        let engine = CellEngine::new(registry, config.engine_limits, move |run_id, outcome| {
+            send_job(&sender, move |runtime| runtime.handle_run_outcome(run_id, outcome));
+        });
+        let sender = completion_sender.clone();
+        let options = DriverOptions { wear_budget: config.wear_budget, ..DriverOptions::default() };
+        let send_event = move |event| drop(sender.send(Completion::Storage(event)));
+        let storage = Driver::start(store, options, send_event).map_err(NodeError::SpawnThread)?;
+
+        let replica = stored.recovered.replica;
+        let mut runtime = Runtime::new(Timestamp(0), settings, stored, engine, rand::random())?;
+        runtime.get_membership_mut().raise_catalog_version(*shared.catalog_version.borrow());
+        let mut state = shared.lock_state();
+        state.replica = replica;
+        runtime.set_keys(state.key.clone(), &state.other_keys);
+        drop(state);
+        let mut event_loop = Self {
+            runtime,
+            shared,
+            storage,
+            completion_sender,
+            completions,
+            start_time: Instant::now(),
+            timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
+            submissions: Vec::new(),
+            next_request_id: 0,
+            responders: FxHashMap::default(),
+            call_responders: FxHashMap::default(),
+            receive_backlog_start: None,
+            shutdown: None,
+        };
+        // Handles see the stored genesis record and member table from the start.
+        event_loop.publish_members();
+        event_loop.dispatch_events();
+        Ok(event_loop)
+    }
+
+    /// Returns `Ok` after a shutdown.
+    pub async fn run_until_stopped(
+        &mut self,
+        port: &mut DatagramPort,
+        receivers: &mut Receivers,
+    ) -> Result<(), StopReason> {
+        while !self.is_stopped() {
+            poll_fn(|context| self.run_iteration(context, port, receivers)).await;
+            tokio::task::yield_now().await;
+        }
+        let stop_reason = self.runtime.get_stop_reason().filter(|_| self.shutdown.is_none());
+        stop_reason.cloned().map_or(Ok(()), Err)
+    }
+
+    /// Fails the pending requests, and waits for the storage threads.
+    pub async fn close_store(self) {
+        let storage = { self }.storage;
+        run_blocking(|| drop(storage)).await;
+    }
+
+    pub fn get_statistics(&self) -> NodeStatistics {
+        NodeStatistics {
+            runtime: self.runtime.get_statistics(),
+            storage: self.storage.get_statistics(),
+        }
+    }
+
+    /// Returns `Pending` if nothing remains to do until an input or the timer wakes the task.
+    fn run_iteration(
+        &mut self,
+        context: &mut Context<'_>,
+        port: &mut DatagramPort,
+        receivers: &mut Receivers,
+    ) -> Poll<()> {
+        let has_more_requests = self.take_submissions(context, &mut receivers.submissions);
+        let batch_time = self.start_batch();
+        while let Poll::Ready(Some(completion)) = self.completions.poll_recv(context) {
+            match completion {
+                Completion::Storage(event) => self.runtime.handle_storage_event(event),
+                Completion::Job(job) => job(self),
+            }
+        }
+        let has_more_datagrams = self.receive_datagrams(context, port, batch_time);
+        self.submit_requests(batch_time);
+        while let Poll::Ready(Some(job)) = receivers.jobs.poll_recv(context) {
+            job(self);
+        }
+        self.advance_shutdown(batch_time);
+        self.runtime.finish_batch();
+
+        // Commands that the full queue refuses stay in the runtime until the next storage event.
+        let _ = self.storage.submit_commands(self.runtime.get_storage_commands());
+        let now = self.to_timestamp(batch_time);
+        port.send_datagrams(context, now, |datagram| self.runtime.poll_transmit(datagram));
+        self.dispatch_events();
+        if has_more_requests || has_more_datagrams || self.is_stopped() {
+            return Poll::Ready(());
+        }
+        self.poll_timer(context)
+    }
+
+    /// Returns true if more submissions may be waiting.
+    fn take_submissions(
+        &mut self,
+        context: &mut Context<'_>,
+        receiver: &mut mpsc::Receiver<Submission>,
+    ) -> bool {
+        while let free_count @ 1.. = MAX_REQUESTS_PER_ITERATION - self.submissions.len() {
+            let poll = receiver.poll_recv_many(context, &mut self.submissions, free_count);
+            let Poll::Ready(1..) = poll else { return false };
+        }
+        true
+    }
+
+    fn start_batch(&mut self) -> Instant {
+        let batch_time = Instant::now();
+        let submit_time = self.submissions.first().map(|submission| submission.submit_time);
+        let oldest_input_time = submit_time.into_iter().chain(self.receive_backlog_start).min();
+        let input_delay = batch_time - oldest_input_time.unwrap_or(batch_time);
+        self.runtime.start_batch(self.to_timestamp(batch_time), input_delay);
+        batch_time
+    }
+
+    /// Returns true if more datagrams may be waiting.
+    fn receive_datagrams(
+        &mut self,
+        context: &mut Context<'_>,
+        port: &mut DatagramPort,
+        batch_time: Instant,
+    ) -> bool {
+        let now = self.to_timestamp(batch_time);
+        let mut handle_datagram =
+            |source, datagram: &mut [u8]| self.runtime.handle_datagram(source, datagram);
+        for _ in 0..MAX_RECEIVE_BATCHES_PER_ITERATION {
+            if !port.receive_datagrams(context, now, &mut handle_datagram) {
+                self.receive_backlog_start = None;
+                return false;
+            }
+            if batch_time.elapsed() > MAX_RECEIVE_DURATION {
+                break;
+            }
+        }
+        self.receive_backlog_start.get_or_insert(batch_time);
+        true
+    }
+
+    fn submit_requests(&mut self, batch_time: Instant) {
+        for Submission { request, submit_time, timeout, responder } in self.submissions.drain(..) {
+            self.next_request_id += 1;
+            self.responders.insert(self.next_request_id, responder);
+            let remaining_time = timeout.saturating_sub(batch_time - submit_time);
+            self.runtime.submit_request(self.next_request_id, request, remaining_time);
+        }
+    }
+
+    /// The timer is never postponed: one early wake-up costs less than a reset in each iteration.
+    fn poll_timer(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let mut deadline = self.start_time + (self.runtime.get_next_timeout() - Timestamp(0));
+        if let Some(shutdown) = &self.shutdown {
+            deadline = deadline.min(shutdown.next_check_time);
+        }
+        if self.timer.is_elapsed() || deadline < self.timer.deadline().into_std() {
+            self.timer.as_mut().reset(deadline.into());
+        }
+        self.timer.as_mut().poll(context)
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.runtime.get_stop_reason().is_some()
+            || self.shutdown.as_ref().is_some_and(Shutdown::is_complete)
+    }
+
+    fn to_timestamp(&self, time: Instant) -> Timestamp {
+        Timestamp(0) + (time - self.start_time)
+    }
+}
+
+/// Queues `job` for the boot that owns `sender`, or drops it if that boot has ended.
+fn send_job(
+    sender: &mpsc::UnboundedSender<Completion>,
+    job: impl FnOnce(&mut Runtime<CellEngine>) + Send + 'static,
+) {
+    let _ = sender.send(Completion::Job(Box::new(|event_loop| job(&mut event_loop.runtime))));
+}

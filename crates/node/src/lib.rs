@@ -1,0 +1,20 @@
+//! Drives the runtime with a UDP socket, the storage threads, the engine and the monotonic clock.
+//!
+//! [`start_node`] spawns the event loop on the current tokio runtime, which should be a
+//! current-thread runtime: a request then crosses no thread except for the disk.
+
+mod address;
+mod config;
+mod error;
+mod event_loop;
+mod handle;
+mod lifecycle;
+mod shared;
+mod socket;
+
+pub use cellswarm_protocol::ReplicaSummary;
+pub use cellswarm_runtime::{DiskHealth, MAX_CALL_BYTES};
+pub use config::NodeConfig;
+pub use error::NodeError;
+pub use handle::{NodeHandle, NodeStatistics, TaggedResult};
+pub use lifecycle::start_node;

@@ -1,0 +1,125 @@
+//! Starts a node, and restarts it under a new replica ID after a rollback or corruption.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use cellswarm_runtime::{Settings, StoredState, open_store};
+use cellswarm_storage::{
+    OpenMode, Origin, OsFileSystem, StorageResult, Store, StoreOptions, read_hardware_id,
+};
+use cellswarm_types::ReplicaId;
+use tokio::task::{JoinError, JoinHandle, JoinSet};
+
+use crate::address::{JoinAddresses, choose_advertised_address};
+use crate::event_loop::EventLoop;
+use crate::shared::{Receivers, Shared};
+use crate::socket::DatagramPort;
+use crate::{NodeConfig, NodeError, NodeHandle};
+
+struct Node {
+    config: NodeConfig,
+    local_address: SocketAddr,
+    advertised_address: SocketAddr,
+    join_addresses: JoinAddresses,
+    file_system: Arc<OsFileSystem>,
+    port: DatagramPort,
+    handle: NodeHandle,
+    receivers: Receivers,
+}
+
+/// Opens the data directory and the UDP port, and spawns the node's task. That task ends after
+/// [`NodeHandle::shut_down`] or with a fatal error. The directory stays locked until the task has
+/// ended and every handle is dropped.
+pub async fn start_node(
+    config: NodeConfig,
+) -> Result<(NodeHandle, JoinHandle<Result<(), NodeError>>), NodeError> {
+    config.create_profile(ReplicaId::default(), config.listen_address).validate()?;
+    let join_addresses = JoinAddresses::parse(&config.join_addresses)?;
+    let data_directory = config.data_directory.clone();
+    let file_system = Arc::new(run_blocking(move || OsFileSystem::open(&data_directory)).await?);
+    let convert_error = |cause| NodeError::Bind { address: config.listen_address, cause };
+    let port = DatagramPort::bind(config.listen_address).map_err(convert_error)?;
+    let local_address = port.get_local_address().map_err(convert_error)?;
+    let advertised_address = choose_advertised_address(&config, local_address, &join_addresses)?;
+
+    let (store, stored) = recover_store(file_system.clone(), config.open_mode).await?;
+    let (shared, receivers) =
+        Shared::new(&config, stored.recovered.replica, store.get_named_files());
+    let handle = NodeHandle { shared };
+    let node = Node {
+        config,
+        local_address,
+        advertised_address,
+        join_addresses,
+        file_system,
+        port,
+        handle: handle.clone(),
+        receivers,
+    };
+    let event_loop = node.create_event_loop(store, stored)?;
+    // The event loop limits its own batches, and tokio's budget would only cut them short.
+    Ok((handle, tokio::spawn(tokio::task::unconstrained(node.run_boots(event_loop)))))
+}
+
+impl Node {
+    async fn run_boots(mut self, mut event_loop: EventLoop) -> Result<(), NodeError> {
+        loop {
+            let mut resolver_task = JoinSet::new();
+            let (addresses, handle) = (self.join_addresses.clone(), self.handle.clone());
+            resolver_task.spawn(addresses.resolve_periodically(handle, self.local_address));
+            let result = event_loop.run_until_stopped(&mut self.port, &mut self.receivers).await;
+            event_loop.close_store().await;
+            match result {
+                Err(reason) if reason.requires_retirement() => {
+                    tracing::error!(%reason, "retiring the replica ID");
+                }
+                result => return result.map_err(NodeError::Stopped),
+            }
+            let (store, stored) = recover_store(self.file_system.clone(), OpenMode::Retire).await?;
+            event_loop = self.create_event_loop(store, stored)?;
+        }
+    }
+
+    fn create_event_loop(&self, store: Store, stored: StoredState) -> Result<EventLoop, NodeError> {
+        let (replica, address) = (stored.recovered.replica, self.advertised_address);
+        if let Origin::Retired { reason } = &stored.recovered.origin {
+            tracing::warn!(%replica, reason, "new replica ID; peers will restore the replicas");
+        }
+        let replica_count = stored.recovered.cells.len();
+        tracing::info!(name = self.config.name, %replica, %address, replica_count, "node started");
+        let shared = self.handle.shared.clone();
+        let settings = Settings {
+            profile: self.config.create_profile(replica, address),
+            key: shared.lock_state().key.clone(),
+            join_addresses: self.join_addresses.literal_addresses.clone(),
+            grace_period: self.config.grace_period,
+            value_cache_bytes: self.config.value_cache_bytes,
+        };
+        EventLoop::new(shared, &self.config, settings, store, stored)
+    }
+}
+
+impl Drop for Node {
+    /// Services hold handles, which would otherwise keep the data directory locked.
+    fn drop(&mut self) {
+        self.handle.shared.lock_state().services.clear();
+    }
+}
+
+async fn recover_store(
+    file_system: Arc<OsFileSystem>,
+    mode: OpenMode,
+) -> StorageResult<(Store, StoredState)> {
+    let hardware_id = read_hardware_id();
+    let options = StoreOptions { mode, hardware_id, ..StoreOptions::new(rand::random()) };
+    run_blocking(|| open_store(file_system, options)).await
+}
+
+pub async fn run_blocking<T: Send + 'static>(operation: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(operation).await.map_err(JoinError::try_into_panic) {
+        Ok(result) => result,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The tokio runtime is shutting down, and drops the calling task next.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

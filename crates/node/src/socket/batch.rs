@@ -1,0 +1,102 @@
+//! Reusable buffers that move several datagrams per system call (`recvmmsg` and `sendmmsg`).
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::AsRawFd;
+
+use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg};
+use smallvec::SmallVec;
+
+const BATCH_CAPACITY: usize = 16;
+/// An Ethernet MTU. A longer datagram is truncated, and then fails authentication.
+const RECEIVE_BUFFER_BYTES: usize = 1500;
+
+type BatchVec<T> = SmallVec<[T; BATCH_CAPACITY]>;
+
+pub struct ReceiveBatch {
+    buffers: Box<[[u8; RECEIVE_BUFFER_BYTES]; BATCH_CAPACITY]>,
+    sources_and_lengths: BatchVec<(Option<SocketAddr>, usize)>,
+}
+
+impl ReceiveBatch {
+    pub fn new() -> Self {
+        let buffers = Box::new([[0; RECEIVE_BUFFER_BYTES]; BATCH_CAPACITY]);
+        Self { buffers, sources_and_lengths: BatchVec::new() }
+    }
+
+    /// Replaces the contents of the batch with the datagrams that are waiting in `socket`.
+    pub fn receive_datagrams(&mut self, socket: &UdpSocket) -> io::Result<()> {
+        self.sources_and_lengths.clear();
+        let mut headers = MultiHeaders::preallocate(BATCH_CAPACITY, None);
+        let mut slices = self.buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
+        let messages =
+            recvmmsg(socket.as_raw_fd(), &mut headers, &mut slices, MsgFlags::empty(), None)?;
+        self.sources_and_lengths.extend(
+            messages.map(|message| (message.address.and_then(convert_address), message.bytes)),
+        );
+        Ok(())
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.sources_and_lengths.len() == BATCH_CAPACITY
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (SocketAddr, &mut [u8])> {
+        let datagrams = self.sources_and_lengths.iter().zip(self.buffers.iter_mut());
+        datagrams.filter_map(|(&(source, length), buffer)| Some((source?, &mut buffer[..length])))
+    }
+}
+
+pub fn convert_address(address: SockaddrStorage) -> Option<SocketAddr> {
+    let ipv4_address = address.as_sockaddr_in().map(|&address| address.into());
+    ipv4_address.or_else(|| address.as_sockaddr_in6().map(|&address| address.into()))
+}
+
+#[derive(Default)]
+pub struct SendBatch {
+    /// The first `destinations.len()` buffers hold datagrams. The others only keep their capacity.
+    buffers: [Vec<u8>; BATCH_CAPACITY],
+    destinations: Vec<Option<SockaddrStorage>>,
+}
+
+impl SendBatch {
+    pub fn is_empty(&self) -> bool {
+        self.destinations.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.destinations.len() == BATCH_CAPACITY
+    }
+
+    /// Takes the contents of `datagram` in exchange for a spare buffer. The batch must not be full.
+    pub fn push_datagram(&mut self, destination: SocketAddr, datagram: &mut Vec<u8>) {
+        std::mem::swap(&mut self.buffers[self.destinations.len()], datagram);
+        self.destinations.push(Some(destination.into()));
+    }
+
+    /// Sends until the batch is empty, or returns `WouldBlock`. Any other error, such as a missing
+    /// route, counts as the loss of that one datagram.
+    pub fn send_datagrams(&mut self, socket: &UdpSocket) -> io::Result<()> {
+        while !self.is_empty() {
+            let removed_count = match self.send_prefix(socket) {
+                Ok(sent_count) => sent_count,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Err(error),
+                Err(error) => {
+                    tracing::debug!(%error, "sendmmsg failed; the datagram is dropped");
+                    1
+                }
+            };
+            self.buffers[..self.destinations.len()].rotate_left(removed_count);
+            self.destinations.drain(..removed_count);
+        }
+        Ok(())
+    }
+
+    fn send_prefix(&self, socket: &UdpSocket) -> io::Result<usize> {
+        let buffers = &self.buffers[..self.destinations.len()];
+        let slices: BatchVec<_> = buffers.iter().map(|buffer| [IoSlice::new(buffer)]).collect();
+        let mut headers = MultiHeaders::preallocate(slices.len(), None);
+        let (descriptor, flags) = (socket.as_raw_fd(), MsgFlags::empty());
+        Ok(sendmmsg(descriptor, &mut headers, &slices[..], &self.destinations, [], flags)?.count())
+    }
+}

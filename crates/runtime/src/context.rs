@@ -1,0 +1,130 @@
+//! Everything in a node except the protocol, presented to the protocol as its [`Environment`].
+
+use std::collections::VecDeque;
+
+use cellswarm_membership::Membership;
+use cellswarm_protocol::{Environment, RequestId};
+use cellswarm_transport::{SendError, Transport};
+use cellswarm_types::{
+    CellId, CellResult, Engine, Invocation, LogPosition, LogRecord, PeerStatus, Priority,
+    ReplicaId, ReplicaSet, RunStatus, SwarmTime, Timestamp,
+};
+
+use crate::disk::DiskQueue;
+use crate::handshake::LocalState;
+use crate::overload::OverloadDetector;
+use crate::{DiskHealth, Event};
+
+pub(crate) struct Context<E> {
+    pub replica: ReplicaId,
+    pub local: LocalState,
+    pub engine: E,
+    pub transport: Transport,
+    pub membership: Membership,
+    /// False until the member table has been loaded from disk or synchronized with a peer.
+    pub has_member_table: bool,
+    pub disk: DiskQueue,
+    pub overload: OverloadDetector,
+    pub events: VecDeque<Event>,
+}
+
+impl<E> Context<E> {
+    /// A message that the transport refuses counts as lost, and its sender retransmits it.
+    pub fn send_to_peer(
+        &mut self,
+        peer: ReplicaId,
+        priority: Priority,
+        transfer_key: u64,
+        message: &[u8],
+    ) {
+        let now = self.local.now;
+        let result = self.transport.send_message(now, peer, priority, transfer_key, message);
+        if let Err(SendError::UnknownPeer { .. }) = result
+            && let Some(member) = self.membership.get_member(peer)
+        {
+            self.transport.set_peer_address(peer, member.profile.node_address);
+            let _ = self.transport.send_message(now, peer, priority, transfer_key, message);
+        }
+    }
+}
+
+impl<E: Engine> Engine for Context<E> {
+    fn run_handler(&mut self, invocation: Invocation) -> RunStatus {
+        self.engine.run_handler(invocation)
+    }
+}
+
+impl<E: Engine> Environment for Context<E> {
+    fn now(&self) -> Timestamp {
+        self.local.now
+    }
+
+    fn get_swarm_time(&self) -> SwarmTime {
+        self.local.get_swarm_time()
+    }
+
+    fn raise_swarm_time(&mut self, time: SwarmTime) {
+        self.local.raise_swarm_time(time);
+    }
+
+    fn send_message(
+        &mut self,
+        peer: ReplicaId,
+        priority: Priority,
+        transfer_key: u64,
+        message: &[u8],
+    ) {
+        if !self.membership.is_removed(peer) {
+            self.send_to_peer(peer, priority, transfer_key, message);
+        }
+    }
+
+    fn is_transfer_pending(&self, peer: ReplicaId, transfer_key: u64) -> bool {
+        self.transport.is_transfer_pending(peer, transfer_key)
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.overload.is_overloaded()
+    }
+
+    fn append_record(&mut self, record: LogRecord) -> LogPosition {
+        self.disk.append_record(self.local.now, record)
+    }
+
+    fn request_value(&mut self, cell: CellId, load_id: u64) {
+        self.disk.request_value(self.local.now, cell, load_id);
+    }
+
+    fn is_disk_healthy(&self) -> bool {
+        self.disk.get_health(self.local.now) == DiskHealth::Healthy
+    }
+
+    fn get_peer_status(&self, peer: ReplicaId) -> PeerStatus {
+        self.membership.get_peer_status(peer)
+    }
+
+    fn list_live_peers(&self) -> Vec<ReplicaId> {
+        self.membership.list_live_peers()
+    }
+
+    /// A partial member table gives no target, so that it neither places nor moves a cell.
+    fn select_replicas(&self, cell: CellId) -> ReplicaSet {
+        if self.has_member_table {
+            self.membership.select_replicas(cell)
+        } else {
+            ReplicaSet::new()
+        }
+    }
+
+    fn get_placement_version(&self) -> u64 {
+        self.membership.get_placement_version() + u64::from(self.has_member_table)
+    }
+
+    fn report_unresponsive(&mut self, peer: ReplicaId) {
+        self.membership.report_unresponsive(peer);
+    }
+
+    fn complete_request(&mut self, request_id: RequestId, result: CellResult) {
+        self.events.push_back(Event::RequestCompleted { request_id, result });
+    }
+}

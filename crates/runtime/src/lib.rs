@@ -1,0 +1,25 @@
+//! One node as a state machine: the protocol, gossip and the transport, wired together.
+//!
+//! # Invariant
+//!
+//! [`Runtime`] performs no I/O and reads no clock or entropy, so the same inputs produce the same
+//! outputs in the node and in the simulator. Only [`open_store`] touches a file system, through the
+//! storage crate's abstraction.
+
+mod calls;
+mod clock;
+mod context;
+mod disk;
+mod event;
+mod handshake;
+mod message;
+mod overload;
+mod runtime;
+mod startup;
+mod witness;
+
+pub use calls::{CallId, IncomingCall, MAX_CALL_BYTES, PeerCall};
+pub use disk::DiskHealth;
+pub use event::{Event, Statistics, StopReason};
+pub use runtime::Runtime;
+pub use startup::{Settings, StateFile, StoredState, open_store};

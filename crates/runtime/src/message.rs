@@ -1,0 +1,33 @@
+//! Multiplexes the three users of the transport.
+//!
+//! A protocol message has no prefix: its first byte is a variant index below 128. The others start
+//! with a tag of 128 or more.
+
+use std::sync::Arc;
+
+use cellswarm_membership::Genesis;
+use cellswarm_types::codec;
+use serde::{Deserialize, Serialize};
+
+use crate::calls::CallMessage;
+
+pub(crate) const GOSSIP_TAG: u8 = 0xff;
+pub(crate) const RUNTIME_TAG: u8 = 0xfe;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum RuntimeMessage {
+    /// The sender holds a durable genesis record, which it may not have held at the handshake.
+    SwarmAnnouncement {
+        swarm_id: u64,
+        is_reply: bool,
+    },
+    GenesisRequest,
+    Genesis(Arc<Genesis>),
+    Call(CallMessage),
+}
+
+impl RuntimeMessage {
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(&(RUNTIME_TAG, self))
+    }
+}

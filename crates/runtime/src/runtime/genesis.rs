@@ -1,0 +1,157 @@
+//! Obtains the genesis record, from `init` or from a peer, and starts the protocol with it.
+//!
+//! # Invariant
+//!
+//! A node accepts one genesis record, and neither uses nor sends it before it is durable. Otherwise
+//! one replica could vote in the directories of two swarms.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellswarm_membership::Genesis;
+use cellswarm_protocol::Protocol;
+use cellswarm_types::{
+    CellError, CellId, Engine, ErrorCode, Priority, ReplicaId, StoredCell, Timestamp,
+};
+use rand::RngExt;
+
+use super::Runtime;
+use crate::message::RuntimeMessage;
+use crate::{Event, StateFile};
+
+const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
+/// The record of 1,000 members is about 40 KB. Refused peers ask another node.
+const MAX_CONCURRENT_TRANSFERS: usize = 8;
+const TRANSFER_KEY: u64 = u64::MAX;
+
+#[derive(Default)]
+pub(super) struct GenesisState {
+    /// It is durable once the protocol has started.
+    pub record: Option<Arc<Genesis>>,
+    /// The arguments of the protocol, until it starts.
+    stored_cells: BTreeMap<CellId, StoredCell>,
+    value_cache_bytes: usize,
+    next_request_time: Timestamp,
+    transfer_peers: Vec<ReplicaId>,
+}
+
+impl GenesisState {
+    pub fn new(stored_cells: BTreeMap<CellId, StoredCell>, value_cache_bytes: usize) -> Self {
+        Self { stored_cells, value_cache_bytes, ..Self::default() }
+    }
+}
+
+impl<E: Engine> Runtime<E> {
+    /// Stores `genesis`; [`Event::Initialized`] follows once it is durable. Repeating the call is
+    /// harmless. Returns `conflict` if the node belongs to another swarm.
+    pub fn accept_genesis(&mut self, genesis: Arc<Genesis>) -> Result<(), CellError> {
+        let validation = genesis.validate();
+        validation.map_err(|error| ErrorCode::InvalidRequest.with_message(error.to_string()))?;
+        if self.genesis.record.as_ref() == Some(&genesis) {
+            return Ok(());
+        }
+        let local = &mut self.context.local;
+        let has_lost_swarm_id = local.swarm_id.is_none() && !self.genesis.stored_cells.is_empty();
+        if has_lost_swarm_id
+            || self.genesis.record.is_some()
+            || !local.adopt_swarm_id(genesis.swarm_id)
+        {
+            return Err(ErrorCode::Conflict.with_message(
+                "this node already belongs to a swarm; a new swarm needs nodes with empty data \
+                 directories that join no member of the existing one",
+            ));
+        }
+        self.genesis.record = Some(genesis);
+        self.files.schedule_write(StateFile::Genesis, local.now);
+        Ok(())
+    }
+
+    pub(super) fn handle_genesis_written(&mut self) {
+        let Some(genesis) = self.genesis.record.clone() else { return };
+        self.start_protocol(genesis);
+        for peer in self.context.local.witnesses.list_peers() {
+            self.announce_swarm(peer, false);
+        }
+    }
+
+    pub(super) fn start_protocol(&mut self, genesis: Arc<Genesis>) {
+        let context = &mut self.context;
+        context.local.swarm_id = Some(genesis.swarm_id);
+        context.local.is_initialized = true;
+        context.local.raise_swarm_time(genesis.creation_time);
+        context.membership.set_replica_count(genesis.replica_count);
+        let mut settings = cellswarm_protocol::Settings::new(
+            context.replica,
+            genesis.replica_count,
+            genesis.directory_count,
+            context.local.boots.get_boot_count(),
+            self.rng.random(),
+        );
+        settings.value_cache_bytes = self.genesis.value_cache_bytes;
+        let mut protocol = Protocol::new(settings, std::mem::take(&mut self.genesis.stored_cells));
+        for (name, config) in genesis.derive_directory_configs() {
+            if config.contains(context.replica) {
+                protocol.create_initial_cell(context, name, config);
+            }
+        }
+        context.events.push_back(Event::Initialized(genesis.clone()));
+        self.protocol = Some(protocol);
+        self.genesis.record = Some(genesis);
+        self.schedule_observations();
+    }
+
+    /// Does nothing before the protocol has started.
+    pub(super) fn announce_swarm(&mut self, peer: ReplicaId, is_reply: bool) {
+        if let Some(swarm_id) = self.get_durable_genesis().map(|genesis| genesis.swarm_id) {
+            let message = RuntimeMessage::SwarmAnnouncement { swarm_id, is_reply };
+            self.context.send_to_peer(peer, Priority::Control, 0, &message.encode());
+        }
+    }
+
+    pub(super) fn handle_announcement(&mut self, peer: ReplicaId, swarm_id: u64, is_reply: bool) {
+        self.context.local.witnesses.record_swarm_id(peer, swarm_id);
+        if self.context.local.adopt_swarm_id(swarm_id) {
+            self.request_genesis(peer);
+        }
+        if !is_reply {
+            self.announce_swarm(peer, true);
+        }
+    }
+
+    /// Does nothing if the node has a record.
+    pub(super) fn request_genesis(&mut self, peer: ReplicaId) {
+        let now = self.context.local.now;
+        if self.genesis.record.is_none() && now >= self.genesis.next_request_time {
+            self.genesis.next_request_time = now + REQUEST_INTERVAL;
+            let message = RuntimeMessage::GenesisRequest.encode();
+            self.context.send_to_peer(peer, Priority::Control, 0, &message);
+        }
+    }
+
+    pub(super) fn send_genesis(&mut self, peer: ReplicaId) {
+        let Some(genesis) = self.get_durable_genesis().cloned() else { return };
+        let peers = &mut self.genesis.transfer_peers;
+        peers.retain(|&peer| self.context.transport.is_transfer_pending(peer, TRANSFER_KEY));
+        if peers.len() < MAX_CONCURRENT_TRANSFERS && !peers.contains(&peer) {
+            peers.push(peer);
+            let message = RuntimeMessage::Genesis(genesis).encode();
+            self.context.send_to_peer(peer, Priority::Live, TRANSFER_KEY, &message);
+        }
+    }
+
+    pub(super) fn create_uninitialized_error(&self) -> CellError {
+        let mut message = String::from(
+            "this node is not part of an initialized swarm; run `cellswarm init` once for a new \
+             swarm, or check --join for an existing one",
+        );
+        if let Some(failure) = &self.gossip.last_handshake_failure {
+            message = format!("{message} ({failure})");
+        }
+        ErrorCode::Unavailable.with_message(message)
+    }
+
+    fn get_durable_genesis(&self) -> Option<&Arc<Genesis>> {
+        self.genesis.record.as_ref().filter(|_| self.protocol.is_some())
+    }
+}

@@ -1,0 +1,83 @@
+//! Dispatches the messages of a datagram.
+//!
+//! # Invariant
+//!
+//! The protocol receives messages only from replicas that have stated the local swarm ID and were
+//! not removed. Otherwise a vote of another swarm or of a destroyed replica could count.
+
+use std::net::SocketAddr;
+
+use cellswarm_types::codec::{self, DecodeError};
+use cellswarm_types::{Engine, ReplicaId};
+
+use super::Runtime;
+use crate::context::Context;
+use crate::message::{GOSSIP_TAG, RUNTIME_TAG, RuntimeMessage};
+
+impl<E: Engine> Runtime<E> {
+    /// Decrypts `datagram` in place and processes it. Invalid input is counted and dropped.
+    pub fn handle_datagram(&mut self, source: SocketAddr, datagram: &mut [u8]) {
+        let Context { local, transport, .. } = &mut self.context;
+        let Some(packet) = transport.handle_datagram(local.now, source, datagram, local) else {
+            return;
+        };
+        let peer = packet.peer;
+        let peer_swarm_id = local.witnesses.record_packet(peer, packet.watermark);
+        if peer_swarm_id.is_some() && peer_swarm_id != local.swarm_id {
+            return transport.remove_peer(peer);
+        }
+        for message in packet {
+            if let Err(error) = self.dispatch_message(peer, peer_swarm_id.is_some(), &message) {
+                tracing::debug!(%peer, %error, "dropped a message");
+            }
+        }
+    }
+
+    fn dispatch_message(
+        &mut self,
+        peer: ReplicaId,
+        is_peer_initialized: bool,
+        message: &[u8],
+    ) -> Result<(), DecodeError> {
+        let Context { local, membership, .. } = &mut self.context;
+        match message {
+            [GOSSIP_TAG, gossip @ ..] => {
+                membership.handle_message(local.now, peer, gossip)?;
+                local.raise_swarm_time(membership.get_swarm_time());
+            }
+            _ if membership.is_removed(peer) => return Ok(()),
+            [RUNTIME_TAG, body @ ..] => {
+                return codec::decode(body).map(|body| self.handle_runtime_message(peer, body));
+            }
+            _ => {
+                if let Some(protocol) = self.protocol.as_mut().filter(|_| is_peer_initialized) {
+                    protocol.handle_message(&mut self.context, peer, message);
+                }
+            }
+        }
+        // Gossip never stops, so it also retries the spreading of the genesis record.
+        if is_peer_initialized {
+            self.request_genesis(peer);
+        } else {
+            self.announce_swarm(peer, false);
+        }
+        Ok(())
+    }
+
+    fn handle_runtime_message(&mut self, peer: ReplicaId, message: RuntimeMessage) {
+        match message {
+            RuntimeMessage::SwarmAnnouncement { swarm_id, is_reply } => {
+                self.handle_announcement(peer, swarm_id, is_reply);
+            }
+            RuntimeMessage::GenesisRequest => self.send_genesis(peer),
+            RuntimeMessage::Genesis(genesis) => {
+                if let Err(error) = self.accept_genesis(genesis) {
+                    tracing::warn!(%peer, %error, "refused a genesis record");
+                }
+            }
+            RuntimeMessage::Call(message) => {
+                self.calls.handle_message(&mut self.context, peer, message);
+            }
+        }
+    }
+}

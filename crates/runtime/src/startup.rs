@@ -1,0 +1,94 @@
+//! The inputs of a start: the settings, and the state in the data directory.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellswarm_membership::{DEFAULT_GRACE_PERIOD, Genesis, Profile, Snapshot};
+use cellswarm_storage::{FileSystem, NamedFiles, Recovered, StorageResult, Store, StoreOptions};
+use cellswarm_transport::SwarmKey;
+use cellswarm_types::{ReplicaId, SwarmTime, codec};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::witness::Observation;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// `profile.replica` must be the replica ID of the opened store.
+    pub profile: Profile,
+    pub key: SwarmKey,
+    pub join_addresses: Vec<SocketAddr>,
+    pub grace_period: Duration,
+    pub value_cache_bytes: usize,
+}
+
+impl Settings {
+    pub fn new(profile: Profile, key: SwarmKey) -> Self {
+        Self {
+            profile,
+            key,
+            join_addresses: Vec::new(),
+            grace_period: DEFAULT_GRACE_PERIOD,
+            value_cache_bytes: cellswarm_protocol::Settings::DEFAULT_VALUE_CACHE_BYTES,
+        }
+    }
+}
+
+/// The runtime's named files. Peers can restore each of them, so damage is not an error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StateFile {
+    Genesis,
+    Members,
+    Observations,
+}
+
+impl StateFile {
+    pub(crate) const ALL: [Self; 3] = [Self::Genesis, Self::Members, Self::Observations];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Genesis => "genesis",
+            Self::Members => "members",
+            Self::Observations => "observations",
+        }
+    }
+
+    fn read_content<T: DeserializeOwned>(self, files: &NamedFiles) -> StorageResult<Option<T>> {
+        let content = files.read_recomputable_file(self.get_name())?;
+        Ok(content.and_then(|content| codec::decode(&content).ok()))
+    }
+}
+
+/// The content of [`StateFile::Observations`].
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Observations {
+    /// Keeps the node in its swarm if the genesis file is lost.
+    pub swarm_id: Option<u64>,
+    pub swarm_time: SwarmTime,
+    pub peers: Vec<(ReplicaId, Observation)>,
+}
+
+#[derive(Debug)]
+pub struct StoredState {
+    pub recovered: Recovered,
+    pub(crate) genesis: Option<Genesis>,
+    pub(crate) members: Option<Snapshot>,
+    pub(crate) observations: Observations,
+}
+
+/// Opens the store and reads the runtime's files. Blocks on `file_system`.
+pub fn open_store(
+    file_system: Arc<dyn FileSystem>,
+    options: StoreOptions,
+) -> StorageResult<(Store, StoredState)> {
+    let (store, recovered) = Store::open(file_system, options)?;
+    let files = store.get_named_files();
+    let state = StoredState {
+        recovered,
+        genesis: StateFile::Genesis.read_content(&files)?,
+        members: StateFile::Members.read_content(&files)?,
+        observations: StateFile::Observations.read_content(&files)?.unwrap_or_default(),
+    };
+    Ok((store, state))
+}
