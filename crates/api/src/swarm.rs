@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// A name in every node's certificate, for clients that do not verify the address.
+pub const TLS_SERVER_NAME: &str = "cellswarm.internal";
 pub const DEFAULT_REPLICA_COUNT: usize = 5;
 pub const DEFAULT_DIRECTORY_COUNT: u32 = 256;
 

@@ -14,6 +14,7 @@ use cellswarm_launcher::{CLUSTER_FILE_NAME, ClusterFile, DEFAULT_DATA_DIRECTORY,
 
 use crate::contexts::{Context, ContextFile};
 use crate::parsers::parse_seconds;
+use crate::tls_arguments::TlsArguments;
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -32,6 +33,8 @@ pub struct ConnectionArguments {
     #[arg(long, env = "CELLSWARM_TIMEOUT", value_name = "SECONDS", default_value = "10")]
     #[arg(value_parser = parse_seconds, global = true)]
     timeout: Duration,
+    #[command(flatten)]
+    tls: TlsArguments,
 }
 
 impl ConnectionArguments {
@@ -46,14 +49,19 @@ impl ConnectionArguments {
     }
 
     pub fn resolve_config(&self) -> Result<ClientConfig> {
-        let Context { urls, token } = self.resolve_context()?;
-        Ok(ClientConfig { timeout: self.timeout, ..ClientConfig::new(urls, token) })
+        let Context { urls, token, tls } = self.resolve_context()?;
+        let tls = self.tls.override_settings(tls)?;
+        Ok(ClientConfig { timeout: self.timeout, tls, ..ClientConfig::new(urls, token) })
     }
 
     /// Returns the URLs and token. Flags override the stored context.
     fn resolve_context(&self) -> Result<Context> {
         if let (false, Some(token)) = (self.urls.is_empty(), &self.token) {
-            return Ok(Context { urls: self.urls.clone(), token: token.clone() });
+            return Ok(Context {
+                urls: self.urls.clone(),
+                token: token.clone(),
+                tls: Default::default(),
+            });
         }
         let stored = self.load_stored_context()?;
         if self.urls.is_empty() {
@@ -78,7 +86,11 @@ impl ConnectionArguments {
         if self.context.is_none()
             && let Some(cluster) = read_json_file::<ClusterFile>(&path)?
         {
-            return Ok(Some(Context { urls: cluster.list_urls(), token: cluster.token }));
+            return Ok(Some(Context {
+                urls: cluster.list_urls(),
+                token: cluster.token,
+                tls: Default::default(),
+            }));
         }
         let file = ContextFile::load()?;
         let name = self.context.as_ref().or(file.default.as_ref());

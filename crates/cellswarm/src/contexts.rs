@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
+use cellswarm_client::TlsSettings;
 use cellswarm_launcher::{read_json_file, write_private_json_file};
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +12,8 @@ use serde::{Deserialize, Serialize};
 pub struct Context {
     pub urls: Vec<String>,
     pub token: String,
+    #[serde(flatten)]
+    pub tls: TlsSettings,
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ mod output;
 mod parsers;
 mod payload;
 mod signals;
+mod tls_arguments;
 
 use std::process::ExitCode;
 

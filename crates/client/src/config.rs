@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use cellswarm_api::headers::DEFAULT_TIMEOUT_MS;
 
+use crate::TlsSettings;
+
 /// The protocol of calls. All other requests use HTTP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Protocol {
@@ -18,6 +20,7 @@ pub struct ClientConfig {
     /// The base URLs of one or more nodes.
     pub urls: Vec<String>,
     pub token: String,
+    pub tls: TlsSettings,
     /// The time limit of one request, including its retries.
     pub timeout: Duration,
     pub protocol: Protocol,
@@ -38,6 +41,7 @@ impl ClientConfig {
         Self {
             urls: urls.into_iter().map(Into::into).collect(),
             token: token.into(),
+            tls: TlsSettings::default(),
             timeout: Duration::from_millis(DEFAULT_TIMEOUT_MS),
             protocol: Protocol::Binary,
             use_direct_routing: true,

@@ -1,6 +1,7 @@
 //! Sends one HTTP request to one node. Every connection of the client is opened here.
 
 use std::error::Error;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,13 +13,14 @@ use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, HeaderValue};
 use hyper::http::request::Builder;
 use hyper::{HeaderMap, Method, Request, Response, StatusCode, Uri};
+use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client as ConnectionPool;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 
 use crate::error::describe_root_cause;
 use crate::message::{CellRequest, Identity};
-use crate::{ClientConfig, ClientError, HostId, Reply};
+use crate::{ClientConfig, ClientError, HostId, Reply, TlsSettings};
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -27,35 +29,38 @@ const MAX_RESPONSE_BYTES: usize = 64 << 20;
 /// The connection pool and credentials that all endpoints of a client share.
 #[derive(Clone)]
 pub(crate) struct HttpClient {
-    pool: ConnectionPool<HttpConnector, Full<Bytes>>,
+    pool: ConnectionPool<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    tls: Arc<TlsSettings>,
     authorization: HeaderValue,
 }
 
 impl HttpClient {
     pub fn new(config: &ClientConfig) -> Result<Self, ClientError> {
         let mut connector = HttpConnector::new();
+        connector.enforce_http(false);
         connector.set_nodelay(true);
         connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
         let pool = ConnectionPool::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
-            .build(connector);
+            .build(config.tls.wrap_connector(connector)?);
         let mut authorization = HeaderValue::try_from(format!("Bearer {}", config.token.trim()))
             .map_err(|_| ClientError::InvalidArgument("the token has control characters".into()))?;
         authorization.set_sensitive(true);
-        Ok(Self { pool, authorization })
+        Ok(Self { pool, tls: config.tls.clone().into(), authorization })
     }
 
     pub fn create_endpoint(&self, url: &str) -> Result<Endpoint, ClientError> {
         let parts = url.trim().parse::<Uri>().unwrap_or_default().into_parts();
         match (parts.scheme, parts.authority, parts.path_and_query) {
             (Some(scheme), Some(authority), Some(path))
-                if scheme.as_str() == "http" && path == "/" =>
+                if matches!(scheme.as_str(), "http" | "https") && path == "/" =>
             {
+                self.tls.check_destination(scheme.as_str(), authority.host())?;
                 Ok(Endpoint { client: self.clone(), url: format!("{scheme}://{authority}") })
             }
             _ => Err(ClientError::InvalidArgument(format!(
-                "URL \"{url}\" must have the form http://HOST:PORT"
+                "URL \"{url}\" must have the form http://HOST:PORT or https://HOST:PORT"
             ))),
         }
     }

@@ -29,6 +29,7 @@ mod pipeline;
 mod router;
 mod sender;
 mod subscription;
+mod tls;
 
 pub use cellswarm_api as api;
 pub use cellswarm_types::{CellError, CellName, ErrorCode, FencingToken};
@@ -38,3 +39,4 @@ pub use error::ClientError;
 pub use hyper::Method;
 pub use message::{ExplicitId, HostId, Message, Reply};
 pub use subscription::{CellEvent, Notification, Subscription};
+pub use tls::TlsSettings;

@@ -5,6 +5,7 @@ use serde_json::json;
 
 use crate::contexts::{Context, ContextFile};
 use crate::output::{OutputArguments, format_table};
+use crate::tls_arguments::TlsArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -25,6 +26,8 @@ enum Action {
         /// API token
         #[arg(long, env = "CELLSWARM_TOKEN", hide_env_values = true)]
         token: String,
+        #[command(flatten)]
+        tls: TlsArguments,
     },
     /// Make a context the default
     Use { name: String },
@@ -40,8 +43,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let mut file = ContextFile::load()?;
     match arguments.action {
         Action::List => return print_contexts(&file, arguments.output),
-        Action::Set { name, urls, token } => {
-            file.contexts.insert(name, Context { urls, token });
+        Action::Set { name, urls, token, tls } => {
+            let tls = tls.override_settings(Default::default())?;
+            file.contexts.insert(name, Context { urls, token, tls });
         }
         Action::Use { name } => {
             file.get_context(&name)?;
