@@ -54,4 +54,5 @@ Otherwise five nodes with one dead could create no cell after the grace period.
 | 1,000 nodes, 6 domains | 54 µs | 4.0 µs | 1.20 |
 | 300 nodes, uneven as above | 46 µs | 3.5 µs | 1.90 |
 
-The golden values have not been run on 32-bit ARM. Costs use only `u64` arithmetic.
+Costs use only `u64` arithmetic. A wasm32 build reproduced the golden values of the plain and the
+weighted site; they have not been run on 32-bit ARM.
