@@ -3,9 +3,12 @@
 use cellswarm_types::{CellError, ErrorCode, validate_identifier};
 use serde::{Deserialize, Serialize};
 
+use crate::script::compile_script;
 use crate::wasm::WasmModule;
 
 pub const MAX_MODULE_BYTES: usize = 1 << 20;
+/// Lower than [`MAX_MODULE_BYTES`], because a syntax tree is many times larger than its source.
+const MAX_SCRIPT_BYTES: usize = 256 << 10;
 const MAX_METHOD_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,22 +48,31 @@ pub struct ModuleDescription {
 
 /// Validates a Wasm module, or JavaScript or TypeScript source, and lists its methods.
 ///
-/// Blocks while it compiles the module. The error is `invalid_request` or `too_large`.
+/// Blocks while it compiles the module. The error is `invalid_request` or `too_large`, or
+/// `unavailable` if no script process can be started.
 pub fn inspect_module(module: &[u8]) -> Result<ModuleDescription, CellError> {
-    if module.len() > MAX_MODULE_BYTES {
+    let language = Language::from_module(module);
+    let (limit, advice) = match language {
+        Language::Wasm => (MAX_MODULE_BYTES, "build it with --release and strip = true"),
+        Language::JavaScript => (MAX_SCRIPT_BYTES, "minify it, or deploy a Wasm module"),
+    };
+    if module.len() > limit {
         return Err(ErrorCode::TooLarge.with_message(format!(
-            "the module has {} bytes, above the limit of {MAX_MODULE_BYTES}; for Rust, build \
-             with --release and strip = true",
+            "the {} module has {} bytes, above the limit of {limit}; {advice}",
+            language.as_str(),
             module.len()
         )));
     }
-    let mut description = WasmModule::compile(module)?.describe_exports();
+    let mut description = match language {
+        Language::Wasm => WasmModule::compile(module)?.describe_exports(),
+        Language::JavaScript => compile_script(module)?.description,
+    };
     description.methods.sort();
     validate_methods(&description.methods)?;
     Ok(description)
 }
 
-pub(crate) fn create_module_error(cause: impl std::fmt::Display) -> CellError {
+pub fn create_module_error(cause: impl std::fmt::Display) -> CellError {
     ErrorCode::InvalidRequest.with_message(format!("invalid module: {cause}"))
 }
 

@@ -8,8 +8,10 @@
 use cellswarm_types::{CellId, Engine, Invocation, RunOutcome, RunStatus};
 use rustc_hash::FxHashSet;
 
-use crate::registry::TypeRegistry;
+use crate::inline_quota::InlineQuota;
+use crate::registry::{CompiledCode, TypeRegistry};
 use crate::run::{Budget, Limits, Run, create_failed_outcome};
+use crate::script::ScriptProcess;
 use crate::workers::Workers;
 
 const MAX_REFUSED_CELLS: usize = 4096;
@@ -19,6 +21,7 @@ pub struct CellEngine {
     limits: Limits,
     /// `None` in deterministic mode.
     workers: Option<Workers>,
+    inline_quota: InlineQuota,
     /// Cells whose last run exhausted the inline budget while the workers were at capacity. Their
     /// retries skip the inline attempt, which would otherwise be repeated until a worker is free.
     refused_cells: FxHashSet<CellId>,
@@ -36,10 +39,39 @@ impl CellEngine {
         Self { workers: Some(workers), ..Self::new_deterministic(registry, limits) }
     }
 
-    /// Returns an engine for the simulator. It starts no thread or process and never defers a
-    /// run, so it supports only Wasm modules.
+    /// Returns an engine for the simulator. It starts no thread and never defers a run.
     pub fn new_deterministic(registry: TypeRegistry, limits: Limits) -> Self {
-        Self { registry, limits, workers: None, refused_cells: FxHashSet::default() }
+        let (inline_quota, refused_cells) = Default::default();
+        Self { registry, limits, workers: None, inline_quota, refused_cells }
+    }
+
+    /// Returns `None` if the run needs a worker.
+    fn try_run_inline(&mut self, run: &Run) -> Option<RunOutcome> {
+        let execute =
+            |budget| run.execute_attempt(&self.registry, &mut ScriptProcess::default(), budget);
+        if self.workers.is_none() {
+            return Some(execute(Budget::FULL).outcome);
+        }
+        let is_compiled_wasm = matches!(run.deployment.compiled.get(), Some(CompiledCode::Wasm(_)));
+        if self.refused_cells.remove(&run.invocation.cell.id()) || !is_compiled_wasm {
+            return None;
+        }
+        let attempt = execute(self.inline_quota.grant_budget(run.invocation.time));
+        self.inline_quota.charge_fuel(attempt.consumed_fuel);
+        (!attempt.is_exhausted).then_some(attempt.outcome)
+    }
+
+    fn defer_run(&mut self, run: Run) -> RunStatus {
+        let (cell, is_compiled) =
+            (run.invocation.cell.id(), run.deployment.compiled.get().is_some());
+        if self.workers.as_ref().is_some_and(|workers| workers.try_submit_run(run)) {
+            return RunStatus::Deferred;
+        }
+        if self.refused_cells.len() == MAX_REFUSED_CELLS {
+            self.refused_cells.clear();
+        }
+        self.refused_cells.extend(is_compiled.then_some(cell));
+        RunStatus::NotReady
     }
 }
 
@@ -52,25 +84,10 @@ impl Engine for CellEngine {
                 Ok(None) => return RunStatus::NotReady,
                 Err(error) => return RunStatus::Finished(create_failed_outcome(0, error)),
             };
-        let cell = invocation.cell.id();
         let run = Run { deployment, invocation, limits: self.limits };
-        let Some(workers) = &self.workers else {
-            return RunStatus::Finished(run.execute_wasm(&self.registry, Budget::FULL).outcome);
-        };
-        let is_compiled = run.deployment.compiled.get().is_some();
-        if is_compiled && !self.refused_cells.remove(&cell) {
-            let attempt = run.execute_wasm(&self.registry, Budget::INLINE);
-            if !attempt.is_exhausted {
-                return RunStatus::Finished(attempt.outcome);
-            }
+        match self.try_run_inline(&run) {
+            Some(outcome) => RunStatus::Finished(outcome),
+            None => self.defer_run(run),
         }
-        if workers.try_submit_run(run) {
-            return RunStatus::Deferred;
-        }
-        if self.refused_cells.len() == MAX_REFUSED_CELLS {
-            self.refused_cells.clear();
-        }
-        self.refused_cells.extend(is_compiled.then_some(cell));
-        RunStatus::NotReady
     }
 }

@@ -9,8 +9,10 @@
 
 mod description;
 mod engine;
+mod inline_quota;
 mod registry;
 mod run;
+pub mod script;
 pub mod testing;
 mod wasm;
 mod workers;

@@ -12,25 +12,34 @@ use bytes::Bytes;
 use cellswarm_types::{CellError, DeploymentNumber, ErrorCode};
 use rustc_hash::FxHashMap;
 
-use crate::lock_mutex;
+use crate::script::compile_script;
 use crate::wasm::WasmModule;
+use crate::{Language, lock_mutex};
 
 const MAX_REGISTRY_BYTES: usize = 12 << 20;
 const UNKNOWN_TYPE_LIFETIME: Duration = Duration::from_secs(2);
 
 type MissingHandler = Arc<dyn Fn(&str, DeploymentNumber) + Send + Sync>;
 
+pub(crate) enum CompiledCode {
+    Wasm(Box<WasmModule>),
+    Script(Bytes),
+}
+
 pub(crate) struct Deployment {
     pub number: DeploymentNumber,
     pub module: Bytes,
-    /// Set by the first run of a Wasm module.
-    pub compiled: OnceLock<Result<WasmModule, CellError>>,
+    /// Set by the first run.
+    pub compiled: OnceLock<CompiledCode>,
 }
 
 impl Deployment {
     fn estimate_memory_bytes(&self) -> usize {
-        let compiled = self.compiled.get().and_then(|result| result.as_ref().ok());
-        self.module.len() + compiled.map_or(0, WasmModule::memory_bytes)
+        let compiled_bytes = self.compiled.get().map_or(0, |code| match code {
+            CompiledCode::Wasm(module) => module.memory_bytes(),
+            CompiledCode::Script(code) => code.len(),
+        });
+        self.module.len() + compiled_bytes
     }
 }
 
@@ -119,8 +128,25 @@ impl TypeRegistry {
         Ok(None)
     }
 
-    /// Restores the memory bound. Call after an entry has been added or compiled.
-    pub(crate) fn evict_excess(&self) {
+    /// Returns the compiled code of `deployment`. The first call blocks while it compiles.
+    pub(crate) fn compile_deployment<'a>(
+        &self,
+        deployment: &'a Deployment,
+    ) -> Result<&'a CompiledCode, CellError> {
+        let Deployment { module, compiled, .. } = deployment;
+        if let Some(code) = compiled.get() {
+            return Ok(code);
+        }
+        let code = match Language::from_module(module) {
+            Language::Wasm => CompiledCode::Wasm(Box::new(WasmModule::compile(module)?)),
+            Language::JavaScript => CompiledCode::Script(compile_script(module)?.code),
+        };
+        let code = compiled.get_or_init(|| code);
+        self.evict_excess();
+        Ok(code)
+    }
+
+    fn evict_excess(&self) {
         let entries = &mut lock_mutex(&self.0).entries;
         let get_size = |entry: &Entry| entry.deployment.estimate_memory_bytes();
         while entries.len() > 1

@@ -4,26 +4,34 @@
 //! starts again under a larger one.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use cellswarm_host::Transaction;
 use cellswarm_host::limits::{DEFAULT_MAX_STATE_BYTES, MAX_MEMORY_BYTES};
 use cellswarm_types::{CellError, DeploymentNumber, ErrorCode, Invocation, RunOutcome};
+use serde::{Deserialize, Serialize};
 
-use crate::registry::{Deployment, TypeRegistry};
-use crate::wasm::WasmModule;
+use crate::registry::{CompiledCode, Deployment, TypeRegistry};
+use crate::script::ScriptProcess;
+use crate::script::protocol::{RunTask, Task};
+
+/// Converts a fuel budget to the CPU time limit of a script.
+const FUEL_PER_NANOSECOND: u64 = 2;
 
 /// The limits that an operator can configure. All nodes of a swarm should use the same values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
     /// The limit on the total length of one cell's keys and values.
     pub max_state_bytes: usize,
-    /// The fuel of one run. The interpreter charges one unit per instruction of each block that it enters.
+    /// The fuel of one run. Wasm uses one unit per instruction of each block that it enters.
+    /// A script gets one nanosecond of CPU time for two units.
     pub max_fuel: u64,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { max_state_bytes: DEFAULT_MAX_STATE_BYTES, max_fuel: 1_000_000_000 }
+        Self { max_state_bytes: DEFAULT_MAX_STATE_BYTES, max_fuel: 2_000_000_000 }
     }
 }
 
@@ -41,10 +49,13 @@ impl Budget {
     pub const FULL: Self = Self { fuel: u64::MAX, memory_bytes: MAX_MEMORY_BYTES };
 }
 
-pub(crate) struct Attempt {
+#[derive(Serialize, Deserialize)]
+pub struct Attempt {
     pub outcome: RunOutcome,
     /// True if the attempt ran out of fuel or memory, so a larger budget may change the outcome.
     pub is_exhausted: bool,
+    /// Zero for a script.
+    pub consumed_fuel: u64,
 }
 
 pub(crate) struct Run {
@@ -54,27 +65,56 @@ pub(crate) struct Run {
 }
 
 impl Run {
-    /// Runs a Wasm handler on the calling thread, after compiling its module if necessary.
-    pub fn execute_wasm(&self, registry: &TypeRegistry, budget: Budget) -> Attempt {
-        let Deployment { number, module, compiled } = &*self.deployment;
-        let was_compiled = compiled.get().is_some();
-        let module = match compiled.get_or_init(|| WasmModule::compile(module)) {
-            Ok(module) => module,
-            Err(error) => return Attempt { outcome: self.create_trap(error), is_exhausted: false },
-        };
-        if !was_compiled {
-            registry.evict_excess();
-        }
-        let transaction =
-            Transaction::new(self.invocation.clone(), *number, self.limits.max_state_bytes);
+    /// Executes the run, after compiling its module if necessary. Only a script uses `process`.
+    pub fn execute_attempt(
+        &self,
+        registry: &TypeRegistry,
+        process: &mut ScriptProcess,
+        budget: Budget,
+    ) -> Attempt {
         let budget = Budget { fuel: budget.fuel.min(self.limits.max_fuel), ..budget };
-        module.run_method(&self.invocation.method, transaction, budget)
+        let result = match registry.compile_deployment(&self.deployment) {
+            Ok(CompiledCode::Wasm(module)) => {
+                let transaction = Transaction::new(
+                    self.invocation.clone(),
+                    self.deployment.number,
+                    self.limits.max_state_bytes,
+                );
+                module.run_method(&self.invocation.method, transaction, budget)
+            }
+            Ok(CompiledCode::Script(code)) => return self.execute_script(code, process, budget),
+            Err(error) => Err(error),
+        };
+        result.unwrap_or_else(|mut error| {
+            if error.code != ErrorCode::Unavailable {
+                error.code = ErrorCode::HandlerTrapped;
+            }
+            self.create_failed_attempt(error)
+        })
     }
 
-    /// Returns the outcome of a run that failed outside its handler.
-    pub fn create_trap(&self, cause: &CellError) -> RunOutcome {
-        let error = ErrorCode::HandlerTrapped.with_message(&cause.message);
-        create_failed_outcome(self.deployment.number, error)
+    fn execute_script(&self, code: &Bytes, process: &mut ScriptProcess, budget: Budget) -> Attempt {
+        let task = Task::Run(RunTask {
+            code: code.clone(),
+            invocation: self.invocation.clone(),
+            deployment: self.deployment.number,
+            max_state_bytes: self.limits.max_state_bytes,
+            max_memory_bytes: budget.memory_bytes,
+        });
+        let cpu_time_limit = Duration::from_nanos(budget.fuel / FUEL_PER_NANOSECOND);
+        process.execute_task(task, cpu_time_limit).unwrap_or_else(|failure| {
+            let create_trap =
+                |cause| ErrorCode::HandlerTrapped.with_message(format!("the handler {cause}"));
+            Attempt {
+                is_exhausted: true,
+                ..self.create_failed_attempt(failure.into_error(create_trap))
+            }
+        })
+    }
+
+    fn create_failed_attempt(&self, error: CellError) -> Attempt {
+        let outcome = create_failed_outcome(self.deployment.number, error);
+        Attempt { outcome, is_exhausted: false, consumed_fuel: 0 }
     }
 }
 

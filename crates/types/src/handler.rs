@@ -17,7 +17,7 @@ pub trait Engine {
     fn run_handler(&mut self, invocation: Invocation) -> RunStatus;
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Invocation {
     /// Identifies a deferred run when its outcome arrives.
     pub run_id: u64,
@@ -48,7 +48,8 @@ pub enum RunStatus {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunOutcome {
     pub deployment: DeploymentNumber,
-    /// The error is `unknown_method`, `handler_error`, `handler_trapped` or `state_too_large`.
+    /// The error is `unknown_method`, `handler_error`, `handler_trapped`, `state_too_large` or
+    /// `unknown_type`; or `unavailable` if the node could not run the handler.
     pub result: Result<Effects, CellError>,
     pub log_lines: Vec<String>,
 }

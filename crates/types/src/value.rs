@@ -76,6 +76,18 @@ impl Table {
     }
 }
 
+impl Serialize for Table {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.entries.as_deref().unwrap_or(&BTreeMap::new()))
+    }
+}
+
+impl<'de> Deserialize<'de> for Table {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Vec::<(Bytes, Bytes)>::deserialize(deserializer).map(Self::from_iter)
+    }
+}
+
 impl FromIterator<(Bytes, Bytes)> for Table {
     fn from_iter<I: IntoIterator<Item = (Bytes, Bytes)>>(entries: I) -> Self {
         let entries: BTreeMap<Bytes, Bytes> = entries.into_iter().collect();

@@ -68,6 +68,7 @@ impl WasmInstance {
         let transaction = self.store.data_mut().transaction.take().expect("it was stored above");
         Attempt {
             outcome: transaction.finish(result.map_err(|error| describe_failure(&error, budget))),
+            consumed_fuel: budget.fuel - self.store.get_fuel().expect("fuel metering is enabled"),
             is_exhausted: matches!(
                 trap_code,
                 Some(TrapCode::OutOfFuel | TrapCode::GrowthOperationLimited)

@@ -39,9 +39,6 @@ pub(crate) struct WasmModule {
 
 impl WasmModule {
     pub fn compile(bytes: &[u8]) -> Result<Self, CellError> {
-        if Language::from_module(bytes) != Language::Wasm {
-            return Err(create_module_error("expected the Wasm binary format"));
-        }
         // wasmi frees compiled code only with its engine, so each module has its own.
         let engine = wasmi::Engine::new(&create_config());
         Module::validate(&engine, bytes).map_err(create_module_error)?;
@@ -77,20 +74,20 @@ impl WasmModule {
         }
     }
 
-    pub fn run_method(&self, method: &str, transaction: Transaction, budget: Budget) -> Attempt {
+    pub fn run_method(
+        &self,
+        method: &str,
+        transaction: Transaction,
+        budget: Budget,
+    ) -> Result<Attempt, CellError> {
         let idle_instance = lock_mutex(&self.idle_instance).take();
         let create_instance = || WasmInstance::new(&self.module, &self.linker).map(Box::new);
-        let mut instance = match idle_instance.map_or_else(create_instance, Ok) {
-            Ok(instance) => instance,
-            Err(error) => {
-                return Attempt { outcome: transaction.finish(Err(error)), is_exhausted: false };
-            }
-        };
+        let mut instance = idle_instance.map_or_else(create_instance, Ok)?;
         let attempt = instance.run_method(method, transaction, budget);
         if self.is_resettable && instance.try_reset() {
             *lock_mutex(&self.idle_instance) = Some(instance);
         }
-        attempt
+        Ok(attempt)
     }
 }
 

@@ -1,3 +1,17 @@
 //! Tests of the engine with Wasm modules.
 
-mod kv;
+mod examples;
+mod isolation;
+mod scheduling;
+mod validation;
+
+/// Compiles a module with one page of memory, the import `$set_reply` and `fields`.
+fn create_module(fields: &str) -> Vec<u8> {
+    wat::parse_str(format!(
+        r#"(module
+          (import "cellswarm" "set_reply" (func $set_reply (param i64)))
+          {fields}
+          (memory (export "memory") 1))"#
+    ))
+    .unwrap()
+}

@@ -1,8 +1,8 @@
-//! The `kv` and `blob` examples, run as Wasm.
+//! The example types, run as Wasm.
 
 use cellswarm_engine::inspect_module;
 use cellswarm_engine::testing::{EngineDriver, assert_error};
-use cellswarm_examples::{BLOB, KV};
+use cellswarm_examples::{BLOB, EXAMPLE_TYPES, KV};
 use cellswarm_host::limits::DEFAULT_MAX_STATE_BYTES;
 use cellswarm_types::ErrorCode;
 
@@ -87,4 +87,34 @@ fn blob_checksum_depends_on_the_seed_and_not_on_the_layout() {
     };
     assert_eq!(compute_checksum(1, 7), compute_checksum(1024, 7));
     assert_ne!(compute_checksum(1, 7), compute_checksum(1, 8));
+}
+
+fn create_example_driver(type_name: &str) -> EngineDriver {
+    EngineDriver::new(EXAMPLE_TYPES.iter().find(|(name, _)| *name == type_name).unwrap().1)
+}
+
+#[test]
+fn high_ph_reading_starts_a_timed_dose() {
+    let mut bed = create_example_driver("grow-bed");
+    let mut effects = bed.run_method("record_ph", "7.5").result.unwrap();
+    for expected_destination in ["dosing-controller/cell", "pump/cell"] {
+        let send = effects.sends.pop().unwrap();
+        assert_eq!(send.destination.as_str(), expected_destination);
+        let mut driver = create_example_driver(send.destination.type_name());
+        let payload = str::from_utf8(&send.payload).unwrap();
+        effects = driver.run_method(&send.method, payload).result.unwrap();
+    }
+    assert_eq!(effects.events, [("pump".into(), r#"{"on":true,"dose_id":1}"#.into())]);
+    let timer = effects.timers.pop().unwrap().1.unwrap();
+    assert_eq!((&*timer.method, timer.delay_ms, timer.period_ms), ("stop_dose", 1000, None));
+    assert!(bed.call_method("get_status", "").unwrap().contains(r#"{"ph":{"count":1,"#));
+}
+
+#[test]
+fn climate_zone_reads_the_time_and_sets_a_periodic_timer() {
+    let mut zone = create_example_driver("climate-zone");
+    let effects = zone.run_method("record_temperature", "21.5").result.unwrap();
+    assert!(effects.has_read_time);
+    assert!(str::from_utf8(&effects.reply).unwrap().contains(r#""reading_time_ms":1000"#));
+    assert_eq!(effects.timers[0].1.as_ref().unwrap().period_ms, Some(60_000));
 }

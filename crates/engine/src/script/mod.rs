@@ -1,0 +1,38 @@
+//! Runs JavaScript in child processes of the same executable.
+//!
+//! Some QuickJS built-ins cannot be interrupted, and deeply nested source overflows the parser's
+//! stack, so a script is never parsed or run in the node's own process. The crate
+//! `cellswarm-javascript` implements the child's side of [`protocol`].
+
+mod process;
+pub mod protocol;
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use cellswarm_types::CellError;
+
+pub(crate) use self::process::ScriptProcess;
+pub use self::process::set_worker_program;
+use self::protocol::{CompiledScript, Task};
+use crate::description::create_module_error;
+use crate::lock_mutex;
+
+const COMPILE_CPU_TIME: Duration = Duration::from_secs(3);
+
+/// Compiles `source` in a new process, whose exit returns the compiler's memory.
+pub(crate) fn compile_script(source: &[u8]) -> Result<CompiledScript, CellError> {
+    /// Concurrent compilers could exceed the node's memory limit.
+    static COMPILER_LOCK: Mutex<()> = Mutex::new(());
+    let source = str::from_utf8(source).map_err(|error| {
+        create_module_error(format!(
+            "expected a Wasm binary, or JavaScript or TypeScript encoded as UTF-8 ({error})"
+        ))
+    })?;
+    let _guard = lock_mutex(&COMPILER_LOCK);
+    let task = Task::Compile { source: source.to_owned() };
+    let response = ScriptProcess::default().execute_task(task, COMPILE_CPU_TIME);
+    response.unwrap_or_else(|failure| {
+        Err(failure.into_error(|cause| create_module_error(format!("loading the script {cause}"))))
+    })
+}

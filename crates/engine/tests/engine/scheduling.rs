@@ -1,0 +1,104 @@
+//! Where runs execute, and what happens when code is missing or the workers are at capacity.
+
+use std::sync::mpsc::channel;
+
+use cellswarm_engine::testing::{EngineDriver, assert_error};
+use cellswarm_engine::{CellEngine, Limits};
+use cellswarm_examples::{FAULTY, KV};
+use cellswarm_types::{Engine, ErrorCode, Invocation, RunStatus};
+
+fn create_compiled_driver() -> EngineDriver {
+    let mut driver = EngineDriver::new(FAULTY);
+    driver.call_method("get", "").unwrap();
+    driver
+}
+
+#[test]
+fn only_runs_above_the_inline_budget_are_deferred() {
+    let mut driver = create_compiled_driver();
+    let invocation = driver.create_invocation("slow", r#"{"iterations":10}"#);
+    assert!(matches!(driver.engine.run_handler(invocation), RunStatus::Finished(_)));
+
+    let invocation = driver.create_invocation("slow", r#"{"iterations":10000000}"#);
+    assert!(matches!(driver.engine.run_handler(invocation.clone()), RunStatus::Deferred));
+    let (run_id, outcome) = driver.wait_for_outcome();
+    assert_eq!(run_id, invocation.run_id);
+    assert_eq!(outcome.result.as_ref().unwrap().reply, r#"{"value":1}"#);
+
+    let mut engine = CellEngine::new_deterministic(driver.registry.clone(), Limits::default());
+    assert!(
+        matches!(engine.run_handler(invocation), RunStatus::Finished(inline) if inline == outcome)
+    );
+}
+
+#[test]
+fn a_burst_of_expensive_runs_is_deferred_until_the_quota_refills() {
+    let mut driver = create_compiled_driver();
+    let cheap = driver.create_invocation("increment", "");
+    let expensive = driver.create_invocation("slow", r#"{"iterations":100000}"#);
+    let mut is_inline = |invocation: &Invocation, time| {
+        let status = driver.engine.run_handler(Invocation { time, ..invocation.clone() });
+        matches!(status, RunStatus::Finished(_))
+    };
+    let inline_count = (0..100).take_while(|_| is_inline(&expensive, 0)).count();
+    assert!((1..30).contains(&inline_count), "{inline_count} runs executed inline");
+    assert!(is_inline(&cheap, 0));
+    assert!(is_inline(&expensive, 100));
+}
+
+#[test]
+fn infinite_loops_do_not_delay_another_type() {
+    let mut driver = create_compiled_driver();
+    let spin = driver.create_invocation("spin", "");
+    let deferred_count = (0..100)
+        .take_while(|_| matches!(driver.engine.run_handler(spin.clone()), RunStatus::Deferred))
+        .count();
+    assert!(deferred_count < 100, "the queue is bounded");
+
+    driver.registry.install("kv", 1, KV.into());
+    let get = Invocation {
+        cell: "kv/a".parse().unwrap(),
+        ..driver.create_invocation("get", r#"{"key":"a"}"#)
+    };
+    assert!(matches!(driver.engine.run_handler(get.clone()), RunStatus::Deferred));
+    let earlier_count = (0..).take_while(|_| driver.wait_for_outcome().0 != get.run_id).count();
+    assert!(earlier_count < deferred_count / 2, "{earlier_count} loops finished first");
+}
+
+#[test]
+fn missing_code_is_reported_until_it_is_installed() {
+    let mut driver = create_compiled_driver();
+    let (sender, receiver) = channel();
+    driver
+        .registry
+        .set_missing_handler(move |name, number| sender.send((name.to_owned(), number)).unwrap());
+    let invocation = Invocation { min_deployment: 3, ..driver.create_invocation("get", "") };
+    assert!(matches!(driver.engine.run_handler(invocation.clone()), RunStatus::NotReady));
+    assert_eq!(receiver.try_recv(), Ok(("test".into(), 3)));
+
+    driver.registry.install("test", 4, FAULTY.into());
+    driver.registry.install("test", 2, KV.into());
+    assert_eq!(driver.run_invocation(invocation).deployment, 4);
+}
+
+#[test]
+fn unknown_mark_applies_only_without_a_minimum_deployment() {
+    let mut driver = create_compiled_driver();
+    driver.registry.mark_unknown("absent");
+    let invocation =
+        Invocation { cell: "absent/a".parse().unwrap(), ..driver.create_invocation("get", "") };
+    assert!(matches!(driver.engine.run_handler(invocation.clone()), RunStatus::NotReady));
+    let outcome = driver.run_invocation(Invocation { min_deployment: 0, ..invocation });
+    assert_error(outcome.result, ErrorCode::UnknownType, "absent");
+}
+
+#[test]
+fn least_recently_used_types_are_evicted() {
+    let mut driver = create_compiled_driver();
+    for index in 0..200 {
+        driver.registry.install(&format!("type-{index}"), 1, KV.into());
+        driver.call_method("get", "").unwrap();
+    }
+    assert_eq!(driver.registry.get_deployment("type-0"), None);
+    assert_eq!(driver.registry.get_deployment("type-199"), Some(1));
+}

@@ -1,0 +1,57 @@
+//! The child process that compiles and runs JavaScript and TypeScript cells. The node's side is
+//! `cellswarm_engine::script`.
+//!
+//! # Invariant
+//!
+//! Every task gets its own QuickJS runtime, so no data passes between runs through globals, module
+//! variables, prototypes or pending jobs.
+
+mod bindings;
+mod compile;
+mod exception;
+mod process_limits;
+mod sandbox;
+mod transpile;
+
+use std::io::{self, BufReader};
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+
+use cellswarm_engine::script::protocol::{Request, Task, read_frame, write_frame};
+
+use crate::process_limits::{apply_memory_limits, set_cpu_timer};
+use crate::sandbox::Sandbox;
+
+/// The TypeScript declarations of the cell API.
+pub const TYPE_DECLARATIONS: &str = include_str!("../cell.d.ts");
+
+/// Serves requests from the socket on standard input until the node closes it or exits.
+pub fn serve_requests() -> io::Result<()> {
+    // The node attributes an abort to the script. oxc panics when it cannot allocate.
+    std::panic::set_hook(Box::new(|_| std::process::abort()));
+    apply_memory_limits()?;
+    let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let mut reader = BufReader::new(&socket);
+    let prelude = compile::compile_prelude().map_err(io::Error::other)?;
+    loop {
+        // Created before the request and dropped after the response, so neither adds latency.
+        let sandbox = Sandbox::new(&prelude).map_err(io::Error::other)?;
+        let request: Request = match read_frame(&mut reader) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(()),
+            result => result?,
+        };
+        set_cpu_timer(Some(request.cpu_time_limit))?;
+        match request.task {
+            Task::Compile { source } => {
+                send_response(&socket, compile::compile_script(&source, &sandbox))
+            }
+            Task::Run(task) => send_response(&socket, sandbox.run_task(task)),
+        }?;
+    }
+}
+
+/// Disarms the timer first, so that the node cannot attribute its expiry to the next request.
+fn send_response(socket: &UnixStream, response: impl serde::Serialize) -> io::Result<()> {
+    set_cpu_timer(None)?;
+    write_frame(socket, &response)
+}

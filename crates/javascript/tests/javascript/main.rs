@@ -1,0 +1,21 @@
+//! Tests of JavaScript and TypeScript cells, through the engine and a real script process.
+
+mod api;
+mod deploy;
+mod limits;
+
+use cellswarm_engine::testing::EngineDriver;
+use cellswarm_engine::{ModuleDescription, inspect_module, script};
+use cellswarm_types::CellError;
+
+const WORKER_PROGRAM: &str = env!("CARGO_BIN_EXE_cellswarm-script-worker");
+
+fn inspect_script(source: impl AsRef<[u8]>) -> Result<ModuleDescription, CellError> {
+    script::set_worker_program(WORKER_PROGRAM);
+    inspect_module(source.as_ref())
+}
+
+fn create_driver(source: &str) -> EngineDriver {
+    inspect_script(source).unwrap();
+    EngineDriver::new(source)
+}
