@@ -57,3 +57,5 @@ interface Cell {
   /** Appends a line to the cell's log, as `console.log` does. */
   log(...values: unknown[]): void;
 }
+
+declare const console: Record<"log" | "debug" | "info" | "warn" | "error", Cell["log"]>;

@@ -8,6 +8,7 @@ mod context;
 mod demo;
 mod dev;
 mod members;
+mod new;
 mod status;
 mod tail;
 
@@ -17,6 +18,8 @@ pub enum Command {
     Demo(demo::Arguments),
     /// Run a local cluster in the foreground
     Dev(dev::Arguments),
+    /// Create the project of a new cell type
+    New(new::Arguments),
     /// Measure throughput and latency under open-loop load, and verify every answer
     Bench(bench::Arguments),
     /// Send one message to a cell, with safe retries
@@ -33,6 +36,9 @@ pub enum Command {
     Context(context::Arguments),
     /// Print a shell completion script
     Completions(completions::Arguments),
+    /// Run JavaScript cells for the node that started this process
+    #[command(name = cellswarm_engine::script::protocol::WORKER_SUBCOMMAND, hide = true)]
+    ScriptWorker,
 }
 
 impl Command {
@@ -40,6 +46,7 @@ impl Command {
         match self {
             Self::Demo(arguments) => demo::run(arguments).await,
             Self::Dev(arguments) => dev::run(arguments).await,
+            Self::New(arguments) => new::run(arguments),
             Self::Bench(arguments) => bench::run(arguments).await,
             Self::Call(arguments) => call::run(arguments).await,
             Self::Tail(arguments) => tail::run(arguments).await,
@@ -48,6 +55,7 @@ impl Command {
             Self::Members(arguments) => members::run(arguments).await,
             Self::Context(arguments) => context::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),
+            Self::ScriptWorker => Ok(cellswarm_javascript::serve_requests()?),
         }
     }
 }

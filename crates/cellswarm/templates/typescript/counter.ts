@@ -1,0 +1,16 @@
+function getTotal(cell: Cell): number {
+  return cell.state.get<number>("total") ?? 0;
+}
+
+export const readOnly = ["getTotal"];
+
+export default {
+  add(cell: Cell, { amount }: { amount: number }) {
+    if (!Number.isInteger(amount)) throw new Error(`amount must be an integer, got ${amount}`);
+    const total = getTotal(cell) + amount;
+    cell.state.put("total", total);
+    cell.emit("changed", total);
+    return total;
+  },
+  getTotal,
+};
