@@ -35,7 +35,7 @@ simulator, on an 8-core x86-64 VM shared with other builds.
 
 | Nodes | 30 | 300 | 1,000 |
 | --- | --- | --- | --- |
-| 3, 25 or 84 failures `Down` everywhere, median / worst | 1.8 / 1.95 s | 2.05 / 2.35 s | not measured with five rounds |
+| 3, 25 or 84 failures `Down` everywhere, median / worst | 1.8 / 1.95 s | 2.05 / 2.35 s | 2.2 to 2.3 s (only 4 trials: seeds 10 to 13, 6 s after the join) |
 | Idle traffic sent per node | 0.60 kB/s | 0.60 kB/s | 0.60 kB/s |
 | Idle CPU per node | 5 µs/s | 7 µs/s | 21 µs/s |
 | False suspicions in 300 idle seconds | 0 | 0 | 0 |
