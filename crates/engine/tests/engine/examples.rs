@@ -2,13 +2,14 @@
 
 use cellswarm_engine::inspect_module;
 use cellswarm_engine::testing::{EngineDriver, assert_error};
-use cellswarm_examples::{BLOB, EXAMPLE_TYPES, KV};
 use cellswarm_host::limits::DEFAULT_MAX_STATE_BYTES;
 use cellswarm_types::ErrorCode;
 
+use crate::load_example;
+
 #[test]
 fn kv_declares_only_get_as_read_only() {
-    let methods = inspect_module(KV).unwrap().methods;
+    let methods = inspect_module(&load_example("kv")).unwrap().methods;
     let names: Vec<_> = methods.iter().map(|method| method.name.as_str()).collect();
     assert_eq!(names, ["add", "append", "cas", "delete", "get", "put"]);
     assert!(methods.iter().all(|method| method.is_read_only == (method.name == "get")));
@@ -16,7 +17,7 @@ fn kv_declares_only_get_as_read_only() {
 
 #[test]
 fn kv_returns_the_documented_replies() {
-    let mut driver = EngineDriver::new(KV);
+    let mut driver = EngineDriver::new(load_example("kv"));
     for (method, payload, expected_reply) in [
         ("get", r#"{"key":"a"}"#, r#"{"value":null}"#),
         ("add", r#"{"key":"a","amount":5}"#, r#"{"value":5}"#),
@@ -36,7 +37,7 @@ fn kv_returns_the_documented_replies() {
 
 #[test]
 fn kv_rejects_invalid_calls() {
-    let mut driver = EngineDriver::new(KV);
+    let mut driver = EngineDriver::new(load_example("kv"));
     assert_error(driver.call_method("add", r#"{"key":"a"}"#), ErrorCode::HandlerError, "`amount`");
     assert_error(driver.call_method("put", "{"), ErrorCode::HandlerError, "invalid payload");
     assert_error(driver.call_method("pop", "{}"), ErrorCode::UnknownMethod, "\"pop\"");
@@ -55,7 +56,7 @@ fn kv_handles_values_at_the_state_limit() {
         (format!("[{digits}1]"), format!("[{digits}1.0]")),
         (format!("{{{}}}", fields.join(",")), format!("{{ {}}}", fields.join(","))),
     ] {
-        let mut driver = EngineDriver::new(KV);
+        let mut driver = EngineDriver::new(load_example("kv"));
         driver.call_method("put", &format!(r#"{{"key":"a","value":{value}}}"#)).unwrap();
         let reply = driver.call_method("get", r#"{"key":"a"}"#).unwrap();
         assert!(reply == format!(r#"{{"value":{value}}}"#));
@@ -66,7 +67,7 @@ fn kv_handles_values_at_the_state_limit() {
 
 #[test]
 fn blob_edit_changes_only_its_range() {
-    let mut driver = EngineDriver::new(BLOB);
+    let mut driver = EngineDriver::new(load_example("blob"));
     driver.call_method("fill", r#"{"key_count":1,"value_bytes":65536,"seed":1}"#).unwrap();
     let before = driver.state.get(b"v\0\0").unwrap().clone();
     let reply = driver.call_method("edit", r#"{"offset":1000,"length":16}"#).unwrap();
@@ -79,7 +80,7 @@ fn blob_edit_changes_only_its_range() {
 #[test]
 fn blob_checksum_depends_on_the_seed_and_not_on_the_layout() {
     let compute_checksum = |key_count: usize, seed: u64| {
-        let mut driver = EngineDriver::new(BLOB);
+        let mut driver = EngineDriver::new(load_example("blob"));
         let payload = format!(r#"{{"key_count":{key_count},"value_bytes":{}}}"#, 65536 / key_count);
         driver.call_method("fill", &payload).unwrap();
         driver.call_method("rewrite", &format!(r#"{{"seed":{seed}}}"#)).unwrap();
@@ -89,18 +90,14 @@ fn blob_checksum_depends_on_the_seed_and_not_on_the_layout() {
     assert_ne!(compute_checksum(1, 7), compute_checksum(1, 8));
 }
 
-fn create_example_driver(type_name: &str) -> EngineDriver {
-    EngineDriver::new(EXAMPLE_TYPES.iter().find(|(name, _)| *name == type_name).unwrap().1)
-}
-
 #[test]
 fn high_ph_reading_starts_a_timed_dose() {
-    let mut bed = create_example_driver("grow-bed");
+    let mut bed = EngineDriver::new(load_example("grow-bed"));
     let mut effects = bed.run_method("record_ph", "7.5").result.unwrap();
     for expected_destination in ["dosing-controller/cell", "pump/cell"] {
         let send = effects.sends.pop().unwrap();
         assert_eq!(send.destination.as_str(), expected_destination);
-        let mut driver = create_example_driver(send.destination.type_name());
+        let mut driver = EngineDriver::new(load_example(send.destination.type_name()));
         let payload = str::from_utf8(&send.payload).unwrap();
         effects = driver.run_method(&send.method, payload).result.unwrap();
     }
@@ -112,7 +109,7 @@ fn high_ph_reading_starts_a_timed_dose() {
 
 #[test]
 fn climate_zone_reads_the_time_and_sets_a_periodic_timer() {
-    let mut zone = create_example_driver("climate-zone");
+    let mut zone = EngineDriver::new(load_example("climate-zone"));
     let effects = zone.run_method("record_temperature", "21.5").result.unwrap();
     assert!(effects.has_read_time);
     assert!(str::from_utf8(&effects.reply).unwrap().contains(r#""reading_time_ms":1000"#));

@@ -2,15 +2,14 @@
 
 use cellswarm_engine::Limits;
 use cellswarm_engine::testing::{EngineDriver, assert_error};
-use cellswarm_examples::FAULTY;
 use cellswarm_types::ErrorCode::{HandlerError, HandlerTrapped, StateTooLarge};
 
-use crate::create_module;
+use crate::{create_module, load_example};
 
 #[test]
 fn failed_runs_change_nothing_and_later_runs_succeed() {
     let limits = Limits { max_fuel: 100_000_000, ..Limits::default() };
-    let mut driver = EngineDriver::with_limits(FAULTY, limits);
+    let mut driver = EngineDriver::with_limits(load_example("faulty"), limits);
     driver.call_method("increment", "").unwrap();
     for (method, code, expected_text) in [
         ("spin", HandlerTrapped, "fuel limit of 100000000;"),

@@ -15,3 +15,10 @@ fn create_module(fields: &str) -> Vec<u8> {
     ))
     .unwrap()
 }
+
+/// Reads a module from `$CELLSWARM_EXAMPLE_MODULES`, or else from the committed ones.
+fn load_example(type_name: &str) -> Vec<u8> {
+    let directory =
+        std::env::var("CELLSWARM_EXAMPLE_MODULES").unwrap_or("../examples/modules".into());
+    std::fs::read(format!("{directory}/{}.wasm", type_name.replace('-', "_"))).unwrap()
+}

@@ -4,11 +4,12 @@ use std::sync::mpsc::channel;
 
 use cellswarm_engine::testing::{EngineDriver, assert_error};
 use cellswarm_engine::{CellEngine, Limits};
-use cellswarm_examples::{FAULTY, KV};
 use cellswarm_types::{Engine, ErrorCode, Invocation, RunStatus};
 
+use crate::load_example;
+
 fn create_compiled_driver() -> EngineDriver {
-    let mut driver = EngineDriver::new(FAULTY);
+    let mut driver = EngineDriver::new(load_example("faulty"));
     driver.call_method("get", "").unwrap();
     driver
 }
@@ -55,7 +56,7 @@ fn infinite_loops_do_not_delay_another_type() {
         .count();
     assert!(deferred_count < 100, "the queue is bounded");
 
-    driver.registry.install("kv", 1, KV.into());
+    driver.registry.install("kv", 1, load_example("kv").into());
     let get = Invocation {
         cell: "kv/a".parse().unwrap(),
         ..driver.create_invocation("get", r#"{"key":"a"}"#)
@@ -76,8 +77,8 @@ fn missing_code_is_reported_until_it_is_installed() {
     assert!(matches!(driver.engine.run_handler(invocation.clone()), RunStatus::NotReady));
     assert_eq!(receiver.try_recv(), Ok(("test".into(), 3)));
 
-    driver.registry.install("test", 4, FAULTY.into());
-    driver.registry.install("test", 2, KV.into());
+    driver.registry.install("test", 4, load_example("faulty").into());
+    driver.registry.install("test", 2, load_example("kv").into());
     assert_eq!(driver.run_invocation(invocation).deployment, 4);
 }
 
@@ -96,7 +97,7 @@ fn unknown_mark_applies_only_without_a_minimum_deployment() {
 fn least_recently_used_types_are_evicted() {
     let mut driver = create_compiled_driver();
     for index in 0..200 {
-        driver.registry.install(&format!("type-{index}"), 1, KV.into());
+        driver.registry.install(&format!("type-{index}"), 1, load_example("kv").into());
         driver.call_method("get", "").unwrap();
     }
     assert_eq!(driver.registry.get_deployment("type-0"), None);

@@ -2,15 +2,14 @@
 
 use cellswarm_engine::testing::assert_error;
 use cellswarm_engine::{MAX_MODULE_BYTES, inspect_module};
-use cellswarm_examples::KV;
 use cellswarm_types::ErrorCode::{InvalidRequest, TooLarge};
 
-use crate::create_module;
+use crate::{create_module, load_example};
 
 #[test]
 fn rejects_invalid_modules_with_the_cause() {
     for (module, expected_text) in [
-        (KV[..KV.len() / 2].to_vec(), "invalid module"),
+        (load_example("kv")[..50_000].to_vec(), "invalid module"),
         (wat::parse_str("(module)").unwrap(), "\"memory\""),
         (wat::parse_str(r#"(module (memory (export "memory") 100))"#).unwrap(), "6553600 bytes"),
         (create_module(""), "0 methods"),
@@ -26,5 +25,9 @@ fn rejects_invalid_modules_with_the_cause() {
     ] {
         assert_error(inspect_module(&module), InvalidRequest, expected_text);
     }
-    assert_error(inspect_module(&[KV, &vec![0; MAX_MODULE_BYTES]].concat()), TooLarge, "1048576");
+    assert_error(
+        inspect_module(&[load_example("kv"), vec![0; MAX_MODULE_BYTES]].concat()),
+        TooLarge,
+        "1048576",
+    );
 }

@@ -1,0 +1,47 @@
+//! [`TestCell`] has the transaction semantics of a node.
+
+use cellswarm_sdk::testing::{ErrorCode, TestCell};
+use cellswarm_sdk::{Cell, NoPayload, Raw, Result, export_cell, json};
+
+fn store(cell: &mut Cell, Raw(bytes): Raw<&[u8]>) -> Result<usize> {
+    cell.log("storing");
+    cell.emit("stored", &Raw(bytes));
+    cell.put("value", &Raw(bytes));
+    assert!(!bytes.is_empty(), "the payload is empty");
+    Ok(bytes.len())
+}
+
+fn get(cell: &Cell, _: NoPayload) -> Result<Option<u32>> {
+    cell.get("value")
+}
+
+fn double_value(cell: &mut Cell, _source_deployment: u32) -> Result {
+    cell.put("value", &get(cell, NoPayload)?.map(|value| 2 * value));
+    Ok(())
+}
+
+export_cell! { methods: [store], read_only: [get], migrate: double_value }
+
+#[test]
+fn failed_calls_keep_only_their_log_lines() {
+    let mut cell = TestCell::new(CELL_TYPE, "test/cell");
+    assert_eq!(cell.call("store", &Raw("ON")), Ok(json!(2)));
+    let error = cell.call("store", &NoPayload).unwrap_err();
+    assert_eq!(error.to_string(), "handler_trapped: the handler panicked: the payload is empty");
+    let error = cell.call("store", &Raw(vec![0; 300 << 10])).unwrap_err();
+    assert_eq!(error.code, ErrorCode::HandlerError);
+    assert_eq!(cell.call("load", &NoPayload).unwrap_err().code, ErrorCode::UnknownMethod);
+
+    assert_eq!(cell.get_state("value"), Some(json!("ON")));
+    assert_eq!((cell.take_events().len(), cell.take_log_lines().len()), (1, 3));
+}
+
+#[test]
+fn read_after_an_upgrade_sees_migrated_state_without_storing_it() {
+    let mut cell = TestCell::new(CELL_TYPE, "test/cell");
+    cell.put_state("value", &21);
+    assert_eq!(cell.call("get", &NoPayload), Ok(json!(21)));
+    cell.upgrade_type(CELL_TYPE);
+    assert_eq!(cell.call("get", &NoPayload), Ok(json!(42)));
+    assert_eq!(cell.get_state("value"), Some(json!(21)));
+}
