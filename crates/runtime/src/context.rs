@@ -21,7 +21,8 @@ pub(crate) struct Context<E> {
     pub engine: E,
     pub transport: Transport,
     pub membership: Membership,
-    /// False until the member table has been loaded from disk or synchronized with a peer.
+    /// False until the member table has been loaded from disk, has equalled a peer's, or has as
+    /// many members as the genesis record.
     pub has_member_table: bool,
     pub disk: DiskQueue,
     pub overload: OverloadDetector,
@@ -29,7 +30,8 @@ pub(crate) struct Context<E> {
 }
 
 impl<E> Context<E> {
-    /// A message that the transport refuses counts as lost, and its sender retransmits it.
+    /// A message that the transport refuses counts as lost, and its sender retransmits it. A new
+    /// member is reachable at once, before the member table is next published.
     pub fn send_to_peer(
         &mut self,
         peer: ReplicaId,

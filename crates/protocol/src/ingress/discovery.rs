@@ -117,10 +117,16 @@ impl Ingress {
         let Some(pending) = self.pending.get_mut(&counter) else { return };
         pending.stage = Stage::Routing;
         let Request { cell: name, operation, .. } = &pending.submission.request;
+        let has_too_few_members = || {
+            let target = context.environment.select_replicas(name.id());
+            (1..context.settings.replica_count).contains(&target.len())
+        };
         let error = match result.and_then(|response| response.decode_body()) {
             Ok(Some(config)) => return self.install_first_config(context, replicas, counter, config),
             // An error would claim that this write has no effect, so it waits for the other copies.
             _ if pending.open_copy_count > 0 && (operation.needs_message_id() || operation.creates_cell()) => return,
+            // The member table is still unknown, or has grown since the lookup was sent.
+            Ok(None) if operation.creates_cell() && !has_too_few_members() => return,
             Ok(None) if operation.creates_cell() => ErrorCode::Unavailable.with_message(format!(
                 "cell {name} cannot be created: the swarm has fewer than {} members; add nodes",
                 context.settings.replica_count

@@ -38,7 +38,9 @@ impl<E: Engine> Runtime<E> {
         }
         let Context { local, membership, has_member_table, events, .. } = &mut self.context;
         let next_time = membership.advance(local.now);
-        *has_member_table = *has_member_table || membership.has_synchronized();
+        let first_member_count = self.genesis.record.as_ref().map(|genesis| genesis.members.len());
+        *has_member_table |= membership.has_synchronized()
+            || first_member_count.is_some_and(|count| self.gossip.member_count as usize >= count);
         if let Some(error) = membership.get_fatal_error() {
             local.stop_reason.get_or_insert_with(|| StopReason::Membership(error.clone()));
         }
