@@ -26,6 +26,8 @@ pub const TYPE_DEPLOYMENTS: &str = "/v1/types/{type}/deployments";
 pub const TYPE_ROLLBACK: &str = "/v1/types/{type}/rollback";
 /// `GET` returns [`crate::MemberList`].
 pub const MEMBERS: &str = "/v1/members";
+/// `PUT` with [`crate::ModeSetting`] returns the same.
+pub const MEMBER_MODE: &str = "/v1/members/{name}/mode";
 /// `POST` with [`crate::InitRequest`] returns [`crate::InitResponse`]. Its bearer token is derived
 /// from the swarm key.
 pub const INIT: &str = "/v1/init";

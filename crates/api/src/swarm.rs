@@ -17,7 +17,7 @@ pub struct MemberList {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct MemberInfo {
     pub name: String,
-    /// The gossiped state, for example `alive` or `down`.
+    /// `alive`, `draining`, `decommissioning`, `down`, or `evicted` after the grace period.
     pub status: String,
     pub power: String,
     pub rack: String,
@@ -27,6 +27,21 @@ pub struct MemberInfo {
     pub address: String,
     /// The `IP:PORT` of the member's HTTP API.
     pub http_address: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum MemberMode {
+    Active,
+    /// Keeps its replicas but hosts no cell, until it restarts.
+    Draining,
+    /// Moves its replicas to other members.
+    Decommissioning,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ModeSetting {
+    pub mode: MemberMode,
 }
 
 /// Until `node_count` members are alive, the node answers 503 and changes nothing.

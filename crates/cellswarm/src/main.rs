@@ -22,9 +22,16 @@ struct CommandLine {
     command: commands::Command,
 }
 
-#[tokio::main(flavor = "current_thread")]
-async fn main() -> ExitCode {
-    match CommandLine::parse().command.run().await {
+fn run_command(command: commands::Command) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(command.run());
+    // Dropping the runtime would wait for threads that are blocked on a hung disk.
+    runtime.shutdown_background();
+    result
+}
+
+fn main() -> ExitCode {
+    match run_command(CommandLine::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<output::StdoutClosed>() => ExitCode::SUCCESS,
         Err(error) => {

@@ -46,6 +46,7 @@ define_error_codes! {
     Conflict = ("conflict", 409),
     NotFound = ("not_found", 404),
     OutboxFull = ("outbox_full", 422),
+    MethodNotAllowed = ("method_not_allowed", 405),
 }
 
 impl ErrorCode {

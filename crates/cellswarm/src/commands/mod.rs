@@ -6,11 +6,18 @@ mod cell;
 mod completions;
 mod context;
 mod demo;
+mod deploy;
+mod deployment;
 mod dev;
+mod init;
+mod key;
+mod keygen;
 mod members;
 mod new;
+mod node;
 mod status;
 mod tail;
+mod token;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -22,6 +29,16 @@ pub enum Command {
     New(new::Arguments),
     /// Measure throughput and latency under open-loop load, and verify every answer
     Bench(bench::Arguments),
+    /// Run one node
+    Node(node::Arguments),
+    /// Create a swarm key
+    Keygen(keygen::Arguments),
+    /// Form a new swarm from running nodes, and print an admin token
+    Init(init::Arguments),
+    /// Deploy or upgrade a cell type
+    Deploy(deploy::Arguments),
+    /// List or roll back deployments
+    Deployment(deployment::Arguments),
     /// Send one message to a cell, with safe retries
     Call(call::Arguments),
     /// Follow a cell's events and log lines
@@ -32,6 +49,10 @@ pub enum Command {
     Status(status::Arguments),
     /// List the nodes
     Members(members::Arguments),
+    /// Create, list or revoke API tokens
+    Token(token::Arguments),
+    /// Rotate the swarm key, or export its CA certificate
+    Key(key::Arguments),
     /// Store the URLs and token of each swarm under a name
     Context(context::Arguments),
     /// Print a shell completion script
@@ -48,11 +69,18 @@ impl Command {
             Self::Dev(arguments) => dev::run(arguments).await,
             Self::New(arguments) => new::run(arguments),
             Self::Bench(arguments) => bench::run(arguments).await,
+            Self::Node(arguments) => node::run(arguments).await,
+            Self::Keygen(arguments) => keygen::run(arguments),
+            Self::Init(arguments) => init::run(arguments).await,
+            Self::Deploy(arguments) => deploy::run(arguments).await,
+            Self::Deployment(arguments) => deployment::run(arguments).await,
             Self::Call(arguments) => call::run(arguments).await,
             Self::Tail(arguments) => tail::run(arguments).await,
             Self::Cell(arguments) => cell::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
             Self::Members(arguments) => members::run(arguments).await,
+            Self::Token(arguments) => token::run(arguments).await,
+            Self::Key(arguments) => key::run(arguments).await,
             Self::Context(arguments) => context::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),
             Self::ScriptWorker => Ok(cellswarm_javascript::serve_requests()?),

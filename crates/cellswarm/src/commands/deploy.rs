@@ -1,0 +1,45 @@
+//! `cellswarm deploy`: deploys or upgrades a cell type.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use cellswarm_engine::MAX_MODULE_BYTES;
+
+use super::deployment::format_deployments;
+use crate::connection::ConnectionArguments;
+use crate::output::OutputArguments;
+
+#[derive(clap::Args)]
+#[command(mut_arg("timeout", |timeout| timeout.default_value("60")))]
+pub struct Arguments {
+    /// WebAssembly module, or JavaScript or TypeScript source
+    file: PathBuf,
+    /// Name of the cell type
+    #[arg(long = "type", value_name = "TYPE")]
+    type_name: String,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let describe_failure = || format!("cannot deploy {}", arguments.file.display());
+    let module = read_module(&arguments.file).with_context(describe_failure)?;
+    let client = arguments.connection.create_client()?;
+    let deployment =
+        client.deploy_type(&arguments.type_name, module).await.with_context(describe_failure)?;
+    arguments.output.print_result(&deployment, |deployment| format_deployments([deployment]))
+}
+
+fn read_module(path: &Path) -> Result<Vec<u8>> {
+    let mut module = Vec::new();
+    File::open(path)?.take(MAX_MODULE_BYTES as u64 + 1).read_to_end(&mut module)?;
+    ensure!(
+        module.len() <= MAX_MODULE_BYTES,
+        "it exceeds the limit of {MAX_MODULE_BYTES} bytes; build it with --release and strip it"
+    );
+    Ok(module)
+}

@@ -1,0 +1,91 @@
+//! `cellswarm deployment`: lists and rolls back deployments.
+
+use anyhow::{Context, Result};
+use cellswarm_api::paths::{self, format_path};
+use cellswarm_api::{DeploymentInfo, DeploymentList, RollbackRequest};
+use cellswarm_client::{Client, Method};
+
+use crate::connection::ConnectionArguments;
+use crate::output::{OutputArguments, format_table};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// List the current deployment of each type
+    List {
+        /// List the history of this type instead
+        #[arg(long = "type", value_name = "TYPE")]
+        type_name: Option<String>,
+    },
+    /// Deploy an earlier module again. The cells' state is not rolled back
+    Rollback {
+        /// Name of the cell type
+        #[arg(long = "type", value_name = "TYPE")]
+        type_name: String,
+        /// Number of the deployment to restore [default: the previous one]
+        #[arg(long, value_name = "NUMBER")]
+        to: Option<u32>,
+    },
+}
+
+pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<()> {
+    let client = connection.create_client()?;
+    match action {
+        Action::List { type_name } => {
+            let list = match type_name {
+                Some(type_name) => fetch_history(&client, &type_name).await?,
+                None => DeploymentList { deployments: client.list_types().await?.types },
+            };
+            output.print_result(&list, |list| format_deployments(&list.deployments))
+        }
+        Action::Rollback { type_name, to } => {
+            let deployment = roll_back_type(&client, &type_name, to).await?;
+            output.print_result(&deployment, |deployment| format_deployments([deployment]))
+        }
+    }
+}
+
+async fn fetch_history(client: &Client, type_name: &str) -> Result<DeploymentList> {
+    Ok(client.get_json(&format_path(paths::TYPE_DEPLOYMENTS, &[type_name])).await?)
+}
+
+/// The request names an absolute number, so that a retry cannot roll back twice.
+async fn roll_back_type(
+    client: &Client,
+    type_name: &str,
+    number: Option<u32>,
+) -> Result<DeploymentInfo> {
+    let history = fetch_history(client, type_name).await?.deployments;
+    let previous_number = history.iter().nth_back(1).map(|previous| previous.deployment);
+    let deployment = number.or(previous_number).with_context(|| {
+        format!(
+            "type \"{type_name}\" has no earlier deployment; use `cellswarm deploy` to replace it"
+        )
+    })?;
+    let path = format_path(paths::TYPE_ROLLBACK, &[type_name]);
+    Ok(client.send_json(Method::POST, &path, &RollbackRequest { deployment }).await?)
+}
+
+pub fn format_deployments<'a>(deployments: impl IntoIterator<Item = &'a DeploymentInfo>) -> String {
+    let rows = deployments.into_iter().map(|info| {
+        let origin = info.rollback_of.map(|number| format!(" (restores {number})"));
+        let methods: Vec<_> = info.methods.iter().map(|method| method.name.as_str()).collect();
+        [
+            info.type_name.clone(),
+            format!("{}{}", info.deployment, origin.unwrap_or_default()),
+            format!("{:.12}", info.module_hash),
+            info.module_bytes.to_string(),
+            methods.join(","),
+        ]
+    });
+    format_table(["TYPE", "DEPLOYMENT", "MODULE", "BYTES", "METHODS"], rows)
+}

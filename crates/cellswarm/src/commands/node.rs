@@ -1,0 +1,13 @@
+//! `cellswarm node`: runs one node until SIGINT or SIGTERM.
+
+use anyhow::Result;
+pub use cellswarm_server::NodeSettings as Arguments;
+use cellswarm_server::run_node;
+
+use crate::signals::wait_for_termination;
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    // The flags follow the names of the program and the command.
+    let settings = arguments.merge_config_file(std::env::args_os().skip(2))?;
+    run_node(settings, wait_for_termination()).await
+}

@@ -1,0 +1,138 @@
+//! Brings this node's copy of the catalog up to date.
+//!
+//! # Invariant
+//!
+//! The load on the catalog cell's host does not grow with the swarm or with the request rate. A
+//! node has one quorum read in flight, which returns only the revision, and spaces its reads in
+//! proportion to the member count. The entries come from peers; the cell is the fallback.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellswarm_types::{CellError, Priority, ReplicaId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Mutex, Notify, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::snapshot::REVISION_KEY;
+use super::{Catalog, CatalogEntries};
+use crate::{Control, Deadline, PeerService, ServiceId};
+
+/// Limits the whole swarm to 500 quorum reads a second.
+const MIN_READ_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(2);
+/// Unrequested reads find a change whose node crashed between the commit and the announcement.
+const IDLE_READ_INTERVAL_PER_MEMBER: Duration = Duration::from_secs(10);
+const READ_TIMEOUT: Duration = Duration::from_secs(4);
+const PEER_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+const PEER_FETCH_ATTEMPTS: usize = 2;
+/// Lets the announcement, which is much smaller than the catalog, arrive first.
+const GOSSIP_REACTION_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(super) struct RefreshState {
+    requests: Notify,
+    last_read: watch::Sender<Option<CompletedRead>>,
+    /// Locked during a fetch, so that concurrent callers transfer the catalog once.
+    fetch_lock: Mutex<()>,
+}
+
+#[derive(Clone, Copy)]
+struct CompletedRead {
+    start_time: Instant,
+    has_succeeded: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct FetchCatalog {
+    min_revision: u64,
+}
+
+impl PeerService for FetchCatalog {
+    const ID: ServiceId = ServiceId::FetchCatalog;
+    type Reply = Option<CatalogEntries>;
+}
+
+impl Control {
+    /// Returns a catalog with every change that was committed before this call.
+    pub async fn refresh_catalog(&self, deadline: Deadline) -> Result<Arc<Catalog>, CellError> {
+        self.get_genesis()?;
+        let request_time = Instant::now();
+        let is_fresh = |read: CompletedRead| read.has_succeeded && read.start_time > request_time;
+        let mut last_read = self.catalog.refresh.last_read.subscribe();
+        while !last_read.borrow_and_update().is_some_and(is_fresh) {
+            self.catalog.refresh.requests.notify_one();
+            let activity =
+                "reading the catalog of tokens and types from a majority of its replicas";
+            deadline.run(activity, last_read.changed()).await?.expect("self owns the sender");
+        }
+        Ok(self.get_catalog())
+    }
+
+    pub(super) async fn serve_refresh_requests(self: Arc<Self>) {
+        let state = &self.catalog.refresh;
+        let count_members = || self.get_members().len().max(1) as u32;
+        loop {
+            let idle_interval = IDLE_READ_INTERVAL_PER_MEMBER * count_members();
+            let idle_interval = idle_interval.mul_f64(rand::random_range(0.0..2.0));
+            _ = timeout(idle_interval, state.requests.notified()).await;
+            let start_time = Instant::now();
+            let has_succeeded = self.read_latest_catalog().await.is_ok();
+            state.last_read.send_replace(Some(CompletedRead { start_time, has_succeeded }));
+            sleep_until(start_time + MIN_READ_INTERVAL_PER_MEMBER * count_members()).await;
+        }
+    }
+
+    async fn read_latest_catalog(&self) -> Result<(), CellError> {
+        let deadline = Deadline::after(READ_TIMEOUT);
+        let (entries, _) = self.read_catalog_cell(REVISION_KEY, deadline).await?;
+        self.fetch_catalog(entries.get_revision()).await
+    }
+
+    pub(super) async fn follow_gossiped_revision(self: Arc<Self>) {
+        let mut gossiped = self.node.watch_catalog_version();
+        while gossiped.wait_for(|&revision| revision > self.get_catalog().revision).await.is_ok() {
+            sleep(GOSSIP_REACTION_DELAY).await;
+            let revision = *gossiped.borrow();
+            let result = self.fetch_catalog(revision).await;
+            if self.get_catalog().revision < revision {
+                tracing::debug!(revision, ?result, "cannot fetch the gossiped catalog revision");
+                sleep(PEER_FETCH_TIMEOUT).await;
+            }
+        }
+    }
+
+    /// Adopts a peer's copy of at least `min_revision`, or else the cell's current entries.
+    pub(super) async fn fetch_catalog(&self, min_revision: u64) -> Result<(), CellError> {
+        let is_current = || self.get_catalog().revision >= min_revision;
+        if is_current() {
+            return Ok(());
+        }
+        let _guard = self.catalog.refresh.fetch_lock.lock().await;
+        let mut peers = self.sample_live_peers(PEER_FETCH_ATTEMPTS);
+        while !is_current() {
+            let Some(peer) = peers.pop() else {
+                self.adopt_catalog(
+                    self.read_catalog_cell("", Deadline::after(READ_TIMEOUT)).await?.0,
+                );
+                break;
+            };
+            let request = FetchCatalog { min_revision };
+            let deadline = Deadline::after(PEER_FETCH_TIMEOUT);
+            if let Ok(Some(entries)) =
+                self.call_service(peer, &request, Priority::Live, deadline).await
+            {
+                self.adopt_catalog(entries);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn handle_catalog_fetch(
+        self: Arc<Self>,
+        _caller: ReplicaId,
+        request: FetchCatalog,
+    ) -> Result<Option<CatalogEntries>, CellError> {
+        let catalog = self.get_catalog();
+        Ok((catalog.revision >= request.min_revision).then(|| catalog.entries.clone()))
+    }
+}

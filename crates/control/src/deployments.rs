@@ -1,0 +1,190 @@
+//! Deploys, lists and rolls back cell types.
+//!
+//! # Invariant
+//!
+//! A deployment is committed only after its module is durable, and a type's deployment numbers only
+//! rise. A cell refuses code below the number that last wrote it, so a rollback is a new deployment.
+
+use bytes::Bytes;
+use cellswarm_api::{DeploymentInfo, MethodInfo};
+use cellswarm_types::{CellError, DeploymentNumber, ErrorCode, validate_identifier};
+use tokio::sync::Mutex;
+
+use crate::{CatalogEntries, Control, Deadline};
+
+pub(crate) const DEPLOYMENT_PREFIX: &str = "deployment/";
+const MAX_RETAINED_DEPLOYMENTS: usize = 10;
+
+/// Validation compiles the module. One at a time bounds its memory.
+static VALIDATION_LOCK: Mutex<()> = Mutex::const_new(());
+
+/// The number is zero-padded, so that key order is deployment order.
+fn format_deployment_key(deployment: &DeploymentInfo) -> String {
+    format!("{DEPLOYMENT_PREFIX}{}/{:010}", deployment.type_name, deployment.deployment)
+}
+
+fn read_history(entries: &CatalogEntries, type_name: &str) -> Vec<DeploymentInfo> {
+    let prefix = format!("{DEPLOYMENT_PREFIX}{type_name}/");
+    entries.scan_prefix(&prefix).map(|(_, deployment)| deployment).collect()
+}
+
+/// Appends `candidate` with the next number, or with its own if that is higher. If its module is
+/// already current, changes nothing, which makes a retry safe.
+fn append_deployment(
+    entries: &mut CatalogEntries,
+    mut candidate: DeploymentInfo,
+) -> DeploymentInfo {
+    let history = read_history(entries, &candidate.type_name);
+    if let Some(current) =
+        history.last().filter(|current| current.deployment >= candidate.deployment)
+    {
+        if current.module_hash == candidate.module_hash {
+            return current.clone();
+        }
+        candidate.deployment = current.deployment + 1;
+    }
+    for expired in history.iter().rev().skip(MAX_RETAINED_DEPLOYMENTS - 1) {
+        entries.remove(&format_deployment_key(expired));
+    }
+    entries.insert(&format_deployment_key(&candidate), &candidate);
+    candidate
+}
+
+async fn validate_module(module: Bytes) -> Result<Vec<MethodInfo>, CellError> {
+    let guard = VALIDATION_LOCK.lock().await;
+    let inspection = tokio::task::spawn_blocking(move || {
+        let _guard = guard;
+        cellswarm_engine::inspect_module(&module)
+    });
+    let description = inspection.await.map_err(|error| {
+        ErrorCode::Unavailable
+            .with_message(format!("validation of the module did not finish: {error}"))
+    })??;
+    let methods = description.methods.into_iter();
+    Ok(methods
+        .map(|method| MethodInfo { name: method.name, is_read_only: method.is_read_only })
+        .collect())
+}
+
+impl Control {
+    /// Makes `module` the code of `type_name`, with a deployment number of at least `min_deployment`.
+    pub async fn deploy_module(
+        &self,
+        type_name: &str,
+        module: Bytes,
+        min_deployment: DeploymentNumber,
+        deadline: Deadline,
+    ) -> Result<DeploymentInfo, CellError> {
+        validate_identifier("type name", type_name)?;
+        let methods =
+            deadline.run("validating the module", validate_module(module.clone())).await??;
+        let id = self.store_module(module.clone(), deadline).await?;
+        let candidate = DeploymentInfo {
+            type_name: type_name.to_owned(),
+            deployment: min_deployment.max(1),
+            module_hash: id.format_hash(),
+            module_bytes: id.byte_count,
+            methods,
+            rollback_of: None,
+        };
+        self.activate_deployment(candidate, module, deadline).await
+    }
+
+    /// Returns the retained deployments of `type_name`, oldest first.
+    pub async fn list_deployments(
+        &self,
+        type_name: &str,
+        deadline: Deadline,
+    ) -> Result<Vec<DeploymentInfo>, CellError> {
+        let catalog = self.refresh_catalog(deadline).await?;
+        catalog.get_current_deployment(type_name)?;
+        Ok(read_history(&catalog.entries, type_name))
+    }
+
+    /// Deploys the module of the earlier deployment `number` again.
+    pub async fn roll_back_type(
+        &self,
+        type_name: &str,
+        number: DeploymentNumber,
+        deadline: Deadline,
+    ) -> Result<DeploymentInfo, CellError> {
+        let history = self.list_deployments(type_name, deadline).await?;
+        let earlier =
+            history.into_iter().find(|earlier| earlier.deployment == number).ok_or_else(|| {
+                ErrorCode::NotFound.with_message(format!(
+                    "deployment {number} is not among the last {MAX_RETAINED_DEPLOYMENTS} of type \
+                 \"{type_name}\"; see `cellswarm deployment list --type {type_name}`"
+                ))
+            })?;
+        let module =
+            deadline.run("fetching the earlier module", self.load_module(&earlier)).await??;
+        self.activate_deployment(
+            DeploymentInfo { rollback_of: Some(number), ..earlier },
+            module,
+            deadline,
+        )
+        .await
+    }
+
+    async fn activate_deployment(
+        &self,
+        candidate: DeploymentInfo,
+        module: Bytes,
+        deadline: Deadline,
+    ) -> Result<DeploymentInfo, CellError> {
+        self.distribute_module(module, deadline.get_remaining_time() / 2).await;
+        let append =
+            |entries: &mut CatalogEntries| Ok(append_deployment(entries, candidate.clone()));
+        let deployed = self.update_catalog(deadline, append).await?.value;
+        tracing::info!(
+            type_name = deployed.type_name,
+            deployment = deployed.deployment,
+            module = deployed.module_hash,
+            "deployed a type"
+        );
+        Ok(deployed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Catalog;
+
+    fn append_module(
+        entries: &mut CatalogEntries,
+        type_name: &str,
+        hash: u32,
+        min_deployment: u32,
+    ) -> u32 {
+        let candidate = DeploymentInfo {
+            type_name: type_name.into(),
+            deployment: min_deployment,
+            module_hash: hash.to_string(),
+            module_bytes: 1,
+            methods: Vec::new(),
+            rollback_of: None,
+        };
+        append_deployment(entries, candidate).deployment
+    }
+
+    #[test]
+    fn reuses_a_number_only_for_the_current_module() {
+        let mut entries = CatalogEntries::default();
+        let numbers = [(7, 1), (7, 1), (8, 1), (7, 1), (7, 20), (8, 1)]
+            .map(|(hash, min_deployment)| append_module(&mut entries, "kv", hash, min_deployment));
+        assert_eq!(numbers, [1, 1, 2, 3, 20, 21]);
+    }
+
+    #[test]
+    fn retains_the_last_deployments_of_each_type() {
+        let mut entries = CatalogEntries::default();
+        append_module(&mut entries, "kv2", 1, 1);
+        for hash in 1..=12 {
+            append_module(&mut entries, "kv", hash, 1);
+        }
+        assert!(read_history(&entries, "kv").iter().map(|retained| retained.deployment).eq(3..=12));
+        let types = Catalog::from(entries).types;
+        assert_eq!((types["kv"].deployment, types["kv2"].deployment), (12, 1));
+    }
+}

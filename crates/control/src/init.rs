@@ -1,0 +1,125 @@
+//! Forms a new swarm.
+//!
+//! # Invariant
+//!
+//! The genesis record is durable on one node, the live member with the lowest name, before any
+//! other node receives it. That node accepts one record and answers each later proposal with it, so
+//! a repeated or concurrent `init`, through any node, resumes the same swarm.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use cellswarm_api::{InitRequest, InitResponse, Scope, TokenGrant};
+use cellswarm_membership::{Genesis, GenesisError};
+use cellswarm_types::{CellError, CellName, ErrorCode, Operation, Priority, ReplicaId};
+use futures_util::stream::{self, TryStreamExt};
+
+use crate::{Control, Deadline, PeerService, ServiceId};
+
+const MAX_CONCURRENT_ACTIVATIONS: usize = 128;
+
+impl PeerService for Genesis {
+    const ID: ServiceId = ServiceId::ProposeGenesis;
+    /// The record that the peer holds, which may not be the proposed one.
+    type Reply = Self;
+}
+
+impl Control {
+    pub fn get_genesis(&self) -> Result<Arc<Genesis>, CellError> {
+        self.node.watch_genesis().borrow().clone().ok_or_else(|| {
+            ErrorCode::Unavailable.with_message(
+                "this node is not part of an initialized swarm; check its --join addresses and \
+                 key, or run `cellswarm init` once",
+            )
+        })
+    }
+
+    /// Returns, with a new admin token, when every directory cell has answered.
+    pub async fn initialize_swarm(
+        &self,
+        request: &InitRequest,
+        deadline: Deadline,
+    ) -> Result<InitResponse, CellError> {
+        if self.get_genesis().is_err() {
+            let proposal = self.build_genesis(request)?;
+            let first_member = proposal.members[0].replica;
+            let genesis =
+                self.call_service(first_member, &proposal, Priority::Live, deadline).await?;
+            deadline.run("storing the genesis record", self.node.accept_genesis(genesis)).await??;
+        }
+        let genesis = self.get_genesis()?;
+        let Genesis { swarm_id, replica_count, directory_count, .. } = *genesis;
+        if (replica_count, directory_count) != (request.replica_count, request.directory_count) {
+            return Err(ErrorCode::Conflict.with_message(format!(
+                "the swarm is already initialized with {replica_count} replicas and \
+                 {directory_count} directory cells, which cannot change; pass these values to \
+                 resume `init` or to get a new admin token"
+            )));
+        }
+        self.activate_directory(directory_count, deadline).await?;
+        let grant = TokenGrant {
+            name: "init".into(),
+            scopes: vec![Scope::Admin],
+            types: Vec::new(),
+            max_request_rate: 0,
+        };
+        Ok(InitResponse {
+            swarm_id: format!("{swarm_id:016x}"),
+            replica_count,
+            directory_count,
+            node_count: genesis.members.len(),
+            token: self.create_token(&grant, deadline).await?.token,
+        })
+    }
+
+    fn build_genesis(&self, request: &InitRequest) -> Result<Genesis, CellError> {
+        let members = self.get_members();
+        let live_members =
+            members.iter().filter(|member| member.is_alive() && member.is_in_placement());
+        let genesis = Genesis {
+            swarm_id: rand::random(),
+            creation_time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            replica_count: request.replica_count,
+            directory_count: request.directory_count,
+            members: live_members.map(|member| member.profile.to_placement_member()).collect(),
+        };
+        genesis.validate().map_err(|error| {
+            let is_transient = matches!(error, GenesisError::TooFewMembers { .. });
+            let code =
+                if is_transient { ErrorCode::Unavailable } else { ErrorCode::InvalidRequest };
+            code.with_message(error.to_string())
+        })?;
+        if genesis.members.len() < request.node_count {
+            return Err(ErrorCode::Unavailable.with_message(format!(
+                "{} of the expected {} nodes are alive; check the --join addresses and key of the others",
+                genesis.members.len(),
+                request.node_count
+            )));
+        }
+        Ok(genesis)
+    }
+
+    async fn activate_directory(
+        &self,
+        directory_count: u32,
+        deadline: Deadline,
+    ) -> Result<(), CellError> {
+        let activate_cell = |index| async move {
+            self.submit_operation(CellName::new_directory(index), Operation::GetVersion, deadline)
+                .await
+                .map(drop)
+        };
+        let indexes = stream::iter((0..directory_count).map(Ok));
+        indexes.try_for_each_concurrent(MAX_CONCURRENT_ACTIVATIONS, activate_cell).await
+    }
+
+    pub(crate) async fn handle_genesis_proposal(
+        self: Arc<Self>,
+        _caller: ReplicaId,
+        proposal: Genesis,
+    ) -> Result<Genesis, CellError> {
+        let result = self.node.accept_genesis(proposal).await;
+        let genesis = self.get_genesis().map_err(|absence| result.err().unwrap_or(absence))?;
+        Ok(Genesis::clone(&genesis))
+    }
+}

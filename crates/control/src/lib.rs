@@ -1,0 +1,61 @@
+//! Swarm-wide services on top of a running node: the catalog of types, tokens and keys, the
+//! distribution of code, `init`, and the authorization that every client protocol shares.
+//!
+//! This crate knows no client protocol. Each module adds its methods to [`Control`].
+
+mod authorization;
+mod catalog;
+mod deadline;
+mod deployments;
+mod digest;
+mod init;
+mod key_file;
+mod key_ring;
+mod listing;
+mod members;
+mod modules;
+mod peer_service;
+mod rate_limit;
+mod tokens;
+
+use std::sync::Arc;
+
+use cellswarm_node::NodeHandle;
+
+pub use authorization::{Call, Credential};
+pub use catalog::{Catalog, CatalogEntries, Committed};
+pub use deadline::Deadline;
+pub use key_file::{AuthoritySeed, KeyFile, derive_authority_seed, derive_init_token};
+pub use peer_service::{PeerService, ServiceId};
+
+pub struct Control {
+    node: NodeHandle,
+    catalog: catalog::CatalogCache,
+    credentials: authorization::CredentialCache,
+    modules: modules::ModuleStore,
+    key_file: KeyFile,
+}
+
+impl Control {
+    /// Loads the catalog from disk and starts the background tasks. Needs no other node.
+    pub async fn start(node: NodeHandle, key_file: KeyFile) -> Arc<Self> {
+        let control = Arc::new(Self {
+            catalog: catalog::CatalogCache::default(),
+            credentials: authorization::CredentialCache::default(),
+            modules: modules::ModuleStore::new(node.clone()),
+            node,
+            key_file,
+        });
+        control.load_stored_catalog().await;
+        control.start_catalog_services();
+        control.start_module_services();
+        control.register_service(Self::handle_genesis_proposal);
+        control.register_service(Self::handle_mode_change);
+        tokio::spawn(control.clone().maintain_key_file());
+        control
+    }
+
+    pub fn node(&self) -> &NodeHandle {
+        &self.node
+    }
+}

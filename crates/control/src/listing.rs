@@ -1,0 +1,126 @@
+//! Lists the user cells, by reading the directory cells in order.
+
+use std::fmt;
+use std::str::FromStr;
+
+use cellswarm_api::{CellList, CellListQuery};
+use cellswarm_types::{CellError, CellId, CellName, ErrorCode, Operation};
+use futures_util::future::try_join_all;
+
+use crate::{Control, Deadline};
+
+const DEFAULT_LIMIT: u32 = 1_000;
+const MAX_LIMIT: u32 = 10_000;
+/// The number of names in one read of a directory cell.
+const DIRECTORY_PAGE_LENGTH: u32 = 1_000;
+const MAX_CONCURRENT_READS: u32 = 16;
+
+/// A position in the listing. Its text form is `DIRECTORY_INDEX` or `DIRECTORY_INDEX-CELL_ID`.
+#[derive(Clone, Copy, Default)]
+struct Cursor {
+    directory_index: u32,
+    after: Option<CellId>,
+}
+
+impl Cursor {
+    fn skip_directory(self) -> Self {
+        Self { directory_index: self.directory_index + 1, after: None }
+    }
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.directory_index)?;
+        self.after.map_or(Ok(()), |cell| write!(formatter, "-{cell}"))
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (index, after) = match text.split_once('-') {
+            Some((index, cell)) => (index, Some(CellId(u64::from_str_radix(cell, 16)?))),
+            None => (text, None),
+        };
+        Ok(Self { directory_index: index.parse()?, after })
+    }
+}
+
+fn parse_query(query: &CellListQuery) -> Result<(Cursor, usize), CellError> {
+    let limit = query.limit.unwrap_or(DEFAULT_LIMIT);
+    if !(1..=MAX_LIMIT).contains(&limit) {
+        let message = format!("limit is {limit}, but must be 1 to {MAX_LIMIT}");
+        return Err(ErrorCode::InvalidRequest.with_message(message));
+    }
+    let cursor = query.after.as_deref().map(str::parse).transpose().map_err(|_| {
+        ErrorCode::InvalidRequest.with_message("after must be the \"next\" of the previous page")
+    })?;
+    Ok((cursor.unwrap_or_default(), limit as usize))
+}
+
+impl Control {
+    /// Returns one page of the cells whose type matches `query` and passes `is_type_visible`.
+    /// When half of the time has passed, the page ends early, and can then be empty.
+    pub async fn list_cells(
+        &self,
+        query: &CellListQuery,
+        is_type_visible: impl Fn(&str) -> bool,
+        deadline: Deadline,
+    ) -> Result<CellList, CellError> {
+        let (mut cursor, limit) = parse_query(query)?;
+        let is_listed = |name: &CellName| {
+            let is_selected =
+                query.type_name.as_ref().is_none_or(|selected| selected == name.type_name());
+            is_selected && !name.is_system() && is_type_visible(name.type_name())
+        };
+        let directory_count = self.get_genesis()?.directory_count;
+        let reserved_time = deadline.get_remaining_time() / 2;
+        let mut cells = Vec::new();
+        let mut read_count = 1;
+        while cursor.directory_index < directory_count {
+            read_count = read_count.min(directory_count - cursor.directory_index);
+            let pages = self.read_directory_pages(cursor, read_count, deadline).await?;
+            // Read further ahead only while each directory cell fits one page.
+            read_count = (2 * read_count).min(MAX_CONCURRENT_READS);
+            for page in pages {
+                for name in &page {
+                    cursor.after = Some(name.id());
+                    cells.extend(is_listed(name).then(|| name.to_string()));
+                    if cells.len() == limit {
+                        return Ok(CellList { cells, next: Some(cursor.to_string()) });
+                    }
+                }
+                if page.len() == DIRECTORY_PAGE_LENGTH as usize {
+                    read_count = 1;
+                    break;
+                }
+                cursor = cursor.skip_directory();
+            }
+            if deadline.get_remaining_time() < reserved_time {
+                break;
+            }
+        }
+        Ok(CellList {
+            cells,
+            next: (cursor.directory_index < directory_count).then(|| cursor.to_string()),
+        })
+    }
+
+    /// Reads the page at `start`, and the first page of the `count - 1` following directory cells.
+    async fn read_directory_pages(
+        &self,
+        start: Cursor,
+        count: u32,
+        deadline: Deadline,
+    ) -> Result<Vec<Vec<CellName>>, CellError> {
+        let cursors = std::iter::successors(Some(start), |cursor| Some(cursor.skip_directory()));
+        try_join_all(cursors.take(count as usize).map(|cursor| async move {
+            let directory = CellName::new_directory(cursor.directory_index);
+            let operation =
+                Operation::ListCells { after: cursor.after, limit: DIRECTORY_PAGE_LENGTH };
+            self.submit_operation(directory, operation, deadline).await?.decode_body()
+        }))
+        .await
+    }
+}

@@ -1,0 +1,132 @@
+//! Writes modules to their system cells, and fetches them from peers or from those cells.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellswarm_api::DeploymentInfo;
+use cellswarm_types::{CellError, CellName, ErrorCode, Operation, Priority, ReplicaId, StatePage};
+use serde::{Deserialize, Serialize};
+
+use super::{CHUNK_BYTES, ModuleId};
+use crate::{Control, Deadline, PeerService, ServiceId};
+
+pub(super) const PEER_CHUNK_TIMEOUT: Duration = Duration::from_millis(1500);
+const CELL_CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
+const PEER_ATTEMPTS: usize = 3;
+const CHUNK_KEY: &str = "chunk";
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct ChunkId {
+    module: ModuleId,
+    index: u64,
+}
+
+impl PeerService for ChunkId {
+    const ID: ServiceId = ServiceId::FetchModuleChunk;
+    type Reply = Bytes;
+}
+
+impl ChunkId {
+    fn get_cell(self) -> CellName {
+        CellName::new_system("module", &format!("{}-{}", self.module.format_hash(), self.index))
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Source {
+    Peer(ReplicaId, Priority),
+    SystemCells,
+}
+
+impl Control {
+    /// Returns when `module` is durable in its system cells. Repeating it has no effect.
+    pub(crate) async fn store_module(
+        &self,
+        module: Bytes,
+        deadline: Deadline,
+    ) -> Result<ModuleId, CellError> {
+        let id = ModuleId::compute(&module);
+        for (index, chunk) in (0..).zip(module.chunks(CHUNK_BYTES as usize)) {
+            let writes = vec![(CHUNK_KEY.into(), Some(Bytes::copy_from_slice(chunk)))];
+            let transaction = Operation::Transact { conditions: Vec::new(), writes };
+            self.submit_operation(ChunkId { module: id, index }.get_cell(), transaction, deadline)
+                .await?;
+        }
+        Ok(id)
+    }
+
+    /// Returns the verified module of `deployment`: from disk, else a peer, else its system cells.
+    pub async fn load_module(&self, deployment: &DeploymentInfo) -> Result<Bytes, CellError> {
+        let peers = self.sample_live_peers(PEER_ATTEMPTS).into_iter();
+        let sources = peers.map(|peer| Source::Peer(peer, Priority::Live));
+        let sources: Vec<_> = sources.chain([Source::SystemCells]).collect();
+        self.load_module_from(ModuleId::from_deployment(deployment), &sources).await
+    }
+
+    pub(super) async fn load_module_from(
+        &self,
+        id: ModuleId,
+        sources: &[Source],
+    ) -> Result<Bytes, CellError> {
+        let files = &self.modules.files;
+        if let Some(module) = files.read_module(id).await {
+            return Ok(module);
+        }
+        let _guard = self.modules.fetch_lock.lock().await;
+        if let Some(module) = files.read_module(id).await {
+            return Ok(module);
+        }
+        for &source in sources {
+            match self.fetch_module(id, source).await {
+                Ok(module) if ModuleId::compute(&module) == id => {
+                    files.write_module(id, module.clone()).await;
+                    return Ok(module);
+                }
+                Ok(_) => {
+                    tracing::warn!(module = id.format_hash(), ?source, "discarded a corrupt module")
+                }
+                Err(error) => tracing::debug!(?source, %error, "cannot fetch a module"),
+            }
+        }
+        let message = format!("no reachable node supplied module {}; retry", id.format_hash());
+        Err(ErrorCode::Unavailable.with_message(message))
+    }
+
+    async fn fetch_module(&self, id: ModuleId, source: Source) -> Result<Bytes, CellError> {
+        let mut chunks = Vec::new();
+        for index in 0..id.byte_count.div_ceil(CHUNK_BYTES) {
+            chunks.push(self.fetch_chunk(ChunkId { module: id, index }, source).await?);
+        }
+        Ok(chunks.concat().into())
+    }
+
+    async fn fetch_chunk(&self, chunk: ChunkId, source: Source) -> Result<Bytes, CellError> {
+        if let Source::Peer(peer, priority) = source {
+            return self
+                .call_service(peer, &chunk, priority, Deadline::after(PEER_CHUNK_TIMEOUT))
+                .await;
+        }
+        let scan = Operation::Scan {
+            prefix: CHUNK_KEY.into(),
+            after: None,
+            max_bytes: CHUNK_BYTES as u32,
+        };
+        let deadline = Deadline::after(CELL_CHUNK_TIMEOUT);
+        let mut page: StatePage =
+            self.submit_operation(chunk.get_cell(), scan, deadline).await?.decode_body()?;
+        Ok(page.entries.pop().unwrap_or_default().1)
+    }
+
+    pub(super) async fn handle_chunk_fetch(
+        self: Arc<Self>,
+        _caller: ReplicaId,
+        chunk: ChunkId,
+    ) -> Result<Bytes, CellError> {
+        let module = self.modules.files.read_module(chunk.module).await.unwrap_or_default();
+        let contents = module.chunks(CHUNK_BYTES as usize).nth(chunk.index as usize);
+        contents
+            .map(Bytes::copy_from_slice)
+            .ok_or_else(|| ErrorCode::NotFound.with_message("the peer does not have the module"))
+    }
+}

@@ -1,0 +1,81 @@
+//! Stores modules, the code of cell types, and brings them to every node.
+//!
+//! # Invariant
+//!
+//! A module is identified by its hash, and is verified against it after each transfer and each read
+//! from disk. The system cells hold the durable copy; a node's files are a cache that lets it start
+//! and take over cells without any other node.
+
+mod fetch;
+mod files;
+mod install;
+mod prefetch;
+
+use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
+
+use cellswarm_api::DeploymentInfo;
+use cellswarm_node::NodeHandle;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::Control;
+use crate::digest::{Digest, compute_digest};
+
+/// A module is stored and transferred in chunks of this size. Changing it orphans stored modules.
+const CHUNK_BYTES: u64 = 128 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ModuleId {
+    hash: Digest,
+    pub byte_count: u64,
+}
+
+impl ModuleId {
+    pub fn compute(module: &[u8]) -> Self {
+        Self { hash: compute_digest(module), byte_count: module.len() as u64 }
+    }
+
+    /// A malformed hash yields an ID that matches no module.
+    fn from_deployment(deployment: &DeploymentInfo) -> Self {
+        let hash = hex::FromHex::from_hex(&deployment.module_hash).unwrap_or_default();
+        Self { hash, byte_count: deployment.module_bytes }
+    }
+
+    pub fn format_hash(self) -> String {
+        hex::encode(self.hash)
+    }
+}
+
+pub(crate) struct ModuleStore {
+    files: files::ModuleFiles,
+    /// Locked during a transfer, which bounds memory and coalesces fetches of one module.
+    fetch_lock: tokio::sync::Mutex<()>,
+    /// The types that have an installation task.
+    pending_types: Mutex<HashSet<String>>,
+    /// The last prefetched modules. Their deployments may not be committed yet.
+    prefetched: Mutex<VecDeque<ModuleId>>,
+}
+
+impl ModuleStore {
+    pub fn new(node: NodeHandle) -> Self {
+        Self {
+            files: files::ModuleFiles::new(node),
+            fetch_lock: tokio::sync::Mutex::default(),
+            pending_types: Mutex::default(),
+            prefetched: Mutex::default(),
+        }
+    }
+}
+
+impl Control {
+    pub(crate) fn start_module_services(self: &Arc<Self>) {
+        self.register_service(Self::handle_chunk_fetch);
+        self.register_service(Self::handle_module_prefetch);
+        let control = self.clone();
+        self.node.get_type_registry().set_missing_handler(move |type_name, min_deployment| {
+            control.schedule_installation(type_name, min_deployment);
+        });
+        tokio::spawn(self.clone().follow_deployments());
+    }
+}

@@ -1,0 +1,84 @@
+//! Spreads a module before its deployment is committed, so that no call waits for the new code.
+//!
+//! Each node that has the module supplies one other node at a time. The number of copies doubles
+//! with each transfer time, and no link carries more than one copy at once. This is an
+//! optimization: a node that it misses fetches the module after the commit.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellswarm_types::{CellError, Priority, ReplicaId};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use serde::{Deserialize, Serialize};
+
+use super::fetch::{PEER_CHUNK_TIMEOUT, Source};
+use super::{CHUNK_BYTES, ModuleId};
+use crate::{Control, Deadline, PeerService, ServiceId};
+
+const MAX_PREFETCHED_MODULES: usize = 16;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct PrefetchModule {
+    module: ModuleId,
+    source: ReplicaId,
+}
+
+impl PeerService for PrefetchModule {
+    const ID: ServiceId = ServiceId::PrefetchModule;
+    type Reply = ();
+}
+
+impl Control {
+    /// Returns when every live member has stored `module` or has failed to, or after `timeout`.
+    pub(crate) async fn distribute_module(&self, module: Bytes, timeout: Duration) {
+        let id = ModuleId::compute(&module);
+        self.retain_prefetched_module(id);
+        let distribution = async {
+            if self.modules.files.read_module(id).await.is_none() {
+                self.modules.files.write_module(id, module).await;
+            }
+            self.schedule_transfers(id).await;
+        };
+        _ = tokio::time::timeout(timeout, distribution).await;
+    }
+
+    async fn schedule_transfers(&self, module: ModuleId) {
+        let transfer_timeout = PEER_CHUNK_TIMEOUT * module.byte_count.div_ceil(CHUNK_BYTES) as u32;
+        let mut destinations = self.sample_live_peers(usize::MAX);
+        let mut idle_sources = vec![self.node.get_replica_id()];
+        let mut transfers = FuturesUnordered::new();
+        loop {
+            while let Some(source) = idle_sources.pop()
+                && let Some(destination) = destinations.pop()
+            {
+                transfers.push(async move {
+                    let request = PrefetchModule { module, source };
+                    let deadline = Deadline::after(transfer_timeout);
+                    let result =
+                        self.call_service(destination, &request, Priority::Live, deadline).await;
+                    (source, result.is_ok().then_some(destination))
+                });
+            }
+            let Some((source, new_source)) = transfers.next().await else { return };
+            idle_sources.push(source);
+            idle_sources.extend(new_source);
+        }
+    }
+
+    pub(super) async fn handle_module_prefetch(
+        self: Arc<Self>,
+        _caller: ReplicaId,
+        request: PrefetchModule,
+    ) -> Result<(), CellError> {
+        self.retain_prefetched_module(request.module);
+        let source = Source::Peer(request.source, Priority::Background);
+        self.load_module_from(request.module, &[source]).await.map(drop)
+    }
+
+    fn retain_prefetched_module(&self, id: ModuleId) {
+        let mut prefetched = self.modules.prefetched.lock();
+        prefetched.push_front(id);
+        prefetched.truncate(MAX_PREFETCHED_MODULES);
+    }
+}

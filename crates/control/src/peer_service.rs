@@ -1,0 +1,87 @@
+//! Typed calls between nodes.
+//!
+//! A request can be delivered more than once, so every handler must be idempotent.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cellswarm_membership::Member;
+use cellswarm_types::codec::{self, DecodeError};
+use cellswarm_types::{CellError, ErrorCode, Priority, ReplicaId};
+use rand::seq::IteratorRandom;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{Control, Deadline};
+
+/// The request of one service.
+pub trait PeerService: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const ID: ServiceId;
+    type Reply: Serialize + DeserializeOwned + Send;
+}
+
+/// The numbers are part of the wire format.
+pub enum ServiceId {
+    ProposeGenesis = 16,
+    AnnounceCatalog = 17,
+    FetchCatalog = 18,
+    PrefetchModule = 19,
+    FetchModuleChunk = 20,
+    SetMode = 21,
+}
+
+impl Control {
+    /// Serves `S` with `handler`, which also receives the caller's replica ID.
+    pub fn register_service<S, F>(self: &Arc<Self>, handler: fn(Arc<Self>, ReplicaId, S) -> F)
+    where
+        S: PeerService,
+        F: Future<Output = Result<S::Reply, CellError>> + Send + 'static,
+    {
+        let control = self.clone();
+        self.node.register_service(S::ID as u8, move |caller, request: Bytes| {
+            let control = control.clone();
+            async move {
+                let result = match codec::decode(&request) {
+                    Ok(request) => handler(control, caller, request).await,
+                    Err(error) => Err(convert_decode_error(error)),
+                };
+                codec::encode(&result).into()
+            }
+        });
+    }
+
+    /// Calls a service on `peer`, which may be this node.
+    pub async fn call_service<S: PeerService>(
+        &self,
+        peer: ReplicaId,
+        request: &S,
+        priority: Priority,
+        deadline: Deadline,
+    ) -> Result<S::Reply, CellError> {
+        let request = codec::encode(request).into();
+        let timeout = deadline.get_remaining_time();
+        let reply = self.node.call_peer(peer, S::ID as u8, priority, request, timeout).await?;
+        codec::decode(&reply).map_err(convert_decode_error)?
+    }
+
+    /// Returns the member table, in order of name.
+    pub fn get_members(&self) -> Arc<Vec<Member>> {
+        self.node.watch_members().borrow().clone()
+    }
+
+    /// Returns up to `count` random live members other than this node.
+    pub(crate) fn sample_live_peers(&self, count: usize) -> Vec<ReplicaId> {
+        let members = self.get_members();
+        let live_replicas =
+            members.iter().filter(|member| member.is_alive()).map(|member| member.profile.replica);
+        let local_replica = self.node.get_replica_id();
+        live_replicas
+            .filter(|&replica| replica != local_replica)
+            .sample(&mut rand::rng(), count.min(members.len()))
+    }
+}
+
+fn convert_decode_error(error: DecodeError) -> CellError {
+    ErrorCode::Unavailable
+        .with_message(format!("{error}; check that all nodes run compatible versions"))
+}

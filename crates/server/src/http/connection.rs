@@ -1,0 +1,97 @@
+//! Serves HTTP/1.1 on each accepted connection.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Router;
+use axum::http::Request;
+use axum::response::IntoResponse;
+use cellswarm_api::paths;
+use cellswarm_types::ErrorCode;
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::net::TcpListener;
+use tower_service::Service;
+
+use super::body::DrainingBody;
+use super::{ApiError, ApiResult};
+use crate::listener::{Admission, ClientStream, accept_connections};
+use crate::state::ServerState;
+
+/// Limits the idle time before a request plus the time to receive its headers.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(60);
+/// Limits the request line and headers, and the buffers of a connection.
+const MAX_BUFFER_BYTES: usize = 16 << 10;
+/// These need no token, so probes and scrapers may use them without TLS.
+const CLEAR_TEXT_PATHS: [&str; 3] = [paths::HEALTH, paths::READINESS, paths::METRICS];
+
+/// Returns at shutdown.
+pub async fn serve_http(
+    listener: TcpListener,
+    router: Router,
+    state: Arc<ServerState>,
+    allow_plain: bool,
+) {
+    accept_connections(listener, state.clone(), allow_plain, move |stream, admission| {
+        serve_connection(stream, admission, router.clone(), state.clone())
+    })
+    .await;
+}
+
+async fn serve_connection(
+    stream: ClientStream,
+    admission: Admission,
+    router: Router,
+    state: Arc<ServerState>,
+) {
+    let state = &*state;
+    let service = service_fn(|request: Request<Incoming>| {
+        let start_time = Instant::now();
+        let request = request.map(DrainingBody::new);
+        let routed = check_admission(admission, request.uri().path(), state)
+            .map(|()| router.clone().call(request));
+        async move {
+            let response = match routed {
+                Ok(response) => response.await?,
+                Err(error) => error.into_response(),
+            };
+            state.metrics.record_response(response.status(), start_time.elapsed());
+            Ok::<_, Infallible>(response)
+        }
+    });
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(MAX_BUFFER_BYTES)
+        .keep_alive(admission == Admission::Accepted)
+        .auto_date_header(false)
+        .title_case_headers(true)
+        .serve_connection(TokioIo::new(stream), service);
+    let mut connection = pin!(connection.with_upgrades());
+    if state.shutdown.run_until_cancelled(connection.as_mut()).await.is_none() {
+        connection.as_mut().graceful_shutdown();
+        _ = connection.await;
+    }
+}
+
+fn check_admission(admission: Admission, path: &str, state: &ServerState) -> ApiResult<()> {
+    match admission {
+        Admission::OverLimit => Err(ApiError::new(
+            ErrorCode::Overloaded,
+            format!(
+                "this node has reached its limit of {} connections; retry through another node",
+                state.connection_limit.max_connections
+            ),
+        )),
+        Admission::Unencrypted if !CLEAR_TEXT_PATHS.contains(&path) => Err(ApiError::new(
+            ErrorCode::Forbidden,
+            "plain HTTP is accepted only on loopback; use https:// on this port with the certificate \
+             from `cellswarm key export-ca`, or start the node with --allow-plain-http",
+        )),
+        _ => Ok(()),
+    }
+}

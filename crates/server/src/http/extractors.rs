@@ -1,0 +1,169 @@
+//! Parses the headers, path and query string of a request. Each failure is a JSON error.
+
+use std::borrow::Cow;
+use std::fmt::Display;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{FromRequestParts, Path};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, Uri};
+use cellswarm_api::Scope;
+use cellswarm_api::headers::{self, DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS};
+use cellswarm_control::{Control, Credential, Deadline};
+use cellswarm_types::{CellName, ErrorCode, MessageId, SenderId};
+use percent_encoding::percent_decode_str;
+use serde::de::DeserializeOwned;
+
+use super::{ApiError, ApiResult};
+use crate::state::ServerState;
+
+const MAX_SENDER_BYTES: usize = 256;
+
+/// An authenticated request. Its handler must still authorize it.
+pub struct Caller {
+    pub state: Arc<ServerState>,
+    pub credential: Arc<Credential>,
+    pub deadline: Deadline,
+}
+
+impl Caller {
+    /// Returns the services if the token has `scope`, for `type_name` if there is one.
+    pub fn authorize(&self, scope: Scope, type_name: Option<&str>) -> ApiResult<&Control> {
+        self.state.control.authorize(&self.credential, scope, type_name)?;
+        Ok(&self.state.control)
+    }
+
+    /// Like [`Self::authorize`] for the type of `cell`, which must also be deployed.
+    pub async fn authorize_cell(&self, scope: Scope, cell: &CellName) -> ApiResult<&Control> {
+        let control = self.authorize(scope, Some(cell.type_name()))?;
+        control.require_type(cell.type_name(), self.deadline).await?;
+        Ok(control)
+    }
+}
+
+impl FromRequestParts<Arc<ServerState>> for Caller {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &Arc<ServerState>) -> ApiResult<Self> {
+        let token = parse_bearer_token(&parts.headers)?;
+        let deadline = parse_deadline(&parts.headers)?;
+        let credential = state.control.authenticate(token, deadline).await?;
+        Ok(Self { state: state.clone(), credential, deadline })
+    }
+}
+
+/// The segments of `/v1/cells/{type}/{name}/{method}`. `method` is empty if the path lacks it.
+pub struct CellPath {
+    pub cell: CellName,
+    pub method: String,
+}
+
+impl CellPath {
+    fn parse(uri: &Uri) -> ApiResult<Self> {
+        let mut segments = uri.path().split('/').skip(3);
+        let mut decode_next = || -> ApiResult<Cow<str>> {
+            let decoded = percent_decode_str(segments.next().unwrap_or_default()).decode_utf8();
+            decoded.map_err(|_| ApiError::new_invalid("the path must be percent-encoded UTF-8"))
+        };
+        let cell = CellName::new(&decode_next()?, &decode_next()?)?;
+        Ok(Self { cell, method: decode_next()?.into_owned() })
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for CellPath {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _state: &S) -> ApiResult<Self> {
+        Self::parse(&parts.uri)
+    }
+}
+
+/// The only parameter of the route's path.
+pub struct PathSegment(pub String);
+
+impl<S: Send + Sync> FromRequestParts<S> for PathSegment {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        let result = Path::from_request_parts(parts, state).await;
+        Ok(Self(result.map_err(|rejection| ApiError::new_invalid(rejection.body_text()))?.0))
+    }
+}
+
+pub struct QueryString<T>(pub T);
+
+impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for QueryString<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _state: &S) -> ApiResult<Self> {
+        let result = serde_urlencoded::from_str(parts.uri.query().unwrap_or_default());
+        result
+            .map(Self)
+            .map_err(|error| ApiError::new_invalid(format!("invalid query string: {error}")))
+    }
+}
+
+fn get_header_text<'a>(headers: &'a HeaderMap, name: &'static str) -> ApiResult<Option<&'a str>> {
+    let mut values = headers.get_all(name).iter();
+    let Some(value) = values.next() else { return Ok(None) };
+    match (str::from_utf8(value.as_bytes()), values.next()) {
+        (Ok(text), None) => Ok(Some(text)),
+        _ => Err(ApiError::new_invalid(format!("header {name} must occur once and be UTF-8"))),
+    }
+}
+
+pub fn parse_header<T: FromStr<Err: Display>>(
+    headers: &HeaderMap,
+    name: &'static str,
+) -> ApiResult<Option<T>> {
+    let parse_text = |text: &str| {
+        text.parse().map_err(|error| {
+            ApiError::new_invalid(format!(
+                "header {name} has the invalid value \"{text:.80}\": {error}"
+            ))
+        })
+    };
+    get_header_text(headers, name)?.map(parse_text).transpose()
+}
+
+pub fn parse_bearer_token(headers: &HeaderMap) -> ApiResult<&str> {
+    let text = get_header_text(headers, "authorization").ok().flatten();
+    match text.and_then(|text| text.split_once(' ')) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(token.trim()),
+        _ => Err(ApiError::new(
+            ErrorCode::Unauthorized,
+            "the request needs one header \"Authorization: Bearer TOKEN\"",
+        )),
+    }
+}
+
+pub fn parse_deadline(headers: &HeaderMap) -> ApiResult<Deadline> {
+    match parse_header(headers, headers::TIMEOUT_MS)?.unwrap_or(DEFAULT_TIMEOUT_MS) {
+        timeout_ms @ 1..=MAX_TIMEOUT_MS => Ok(Deadline::after(Duration::from_millis(timeout_ms))),
+        timeout_ms => Err(ApiError::new_invalid(format!(
+            "header Cell-Timeout-Ms is {timeout_ms}, but must be 1 to {MAX_TIMEOUT_MS}"
+        ))),
+    }
+}
+
+pub fn parse_message_id(headers: &HeaderMap) -> ApiResult<Option<MessageId>> {
+    let since = parse_header(headers, headers::SINCE)?;
+    let retry_window = parse_header(headers, headers::RETRY_WINDOW)?;
+    match (get_header_text(headers, headers::SENDER)?, parse_header(headers, headers::SEQUENCE)?) {
+        (Some(sender), Some(sequence)) if (1..=MAX_SENDER_BYTES).contains(&sender.len()) => {
+            Ok(Some(MessageId {
+                sender: SenderId::from_name(sender),
+                sequence,
+                since,
+                retry_window,
+            }))
+        }
+        (None, None) if since.or(retry_window).is_none() => Ok(None),
+        _ => Err(ApiError::new_invalid(format!(
+            "a message ID needs both Cell-Sender, of 1 to {MAX_SENDER_BYTES} bytes, and \
+             Cell-Sequence; Cell-Since and Cell-Retry-Window are valid only with them"
+        ))),
+    }
+}

@@ -1,0 +1,14 @@
+//! The HTTP plumbing that all routes share: connections, extractors and error responses.
+
+mod body;
+mod connection;
+mod error;
+mod extractors;
+
+pub use body::{JsonBody, LimitedBody, MAX_BUFFERED_BODY_BYTES};
+pub use connection::serve_http;
+pub use error::{ApiError, ApiResult};
+pub use extractors::{
+    Caller, CellPath, PathSegment, QueryString, parse_bearer_token, parse_deadline, parse_header,
+    parse_message_id,
+};

@@ -1,0 +1,18 @@
+//! The client-facing side of a node: its settings, listeners, HTTP API and metrics.
+//!
+//! This crate translates client protocols into calls on `cellswarm_control::Control`, which makes
+//! every authorization decision. It runs on the node's event-loop thread and must never block it.
+
+mod http;
+mod lifecycle;
+mod listener;
+mod logging;
+mod metrics;
+mod routes;
+mod settings;
+mod state;
+mod tls;
+
+pub use lifecycle::run_node;
+pub use settings::NodeSettings;
+pub use tls::export_authority_certificate;

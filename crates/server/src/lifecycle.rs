@@ -1,0 +1,66 @@
+//! Starts a node with its listeners, and stops both in order.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use cellswarm_control::{Control, Deadline};
+use cellswarm_node::start_node;
+use tokio::net::TcpListener;
+use tokio::time::timeout;
+
+use crate::NodeSettings;
+use crate::http::serve_http;
+use crate::logging::start_logging;
+use crate::routes::create_router;
+use crate::state::ServerState;
+
+/// A restarted node waits this long to learn of the revocations and deployments that it missed.
+const STARTUP_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
+const REQUEST_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+/// A hung disk must not keep the process alive.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Runs a node until `stop_signal` completes or the node fails. Call it once in a process.
+pub async fn run_node(settings: NodeSettings, stop_signal: impl Future) -> Result<()> {
+    let _log_guard = start_logging(&settings);
+    let (mut config, key_file) = settings.load_node_config()?;
+    let http_listener = TcpListener::bind(settings.http).await.with_context(|| {
+        format!("cannot listen on --http {}; choose another address", settings.http)
+    })?;
+    config.http_address = Some(http_listener.local_addr()?);
+    let (node, mut node_task) = start_node(config).await?;
+    let state = Arc::new(ServerState::new(Control::start(node, key_file).await, &settings));
+    tokio::spawn(state.clone().invalidate_host_names());
+    tokio::spawn(serve_clients(state.clone(), settings, http_listener));
+
+    tokio::select! {
+        result = &mut node_task => return Ok(result??),
+        _ = stop_signal => {}
+    }
+    let shutdown = async {
+        stop_node(&state).await;
+        node_task.await
+    };
+    Ok(timeout(SHUTDOWN_TIMEOUT, shutdown)
+        .await
+        .context("the node did not stop cleanly; check its disk")???)
+}
+
+async fn serve_clients(
+    state: Arc<ServerState>,
+    settings: NodeSettings,
+    http_listener: TcpListener,
+) {
+    _ = state.control.refresh_catalog(Deadline::after(STARTUP_REFRESH_TIMEOUT)).await;
+    tracing::info!(address = %http_listener.local_addr().unwrap_or(settings.http), "serving HTTP");
+    serve_http(http_listener, create_router(state.clone()), state, settings.allow_plain_http).await;
+}
+
+async fn stop_node(state: &ServerState) {
+    tracing::info!("stopping: finishing requests and handing over cells");
+    state.shutdown.cancel();
+    state.connection_tasks.close();
+    _ = timeout(REQUEST_DRAIN_TIMEOUT, state.connection_tasks.wait()).await;
+    state.control.node().shut_down().await;
+}

@@ -1,0 +1,170 @@
+//! Accepts TCP connections for any client protocol: connection limit, TLS and clear-text policy.
+//!
+//! One port serves both TLS and clear text, which differ in their first byte.
+//!
+//! # Invariant
+//!
+//! Clients cannot exhaust the file descriptors of the process, which storage needs too.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_rustls::server::TlsStream;
+use tokio_util::either::Either;
+
+use crate::state::ServerState;
+
+/// Limits the wait for the first byte and for the TLS handshake.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Closes the connection of a client that has lost power or stopped reading.
+const UNRESPONSIVE_CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// This many connections above the limit get an error response. Further ones are closed.
+const MAX_REFUSED_CONNECTIONS: usize = 64;
+const RESERVED_FILE_DESCRIPTORS: u64 = 256;
+/// The record type of a handshake (RFC 8446, section 5.1).
+const TLS_HANDSHAKE_BYTE: u8 = 22;
+
+pub type ClientStream = Either<CountedStream, Box<TlsStream<CountedStream>>>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    Accepted,
+    /// The connection crosses a network in clear text. It must not be used with a token.
+    Unencrypted,
+    /// The protocol must report overload and close the connection.
+    OverLimit,
+}
+
+pub struct ConnectionLimit {
+    pub max_connections: usize,
+    accepted: Arc<Semaphore>,
+    refused: Arc<Semaphore>,
+}
+
+impl ConnectionLimit {
+    /// Raises the process's limit on open files, and allows fewer connections if that fails.
+    pub fn new(requested_count: u32) -> Self {
+        let required_files = u64::from(requested_count) + RESERVED_FILE_DESCRIPTORS;
+        let file_limit = rlimit::increase_nofile_limit(required_files).unwrap_or(required_files);
+        let max_connections =
+            file_limit.min(required_files).saturating_sub(RESERVED_FILE_DESCRIPTORS).max(1)
+                as usize;
+        if file_limit < required_files {
+            tracing::warn!(
+                max_connections,
+                file_limit,
+                "the limit on open files reduces --max-connections; raise it with `ulimit -n`"
+            );
+        }
+        Self {
+            max_connections,
+            accepted: Arc::new(Semaphore::new(max_connections)),
+            refused: Arc::new(Semaphore::new(MAX_REFUSED_CONNECTIONS)),
+        }
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.max_connections - self.accepted.available_permits()
+    }
+
+    fn acquire_permit(&self) -> Option<(OwnedSemaphorePermit, Admission)> {
+        match self.accepted.clone().try_acquire_owned() {
+            Ok(permit) => Some((permit, Admission::Accepted)),
+            Err(_) => Some((self.refused.clone().try_acquire_owned().ok()?, Admission::OverLimit)),
+        }
+    }
+}
+
+/// Runs `serve_connection` in a task for each connection, until shutdown. Without `allow_plain`,
+/// clear text is accepted only from a loopback address.
+pub async fn accept_connections<F: Future<Output = ()> + Send>(
+    listener: TcpListener,
+    state: Arc<ServerState>,
+    allow_plain: bool,
+    serve_connection: impl Fn(ClientStream, Admission) -> F + Clone + Send + 'static,
+) {
+    while let Some(result) = state.shutdown.run_until_cancelled(listener.accept()).await {
+        let Ok((socket, client_address)) = result else {
+            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            continue;
+        };
+        let Some((permit, admission)) = state.connection_limit.acquire_permit() else { continue };
+        let requires_tls = !allow_plain && !client_address.ip().to_canonical().is_loopback();
+        let (task_state, serve_connection) = (state.clone(), serve_connection.clone());
+        state.connection_tasks.spawn(async move {
+            let handshake =
+                Box::pin(open_stream(CountedStream { socket, _permit: permit }, &task_state));
+            let Ok(Ok(stream)) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await else {
+                return;
+            };
+            let admission = match (&stream, admission) {
+                (Either::Left(_), Admission::Accepted) if requires_tls => Admission::Unencrypted,
+                _ => admission,
+            };
+            serve_connection(stream, admission).await;
+        });
+    }
+}
+
+async fn open_stream(stream: CountedStream, state: &ServerState) -> anyhow::Result<ClientStream> {
+    stream.socket.set_nodelay(true)?;
+    let options = SockRef::from(&stream.socket);
+    options.set_tcp_keepalive(
+        &TcpKeepalive::new()
+            .with_time(UNRESPONSIVE_CLIENT_TIMEOUT / 2)
+            .with_interval(UNRESPONSIVE_CLIENT_TIMEOUT / 10),
+    )?;
+    #[cfg(target_os = "linux")]
+    options.set_tcp_user_timeout(Some(UNRESPONSIVE_CLIENT_TIMEOUT))?;
+
+    let mut first_byte = [0];
+    stream.socket.peek(&mut first_byte).await?;
+    if first_byte != [TLS_HANDSHAKE_BYTE] {
+        return Ok(Either::Left(stream));
+    }
+    let local_address = stream.socket.local_addr()?.ip().to_canonical();
+    let acceptor = state.tls.get_acceptor(state.control.list_authority_seeds(), local_address)?;
+    Ok(Either::Right(Box::new(acceptor.accept(stream).await?)))
+}
+
+/// A socket that counts against the connection limit until it is dropped, after an upgrade too.
+pub struct CountedStream {
+    socket: TcpStream,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsyncRead for CountedStream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for CountedStream {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write(context, buffer)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}

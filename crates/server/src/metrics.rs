@@ -1,0 +1,145 @@
+//! The node's Prometheus metrics.
+//!
+//! Lower crates keep plain counters, which each scrape copies. No metric has a label that grows
+//! with the number of cells, types or members.
+
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use cellswarm_node::{DiskHealth, NodeStatistics};
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::{Metric, Registry};
+
+use crate::state::ServerState;
+
+const LATENCY_BUCKET_SECONDS: [f64; 11] =
+    [0.001, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0];
+
+pub struct HttpMetrics {
+    responses: Family<[(&'static str, u16); 1], Counter>,
+    latency: Histogram,
+}
+
+impl Default for HttpMetrics {
+    fn default() -> Self {
+        Self { responses: Family::default(), latency: Histogram::new(LATENCY_BUCKET_SECONDS) }
+    }
+}
+
+impl HttpMetrics {
+    pub fn record_response(&self, status: StatusCode, latency: Duration) {
+        self.responses.get_or_create(&[("status", status.as_u16())]).inc();
+        self.latency.observe(latency.as_secs_f64());
+    }
+}
+
+pub fn encode_metrics(state: &ServerState, statistics: &NodeStatistics) -> String {
+    let mut registry = Registry::with_prefix("cellswarm");
+    register_server_metrics(&mut registry, state);
+    register_cell_metrics(&mut registry, statistics);
+    register_network_metrics(&mut registry, statistics);
+    register_disk_metrics(&mut registry, statistics);
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry)
+        .expect("writing to a String cannot fail");
+    text
+}
+
+/// Each row is a name, a description and a value.
+fn register_rows<T, M: Metric, const N: usize>(
+    registry: &mut Registry,
+    create_metric: fn(T) -> M,
+    rows: [(&str, &str, T); N],
+) {
+    for (name, description, value) in rows {
+        registry.register(name, description, create_metric(value));
+    }
+}
+
+fn register_server_metrics(registry: &mut Registry, state: &ServerState) {
+    let HttpMetrics { responses, latency } = &state.metrics;
+    registry.register("http_responses", "HTTP responses by status", responses.clone());
+    registry.register("http_latency_seconds", "Time until the response headers", latency.clone());
+    let members = state.control.get_members();
+    let live_count = members.iter().filter(|member| member.is_alive()).count();
+    let connections = &state.connection_limit;
+    let gauges = [
+        ("connections", "Open client connections", connections.count_connections() as u64),
+        ("max_connections", "Limit on client connections", connections.max_connections as u64),
+        ("members", "Known members", members.len() as u64),
+        ("live_members", "Members that gossip reports alive", live_count as u64),
+        ("catalog_revision", "Revision of tokens and types", state.control.get_catalog().revision),
+    ];
+    register_rows(registry, ConstGauge::new, gauges);
+}
+
+fn register_cell_metrics(registry: &mut Registry, statistics: &NodeStatistics) {
+    let cells = &statistics.runtime.protocol;
+    let gauges = [
+        ("replicas", "Stored replicas", cells.replica_count),
+        ("hosted_cells", "Hosted cells", cells.hosted_cell_count),
+        ("tombstones", "Replicas that have moved away", cells.tombstone_count),
+        ("pending_requests", "Requests in progress", cells.pending_request_count),
+        ("pending_repairs", "Hosted cells that await repair", cells.pending_repair_count),
+        ("resident_value_bytes", "Memory of cached cell values", cells.resident_value_bytes),
+        ("shedding_load", "1 while refusing requests", statistics.runtime.is_overloaded.into()),
+    ];
+    register_rows(registry, ConstGauge::new, gauges);
+    let counters = [
+        ("writes", "Writes run as host", cells.writes_total),
+        ("reads", "Reads run as host", cells.reads_total),
+        ("duplicates", "Retries answered from deduplication records", cells.duplicates_total),
+        ("overloaded", "Requests refused as overloaded", cells.overloaded_total),
+        ("unavailable", "Requests that ended as unavailable", cells.unavailable_total),
+        ("ballots", "Ballots prepared", cells.ballots_total),
+        ("activations", "Cells activated", cells.activations_total),
+        ("handovers", "Cells handed to another host", cells.handovers_total),
+        ("reconfigurations", "Changes of replica sets", cells.reconfigurations_total),
+        ("retransmissions", "Protocol messages sent again", cells.retransmissions_total),
+        ("value_loads", "Cell values read from disk", cells.value_loads_total),
+        ("snapshot_bytes", "Bytes of whole values sent", cells.snapshot_bytes_total),
+        ("timer_firings", "Timers fired", cells.timer_firings_total),
+    ];
+    register_rows(registry, ConstCounter::new, counters);
+}
+
+fn register_network_metrics(registry: &mut Registry, statistics: &NodeStatistics) {
+    let (network, gossip) = (&statistics.runtime.transport, &statistics.runtime.membership);
+    let counters = [
+        ("sent_bytes", "Bytes sent to nodes", network.sent_bytes),
+        ("sent_packets", "Packets sent to nodes", network.sent_packets),
+        ("received_bytes", "Bytes received from nodes", network.received_bytes),
+        ("received_packets", "Packets received from nodes", network.received_packets),
+        ("invalid_packets", "Malformed or unauthenticated packets", network.invalid_packets),
+        ("wrong_key_handshakes", "Handshakes with another key", network.wrong_key_handshakes),
+        ("gossip_bytes", "Bytes of gossip sent", gossip.sent_byte_count),
+        ("suspicions", "Peers that this node declared down", gossip.suspicion_count),
+        ("refutations", "Wrong reports about this node", gossip.refutation_count),
+    ];
+    register_rows(registry, ConstCounter::new, counters);
+    let queue_delay = ConstGauge::new(statistics.runtime.send_queue_delay.as_secs_f64());
+    registry.register("send_queue_delay_seconds", "Queueing delay of live traffic", queue_delay);
+}
+
+fn register_disk_metrics(registry: &mut Registry, statistics: &NodeStatistics) {
+    let NodeStatistics { runtime, storage } = statistics;
+    let is_healthy = runtime.disk_health == DiskHealth::Healthy;
+    let gauges = [
+        ("disk_healthy", "0 while the disk is stalled, full or failed", is_healthy.into()),
+        ("disk_unsynced_bytes", "Log bytes that await a sync", runtime.unsynced_bytes as u64),
+    ];
+    register_rows(registry, ConstGauge::new, gauges);
+    let counters = [
+        ("disk_written_bytes", "Bytes written, in whole pages", storage.written_bytes),
+        ("disk_commits", "Syncs of the log", storage.commit_count),
+        ("disk_records", "Records appended to the log", storage.record_count),
+        ("disk_checkpoints", "Checkpoints of the log", storage.checkpoint_count),
+        ("disk_failures", "Failed disk operations", storage.failure_count),
+    ];
+    register_rows(registry, ConstCounter::new, counters);
+    let commit_time = ConstCounter::new(storage.total_commit_duration.as_secs_f64());
+    registry.register("disk_commit_seconds", "Time spent writing and syncing the log", commit_time);
+}

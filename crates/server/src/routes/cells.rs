@@ -1,0 +1,211 @@
+//! `/v1/cells`: calls, inspects, lists and deletes cells.
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{FromRequest, Request as HttpRequest};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, HeaderValue};
+use axum::response::Response as HttpResponse;
+use axum::routing::post;
+use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
+use bytes::Bytes;
+use cellswarm_api::{
+    CellInfo, CellList, CellListQuery, CellVersion, ReplicaInfo, Scope, StateEntry, StateList,
+    StateQuery, TimerInfo, headers, paths,
+};
+use cellswarm_control::Call;
+use cellswarm_types::{
+    CellDescription, ErrorCode, MAX_PAYLOAD_BYTES, Operation, ReplicaId, Request, Response,
+    StatePage,
+};
+use utoipa_axum::routes;
+
+use super::ApiRouter;
+use super::openapi::MessageIdHeaders;
+use crate::http::{
+    ApiError, ApiResult, Caller, CellPath, LimitedBody, QueryString, parse_message_id,
+};
+use crate::state::ServerState;
+
+const STATE_PAGE_BYTES: u32 = 64 << 10;
+
+pub fn create_router() -> ApiRouter {
+    let router = ApiRouter::default()
+        .routes(routes!(call_cell))
+        .routes(routes!(inspect_cell, delete_cell))
+        .routes(routes!(get_version))
+        .routes(routes!(read_state))
+        .routes(routes!(list_cells));
+    // A literal segment takes precedence over `{method}`, but a method may have the same name.
+    let shadowing_paths =
+        [paths::CELL_VERSION, paths::CELL_STATE, paths::CELL_EVENTS, paths::CELL_LOGS];
+    shadowing_paths.into_iter().fold(router, |router, path| router.route(path, post(call_cell)))
+}
+
+/// Sends a message to a cell and returns its handler's reply.
+#[utoipa::path(post, path = paths::CELL_METHOD, params(MessageIdHeaders),
+    request_body(content = serde_json::Value, description = "The payload, passed on unparsed."),
+    responses((status = OK, description = "The reply.", body = serde_json::Value, headers(
+        ("Cell-Version" = u64, description = "The version that the call created or saw."),
+        ("Cell-Host" = String, description = "The node that ran the handler."),
+        ("Cell-Duplicate" = bool, description = "Present on the stored reply of an earlier attempt."),
+    )))
+)]
+async fn call_cell(
+    caller: Caller,
+    CellPath { cell, method }: CellPath,
+    request: HttpRequest,
+) -> ApiResult<HttpResponse> {
+    let Caller { state, credential, deadline } = caller;
+    let message_id = parse_message_id(request.headers())?;
+    let LimitedBody::<MAX_PAYLOAD_BYTES> { bytes: payload, permit: _permit } =
+        LimitedBody::from_request(request, &state).await?;
+    let call = Call { cell, method, payload, message_id };
+    let request = state.control.build_call(&credential, call, deadline).await?;
+    let response = state.control.node().submit(request, deadline.get_remaining_time()).await?;
+    Ok(convert_reply(&state, response))
+}
+
+fn convert_reply(state: &ServerState, reply: Response) -> HttpResponse {
+    let mut response = HttpResponse::new(Body::from(reply.body));
+    let response_headers = response.headers_mut();
+    response_headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    response_headers.insert(headers::VERSION, reply.version.into());
+    if let Some(host_name) = state.get_host_name(reply.host) {
+        response_headers.insert(headers::HOST, host_name);
+    }
+    if reply.is_duplicate {
+        response_headers.insert(headers::DUPLICATE, HeaderValue::from_static("true"));
+    }
+    response
+}
+
+/// Describes a cell: its version, host, replicas and timers.
+#[utoipa::path(get, path = paths::CELL, responses((status = OK, body = CellInfo)))]
+async fn inspect_cell(
+    caller: Caller,
+    CellPath { cell, .. }: CellPath,
+) -> ApiResult<Json<CellInfo>> {
+    let control = caller.authorize_cell(Scope::Read, &cell).await?;
+    let response =
+        control.submit_operation(cell.clone(), Operation::Inspect, caller.deadline).await?;
+    let description: CellDescription = response.decode_body()?;
+    let replicas = description.config.members.iter();
+    let timers = description.timers.into_iter().map(|(name, timer)| TimerInfo {
+        name,
+        method: timer.method,
+        due_in_ms: timer.due_time.saturating_sub(description.time),
+        period_ms: timer.period_ms,
+    });
+    Ok(Json(CellInfo {
+        cell: cell.to_string(),
+        version: response.version,
+        epoch: description.config.epoch,
+        host: describe_replica(&caller.state, response.host).name,
+        replicas: replicas.map(|&replica| describe_replica(&caller.state, replica)).collect(),
+        ballot_round: description.ballot_round,
+        deployment: description.deployment,
+        key_count: description.key_count,
+        state_bytes: description.state_bytes,
+        sender_count: description.sender_count,
+        sender_bytes: description.sender_bytes,
+        outbox_count: description.outbox_count,
+        timers: timers.collect(),
+    }))
+}
+
+fn describe_replica(state: &ServerState, replica: ReplicaId) -> ReplicaInfo {
+    let (name, power, rack) = match state.find_profile(replica) {
+        Some(profile) => (profile.name, profile.power, profile.rack),
+        None => (replica.to_string(), None, None),
+    };
+    ReplicaInfo {
+        name,
+        power: power.unwrap_or_default(),
+        rack: rack.unwrap_or_default(),
+        replica_id: replica.to_string(),
+    }
+}
+
+/// Clears a cell's state, timers and events. Its versions and deduplication records carry on.
+#[utoipa::path(delete, path = paths::CELL, params(MessageIdHeaders),
+    responses((status = OK, body = CellVersion)))]
+async fn delete_cell(
+    caller: Caller,
+    CellPath { cell, .. }: CellPath,
+    headers: HeaderMap,
+) -> ApiResult<Json<CellVersion>> {
+    let control = caller.authorize_cell(Scope::Admin, &cell).await?;
+    let request =
+        Request { cell, message_id: parse_message_id(&headers)?, operation: Operation::Delete };
+    let response = control.node().submit(request, caller.deadline.get_remaining_time()).await?;
+    Ok(Json(CellVersion { version: response.version }))
+}
+
+/// Returns a committed version of a cell, for use as `Cell-Since`.
+#[utoipa::path(get, path = paths::CELL_VERSION, responses((status = OK, body = CellVersion)))]
+async fn get_version(
+    caller: Caller,
+    CellPath { cell, .. }: CellPath,
+) -> ApiResult<Json<CellVersion>> {
+    let control = caller.authorize_cell(Scope::Read, &cell).await?;
+    let version = match control.submit_operation(cell, Operation::GetVersion, caller.deadline).await
+    {
+        Err(error) if error.code == ErrorCode::UnknownCell => 0,
+        result => result?.version,
+    };
+    Ok(Json(CellVersion { version }))
+}
+
+/// Returns one page of a cell's state.
+#[utoipa::path(get, path = paths::CELL_STATE, params(StateQuery),
+    responses((status = OK, body = StateList)))]
+async fn read_state(
+    caller: Caller,
+    CellPath { cell, .. }: CellPath,
+    QueryString(query): QueryString<StateQuery>,
+) -> ApiResult<Json<StateList>> {
+    let control = caller.authorize_cell(Scope::Read, &cell).await?;
+    let after = query.after.map(|text| BASE64_URL_SAFE_NO_PAD.decode(text).map(Bytes::from));
+    let after = after
+        .transpose()
+        .map_err(|_| ApiError::new_invalid("after must be the \"next\" of the previous page"))?;
+    let prefix = query.prefix.unwrap_or_default().into();
+    let scan = Operation::Scan { prefix, after, max_bytes: STATE_PAGE_BYTES };
+    let response = control.submit_operation(cell, scan, caller.deadline).await?;
+    let page: StatePage = response.decode_body()?;
+    let last_entry = page.entries.last().filter(|_| page.has_more);
+    Ok(Json(StateList {
+        version: response.version,
+        entries: page.entries.iter().map(|(key, value)| convert_state_entry(key, value)).collect(),
+        next: last_entry.map(|(key, _)| BASE64_URL_SAFE_NO_PAD.encode(key)),
+    }))
+}
+
+fn convert_state_entry(key: &[u8], value: &[u8]) -> StateEntry {
+    match (str::from_utf8(key), str::from_utf8(value)) {
+        (Ok(key), Ok(value)) => {
+            StateEntry { key: key.into(), value: value.into(), is_base64: false }
+        }
+        _ => StateEntry {
+            key: BASE64_STANDARD.encode(key),
+            value: BASE64_STANDARD.encode(value),
+            is_base64: true,
+        },
+    }
+}
+
+/// Returns one page of the names of the cells whose types the token covers.
+#[utoipa::path(get, path = paths::CELLS, params(CellListQuery),
+    responses((status = OK, body = CellList)))]
+async fn list_cells(
+    caller: Caller,
+    QueryString(query): QueryString<CellListQuery>,
+) -> ApiResult<Json<CellList>> {
+    let control = caller.authorize(Scope::Read, query.type_name.as_deref())?;
+    if let Some(type_name) = &query.type_name {
+        control.require_type(type_name, caller.deadline).await?;
+    }
+    let is_type_visible = |type_name: &str| caller.credential.covers_type(type_name);
+    Ok(Json(control.list_cells(&query, is_type_visible, caller.deadline).await?))
+}

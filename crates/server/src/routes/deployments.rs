@@ -1,0 +1,65 @@
+//! `/v1/types`: deploys, lists and rolls back cell types.
+
+use axum::Json;
+use axum::extract::{FromRequest, Request};
+use cellswarm_api::{DeploymentInfo, DeploymentList, RollbackRequest, Scope, TypeList, paths};
+use cellswarm_engine::MAX_MODULE_BYTES;
+use utoipa_axum::routes;
+
+use super::ApiRouter;
+use crate::http::{ApiResult, Caller, JsonBody, LimitedBody, PathSegment};
+
+pub fn create_router() -> ApiRouter {
+    ApiRouter::default()
+        .routes(routes!(list_types))
+        .routes(routes!(deploy_type))
+        .routes(routes!(list_deployments))
+        .routes(routes!(roll_back_type))
+}
+
+/// Returns the current deployment of each type that the token covers.
+#[utoipa::path(get, path = paths::TYPES, responses((status = OK, body = TypeList)))]
+async fn list_types(caller: Caller) -> ApiResult<Json<TypeList>> {
+    let catalog = caller.authorize(Scope::Read, None)?.refresh_catalog(caller.deadline).await?;
+    let is_visible = |current: &&DeploymentInfo| caller.credential.covers_type(&current.type_name);
+    Ok(Json(TypeList { types: catalog.types.values().filter(is_visible).cloned().collect() }))
+}
+
+/// Deploys or upgrades a type. Deploying its current module again changes nothing.
+#[utoipa::path(put, path = paths::TYPE,
+    request_body(content_type = "application/octet-stream", description = "The module."),
+    responses((status = OK, body = DeploymentInfo)))]
+async fn deploy_type(
+    caller: Caller,
+    PathSegment(type_name): PathSegment,
+    request: Request,
+) -> ApiResult<Json<DeploymentInfo>> {
+    let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
+    let body = LimitedBody::<MAX_MODULE_BYTES>::from_request(request, &caller.state).await?;
+    Ok(Json(control.deploy_module(&type_name, body.bytes, 1, caller.deadline).await?))
+}
+
+/// Returns the retained deployments of a type.
+#[utoipa::path(get, path = paths::TYPE_DEPLOYMENTS,
+    responses((status = OK, body = DeploymentList)))]
+async fn list_deployments(
+    caller: Caller,
+    PathSegment(type_name): PathSegment,
+) -> ApiResult<Json<DeploymentList>> {
+    let control = caller.authorize(Scope::Read, Some(&type_name))?;
+    Ok(Json(DeploymentList {
+        deployments: control.list_deployments(&type_name, caller.deadline).await?,
+    }))
+}
+
+/// Deploys the module of an earlier deployment under a new number.
+#[utoipa::path(post, path = paths::TYPE_ROLLBACK, request_body = RollbackRequest,
+    responses((status = OK, body = DeploymentInfo)))]
+async fn roll_back_type(
+    caller: Caller,
+    PathSegment(type_name): PathSegment,
+    JsonBody(request): JsonBody<RollbackRequest>,
+) -> ApiResult<Json<DeploymentInfo>> {
+    let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
+    Ok(Json(control.roll_back_type(&type_name, request.deployment, caller.deadline).await?))
+}

@@ -1,0 +1,59 @@
+//! The routes of the HTTP API. Each module serves one resource and exports `create_router`.
+//!
+//! A handler's `utoipa::path` attribute both registers its route and describes it in
+//! `/openapi.json`, so the two cannot differ.
+
+mod cells;
+mod deployments;
+mod events;
+mod openapi;
+mod probes;
+mod swarm;
+mod tokens;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::{Method, Uri};
+use axum::routing::get;
+use cellswarm_api::paths;
+use cellswarm_types::ErrorCode;
+use utoipa_axum::router::OpenApiRouter;
+
+use crate::http::ApiError;
+use crate::state::ServerState;
+
+pub type ApiRouter = OpenApiRouter<Arc<ServerState>>;
+
+fn merge_routers() -> ApiRouter {
+    ApiRouter::default()
+        .merge(cells::create_router())
+        .merge(deployments::create_router())
+        .merge(events::create_router())
+        .merge(probes::create_router())
+        .merge(swarm::create_router())
+        .merge(tokens::create_router())
+}
+
+pub fn create_router(state: Arc<ServerState>) -> Router {
+    Router::from(merge_routers())
+        .route(
+            paths::OPENAPI,
+            get(async || openapi::complete_description(merge_routers().into_openapi())),
+        )
+        .fallback(async |method, uri| refuse_route(ErrorCode::NotFound, method, uri))
+        .method_not_allowed_fallback(async |method, uri| {
+            refuse_route(ErrorCode::MethodNotAllowed, method, uri)
+        })
+        .with_state(state)
+}
+
+fn refuse_route(code: ErrorCode, method: Method, uri: Uri) -> ApiError {
+    let message = format!(
+        "the API has no route {:.20} {:.200}; see {}",
+        method.as_str(),
+        uri.path(),
+        paths::OPENAPI
+    );
+    ApiError::new(code, message)
+}

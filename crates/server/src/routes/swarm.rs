@@ -1,0 +1,98 @@
+//! `/v1/members`, `/v1/init` and `/v1/key`: the swarm as a whole.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{FromRequest, Request, State};
+use cellswarm_api::{
+    InitRequest, InitResponse, KeyRotationRequest, KeyRotationStatus, MemberInfo, MemberList,
+    ModeSetting, Scope, paths,
+};
+use cellswarm_membership::{Liveness, Member, Mode};
+use cellswarm_transport::SwarmKey;
+use utoipa_axum::routes;
+
+use super::ApiRouter;
+use crate::http::{
+    ApiError, ApiResult, Caller, JsonBody, PathSegment, parse_bearer_token, parse_deadline,
+};
+use crate::state::ServerState;
+
+pub fn create_router() -> ApiRouter {
+    ApiRouter::default()
+        .routes(routes!(list_members))
+        .routes(routes!(set_member_mode))
+        .routes(routes!(initialize_swarm))
+        .routes(routes!(rotate_key))
+}
+
+/// Returns this node's view of the members.
+#[utoipa::path(get, path = paths::MEMBERS, responses((status = OK, body = MemberList)))]
+async fn list_members(caller: Caller) -> ApiResult<Json<MemberList>> {
+    let members = caller.authorize(Scope::Read, None)?.get_members();
+    let members = members.iter().filter(|member| member.mode != Mode::Removed);
+    Ok(Json(MemberList { members: members.map(describe_member).collect() }))
+}
+
+fn describe_member(member: &Member) -> MemberInfo {
+    let status = match (member.liveness, member.mode) {
+        (_, Mode::Removed) => "removed",
+        (Liveness::Evicted, _) => "evicted",
+        (Liveness::Down | Liveness::Unconfirmed, _) => "down",
+        (Liveness::Alive, Mode::Active) => "alive",
+        (Liveness::Alive, Mode::Draining) => "draining",
+        (Liveness::Alive, Mode::Decommissioning) => "decommissioning",
+    };
+    let profile = member.profile.clone();
+    MemberInfo {
+        name: profile.name,
+        status: status.into(),
+        power: profile.power.unwrap_or_default(),
+        rack: profile.rack.unwrap_or_default(),
+        weight: profile.weight,
+        replica_id: profile.replica.to_string(),
+        address: profile.node_address.to_string(),
+        http_address: profile.http_address.map(|address| address.to_string()),
+    }
+}
+
+/// Drains or decommissions a live member, or returns it to service.
+#[utoipa::path(put, path = paths::MEMBER_MODE, request_body = ModeSetting,
+    responses((status = OK, body = ModeSetting)))]
+async fn set_member_mode(
+    caller: Caller,
+    PathSegment(name): PathSegment,
+    JsonBody(setting): JsonBody<ModeSetting>,
+) -> ApiResult<Json<ModeSetting>> {
+    let control = caller.authorize(Scope::Admin, None)?;
+    control.set_member_mode(&name, setting.mode, caller.deadline).await?;
+    Ok(Json(setting))
+}
+
+/// Forms the swarm, or resumes doing so. The bearer token derives from the swarm key.
+#[utoipa::path(post, path = paths::INIT, request_body = InitRequest,
+    responses((status = OK, body = InitResponse)))]
+async fn initialize_swarm(
+    State(state): State<Arc<ServerState>>,
+    request: Request,
+) -> ApiResult<Json<InitResponse>> {
+    state.control.authenticate_key_holder(parse_bearer_token(request.headers())?)?;
+    let deadline = parse_deadline(request.headers())?;
+    let JsonBody(request) = JsonBody::from_request(request, &state).await?;
+    Ok(Json(state.control.initialize_swarm(&request, deadline).await?))
+}
+
+/// Starts or resumes the rotation to a new swarm key.
+#[utoipa::path(put, path = paths::KEY, request_body = KeyRotationRequest,
+    responses((status = OK, body = KeyRotationStatus)))]
+async fn rotate_key(
+    caller: Caller,
+    JsonBody(request): JsonBody<KeyRotationRequest>,
+) -> ApiResult<Json<KeyRotationStatus>> {
+    let control = caller.authorize(Scope::Admin, None)?;
+    let key = request
+        .key
+        .parse::<SwarmKey>()
+        .map_err(|error| ApiError::new_invalid(error.to_string()))?;
+    Ok(Json(control.rotate_key(&key, request.force, caller.deadline).await?))
+}

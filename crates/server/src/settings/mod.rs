@@ -1,0 +1,207 @@
+//! The settings of a node. Each is declared once, as a flag, and is also an environment variable
+//! and a key of the TOML file, in that order of precedence.
+
+mod file;
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::{self, Read};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use cellswarm_control::KeyFile;
+use cellswarm_engine::Limits;
+use cellswarm_membership::{DEFAULT_GRACE_PERIOD, DEFAULT_WEIGHT};
+use cellswarm_node::NodeConfig;
+use cellswarm_protocol::Settings as ProtocolSettings;
+use cellswarm_storage::{OpenMode, WearBudget};
+use clap::builder::BoolishValueParser;
+use clap::{Args, Command, FromArgMatches, ValueEnum, value_parser};
+use rustls::pki_types::{InvalidDnsNameError, ServerName};
+
+const MAX_CONFIG_BYTES: u64 = 1 << 20;
+const MEGABYTE: u64 = 1_000_000;
+const GIGABYTE: u64 = 1_000 * MEGABYTE;
+
+#[derive(Clone, Debug, Args)]
+pub struct NodeSettings {
+    /// TOML file whose keys are the names of these flags
+    #[arg(long, env = "CELLSWARM_CONFIG", value_name = "FILE")]
+    pub config: Option<PathBuf>,
+    /// Unique and stable name of this node [required]
+    #[arg(long, env = "CELLSWARM_NAME")]
+    pub name: Option<String>,
+    /// Directory for this node's replicas, created if absent [required]
+    #[arg(long, env = "CELLSWARM_DATA_DIR", value_name = "DIR")]
+    pub data_dir: Option<PathBuf>,
+    /// Swarm key from `cellswarm keygen` [required]
+    #[arg(long, env = "CELLSWARM_KEY_FILE", value_name = "FILE")]
+    pub key_file: Option<PathBuf>,
+    /// UDP address for traffic between nodes
+    #[arg(long, env = "CELLSWARM_LISTEN", value_name = "IP:PORT", default_value = "0.0.0.0:7400")]
+    pub listen: SocketAddr,
+    /// Address at which other nodes reach --listen [default: detected]
+    #[arg(long, env = "CELLSWARM_ADVERTISE", value_name = "IP:PORT")]
+    pub advertise: Option<SocketAddr>,
+    /// TCP address for HTTP and HTTPS
+    #[arg(long, env = "CELLSWARM_HTTP", value_name = "IP:PORT", default_value = "0.0.0.0:7401")]
+    pub http: SocketAddr,
+    /// TCP address for MQTT
+    #[arg(long, env = "CELLSWARM_MQTT", value_name = "IP:PORT")]
+    pub mqtt: Option<SocketAddr>,
+    /// The --listen addresses of any other nodes, separated by commas
+    #[arg(long, env = "CELLSWARM_JOIN", value_name = "HOST:PORT", value_delimiter = ',')]
+    pub join: Vec<String>,
+    /// Power domain: nodes with the same label can lose power together
+    #[arg(long, env = "CELLSWARM_POWER", value_name = "LABEL")]
+    pub power: Option<String>,
+    /// Rack: nodes with the same label can fail together
+    #[arg(long, env = "CELLSWARM_RACK", value_name = "LABEL")]
+    pub rack: Option<String>,
+    /// This node's share of replicas, relative to other nodes
+    #[arg(long, env = "CELLSWARM_WEIGHT", default_value_t = DEFAULT_WEIGHT)]
+    pub weight: u32,
+    /// Time for which a node may be down before its replicas move
+    #[arg(long, env = "CELLSWARM_GRACE_PERIOD_SECONDS", value_name = "SECONDS")]
+    #[arg(default_value_t = DEFAULT_GRACE_PERIOD.as_secs() as u32)]
+    pub grace_period_seconds: u32,
+    /// Memory for the values of hosted cells
+    #[arg(long, env = "CELLSWARM_CACHE_MIB", value_name = "MIB")]
+    #[arg(default_value_t = (ProtocolSettings::DEFAULT_VALUE_CACHE_BYTES >> 20) as u16)]
+    pub cache_mib: u16,
+    /// Limit on the state of one cell; use the same value on every node
+    #[arg(long, env = "CELLSWARM_MAX_STATE_KIB", value_name = "KIB")]
+    #[arg(default_value_t = (Limits::default().max_state_bytes >> 10) as u16)]
+    #[arg(value_parser = value_parser!(u16).range(1..=1024))]
+    pub max_state_kib: u16,
+    /// Flash writes to spend on syncing partly filled pages early; 0 is unlimited, for SSDs
+    #[arg(long, env = "CELLSWARM_WEAR_BUDGET_GB_PER_DAY", value_name = "GB")]
+    #[arg(default_value_t = get_default_wear_gigabytes())]
+    pub wear_budget_gb_per_day: u32,
+    /// Flash writes that a burst of traffic may spend beyond the daily budget
+    #[arg(long, env = "CELLSWARM_WEAR_BURST_MB", value_name = "MB")]
+    #[arg(default_value_t = (WearBudget::default().burst_bytes / MEGABYTE) as u32)]
+    pub wear_burst_mb: u32,
+    /// What to do if the data directory is a copy [default: stop with an error]
+    #[arg(long, env = "CELLSWARM_COPIED_DATA", value_name = "ACTION")]
+    pub copied_data: Option<CopiedDataAction>,
+    /// Limit on client connections
+    #[arg(long, env = "CELLSWARM_MAX_CONNECTIONS", value_name = "COUNT", default_value_t = 512)]
+    #[arg(value_parser = value_parser!(u32).range(1..=1_000_000))]
+    pub max_connections: u32,
+    // Saves clients the TLS handshake and its setup. Off because anyone on the network could read
+    // tokens; turn it on only for a trusted network or behind a TLS proxy (journal/tls.md).
+    /// Accept tokens over plain HTTP from other machines, and not only over HTTPS
+    #[arg(long, env = "CELLSWARM_ALLOW_PLAIN_HTTP", value_parser = BoolishValueParser::new())]
+    pub allow_plain_http: bool,
+    /// Further host names or IP addresses for this node's certificate, separated by commas
+    #[arg(long, env = "CELLSWARM_TLS_NAME", value_name = "NAME", value_delimiter = ',')]
+    #[arg(value_parser = parse_tls_name)]
+    pub tls_name: Vec<String>,
+    /// Least severe level to log: error, warn, info, debug or trace
+    #[arg(long, env = "CELLSWARM_LOG_LEVEL", value_name = "LEVEL", default_value = "info")]
+    pub log_level: tracing::Level,
+    /// Format of the log on stderr
+    #[arg(long, env = "CELLSWARM_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    pub log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum CopiedDataAction {
+    /// Keep its votes: the original has not run since the copy and never will
+    Current,
+    /// Take a new replica ID and fetch the replicas from other nodes
+    Retire,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+fn get_default_wear_gigabytes() -> u32 {
+    WearBudget::default().padding_bytes_per_day.map_or(0, |bytes| (bytes.get() / GIGABYTE) as u32)
+}
+
+fn parse_tls_name(text: &str) -> Result<String, InvalidDnsNameError> {
+    ServerName::try_from(text).map(|_| text.to_owned())
+}
+
+fn require_setting<T: Clone>(value: &Option<T>, key: &str) -> Result<T> {
+    let (flag, variable) = (key.replace('_', "-"), key.to_uppercase());
+    value.clone().with_context(|| {
+        format!("--{flag} is required; pass it, set CELLSWARM_{variable}, or set {key} in the --config file")
+    })
+}
+
+impl NodeSettings {
+    /// Completes the settings from their `config` file. `flags` are those that `self` was parsed from.
+    pub fn merge_config_file(self, flags: impl IntoIterator<Item = OsString>) -> Result<Self> {
+        let Some(path) = &self.config else { return Ok(self) };
+        let load_settings = || {
+            let text = io::read_to_string(File::open(path)?.take(MAX_CONFIG_BYTES + 1))?;
+            ensure!(text.len() as u64 <= MAX_CONFIG_BYTES, "it exceeds {MAX_CONFIG_BYTES} bytes");
+            Self::parse_with_defaults(&text, flags)
+        };
+        load_settings().with_context(|| format!("cannot load the config file {}", path.display()))
+    }
+
+    fn parse_with_defaults(
+        toml_text: &str,
+        flags: impl IntoIterator<Item: Into<OsString> + Clone>,
+    ) -> Result<Self> {
+        let command = Self::augment_args(Command::new("node").no_binary_name(true));
+        let matches = file::apply_defaults(command, toml_text)?.try_get_matches_from(flags)?;
+        Ok(Self::from_arg_matches(&matches)?)
+    }
+
+    pub(crate) fn load_node_config(&self) -> Result<(NodeConfig, KeyFile)> {
+        let name = require_setting(&self.name, "name")?;
+        let data_directory = require_setting(&self.data_dir, "data_dir")?;
+        let key_file = KeyFile::load(&require_setting(&self.key_file, "key_file")?)?;
+        let join_addresses = self.join.iter().map(|address| address.trim().to_owned());
+        let config = NodeConfig {
+            advertised_address: self.advertise,
+            join_addresses: join_addresses.filter(|address| !address.is_empty()).collect(),
+            mqtt_address: self.mqtt,
+            power: self.power.clone().filter(|label| !label.is_empty()),
+            rack: self.rack.clone().filter(|label| !label.is_empty()),
+            weight: self.weight,
+            grace_period: Duration::from_secs(self.grace_period_seconds.into()),
+            value_cache_bytes: usize::from(self.cache_mib).saturating_mul(1 << 20),
+            open_mode: match self.copied_data {
+                None => OpenMode::Normal,
+                Some(CopiedDataAction::Current) => OpenMode::DeclareCopyCurrent,
+                Some(CopiedDataAction::Retire) => OpenMode::RetireCopy,
+            },
+            wear_budget: WearBudget {
+                padding_bytes_per_day: (u64::from(self.wear_budget_gb_per_day) * GIGABYTE)
+                    .try_into()
+                    .ok(),
+                burst_bytes: u64::from(self.wear_burst_mb) * MEGABYTE,
+            },
+            engine_limits: Limits {
+                max_state_bytes: usize::from(self.max_state_kib) << 10,
+                ..Limits::default()
+            },
+            ..NodeConfig::new(name, data_directory, key_file.key.clone(), self.listen)
+        };
+        Ok((config, key_file))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_an_environment_variable_after_each_flag() {
+        for argument in NodeSettings::augment_args(Command::new("node")).get_arguments() {
+            let expected = format!("CELLSWARM_{}", argument.get_id().as_str().to_uppercase());
+            assert_eq!(argument.get_env(), Some(expected.as_ref()));
+        }
+    }
+}

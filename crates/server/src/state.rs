@@ -1,0 +1,74 @@
+//! The state that all connections of a node share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::http::HeaderValue;
+use cellswarm_control::Control;
+use cellswarm_membership::Profile;
+use cellswarm_types::ReplicaId;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::NodeSettings;
+use crate::http::MAX_BUFFERED_BODY_BYTES;
+use crate::listener::ConnectionLimit;
+use crate::metrics::HttpMetrics;
+use crate::tls::TlsServer;
+
+pub struct ServerState {
+    pub control: Arc<Control>,
+    pub metrics: HttpMetrics,
+    pub tls: TlsServer,
+    pub connection_limit: ConnectionLimit,
+    pub connection_tasks: TaskTracker,
+    /// One permit for each byte of request bodies that may be in memory.
+    pub body_budget: Arc<Semaphore>,
+    /// Cancelled when the node starts to stop. Connections then finish their requests and close.
+    pub shutdown: CancellationToken,
+    host_names: Mutex<BTreeMap<ReplicaId, HeaderValue>>,
+}
+
+impl ServerState {
+    pub fn new(control: Arc<Control>, settings: &NodeSettings) -> Self {
+        Self {
+            control,
+            metrics: HttpMetrics::default(),
+            tls: TlsServer::new(settings.tls_name.clone()),
+            connection_limit: ConnectionLimit::new(settings.max_connections),
+            connection_tasks: TaskTracker::new(),
+            body_budget: Arc::new(Semaphore::new(MAX_BUFFERED_BODY_BYTES)),
+            shutdown: CancellationToken::new(),
+            host_names: Mutex::default(),
+        }
+    }
+
+    pub fn find_profile(&self, replica: ReplicaId) -> Option<Profile> {
+        let members = self.control.get_members();
+        members
+            .iter()
+            .map(|member| &member.profile)
+            .find(|profile| profile.replica == replica)
+            .cloned()
+    }
+
+    /// Returns the node name of `replica`, without a scan of the member table for each response.
+    pub fn get_host_name(&self, replica: ReplicaId) -> Option<HeaderValue> {
+        let mut names = self.host_names.lock();
+        if let Some(name) = names.get(&replica) {
+            return Some(name.clone());
+        }
+        let name = HeaderValue::try_from(self.find_profile(replica)?.name).ok()?;
+        names.insert(replica, name.clone());
+        Some(name)
+    }
+
+    pub async fn invalidate_host_names(self: Arc<Self>) {
+        let mut members = self.control.node().watch_members();
+        while members.changed().await.is_ok() {
+            self.host_names.lock().clear();
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! The swarm's certificate authority, whose key derives from the swarm key.
+//!
+//! Every node derives the same authority without communication, before `init` too. After a key
+//! rotation each former authority signs its successor, so clients that pinned it keep working.
+//! Certificates are valid from 1970 to 9999, because boards and devices have no reliable clock.
+//! Keys are P-256, which browsers and embedded TLS libraries support.
+
+use anyhow::{Context, Result};
+use cellswarm_control::AuthoritySeed;
+use p256::pkcs8::EncodePrivateKey;
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose, date_time_ymd,
+};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+
+/// rustls clients accept at most six intermediate certificates.
+const MAX_CROSS_CERTIFICATES: usize = 6;
+
+struct Authority {
+    parameters: CertificateParams,
+    key: KeyPair,
+}
+
+impl Authority {
+    fn derive(seed: &AuthoritySeed) -> Result<Self> {
+        let mut scalar = *seed;
+        // A P-256 private key must be below the group order, which is above 2^255.
+        scalar[0] &= 0x7f;
+        let key =
+            KeyPair::try_from(p256::SecretKey::from_slice(&scalar)?.to_pkcs8_der()?.as_bytes())?;
+        let name = format!("cellswarm CA {}", hex::encode(&key.public_key_raw()[1..9]));
+        let mut parameters = create_parameters(&name, Vec::new())?;
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        Ok(Self { parameters, key })
+    }
+
+    fn sign_certificate(
+        &self,
+        parameters: &CertificateParams,
+        key: &KeyPair,
+    ) -> Result<CertificateDer<'static>> {
+        Ok(parameters.signed_by(key, &Issuer::from_params(&self.parameters, &self.key))?.into())
+    }
+}
+
+fn create_parameters(
+    common_name: &str,
+    alternative_names: Vec<String>,
+) -> Result<CertificateParams> {
+    let mut parameters = CertificateParams::new(alternative_names)?;
+    parameters.distinguished_name.push(DnType::CommonName, common_name);
+    parameters.not_before = date_time_ymd(1970, 1, 1);
+    parameters.not_after = date_time_ymd(9999, 12, 31);
+    parameters.use_authority_key_identifier_extension = true;
+    Ok(parameters)
+}
+
+/// Returns, in PEM, the certificate that clients pin.
+pub fn export_authority_certificate(seed: &AuthoritySeed) -> Result<String> {
+    let authority = Authority::derive(seed)?;
+    Ok(authority.parameters.self_signed(&authority.key)?.pem())
+}
+
+/// Returns a server's certificate chain and private key. `seeds` is in order of age, newest first.
+pub fn issue_certificate(
+    seeds: &[AuthoritySeed],
+    names: Vec<String>,
+) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
+    let seeds = seeds.iter().take(1 + MAX_CROSS_CERTIFICATES);
+    let authorities = seeds.map(Authority::derive).collect::<Result<Vec<_>>>()?;
+    let common_name = names.first().context("a certificate needs a name")?.clone();
+    let mut parameters = create_parameters(&common_name, names)?;
+    parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+    let key = KeyPair::generate()?;
+
+    let mut chain = Vec::new();
+    let mut subject = (&parameters, &key);
+    for authority in &authorities {
+        chain.push(authority.sign_certificate(subject.0, subject.1)?);
+        subject = (&authority.parameters, &authority.key);
+    }
+    Ok((chain, key.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rustls::RootCertStore;
+    use rustls::client::WebPkiServerVerifier;
+    use rustls::client::danger::ServerCertVerifier;
+    use rustls::pki_types::UnixTime;
+    use rustls::pki_types::pem::PemObject;
+
+    use super::*;
+
+    /// Verifies the certificate of 10.0.0.7, whose authority has the seed 0 and the predecessors 1 to 7.
+    fn is_trusted(pinned_seed: u8, server_name: &str, unix_seconds: u64) -> bool {
+        let create_seed = |index: u8| [index + 1; 32];
+        let seeds: Vec<_> = (0..=7).map(create_seed).collect();
+        let (chain, _) = issue_certificate(&seeds, vec!["10.0.0.7".into()]).unwrap();
+        let pinned = export_authority_certificate(&create_seed(pinned_seed)).unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_slice(pinned.as_bytes()).unwrap()).unwrap();
+        #[expect(deprecated, reason = "ring lacks post-quantum key exchange")]
+        let verifier = WebPkiServerVerifier::builder(roots.into()).build().unwrap();
+        let now = UnixTime::since_unix_epoch(Duration::from_secs(unix_seconds));
+        verifier
+            .verify_server_cert(&chain[0], &chain[1..], &server_name.try_into().unwrap(), &[], now)
+            .is_ok()
+    }
+
+    #[test]
+    fn trusts_a_pinned_authority_for_six_rotations() {
+        let trusted: Vec<_> =
+            (0..=8).filter(|&seed| is_trusted(seed, "10.0.0.7", 1 << 30)).collect();
+        assert_eq!(trusted, [0, 1, 2, 3, 4, 5, 6]);
+    }
+
+    #[test]
+    fn checks_the_address_but_not_the_clock() {
+        assert!(is_trusted(0, "10.0.0.7", 0));
+        assert!(is_trusted(0, "10.0.0.7", 1 << 36));
+        assert!(!is_trusted(0, "10.0.0.8", 0));
+    }
+}
