@@ -52,6 +52,12 @@ pub(crate) struct DeliveryRegistry {
     byte_count: usize,
 }
 
+impl DeliveryRegistry {
+    pub fn count_requests(&self) -> usize {
+        self.keys.len()
+    }
+}
+
 /// Must end through `reply` or `relay`, which release its registry entry.
 pub(crate) struct Delivery {
     pub forwarded: Box<ForwardedRequest>,

@@ -177,6 +177,7 @@ impl Protocol {
             hosted_cell_count: replicas.iter().filter_map(Replica::get_host).count() as u64,
             tombstone_count: replicas.count_tombstones() as u64,
             pending_request_count: ingress.count_requests() as u64,
+            held_request_count: self.node.deliveries.count_requests() as u64,
             ..self.node.statistics.clone()
         }
     }

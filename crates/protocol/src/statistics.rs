@@ -9,7 +9,10 @@ pub struct Statistics {
     pub replica_count: u64,
     pub hosted_cell_count: u64,
     pub tombstone_count: u64,
+    /// The requests that this node has taken as an ingress and not ended.
     pub pending_request_count: u64,
+    /// The requests that this node's replicas have admitted and not answered or relayed.
+    pub held_request_count: u64,
     pub resident_value_bytes: u64,
     /// Hosted cells that wait for a reconfiguration or for the catch-up of a live replica.
     pub pending_repair_count: u64,

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellswarm_types::{Invocation, RunOutcome, RunStatus, Section, Timestamp};
+use cellswarm_types::{ErrorCode, Invocation, RunOutcome, RunStatus, Section, Timestamp};
 
 use super::{Host, PendingWork};
 use crate::cell::timers::{NamedTimer, find_next_timer, get_next_due_time};
@@ -35,6 +35,14 @@ pub(super) struct DeferredJob {
 
 /// Execution cannot continue before the given time, or if `None`, before another input.
 struct Blocked(Option<Timestamp>);
+
+/// Arranges for `job` to start again shortly. A timer is still stored and due.
+fn postpone_job(now: Timestamp, queue: &mut VecDeque<Delivery>, job: Job) -> Blocked {
+    if let Job::Request(delivery) = job {
+        queue.push_front(delivery);
+    }
+    Blocked(Some(now + ENGINE_RETRY_INTERVAL))
+}
 
 impl Host {
     /// Runs what is runnable, and returns the time at which to continue.
@@ -101,7 +109,7 @@ impl Host {
         if let Some(DeferredJob { job, outcome: Some(outcome), .. }) =
             self.deferred_job.take().map(|deferred| *deferred)
         {
-            self.finish_job(context, record, queue, job, outcome);
+            return self.finish_job(context, record, queue, job, outcome);
         } else if self.pending_work.is_none() {
             self.transact(context, record, queue, |_| {});
         } else if let Some((key, error)) =
@@ -163,19 +171,13 @@ impl Host {
     ) -> Result<(), Blocked> {
         match context.run_handler(RunOwner::Host(record.cell), invocation) {
             (_, RunStatus::Finished(outcome)) => {
-                self.finish_job(context, record, queue, job, outcome);
-                Ok(())
+                self.finish_job(context, record, queue, job, outcome)
             }
             (run_id, RunStatus::Deferred) => {
                 self.deferred_job = Some(Box::new(DeferredJob { run_id, job, outcome: None }));
                 Err(Blocked(None))
             }
-            (_, RunStatus::NotReady) => {
-                if let Job::Request(delivery) = job {
-                    queue.push_front(delivery);
-                }
-                Err(Blocked(Some(context.now + ENGINE_RETRY_INTERVAL)))
-            }
+            (_, RunStatus::NotReady) => Err(postpone_job(context.now, queue, job)),
         }
     }
 
@@ -186,7 +188,11 @@ impl Host {
         queue: &mut VecDeque<Delivery>,
         job: Job,
         outcome: RunOutcome,
-    ) {
+    ) -> Result<(), Blocked> {
+        // A failure of this node is not the cell's outcome, so it must not be stored.
+        if outcome.result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable) {
+            return Err(postpone_job(context.now, queue, job));
+        }
         let previous_version = self.version;
         match job {
             Job::Request(delivery) => {
@@ -204,6 +210,7 @@ impl Host {
                 context.node.statistics.timer_firings_total += 1;
             }
         }
+        Ok(())
     }
 
     fn withhold_answer(

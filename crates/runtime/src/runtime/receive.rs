@@ -51,6 +51,7 @@ impl<E: Engine> Runtime<E> {
             }
             _ => {
                 if let Some(protocol) = self.protocol.as_mut().filter(|_| is_peer_initialized) {
+                    tracing::trace!(%peer, received = ?codec::decode::<cellswarm_protocol::Message>(message));
                     protocol.handle_message(&mut self.context, peer, message);
                 }
             }

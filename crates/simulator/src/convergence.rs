@@ -1,0 +1,103 @@
+//! The state that a swarm must reach by itself once faults and load have ended.
+
+use std::collections::BTreeMap;
+
+use cellswarm_checker::NodeIndex;
+use cellswarm_protocol::ReplicaSummary;
+use cellswarm_types::{CellName, ReplicaId, Section, Table, ValueStatus};
+
+use crate::Simulation;
+
+type Replicas = BTreeMap<NodeIndex, ReplicaSummary>;
+
+/// Returns the state of each cell, or a description of what has not converged.
+pub(crate) fn check_convergence(
+    simulation: &Simulation,
+) -> Result<BTreeMap<CellName, Table>, String> {
+    check_membership(simulation)?;
+    let directories = (0..simulation.parameters.directory_count).map(CellName::new_directory);
+    let mut cells: BTreeMap<_, _> = directories.map(|name| (name, Replicas::new())).collect();
+    for (node, process) in simulation.list_processes() {
+        if process.runtime.get_statistics().unsynced_bytes > 0 {
+            return Err(format!("a log is not idle: node {node} has unsynced records"));
+        }
+        for replica in process.runtime.list_replicas() {
+            cells.entry(replica.header.name.clone()).or_default().insert(node, replica);
+        }
+    }
+    for (cell, replicas) in &cells {
+        check_replicas(simulation, cell, replicas).map_err(|cause| {
+            let lines = replicas.iter().map(|(node, replica)| {
+                format!("\n  node {node} ({}): {replica:?}", get_replica_id(simulation, *node))
+            });
+            format!("{cause}: {cell} ({}){}", cell.id(), lines.collect::<String>())
+        })?;
+    }
+    let request_count = simulation.sum_statistic(|statistics| {
+        statistics.pending_request_count + statistics.held_request_count
+    });
+    if request_count > 0 || simulation.clients.has_pending_attempts() {
+        return Err(format!("requests are unanswered: the nodes hold {request_count}"));
+    }
+    Ok(cells
+        .iter()
+        .map(|(cell, replicas)| (cell.clone(), load_state(simulation, cell, replicas)))
+        .collect())
+}
+
+fn get_replica_id(simulation: &Simulation, node: NodeIndex) -> ReplicaId {
+    simulation.nodes[node].profile.replica
+}
+
+fn check_membership(simulation: &Simulation) -> Result<(), String> {
+    for (observer, _) in simulation.list_processes() {
+        for (index, node) in simulation.nodes.iter().enumerate() {
+            let status = simulation.get_membership(observer).get_peer_status(node.profile.replica);
+            if status.is_alive() != node.process.is_some() {
+                return Err(format!(
+                    "a member table is wrong: node {observer} has node {index} as {status:?}"
+                ));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn check_replicas(
+    simulation: &Simulation,
+    cell: &CellName,
+    replicas: &Replicas,
+) -> Result<(), &'static str> {
+    let hosts: Vec<_> = replicas.iter().filter(|(_, replica)| replica.is_host).collect();
+    let [(&host, ReplicaSummary { header, current_voter_count, .. })] = hosts[..] else {
+        return Err("a cell does not have exactly one host");
+    };
+    let members = &header.config.members;
+    let is_target =
+        |(node, _)| simulation.get_membership(node).select_replicas(cell.id()) == *members;
+    let conditions = [
+        (simulation.list_processes().all(is_target), "a cell is not on its target"),
+        (
+            replicas.values().all(|replica| replica.header == *header),
+            "the records of a cell differ",
+        ),
+        (replicas.len() == simulation.parameters.replica_count, "a member has no record"),
+        (*current_voter_count == replicas.len(), "a host considers a current follower lagging"),
+        (get_replica_id(simulation, host) == members[0], "the preferred member is not the host"),
+        (header.status == ValueStatus::Idle, "a cell has timers, sends or a seal pending"),
+    ];
+    conditions.into_iter().find(|(is_met, _)| !is_met).map_or(Ok(()), |(_, cause)| Err(cause))
+}
+
+/// Asserts that `replicas`, whose headers are equal, store equal values.
+fn load_state(simulation: &Simulation, cell: &CellName, replicas: &Replicas) -> Table {
+    let holders = simulation.list_processes().filter(|(node, _)| replicas.contains_key(node));
+    let mut values: Vec<_> = holders
+        .map(|(_, process)| process.disk.store.load_value(cell.id()).expect("the store is intact"))
+        .collect();
+    values.dedup();
+    let [Some(value)] = &values[..] else {
+        panic!("divergence: replicas of {cell} store different values under one value ID");
+    };
+    value[Section::State].clone()
+}

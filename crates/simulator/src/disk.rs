@@ -1,0 +1,164 @@
+//! Drives a production [`Store`] in simulated time, as the storage crate's threads do in a node.
+
+use std::time::Duration;
+
+use cellswarm_runtime::StateFile;
+use cellswarm_storage::{
+    Command, FileSystem, MemoryFileSystem, StorageEvent, StorageResult, Store,
+};
+use cellswarm_types::{LogPosition, Timestamp};
+
+use crate::node::Input;
+use crate::random::Random;
+
+/// The interval of recording the synced position, of scrubbing, and of attempts to resume.
+const PERIODIC_INTERVAL: Duration = Duration::from_secs(1);
+const MAINTENANCE_STEPS_PER_OPERATION: usize = 4;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Corruption {
+    BitFlip,
+    Truncation,
+    Deletion,
+}
+
+impl Corruption {
+    pub const ALL: [Self; 3] = [Self::BitFlip, Self::Truncation, Self::Deletion];
+
+    /// Damages one random file whose name contains `name_pattern`.
+    pub(crate) fn damage_file(
+        self,
+        file_system: &MemoryFileSystem,
+        name_pattern: &str,
+        random: &mut Random,
+    ) {
+        let mut names = file_system.list_files().expect("listing cannot fail in memory");
+        names.retain(|name| name.contains(name_pattern));
+        let name = random.draw_element(&names);
+        tracing::info!(name, corruption = ?self, "damaging a file");
+        let damage_content = |content: &mut Vec<u8>| {
+            let offset = random.draw_index(content.len().max(1));
+            match (self, content.get_mut(offset)) {
+                (Self::BitFlip, Some(byte)) => *byte ^= 1 << random.draw_index(8),
+                _ => content.truncate(offset),
+            }
+        };
+        match self {
+            Self::Deletion => file_system.delete_file(&name),
+            _ => file_system.corrupt_file(&name, damage_content).expect("the file was just listed"),
+        }
+    }
+}
+
+pub(crate) struct DiskDriver {
+    pub store: Store,
+    pub commands: Vec<Command>,
+    pub file_writes: Vec<(StateFile, Vec<u8>)>,
+    max_latency: Duration,
+    /// The end of the write and sync in progress. Later commands wait for it.
+    operation_end: Option<Timestamp>,
+    next_periodic_time: Timestamp,
+    has_failed: bool,
+}
+
+impl DiskDriver {
+    pub fn new(now: Timestamp, store: Store, max_latency: Duration) -> Self {
+        Self {
+            store,
+            commands: Vec::new(),
+            file_writes: Vec::new(),
+            max_latency,
+            operation_end: None,
+            next_periodic_time: now + PERIODIC_INTERVAL,
+            has_failed: false,
+        }
+    }
+
+    pub fn get_next_time(&self) -> Timestamp {
+        self.operation_end.unwrap_or(self.next_periodic_time)
+    }
+
+    /// Performs the I/O that completes at `now`, and returns its results.
+    pub fn finish_operation(&mut self, now: Timestamp) -> Vec<Input> {
+        let mut inputs = Vec::new();
+        if now < self.get_next_time() {
+            return inputs;
+        }
+        self.operation_end = None;
+        for (file, content) in self.file_writes.drain(..) {
+            let result = self.store.get_named_files().write_file(file.get_name(), &content);
+            inputs.push(Input::FileWritten(file, result));
+        }
+        if let Err(error) = self.write_store(now, &mut inputs) {
+            self.has_failed = true;
+            inputs.push(Input::Storage(StorageEvent::Failed(error)));
+        }
+        inputs
+    }
+
+    /// Passes the queued commands to an idle store. Returns the results of loads, with their times.
+    pub fn start_operation(
+        &mut self,
+        now: Timestamp,
+        random: &mut Random,
+    ) -> Vec<(Timestamp, Input)> {
+        let mut loads = Vec::new();
+        if self.operation_end.is_some() || self.has_failed {
+            return loads;
+        }
+        for command in self.commands.drain(..) {
+            match command {
+                Command::Append(record) => drop(self.store.append_record(&record)),
+                Command::Load { cell, load_id } => {
+                    let event =
+                        self.store.load_value(cell).map_or_else(StorageEvent::Failed, |value| {
+                            StorageEvent::Loaded { cell, load_id, value }
+                        });
+                    loads.push((
+                        now + random.draw_duration(self.max_latency / 2),
+                        Input::Storage(event),
+                    ));
+                }
+            }
+        }
+        if self.store.get_unsynced_bytes() > 0
+            || !self.file_writes.is_empty()
+            || self.store.needs_maintenance()
+        {
+            self.operation_end = Some(now + random.draw_duration(self.max_latency));
+        }
+        loads
+    }
+
+    /// Performs the pending writes of a process that is ending, until the file system refuses one.
+    pub fn interrupt_operation(mut self) {
+        self.finish_operation(self.get_next_time());
+    }
+
+    fn write_store(&mut self, now: Timestamp, inputs: &mut Vec<Input>) -> StorageResult<()> {
+        let create_sync_input = |position: LogPosition| {
+            Input::Storage(StorageEvent::Synced { position, duration: Duration::ZERO })
+        };
+        let is_periodic_work_due = now >= self.next_periodic_time;
+        if is_periodic_work_due {
+            self.next_periodic_time = now + PERIODIC_INTERVAL;
+        }
+        if self.has_failed {
+            let position = self.store.resume()?;
+            self.has_failed = false;
+            inputs.extend([Input::Storage(StorageEvent::Resumed), create_sync_input(position)]);
+        } else if self.store.get_unsynced_bytes() > 0 {
+            inputs.push(create_sync_input(self.store.sync_log()?));
+        }
+        for _ in 0..MAINTENANCE_STEPS_PER_OPERATION {
+            if self.store.needs_maintenance() {
+                self.store.run_maintenance_step()?;
+            }
+        }
+        if is_periodic_work_due {
+            self.store.record_synced_position()?;
+            self.store.run_scrub_step()?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,335 @@
+//! The safety phase: a random schedule of overlapping faults.
+//!
+//! # Invariant
+//!
+//! The schedule stays within what the promises assume. Between two converged states, less than half
+//! of the replica count loses data, and every peer can detect a rolled-back disk.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use cellswarm_checker::NodeIndex;
+use cellswarm_membership::Mode;
+use cellswarm_storage::{DiskFault, MemoryFileSystem};
+use cellswarm_types::Timestamp;
+
+use crate::random::Random;
+use crate::{Corruption, Crash, LinkState, Simulation};
+
+const MAX_NODE_COUNT: usize = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    Isolation,
+    Partition,
+    OneWayPartition,
+    PartialPartition,
+    Pause,
+    ClockSkew,
+    Crash,
+    MajorityPowerLoss,
+    SitePowerLoss,
+    DiskError,
+    DiskStall,
+    Relabel,
+    Drain,
+    Decommission,
+    Join,
+    Corruption,
+    Wipe,
+    Destruction,
+    Rollback,
+}
+
+impl Fault {
+    /// Each fault with its relative frequency in a schedule that enables it.
+    const WEIGHTS: [(Self, usize); 18] = [
+        (Self::Isolation, 6),
+        (Self::Partition, 4),
+        (Self::OneWayPartition, 4),
+        (Self::PartialPartition, 6),
+        (Self::Pause, 3),
+        (Self::ClockSkew, 2),
+        (Self::Crash, 8),
+        (Self::MajorityPowerLoss, 2),
+        (Self::SitePowerLoss, 1),
+        (Self::DiskError, 2),
+        (Self::DiskStall, 4),
+        (Self::Relabel, 3),
+        (Self::Drain, 2),
+        (Self::Decommission, 2),
+        (Self::Join, 2),
+        (Self::Corruption, 1),
+        (Self::Wipe, 1),
+        (Self::Destruction, 1),
+    ];
+}
+
+type Recovery = Box<dyn FnOnce(&mut Simulation)>;
+
+pub(crate) struct FaultSchedule<'a> {
+    simulation: &'a mut Simulation,
+    random: Random,
+    /// The enabled faults, each repeated according to its weight.
+    faults: Vec<Fault>,
+    max_fault_duration: Duration,
+    recoveries: Vec<(Timestamp, Recovery)>,
+    /// The nodes that may have lost data in this phase.
+    damaged_nodes: BTreeSet<NodeIndex>,
+    /// The nodes that were destroyed or decommissioned in any phase.
+    departed_nodes: BTreeSet<NodeIndex>,
+    rollback_image: Option<(NodeIndex, MemoryFileSystem)>,
+}
+
+impl<'a> FaultSchedule<'a> {
+    pub fn new(simulation: &'a mut Simulation, random: Random) -> Self {
+        Self {
+            simulation,
+            random,
+            faults: Vec::new(),
+            max_fault_duration: Duration::ZERO,
+            recoveries: Vec::new(),
+            damaged_nodes: BTreeSet::new(),
+            departed_nodes: BTreeSet::new(),
+            rollback_image: None,
+        }
+    }
+
+    /// Runs a safety phase and a liveness phase on a converged swarm.
+    pub fn run_phases(&mut self) {
+        self.enable_faults();
+        self.simulation.start_load();
+        let max_gap = self.random.draw_milliseconds(&[150, 400, 1000, 2500]);
+        self.max_fault_duration = max_gap * self.random.draw_element(&[1, 2, 4]);
+        let end_time = self.simulation.now + self.random.draw_milliseconds(&[3000, 6000, 10_000]);
+        while self.simulation.now < end_time {
+            let node = self.wait_for_next_fault(max_gap);
+            let fault = self.random.draw_element(&self.faults);
+            self.inject_fault(fault, node);
+        }
+        self.recoveries.drain(..).for_each(|(_, recovery)| recovery(self.simulation));
+        // A restart verifies every record, so no latent corruption carries over to the next phase.
+        for node in std::mem::take(&mut self.damaged_nodes) {
+            self.simulation.crash_node(node, Crash::PowerLoss);
+        }
+        self.simulation.run_liveness_phase();
+    }
+
+    /// Each phase enables a random subset, because some bugs need the absence of a fault.
+    fn enable_faults(&mut self) {
+        let enabled_count = 2 + self.random.draw_index(Fault::WEIGHTS.len());
+        let weights = self.random.draw_subset(Fault::WEIGHTS.to_vec(), enabled_count);
+        self.faults = weights.into_iter().flat_map(|(fault, weight)| vec![fault; weight]).collect();
+        self.rollback_image = None;
+        if self.random.draw_bool(0.1) {
+            // A node with a new or damaged disk has no observation to detect the rollback with.
+            self.faults
+                .retain(|fault| ![Fault::Join, Fault::Corruption, Fault::Wipe].contains(fault));
+            self.faults.extend([Fault::Rollback; 3]);
+            self.prepare_rollback();
+        }
+    }
+
+    /// Takes a disk image, and lets every peer persist an observation of a later boot.
+    fn prepare_rollback(&mut self) {
+        let running_nodes: Vec<_> =
+            self.simulation.list_processes().map(|(node, _)| node).collect();
+        let node = self.random.draw_element(&running_nodes);
+        self.simulation.crash_node(node, Crash::PowerLoss);
+        self.rollback_image = Some((node, self.simulation.clone_disk(node)));
+        self.simulation.start_node(node);
+        self.simulation.run_for(Duration::from_secs(15));
+        for node in running_nodes {
+            self.simulation.wake_process(node).runtime.flush_files();
+        }
+        self.simulation.run_for(Duration::from_secs(1));
+    }
+
+    /// Returns the node to aim the next fault at. Half of the faults closely follow a step of an
+    /// activation, a transfer or a reconfiguration, which uniform timing would rarely hit.
+    fn wait_for_next_fault(&mut self, max_gap: Duration) -> NodeIndex {
+        let follows_transition = self.random.draw_bool(0.5);
+        let fault_time = self.simulation.now
+            + if follows_transition { max_gap } else { self.random.draw_duration(max_gap) };
+        self.simulation.transitioning_node = None;
+        while self.simulation.now < fault_time {
+            let next_time =
+                self.recoveries.iter().map(|(time, _)| *time).fold(fault_time, Timestamp::min);
+            let get_trigger = |simulation: &Simulation| {
+                simulation.transitioning_node.filter(|_| follows_transition)
+            };
+            self.simulation.run_until(next_time - self.simulation.now, |simulation| {
+                get_trigger(simulation).is_some()
+            });
+            if let Some(node) = get_trigger(self.simulation) {
+                let parameters = &self.simulation.parameters;
+                let round_duration = parameters.max_disk_latency + parameters.network.max_latency;
+                self.simulation.run_for(self.random.draw_duration(2 * round_duration));
+                return node;
+            }
+            let now = self.simulation.now;
+            self.recoveries
+                .extract_if(.., |(time, _)| *time <= now)
+                .for_each(|(_, recovery)| recovery(self.simulation));
+        }
+        self.random.draw_index(self.simulation.nodes.len())
+    }
+
+    fn inject_fault(&mut self, fault: Fault, node: NodeIndex) {
+        tracing::info!(time = self.simulation.now.0, ?fault, node);
+        let node_count = self.simulation.nodes.len();
+        match fault {
+            Fault::Isolation
+            | Fault::Partition
+            | Fault::OneWayPartition
+            | Fault::PartialPartition => self.partition_network(fault, node),
+            Fault::Pause => {
+                self.simulation.set_paused(node, true);
+                self.schedule_recovery(move |simulation| simulation.set_paused(node, false));
+            }
+            Fault::ClockSkew => self.skew_clock(node),
+            Fault::Crash => {
+                let crash =
+                    self.random.draw_element(&[Crash::Kill, Crash::PowerLoss, Crash::PowerLoss]);
+                self.restart_node(node, crash);
+            }
+            Fault::MajorityPowerLoss => self.cut_power(node_count / 2 + 1),
+            Fault::SitePowerLoss => self.cut_power(node_count),
+            Fault::DiskError => {
+                let fault = self.random.draw_element(&[
+                    DiskFault::Full,
+                    DiskFault::ReadOnly,
+                    DiskFault::FailingSync,
+                ]);
+                self.simulation.set_disk_fault(node, Some(fault));
+                self.schedule_recovery(move |simulation| {
+                    simulation.set_disk_fault(node, None);
+                    simulation.start_node(node);
+                });
+            }
+            Fault::DiskStall => {
+                self.simulation.set_disk_stalled(node, true);
+                self.schedule_recovery(move |simulation| simulation.set_disk_stalled(node, false));
+            }
+            Fault::Relabel | Fault::Drain | Fault::Decommission | Fault::Join => {
+                self.change_membership(fault, node)
+            }
+            Fault::Corruption | Fault::Wipe | Fault::Destruction => self.destroy_data(fault, node),
+            Fault::Rollback => {
+                if let Some((node, image)) = self.rollback_image.take()
+                    && self.reserve_data_loss(node)
+                {
+                    self.replace_disk(node, image);
+                }
+            }
+        }
+    }
+
+    fn schedule_recovery(&mut self, recovery: impl FnOnce(&mut Simulation) + 'static) {
+        let max_duration = self.max_fault_duration / self.random.draw_element(&[1, 1, 1, 50]);
+        let time = self.simulation.now + self.random.draw_duration(max_duration);
+        self.recoveries.push((time, Box::new(recovery)));
+    }
+
+    fn partition_network(&mut self, fault: Fault, node: NodeIndex) {
+        let peers = self.simulation.list_other_nodes(&[node]);
+        let peer_count = 1 + self.random.draw_index(peers.len() - 1);
+        let selected_peers = self.random.draw_subset(peers.clone(), peer_count);
+        let (side, other_side) = match fault {
+            Fault::PartialPartition => (vec![node], selected_peers),
+            Fault::Partition => (self.simulation.list_other_nodes(&selected_peers), selected_peers),
+            _ => (vec![node], peers),
+        };
+        let directions = vec![(side.clone(), other_side.clone()), (other_side, side)];
+        let directions = self
+            .random
+            .draw_subset(directions, if fault == Fault::OneWayPartition { 1 } else { 2 });
+        let set_state = move |simulation: &mut Simulation, state| {
+            directions.iter().for_each(|(sources, destinations)| {
+                simulation.set_links(sources, destinations, state)
+            });
+        };
+        set_state(
+            self.simulation,
+            self.random.draw_element(&[LinkState::Dropping, LinkState::Buffering]),
+        );
+        self.schedule_recovery(move |simulation| set_state(simulation, LinkState::Open));
+    }
+
+    fn skew_clock(&mut self, node: NodeIndex) {
+        if self.simulation.nodes[node].process.is_some() {
+            let jump = self.random.draw_milliseconds(&[0, 300, 5000, 120_000]);
+            let (now, rate_percent) =
+                (self.simulation.now, self.random.draw_element(&[85, 100, 115]));
+            self.simulation.wake_process(node).clock.apply_skew(now, jump, rate_percent);
+        }
+    }
+
+    fn restart_node(&mut self, node: NodeIndex, crash: Crash) {
+        self.simulation.crash_node(node, crash);
+        if self.random.draw_bool(0.1) {
+            self.simulation.nodes[node].interrupt_recovery(&self.simulation.parameters);
+        }
+        self.schedule_recovery(move |simulation| simulation.start_node(node));
+    }
+
+    fn cut_power(&mut self, node_count: usize) {
+        for node in self.random.draw_subset(self.simulation.list_nodes(), node_count) {
+            self.restart_node(node, Crash::PowerLoss);
+        }
+    }
+
+    fn change_membership(&mut self, fault: Fault, node: NodeIndex) {
+        let weight = self.random.draw_element(&[1, 100, 10_000]);
+        match fault {
+            Fault::Join if self.simulation.nodes.len() < MAX_NODE_COUNT => {
+                self.simulation.add_node(|profile| profile.weight = weight);
+            }
+            Fault::Relabel => {
+                self.restart_node(node, Crash::Kill);
+                let profile = &mut self.simulation.nodes[node].profile;
+                profile.power = Some(format!("power-{}", self.random.draw_index(MAX_NODE_COUNT)));
+                profile.weight = weight;
+            }
+            Fault::Drain if !self.departed_nodes.contains(&node) => {
+                self.simulation.set_mode(node, Mode::Draining);
+                self.schedule_recovery(move |simulation| simulation.set_mode(node, Mode::Active));
+            }
+            Fault::Decommission if self.reserve_departure(node) => {
+                self.simulation.set_mode(node, Mode::Decommissioning)
+            }
+            _ => {}
+        }
+    }
+
+    fn destroy_data(&mut self, fault: Fault, node: NodeIndex) {
+        match fault {
+            _ if !self.reserve_data_loss(node) => {}
+            Fault::Corruption => {
+                self.simulation.corrupt_file(node, "", self.random.draw_element(&Corruption::ALL))
+            }
+            Fault::Destruction if self.reserve_departure(node) => {
+                self.simulation.destroy_node(node)
+            }
+            _ => self.replace_disk(node, MemoryFileSystem::default()),
+        }
+    }
+
+    fn replace_disk(&mut self, node: NodeIndex, disk: MemoryFileSystem) {
+        self.simulation.replace_disk(node, disk);
+        self.schedule_recovery(move |simulation| simulation.start_node(node));
+    }
+
+    /// Returns true, and counts `node`, if every cell keeps a majority without its data.
+    fn reserve_data_loss(&mut self, node: NodeIndex) -> bool {
+        self.damaged_nodes.len() < self.simulation.parameters.replica_count / 2
+            && self.damaged_nodes.insert(node)
+    }
+
+    /// Returns true, and counts `node`, if enough members for a full target remain without it.
+    fn reserve_departure(&mut self, node: NodeIndex) -> bool {
+        let remaining_count = self.simulation.nodes.len() - self.departed_nodes.len();
+        remaining_count > self.simulation.parameters.replica_count
+            && self.departed_nodes.insert(node)
+    }
+}

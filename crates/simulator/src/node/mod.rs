@@ -1,0 +1,151 @@
+//! A simulated board: its disk and configuration, which outlive each of its processes.
+
+mod clock;
+mod process;
+
+use std::sync::Arc;
+
+use cellswarm_checker::NodeIndex;
+use cellswarm_membership::Profile;
+use cellswarm_runtime::{Settings, open_store};
+use cellswarm_storage::{DiskFault, MemoryFileSystem, OpenMode, Origin, StoreOptions};
+use cellswarm_transport::SwarmKey;
+use cellswarm_types::{ReplicaId, Timestamp};
+pub(crate) use process::{Input, Outputs, Process};
+
+use crate::Parameters;
+use crate::disk::DiskDriver;
+use crate::network::create_address;
+use crate::random::Random;
+
+const PAGE_BYTES: u64 = 128;
+
+/// How a process ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Crash {
+    /// Unsynced writes stay in the page cache, where a later power loss can still discard them.
+    Kill,
+    /// Each unsynced page is kept, discarded or torn.
+    PowerLoss,
+}
+
+pub(crate) struct Node {
+    pub profile: Profile,
+    pub file_system: MemoryFileSystem,
+    pub process: Option<Process>,
+    pub is_paused: bool,
+    pub is_disk_stalled: bool,
+    pub is_destroyed: bool,
+    /// True if an injected fault justifies the retirement of the replica ID.
+    pub has_damaged_data: bool,
+    disk_fault: Option<DiskFault>,
+    random: Random,
+}
+
+impl Node {
+    pub fn new(index: NodeIndex, parameters: &Parameters, random: Random) -> Self {
+        let mut profile =
+            Profile::new(format!("node-{index}"), ReplicaId::default(), create_address(index, 0));
+        profile.power = Some(format!("power-{}", index % parameters.power_domain_count));
+        Self {
+            profile,
+            file_system: MemoryFileSystem::default(),
+            process: None,
+            is_paused: false,
+            is_disk_stalled: false,
+            is_destroyed: false,
+            has_damaged_data: false,
+            disk_fault: None,
+            random,
+        }
+    }
+
+    pub fn get_next_time(&self) -> Option<Timestamp> {
+        let process = self.process.as_ref().filter(|_| !self.is_paused)?;
+        Some(process.get_next_time(self.is_disk_stalled))
+    }
+
+    pub fn set_disk_fault(&mut self, fault: Option<DiskFault>) {
+        self.disk_fault = fault;
+        self.file_system.set_fault(fault);
+    }
+
+    /// Starts a process that joins the first `node_count` nodes. A disk fault may prevent that.
+    pub fn start_process(
+        &mut self,
+        now: Timestamp,
+        parameters: &Parameters,
+        node_count: usize,
+        mode: OpenMode,
+    ) {
+        let options = self.create_store_options(parameters, mode);
+        let (store, stored) = match open_store(Arc::new(self.file_system.clone()), options) {
+            Ok(opened) => opened,
+            Err(_) if self.disk_fault.is_some() => return,
+            Err(error) => {
+                panic!("storage: {} cannot open a working disk: {error}", self.profile.name)
+            }
+        };
+        if let Origin::Retired { reason } = &stored.recovered.origin {
+            assert!(
+                self.has_damaged_data,
+                "storage: {} retired an undamaged disk: {reason}",
+                self.profile.name
+            );
+        }
+        self.profile.replica = stored.recovered.replica;
+        tracing::info!(time = now.0, name = self.profile.name, replica = %self.profile.replica, "starting");
+        let settings = Settings {
+            join_addresses: (0..node_count).map(|index| create_address(index, 0)).collect(),
+            grace_period: parameters.grace_period,
+            value_cache_bytes: parameters.value_cache_bytes,
+            ..Settings::new(self.profile.clone(), SwarmKey::from_bytes([1; 32]))
+        };
+        let disk = DiskDriver::new(now, store, parameters.max_disk_latency);
+        self.process = Some(Process::new(
+            now,
+            settings,
+            stored,
+            disk,
+            parameters.engine,
+            self.random.split_generator(),
+        ));
+    }
+
+    /// Ends the process, if there is one, in the middle of its pending writes.
+    pub fn crash_process(&mut self, crash: Crash) {
+        if let Some(process) = self.process.take() {
+            self.limit_disk_operations(3);
+            process.disk.interrupt_operation();
+        }
+        if crash == Crash::PowerLoss {
+            self.file_system.lose_power(self.random.draw_seed(), PAGE_BYTES);
+        }
+        self.file_system.set_fault(self.disk_fault);
+    }
+
+    /// Starts the recovery of a stopped node's store, and loses power during it.
+    pub fn interrupt_recovery(&mut self, parameters: &Parameters) {
+        self.limit_disk_operations(16);
+        let options = self.create_store_options(parameters, OpenMode::Normal);
+        drop(open_store(Arc::new(self.file_system.clone()), options));
+        self.crash_process(Crash::PowerLoss);
+    }
+
+    fn limit_disk_operations(&mut self, max_count: usize) {
+        let operation_count = self.random.draw_index(max_count + 1) as u64;
+        if self.disk_fault.is_none() {
+            self.file_system.schedule_fault(Some(DiskFault::ReadOnly), operation_count);
+        }
+    }
+
+    fn create_store_options(&mut self, parameters: &Parameters, mode: OpenMode) -> StoreOptions {
+        StoreOptions {
+            mode,
+            page_bytes: PAGE_BYTES,
+            log_bytes: parameters.log_bytes,
+            step_bytes: parameters.log_bytes / 4,
+            ..StoreOptions::new_small(self.random.draw_seed())
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! One boot of a node: the event loop around the production [`Runtime`].
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::mpsc::{Receiver, channel};
+use std::time::Duration;
+
+use cellswarm_runtime::{Event, Runtime, Settings, StateFile, StoredState};
+use cellswarm_storage::{Command, StorageEvent, StorageResult};
+use cellswarm_types::{
+    CellResult, LogRecord, RecordUpdate, Request, RunOutcome, Timestamp, ValueStatus,
+};
+
+use super::clock::Clock;
+use crate::EngineParameters;
+use crate::disk::DiskDriver;
+use crate::engine::NativeEngine;
+use crate::network::{Datagram, Network};
+use crate::random::Random;
+
+/// The transmission time of the datagrams that the socket buffers.
+const SEND_BUFFER_DURATION: Duration = Duration::from_millis(3);
+const MAX_DEFERRED_RUN_DURATION: Duration = Duration::from_millis(8);
+/// This many consecutive batches that end with an expired timeout are a busy loop.
+const MAX_OVERDUE_BATCH_COUNT: u32 = 1000;
+
+pub(crate) enum Input {
+    Datagram(Datagram),
+    Request { request_id: u64, request: Box<Request>, timeout: Duration },
+    Storage(StorageEvent),
+    FileWritten(StateFile, StorageResult<()>),
+    RunOutcome(u64, Box<RunOutcome>),
+}
+
+#[derive(Default)]
+pub(crate) struct Outputs {
+    pub results: Vec<(u64, CellResult)>,
+    /// True if the batch logged a step of an activation, a transfer or a reconfiguration.
+    pub has_transition: bool,
+}
+
+pub(crate) struct Process {
+    pub runtime: Runtime<NativeEngine>,
+    pub disk: DiskDriver,
+    pub clock: Clock,
+    /// The simulation time of the next batch, unless an input arrives earlier.
+    pub wake_time: Timestamp,
+    address: SocketAddr,
+    random: Random,
+    /// By arrival time, then by order of insertion.
+    inputs: BTreeMap<(Timestamp, u64), Input>,
+    input_count: u64,
+    deferred_outcomes: Receiver<(u64, RunOutcome)>,
+    link_free_time: Timestamp,
+    overdue_batch_count: u32,
+}
+
+impl Process {
+    pub fn new(
+        now: Timestamp,
+        settings: Settings,
+        stored: StoredState,
+        disk: DiskDriver,
+        parameters: EngineParameters,
+        mut random: Random,
+    ) -> Self {
+        let (sender, deferred_outcomes) = channel();
+        let engine = NativeEngine {
+            parameters,
+            random: random.split_generator(),
+            deferred_outcomes: sender,
+        };
+        let mut seed = [0; 32];
+        random.fill_bytes(&mut seed);
+        Self {
+            address: settings.profile.node_address,
+            runtime: Runtime::new(Timestamp(0), settings, stored, engine, seed)
+                .expect("the profile is valid"),
+            disk,
+            clock: Clock::new(now),
+            wake_time: now,
+            random,
+            inputs: BTreeMap::new(),
+            input_count: 0,
+            deferred_outcomes,
+            link_free_time: now,
+            overdue_batch_count: 0,
+        }
+    }
+
+    pub fn schedule_input(&mut self, time: Timestamp, input: Input) {
+        self.input_count += 1;
+        self.inputs.insert((time, self.input_count), input);
+        self.wake_time = self.wake_time.min(time);
+    }
+
+    pub fn get_next_time(&self, is_disk_stalled: bool) -> Timestamp {
+        if is_disk_stalled { self.wake_time } else { self.wake_time.min(self.disk.get_next_time()) }
+    }
+
+    pub fn run_batch(
+        &mut self,
+        now: Timestamp,
+        is_disk_stalled: bool,
+        network: &mut Network,
+    ) -> Outputs {
+        self.runtime.start_batch(self.clock.to_local_time(now), Duration::ZERO);
+        if !is_disk_stalled {
+            self.disk.finish_operation(now).into_iter().for_each(|input| self.handle_input(input));
+        }
+        while let Some(entry) = self.inputs.first_entry().filter(|entry| entry.key().0 <= now) {
+            let input = entry.remove();
+            self.handle_input(input);
+        }
+        self.runtime.finish_batch();
+        let is_link_busy = self.send_datagrams(now, network);
+        self.update_wake_time(now, is_link_busy);
+        let outputs = self.collect_outputs(now);
+        if !is_disk_stalled {
+            for (time, input) in self.disk.start_operation(now, &mut self.random) {
+                self.schedule_input(time, input);
+            }
+        }
+        outputs
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        match input {
+            Input::Datagram(mut datagram) => {
+                self.runtime.handle_datagram(datagram.source, &mut datagram.bytes)
+            }
+            Input::Request { request_id, request, timeout } => {
+                self.runtime.submit_request(request_id, *request, timeout)
+            }
+            Input::Storage(event) => self.runtime.handle_storage_event(event),
+            Input::FileWritten(file, result) => self.runtime.handle_file_written(file, result),
+            Input::RunOutcome(run_id, outcome) => self.runtime.handle_run_outcome(run_id, *outcome),
+        }
+    }
+
+    /// Returns true if the link could not take every datagram.
+    fn send_datagrams(&mut self, now: Timestamp, network: &mut Network) -> bool {
+        while self.link_free_time <= now + SEND_BUFFER_DURATION {
+            let mut bytes = Vec::new();
+            let Some(destination) = self.runtime.poll_transmit(&mut bytes) else { return false };
+            let datagram = Datagram { source: self.address, destination, bytes };
+            self.link_free_time = network.send_datagram(self.link_free_time.max(now), datagram);
+        }
+        true
+    }
+
+    fn update_wake_time(&mut self, now: Timestamp, is_link_busy: bool) {
+        let timeout = self.clock.to_simulation_time(self.runtime.get_next_timeout());
+        self.overdue_batch_count = if timeout <= now { self.overdue_batch_count + 1 } else { 0 };
+        assert!(
+            self.overdue_batch_count < MAX_OVERDUE_BATCH_COUNT,
+            "liveness: the node at {} is in a busy loop",
+            self.address
+        );
+        let input_time = self.inputs.keys().next().map(|&(time, _)| time);
+        let other_times = [input_time, is_link_busy.then_some(self.link_free_time)];
+        self.wake_time = other_times.into_iter().flatten().fold(timeout, Timestamp::min);
+    }
+
+    fn collect_outputs(&mut self, now: Timestamp) -> Outputs {
+        let commands = self.runtime.get_storage_commands();
+        let mut outputs =
+            Outputs { has_transition: commands.iter().any(is_transition), ..Outputs::default() };
+        commands.iter().for_each(|command| tracing::trace!(?command));
+        self.disk.commands.append(commands);
+        while let Some(event) = self.runtime.poll_event() {
+            match event {
+                Event::RequestCompleted { request_id, result } => {
+                    outputs.results.push((request_id, result))
+                }
+                Event::WriteFile { file, content } => self.disk.file_writes.push((file, content)),
+                _ => {}
+            }
+        }
+        while let Ok((run_id, outcome)) = self.deferred_outcomes.try_recv() {
+            let time = now + self.random.draw_duration(MAX_DEFERRED_RUN_DURATION);
+            self.schedule_input(time, Input::RunOutcome(run_id, Box::new(outcome)));
+        }
+        outputs
+    }
+}
+
+fn is_transition(command: &Command) -> bool {
+    match command {
+        Command::Append(LogRecord::Update {
+            update: RecordUpdate::Accept { ballot, status, .. },
+            ..
+        }) => ballot.is_some() || matches!(status, ValueStatus::Sealed { .. }),
+        command => matches!(command, Command::Append(_)),
+    }
+}

@@ -1,0 +1,145 @@
+//! The size, workload and background fault rates of a run.
+
+use std::time::Duration;
+
+use cellswarm_membership::DEFAULT_GRACE_PERIOD;
+use cellswarm_protocol::Settings;
+
+use crate::random::Random;
+
+/// The default is a healthy swarm of boards with five replicas per cell.
+#[derive(Clone, Debug)]
+pub struct Parameters {
+    pub seed: u64,
+    pub node_count: usize,
+    pub replica_count: usize,
+    pub directory_count: u32,
+    /// Node `index` is in power domain `index % power_domain_count`.
+    pub power_domain_count: usize,
+    pub grace_period: Duration,
+    pub value_cache_bytes: usize,
+    pub log_bytes: u64,
+    pub max_disk_latency: Duration,
+    pub network: NetworkParameters,
+    pub engine: EngineParameters,
+    pub load: LoadParameters,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct NetworkParameters {
+    pub link_bits_per_second: u64,
+    /// Each datagram draws its own latency, so a larger value also reorders more.
+    pub max_latency: Duration,
+    pub loss_probability: f64,
+    pub duplication_probability: f64,
+    pub long_delay_probability: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct EngineParameters {
+    pub deferral_probability: f64,
+    pub refusal_probability: f64,
+    /// The size of an incompressible state entry, and of the padding of some requests and replies.
+    pub padding_bytes: usize,
+    /// If set, an `append` also emits an event, sends to a cell and sets a timer with this delay.
+    pub timer_delay: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct LoadParameters {
+    pub cell_count: usize,
+    pub sender_count: usize,
+    pub subscriber_count: usize,
+    pub mean_message_interval: Duration,
+    /// A node with this many unanswered attempts gets no new message.
+    pub max_pending_per_node: usize,
+    pub max_attempt_count: usize,
+    pub timeout: Duration,
+    /// The probability that a message is also sent through a second node.
+    pub hedge_probability: f64,
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            node_count: 7,
+            replica_count: 5,
+            directory_count: 1,
+            power_domain_count: usize::MAX,
+            grace_period: DEFAULT_GRACE_PERIOD,
+            value_cache_bytes: Settings::DEFAULT_VALUE_CACHE_BYTES,
+            log_bytes: 32 << 10,
+            max_disk_latency: Duration::from_millis(20),
+            network: NetworkParameters::default(),
+            engine: EngineParameters {
+                timer_delay: Some(Duration::from_secs(1)),
+                ..EngineParameters::default()
+            },
+            load: LoadParameters {
+                cell_count: 4,
+                sender_count: 8,
+                subscriber_count: 2,
+                mean_message_interval: Duration::from_millis(25),
+                max_pending_per_node: 16,
+                max_attempt_count: 4,
+                timeout: Duration::from_secs(2),
+                hedge_probability: 0.05,
+            },
+        }
+    }
+}
+
+impl Default for NetworkParameters {
+    fn default() -> Self {
+        Self {
+            link_bits_per_second: 10_000_000,
+            max_latency: Duration::from_millis(1),
+            loss_probability: 0.01,
+            duplication_probability: 0.0,
+            long_delay_probability: 0.0,
+        }
+    }
+}
+
+impl Parameters {
+    pub(crate) fn draw_parameters(random: &mut Random) -> Self {
+        let replica_count = random.draw_element(&[3, 3, 5]);
+        Self {
+            seed: random.draw_seed(),
+            node_count: replica_count + random.draw_index(4),
+            replica_count,
+            directory_count: random.draw_element(&[1, 1, 2]),
+            power_domain_count: random.draw_element(&[3, 5, usize::MAX]),
+            grace_period: random.draw_milliseconds(&[500, 2000, 8000]),
+            value_cache_bytes: random.draw_element(&[0, 8 << 10, 16 << 20, 16 << 20]),
+            log_bytes: random.draw_element(&[2 << 10, 16 << 10, 64 << 10]),
+            max_disk_latency: random.draw_milliseconds(&[1, 10, 40, 120]),
+            network: NetworkParameters {
+                max_latency: random.draw_milliseconds(&[1, 1, 5, 30]),
+                loss_probability: random.draw_element(&[0.0, 0.01, 0.05, 0.2]),
+                duplication_probability: random.draw_element(&[0.0, 0.0, 0.1]),
+                long_delay_probability: random.draw_element(&[0.0, 0.01, 0.1]),
+                ..NetworkParameters::default()
+            },
+            engine: EngineParameters {
+                deferral_probability: random.draw_element(&[0.0, 0.05, 0.9]),
+                refusal_probability: random.draw_element(&[0.0, 0.0, 0.2]),
+                padding_bytes: random.draw_element(&[0, 0, 0, 600, 3000, 12_000]),
+                timer_delay: random
+                    .draw_bool(0.7)
+                    .then(|| random.draw_milliseconds(&[0, 50, 1500])),
+            },
+            load: LoadParameters {
+                cell_count: random.draw_element(&[1, 1, 2, 3, 6]),
+                sender_count: random.draw_element(&[1, 4, 30]),
+                subscriber_count: random.draw_index(3),
+                mean_message_interval: random.draw_milliseconds(&[15, 40, 40, 150, 800]),
+                max_pending_per_node: random.draw_element(&[2, 4]),
+                max_attempt_count: random.draw_element(&[1, 3, 5]),
+                timeout: random.draw_milliseconds(&[300, 1000, 3000]),
+                hedge_probability: random.draw_element(&[0.0, 0.1, 0.5]),
+            },
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! The faults and operator actions that a schedule can apply.
+
+use cellswarm_checker::{NodeIndex, NodeOutage};
+use cellswarm_membership::{Mode, Profile};
+use cellswarm_storage::{DiskFault, MemoryFileSystem, OpenMode};
+use cellswarm_types::Timestamp;
+
+use super::Simulation;
+use crate::network::create_address;
+use crate::node::Node;
+use crate::{Corruption, Crash, LinkState};
+
+impl Simulation {
+    /// Starts a node with an empty disk and a profile that `edit_profile` may change.
+    pub fn add_node(&mut self, edit_profile: impl FnOnce(&mut Profile)) -> NodeIndex {
+        let index = self.nodes.len();
+        self.nodes.push(Node::new(index, &self.parameters, self.random.split_generator()));
+        edit_profile(&mut self.nodes[index].profile);
+        self.start_node(index);
+        index
+    }
+
+    /// Does nothing if `node` is running or destroyed.
+    pub fn start_node(&mut self, node: NodeIndex) {
+        self.open_node(node, OpenMode::Normal);
+    }
+
+    pub(super) fn open_node(&mut self, node: NodeIndex, mode: OpenMode) {
+        if self.nodes[node].process.is_none() && !self.nodes[node].is_destroyed {
+            let node_count = self.nodes.len();
+            self.nodes[node].start_process(self.now, &self.parameters, node_count, mode);
+        }
+    }
+
+    pub fn crash_node(&mut self, node: NodeIndex, crash: Crash) {
+        tracing::info!(time = self.now.0, node, ?crash);
+        self.set_paused(node, false);
+        self.nodes[node].crash_process(crash);
+        self.clients.history.node_outages.push(NodeOutage { node, interval: self.now..self.now });
+        self.clients.handle_crash(self.now, node);
+    }
+
+    /// Stops `node` permanently.
+    pub fn destroy_node(&mut self, node: NodeIndex) {
+        self.crash_node(node, Crash::PowerLoss);
+        self.nodes[node].is_destroyed = true;
+    }
+
+    /// Suspends or resumes the process of `node`. Its inputs queue up meanwhile.
+    pub fn set_paused(&mut self, node: NodeIndex, is_paused: bool) {
+        const UNKNOWN_END: Timestamp = Timestamp(u64::MAX);
+        if std::mem::replace(&mut self.nodes[node].is_paused, is_paused) == is_paused {
+            return;
+        }
+        tracing::info!(time = self.now.0, node, is_paused);
+        let outages = &mut self.clients.history.node_outages;
+        if is_paused {
+            outages.push(NodeOutage { node, interval: self.now..UNKNOWN_END });
+        } else if let Some(outage) = outages.iter_mut().rfind(|outage| outage.node == node) {
+            outage.interval.end = self.now;
+        }
+    }
+
+    /// Gives a stopped node the address that it has after `change_count` changes.
+    pub fn change_address(&mut self, node: NodeIndex, change_count: u32) {
+        self.nodes[node].profile.node_address = create_address(node, change_count);
+    }
+
+    /// Does nothing if `node` is not running.
+    pub fn set_mode(&mut self, node: NodeIndex, mode: Mode) {
+        if self.nodes[node].process.is_some() {
+            tracing::info!(time = self.now.0, node, ?mode);
+            self.wake_process(node).runtime.get_membership_mut().set_mode(mode);
+        }
+    }
+
+    /// Sets the state of the direction from each of `sources` to each of `destinations`.
+    pub fn set_links(
+        &mut self,
+        sources: &[NodeIndex],
+        destinations: &[NodeIndex],
+        state: LinkState,
+    ) {
+        tracing::info!(time = self.now.0, ?sources, ?destinations, ?state);
+        self.network.set_links(self.now, sources, destinations, state);
+        self.deliver_arrivals();
+    }
+
+    /// Sets the state of both directions between `side` and all other nodes.
+    pub fn set_partition(&mut self, side: &[NodeIndex], state: LinkState) {
+        let other_side = self.list_other_nodes(side);
+        self.set_links(side, &other_side, state);
+        self.set_links(&other_side, side, state);
+    }
+
+    pub fn list_other_nodes(&self, excluded: &[NodeIndex]) -> Vec<NodeIndex> {
+        (0..self.nodes.len()).filter(|node| !excluded.contains(node)).collect()
+    }
+
+    pub fn heal_network(&mut self) {
+        let nodes = self.list_nodes();
+        self.set_links(&nodes, &nodes, LinkState::Open);
+    }
+
+    pub fn set_disk_fault(&mut self, node: NodeIndex, fault: Option<DiskFault>) {
+        tracing::info!(time = self.now.0, node, ?fault);
+        self.nodes[node].set_disk_fault(fault);
+    }
+
+    pub fn set_disk_stalled(&mut self, node: NodeIndex, is_disk_stalled: bool) {
+        tracing::info!(time = self.now.0, node, is_disk_stalled);
+        self.nodes[node].is_disk_stalled = is_disk_stalled;
+    }
+
+    /// Returns an image of the durable contents of the disk of `node`.
+    pub fn clone_disk(&self, node: NodeIndex) -> MemoryFileSystem {
+        self.nodes[node].file_system.clone_disk()
+    }
+
+    /// Stops `node`, and gives it an empty disk or an earlier image.
+    pub fn replace_disk(&mut self, node: NodeIndex, disk: MemoryFileSystem) {
+        tracing::info!(time = self.now.0, node, "replacing the disk");
+        self.crash_node(node, Crash::PowerLoss);
+        self.nodes[node].file_system = disk;
+        self.nodes[node].has_damaged_data = true;
+    }
+
+    /// Damages a file of `node` whose name contains `name_pattern`.
+    ///
+    /// Damage above the recorded synced position is indistinguishable from a torn write, and is
+    /// outside the promises. So this does nothing unless the store can first record that position.
+    pub fn corrupt_file(&mut self, node: NodeIndex, name_pattern: &str, corruption: Corruption) {
+        let Node { process, file_system, has_damaged_data, .. } = &mut self.nodes[node];
+        if process
+            .as_mut()
+            .is_some_and(|process| process.disk.store.record_synced_position().is_ok())
+        {
+            corruption.damage_file(file_system, name_pattern, &mut self.random);
+            *has_damaged_data = true;
+        }
+    }
+
+    /// Ends every fault except the destruction of nodes.
+    pub fn end_faults(&mut self) {
+        self.heal_network();
+        for node in self.list_nodes() {
+            self.set_disk_fault(node, None);
+            self.set_disk_stalled(node, false);
+            self.set_paused(node, false);
+            self.start_node(node);
+        }
+    }
+}
