@@ -20,7 +20,7 @@ pub(crate) const MAX_CELL_REQUESTS: usize = 4096;
 const MAX_RELAY_COUNT: usize = 3;
 
 /// Returns the length of the variable-size parts of `request`.
-pub(crate) fn get_request_bytes(request: &Request) -> usize {
+pub fn get_request_bytes(request: &Request) -> usize {
     match &request.operation {
         Operation::Call { payload, .. } => payload.len(),
         Operation::Import { value, .. } => value.len(),
@@ -34,7 +34,7 @@ pub(crate) fn get_request_bytes(request: &Request) -> usize {
 }
 
 /// True if `request` may wait at the host for much longer than other requests.
-pub(crate) fn is_subscription(request: &Request) -> bool {
+pub fn is_subscription(request: &Request) -> bool {
     matches!(request.operation, Operation::ReadEvents { wait_ms: 1.., .. })
 }
 

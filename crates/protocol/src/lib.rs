@@ -25,6 +25,7 @@ mod snapshot;
 mod statistics;
 
 pub use cell::directory::insert_directory_entry;
+pub use delivery::{get_request_bytes, is_subscription};
 pub use environment::{Environment, RequestId, Settings};
 pub use message::{Message, RegisterMessage};
 pub use protocol::Protocol;

@@ -10,6 +10,7 @@ use cellswarm_types::{
     ReplicaId, ReplicaSet, RunStatus, SwarmTime, Timestamp,
 };
 
+use crate::admission::AdmissionQueue;
 use crate::disk::DiskQueue;
 use crate::handshake::LocalState;
 use crate::overload::OverloadDetector;
@@ -25,6 +26,7 @@ pub(crate) struct Context<E> {
     /// many members as the genesis record.
     pub has_member_table: bool,
     pub disk: DiskQueue,
+    pub admission: AdmissionQueue,
     pub overload: OverloadDetector,
     pub events: VecDeque<Event>,
 }
@@ -127,6 +129,7 @@ impl<E: Engine> Environment for Context<E> {
     }
 
     fn complete_request(&mut self, request_id: RequestId, result: CellResult) {
+        self.admission.handle_completion(request_id);
         self.events.push_back(Event::RequestCompleted { request_id, result });
     }
 }

@@ -6,6 +6,7 @@
 //! outputs in the node and in the simulator. Only [`open_store`] touches a file system, through the
 //! storage crate's abstraction.
 
+mod admission;
 mod calls;
 mod clock;
 mod context;

@@ -5,6 +5,7 @@ mod genesis;
 mod gossip;
 mod persistence;
 mod receive;
+mod requests;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -15,10 +16,11 @@ use cellswarm_membership::{Membership, ProfileError};
 use cellswarm_protocol::{Protocol, ReplicaSummary};
 use cellswarm_storage::{Command, StorageEvent};
 use cellswarm_transport::{SwarmKey, Transport};
-use cellswarm_types::{CellError, Engine, Request, RunOutcome, Timestamp};
+use cellswarm_types::{CellError, Engine, RunOutcome, Timestamp};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use crate::admission::AdmissionQueue;
 use crate::calls::PeerCalls;
 use crate::clock::SwarmClock;
 use crate::context::Context;
@@ -89,6 +91,7 @@ impl<E: Engine> Runtime<E> {
             has_member_table: members.is_some(),
             membership: Membership::new(now, membership_settings, members)?,
             disk: DiskQueue::new(recovered.position),
+            admission: AdmissionQueue::default(),
             overload: OverloadDetector::default(),
             events: VecDeque::new(),
         };
@@ -120,15 +123,7 @@ impl<E: Engine> Runtime<E> {
         let unsynced_bytes = if is_disk_healthy { disk.get_unsynced_bytes() } else { 0 };
         let send_queue_delay = transport.get_live_queue_delay(now);
         overload.record_sample(now, LoadSample { send_queue_delay, input_delay, unsynced_bytes });
-    }
-
-    /// Ends in one [`Event::RequestCompleted`] within `timeout`.
-    pub fn submit_request(&mut self, request_id: u64, request: Request, timeout: Duration) {
-        if let Some(protocol) = &mut self.protocol {
-            return protocol.submit_request(&mut self.context, request_id, request, timeout);
-        }
-        let result = Err(self.create_uninitialized_error());
-        self.context.events.push_back(Event::RequestCompleted { request_id, result });
+        self.context.admission.adjust_window(now, send_queue_delay);
     }
 
     /// After `Ok`, ends in one [`Event::CallCompleted`] within the call's timeout.
@@ -181,8 +176,7 @@ impl<E: Engine> Runtime<E> {
     /// Runs the timers that are due, and sends the proposals of the batch.
     pub fn finish_batch(&mut self) {
         self.context.transport.handle_timeout(self.context.local.now);
-        let protocol_time =
-            self.protocol.as_mut().map(|protocol| protocol.advance(&mut self.context));
+        let protocol_time = self.advance_protocol();
         let call_time = self.calls.advance(&mut self.context);
         let gossip_time = self.advance_gossip();
         let times = [protocol_time, call_time, self.advance_files()];
