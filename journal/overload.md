@@ -1,0 +1,38 @@
+# Overload control
+
+## Problem
+
+At several times its capacity, a swarm should refuse the excess quickly and keep its goodput, with
+admitted requests under 250 ms.
+
+## Measurement
+
+`measure_overload 1000 40000 40000`, an example of the node crate: 5 nodes in one process, 1,000
+`kv` cells, open-loop load in phases of 4 s. `tc htb` on the loopback interface of a network
+namespace caps what each node sends at 10 Mbit/s. There is no packet loss, and client traffic does
+not cross the links. Dev profile, on an 8-core VM shared with other builds (load average about 30).
+One run per design; the ranges cover its two or three phases at 40,000 messages/s.
+
+| Design | Goodput per second | p50 | p99 | Failed per phase |
+| --- | --- | --- | --- | --- |
+| Refuse while a queue has stayed above 25 ms (commit 08dbe60) | 1,108 to 2,143 | 0.6 to 1.8 s | 4.6 to 5.0 s | about 9,500 |
+| Plus a window: queue target 8 ms, wait 75 ms | 8,230 to 8,504 | 184 to 191 ms | 361 to 561 ms | 0 |
+| Plus a window: queue target 4 ms, wait 30 ms (chosen) | 10,055 to 11,344 | 103 to 108 ms | 184 to 243 ms | 0 |
+
+The two parameters of the last row changed together, along with other commits on the main branch,
+so their separate gains are unknown. Both window runs verified every count; the first design was
+still refusing reads after the load had ended.
+
+## The wrong guess
+
+A threshold on queue delay held both goodput and delay in a one-queue model, which remains as a
+unit test. It collapsed on the real system. The likely cause: a request costs its ingress one small
+message, and its host four larger ones a hop later. By the time a queue shows the delay, seconds of
+work are admitted, and the protocol's retransmission timers multiply it.
+
+A window bounds the admitted work directly. It shrinks while the node's own send queue is delayed,
+and otherwise doubles every 25 ms, so a burst on a free link waits briefly and is not refused.
+A remote `overloaded` does not shrink it, because one hot cell would then throttle all others.
+
+The threshold remains for what the window cannot see: event-loop lag, the log backlog, and a host
+that many lightly loaded nodes send to. Those thresholds are reasoned, not tuned.
