@@ -19,6 +19,19 @@ they were reasoned from the tokio and kernel interfaces, and not measured one by
 
 The runtime's inputs carry no timestamp: `start_batch` sets one for the whole batch.
 
+Batching makes the cost per message fall with the rate. One run of `measure_overload`, release
+profile, 5 nodes in one process on uncapped loopback, without HTTP, on an 8-core VM shared with other
+builds (load average about 20). CPU time covers all nodes and the load generator.
+
+| Messages per second | CPU per message |
+| --- | --- |
+| 1,000, including the creation of 1,000 cells | 858 µs |
+| 10,000 | 113 µs |
+| 28,000 (saturated) | 57 µs |
+
+Idle after that load, each node with its 1,000 replicas used 4 to 5 ms of CPU and 35 thread wake-ups
+per second. That is 4 to 5 cores for 1,000 nodes on one machine, and has not been profiled.
+
 ## One socket is not enough
 
 The first plan was one socket with a small `SO_SNDBUF`. But a packet that waits for an ARP reply

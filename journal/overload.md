@@ -36,3 +36,9 @@ A remote `overloaded` does not shrink it, because one hot cell would then thrott
 
 The threshold remains for what the window cannot see: event-loop lag, the log backlog, and a host
 that many lightly loaded nodes send to. Those thresholds are reasoned, not tuned.
+
+## Open: overload of the CPU
+
+On uncapped loopback (release profile, load average about 20), goodput held at 28,281/s of 40,000
+offered and 25,502/s of 200,000, with no failure. But p99 was 609 ms and 2.4 s. The window does not
+react to event-loop lag, and the load generator shared each node's thread.
