@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use cellswarm_types::codec::encode_into;
 use cellswarm_types::{
-    CellId, Invocation, LogPosition, PeerStatus, Priority, ReplicaId, RunStatus, Timestamp,
+    CellId, ErrorCode, Invocation, LogPosition, PeerStatus, Priority, ReplicaId, RunOutcome,
+    RunStatus, Timestamp,
 };
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -26,6 +27,12 @@ use crate::{Environment, Settings, Statistics};
 pub(crate) const ENGINE_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// A larger encoding buffer is released after use.
 const MAX_RETAINED_BUFFER_BYTES: usize = 16 << 10;
+
+/// True if this node could not run the handler. That is not an outcome of the cell, so the run is
+/// repeated and nothing is stored.
+pub(crate) fn is_engine_failure(outcome: &RunOutcome) -> bool {
+    outcome.result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable)
+}
 
 /// Keys in order of their due time. An entry cannot be cancelled, so its consumer must tolerate
 /// entries that are no longer relevant.

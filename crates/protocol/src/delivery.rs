@@ -113,13 +113,8 @@ impl Delivery {
 
     pub fn reply(self, context: &mut Context, status: ReplyStatus) {
         self.unregister(context);
-        let ForwardedRequest { number, return_path, proposed_version, .. } = *self.forwarded;
-        let reply = ForwardedReply {
-            number,
-            return_path,
-            was_proposed: proposed_version.is_some(),
-            status,
-        };
+        let ForwardedRequest { number, return_path, was_proposed, .. } = *self.forwarded;
+        let reply = ForwardedReply { number, return_path, was_proposed, status };
         context.send(self.sender, Message::Reply(reply));
     }
 

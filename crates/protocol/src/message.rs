@@ -167,8 +167,8 @@ pub struct ForwardedRequest {
     pub number: RequestNumber,
     pub return_path: ReturnPath,
     pub timeout_ms: u32,
-    /// The version that an earlier host proposed for this copy of the request, outcome unknown.
-    pub proposed_version: Option<Version>,
+    /// True if an earlier host proposed this copy of the request, with an unknown outcome.
+    pub was_proposed: bool,
     /// A sequence of the same sender that must take effect first.
     pub predecessor: Option<u64>,
     pub request: Request,

@@ -31,7 +31,8 @@ enum Task {
 }
 
 struct PendingAttempt {
-    task: Task,
+    /// `None` for a request outside the history.
+    task: Option<Task>,
     start_time: Timestamp,
     timeout: Duration,
 }
@@ -46,6 +47,8 @@ pub(crate) struct Clients {
     pub parameters: LoadParameters,
     pub history: History,
     pub subscribers: Vec<Subscriber>,
+    /// The result of the last request outside the history.
+    pub unrecorded_result: Option<CellResult>,
     padding_bytes: usize,
     random: Random,
     workload: Workload,
@@ -70,6 +73,7 @@ impl Clients {
             parameters: parameters.load,
             history: History::default(),
             subscribers: subscribers.collect(),
+            unrecorded_result: None,
             padding_bytes: parameters.engine.padding_bytes,
             workload: Workload::new(random.draw_seed()),
             random,
@@ -150,6 +154,22 @@ impl Clients {
         self.start_attempt(now, nodes, ingress, Task::SendMessage(message_index), timeout);
     }
 
+    pub fn send_unrecorded_request(
+        &mut self,
+        now: Timestamp,
+        nodes: &mut [Node],
+        ingress: NodeIndex,
+        request: Request,
+        timeout: Duration,
+    ) {
+        self.submit_request(
+            nodes,
+            ingress,
+            request,
+            PendingAttempt { task: None, start_time: now, timeout },
+        );
+    }
+
     /// Ends the attempt `request_id`. `result` is `None` if the ingress has crashed.
     pub fn finish_attempt(
         &mut self,
@@ -163,14 +183,16 @@ impl Clients {
         let PendingAttempt { task, start_time, timeout } =
             attempt.expect("a request completes only once");
         match task {
-            Task::GenerateMessage => unreachable!("generating a message is not an attempt"),
-            Task::PollEvents(index) => {
+            None | Some(Task::GenerateMessage) => {
+                self.unrecorded_result = result;
+            }
+            Some(Task::PollEvents(index)) => {
                 if let Some(Ok(response)) = result {
                     self.subscribers[index]
                         .accept_page(response.decode_body().expect("the body is an event page"));
                 }
             }
-            Task::SendMessage(index) => {
+            Some(Task::SendMessage(index)) => {
                 let Message { command, id, attempts } = &mut self.history.messages[index];
                 let outcome = result
                     .map_or(Outcome::NoResponse, |result| Outcome::from_result(command, &result));
@@ -187,7 +209,9 @@ impl Clients {
                 }
             }
         }
-        self.schedule_task(now, MAX_RETRY_DELAY, task);
+        if let Some(task) = task {
+            self.schedule_task(now, MAX_RETRY_DELAY, task);
+        }
     }
 
     pub fn handle_crash(&mut self, now: Timestamp, ingress: NodeIndex) {
@@ -236,18 +260,27 @@ impl Clients {
         task: Task,
         timeout: Duration,
     ) {
-        let request = Box::new(match task {
+        let request = match task {
             Task::GenerateMessage => unreachable!("generating a message is not an attempt"),
             Task::SendMessage(index) => self.requests[index].clone(),
             Task::PollEvents(index) => self.subscribers[index].create_request(timeout / 2),
-        });
+        };
+        let attempt = PendingAttempt { task: Some(task), start_time: now, timeout };
+        self.submit_request(nodes, ingress, request, attempt);
+    }
+
+    fn submit_request(
+        &mut self,
+        nodes: &mut [Node],
+        ingress: NodeIndex,
+        request: Request,
+        attempt: PendingAttempt,
+    ) {
+        let (now, timeout, request) = (attempt.start_time, attempt.timeout, Box::new(request));
         self.last_id += 1;
         let request_id = self.last_id;
         tracing::debug!(time = now.0, ingress, request_id, ?request, "request");
-        self.pending
-            .entry(ingress)
-            .or_default()
-            .insert(request_id, PendingAttempt { task, start_time: now, timeout });
+        self.pending.entry(ingress).or_default().insert(request_id, attempt);
         let process = nodes[ingress].process.as_mut().expect("the ingress is running");
         process.schedule_input(
             now + Duration::from_micros(1),

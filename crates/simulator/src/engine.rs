@@ -46,6 +46,9 @@ impl Engine for NativeEngine {
                 Err(ErrorCode::Unavailable.with_message("injected engine failure"))
             }
             true => return RunStatus::NotReady,
+            false if invocation.method == "fail" => {
+                Err(ErrorCode::HandlerError.with_message("failed"))
+            }
             false => Ok(self.compute_effects(&invocation)),
         };
         let outcome = RunOutcome { deployment: 1, result, log_lines: Vec::new() };

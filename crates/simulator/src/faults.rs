@@ -187,7 +187,10 @@ impl<'a> FaultSchedule<'a> {
                 self.simulation.set_paused(node, true);
                 self.schedule_recovery(move |simulation| simulation.set_paused(node, false));
             }
-            Fault::ClockSkew => self.skew_clock(node),
+            Fault::ClockSkew => {
+                let jump = self.random.draw_milliseconds(&[0, 300, 5000, 120_000]);
+                self.simulation.skew_clock(node, jump, self.random.draw_element(&[85, 100, 115]));
+            }
             Fault::Crash => {
                 let crash =
                     self.random.draw_element(&[Crash::Kill, Crash::PowerLoss, Crash::PowerLoss]);
@@ -254,15 +257,6 @@ impl<'a> FaultSchedule<'a> {
             self.random.draw_element(&[LinkState::Dropping, LinkState::Buffering]),
         );
         self.schedule_recovery(move |simulation| set_state(simulation, LinkState::Open));
-    }
-
-    fn skew_clock(&mut self, node: NodeIndex) {
-        if self.simulation.nodes[node].process.is_some() {
-            let jump = self.random.draw_milliseconds(&[0, 300, 5000, 120_000]);
-            let (now, rate_percent) =
-                (self.simulation.now, self.random.draw_element(&[85, 100, 115]));
-            self.simulation.wake_process(node).clock.apply_skew(now, jump, rate_percent);
-        }
     }
 
     fn restart_node(&mut self, node: NodeIndex, crash: Crash) {

@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellswarm_types::{ErrorCode, Invocation, RunOutcome, RunStatus, Section, Timestamp};
+use cellswarm_types::{Invocation, RunOutcome, RunStatus, Section, Timestamp};
 
 use super::{Host, PendingWork};
 use crate::cell::timers::{NamedTimer, find_next_timer, get_next_due_time};
 use crate::cell::{Answer, Step, Transaction};
-use crate::context::{Context, ENGINE_RETRY_INTERVAL, RunOwner};
+use crate::context::{Context, ENGINE_RETRY_INTERVAL, RunOwner, is_engine_failure};
 use crate::delivery::Delivery;
 use crate::message::ReplyStatus;
 use crate::record::Record;
@@ -189,8 +189,7 @@ impl Host {
         job: Job,
         outcome: RunOutcome,
     ) -> Result<(), Blocked> {
-        // A failure of this node is not the cell's outcome, so it must not be stored.
-        if outcome.result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable) {
+        if is_engine_failure(&outcome) {
             return Err(postpone_job(context.now, queue, job));
         }
         let previous_version = self.version;
@@ -217,11 +216,9 @@ impl Host {
         &mut self,
         context: &mut Context,
         delivery: Delivery,
-        mut answer: Answer,
+        answer: Answer,
         is_write: bool,
     ) {
-        // A request that a deposed host passed on finds its own effect, which is no duplicate.
-        answer.is_duplicate &= delivery.forwarded.proposed_version != Some(answer.version);
         let statistics = &mut context.node.statistics;
         statistics.duplicates_total += u64::from(answer.is_duplicate);
         self.message_count += 1;

@@ -63,7 +63,7 @@ impl OutputGate {
 
     /// Withholds the answer to a request that created `version`.
     pub fn withhold_write(&mut self, mut delivery: Delivery, version: Version, result: CellResult) {
-        delivery.forwarded.proposed_version = Some(version);
+        delivery.forwarded.was_proposed = true;
         self.writes.push_back(WithheldAnswer { version, read_round: 0, delivery, result });
     }
 

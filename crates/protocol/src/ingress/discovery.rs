@@ -14,7 +14,7 @@ use cellswarm_types::{
 };
 
 use super::{Caller, Ingress, Stage, Submission};
-use crate::context::{Context, ENGINE_RETRY_INTERVAL, RunOwner};
+use crate::context::{Context, ENGINE_RETRY_INTERVAL, RunOwner, is_engine_failure};
 use crate::message::Message;
 use crate::replica_table::ReplicaTable;
 
@@ -200,15 +200,24 @@ impl Ingress {
             time: context.environment.get_swarm_time(),
             random_seed: 0,
         };
-        let (stage, wake_at) = match context.run_handler(RunOwner::Ingress(counter), invocation).1 {
+        match context.run_handler(RunOwner::Ingress(counter), invocation).1 {
             RunStatus::Finished(outcome) => {
-                return self.handle_run_outcome(context, replicas, counter, outcome);
+                self.handle_run_outcome(context, replicas, counter, outcome)
             }
-            RunStatus::Deferred => (Stage::Running, pending.submission.deadline),
-            RunStatus::NotReady => (Stage::AwaitingEngine, context.now + ENGINE_RETRY_INTERVAL),
-        };
-        pending.stage = stage;
-        self.schedule_wake(counter, wake_at);
+            RunStatus::Deferred => {
+                pending.stage = Stage::Running;
+                let deadline = pending.submission.deadline;
+                self.schedule_wake(counter, deadline);
+            }
+            RunStatus::NotReady => self.postpone_run(context, counter),
+        }
+    }
+
+    fn postpone_run(&mut self, context: &Context, counter: u64) {
+        if let Some(pending) = self.pending.get_mut(&counter) {
+            pending.stage = Stage::AwaitingEngine;
+            self.schedule_wake(counter, context.now + ENGINE_RETRY_INTERVAL);
+        }
     }
 
     pub fn handle_run_outcome(
@@ -218,6 +227,9 @@ impl Ingress {
         counter: u64,
         outcome: RunOutcome,
     ) {
+        if is_engine_failure(&outcome) {
+            return self.postpone_run(context, counter);
+        }
         let host = context.local_replica();
         let result = outcome.result.map(|effects| Response {
             version: 0,

@@ -248,7 +248,7 @@ fn send_copy(
         number,
         return_path: ReturnPath::new(),
         timeout_ms: u32::try_from(timeout.as_millis()).unwrap_or(u32::MAX),
-        proposed_version: None,
+        was_proposed: false,
         predecessor: pending.submission.predecessor,
         request: pending.submission.request.clone(),
     };

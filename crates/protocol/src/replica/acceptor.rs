@@ -22,7 +22,13 @@ impl Replica {
         }
         let (accepted, is_restored) = (self.record.header().accepted, self.is_restored);
         let promise = RegisterMessage::Promise { round: ballot.round, accepted, is_restored };
-        self.send_vote(context, ballot, promise, "promise_before_sync");
+        let is_own_ballot = ballot.proposer == context.local_replica();
+        let skips_sync = if is_own_ballot {
+            is_mutation_active("prepare_before_sync")
+        } else {
+            is_mutation_active("promise_before_sync")
+        };
+        self.send_vote(context, ballot, promise, skips_sync);
     }
 
     pub(super) fn handle_accept(&mut self, context: &mut Context, ballot: Ballot, accept: Accept) {
@@ -82,7 +88,7 @@ impl Replica {
         self.is_restored = false;
         self.maintenance.record_live_host(context.now);
         let vote = RegisterMessage::Accepted { round: ballot.round, version };
-        self.send_vote(context, ballot, vote, "acknowledge_before_sync");
+        self.send_vote(context, ballot, vote, is_mutation_active("acknowledge_before_sync"));
     }
 
     /// Rejects `ballot` if a higher one is promised. Otherwise yields to its proposer.
@@ -109,9 +115,9 @@ impl Replica {
         context: &mut Context,
         ballot: Ballot,
         vote: RegisterMessage,
-        mutation: &str,
+        skips_sync: bool,
     ) {
-        if is_mutation_active(mutation) {
+        if skips_sync {
             self.record.send(context, ballot.proposer, vote);
         } else {
             self.record.send_after_sync(context, ballot.proposer, vote);

@@ -118,9 +118,11 @@ impl Replica {
             return;
         }
         let cell = self.record.cell;
+        let ignores_epoch =
+            is_mutation_active("vote_without_epoch") && matches!(message, Accepted { .. });
         match message {
             Moved(config) => self.handle_later_config(context, from, *config),
-            _ if epoch < own_epoch => {
+            _ if epoch < own_epoch && !ignores_epoch => {
                 if message.is_request() {
                     let body = Moved(Box::new(self.record.config().clone()));
                     context.send(from, Message::Register { cell, epoch, body });

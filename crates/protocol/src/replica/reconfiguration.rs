@@ -75,8 +75,13 @@ impl Replica {
             next: Box::new(next.clone()),
             host: next_host.unwrap_or_default(),
         };
-        self.step_down();
-        self.record.broadcast(context, VoteSet::default(), &announcement);
+        let mut excluded = VoteSet::default();
+        if is_mutation_active("serve_after_seal") {
+            excluded.insert(self.record.config().get_rank(context.local_replica()).unwrap_or(0));
+        } else {
+            self.step_down();
+        }
+        self.record.broadcast(context, excluded, &announcement);
     }
 
     pub(super) fn handle_committed_seal(

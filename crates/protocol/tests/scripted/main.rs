@@ -2,6 +2,8 @@
 
 mod cluster;
 mod deduplication;
+#[cfg(debug_assertions)]
+mod directed;
 mod effects;
 mod environment;
 mod register;

@@ -1,5 +1,7 @@
 //! The faults and operator actions that a schedule can apply.
 
+use std::time::Duration;
+
 use cellswarm_checker::{NodeIndex, NodeOutage};
 use cellswarm_membership::{Mode, Profile};
 use cellswarm_storage::{DiskFault, MemoryFileSystem, OpenMode};
@@ -58,6 +60,14 @@ impl Simulation {
             outages.push(NodeOutage { node, interval: self.now..UNKNOWN_END });
         } else if let Some(outage) = outages.iter_mut().rfind(|outage| outage.node == node) {
             outage.interval.end = self.now;
+        }
+    }
+
+    /// Advances the clock of `node` by `jump` and sets its rate, if the node is running.
+    pub fn skew_clock(&mut self, node: NodeIndex, jump: Duration, rate_percent: u64) {
+        let now = self.now;
+        if self.nodes[node].process.is_some() {
+            self.wake_process(node).clock.apply_skew(now, jump, rate_percent);
         }
     }
 

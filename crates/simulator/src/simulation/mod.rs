@@ -11,7 +11,7 @@ use cellswarm_membership::{Genesis, Membership, MembershipError};
 use cellswarm_protocol::{ReplicaSummary, Statistics};
 use cellswarm_runtime::StopReason;
 use cellswarm_storage::OpenMode;
-use cellswarm_types::{CellName, Timestamp};
+use cellswarm_types::{CellName, CellResult, Request, Timestamp};
 pub use verification::Summary;
 
 use crate::clients::Clients;
@@ -124,6 +124,21 @@ impl Simulation {
             "liveness: node {ingress} did not end message {message_index} by its deadline"
         );
         self.get_history().messages[message_index].attempts[attempt_index].outcome.clone()
+    }
+
+    /// Makes one attempt to deliver `request`, which the history does not record.
+    pub fn execute_request(&mut self, ingress: NodeIndex, request: Request) -> CellResult {
+        self.clients.send_unrecorded_request(
+            self.now,
+            &mut self.nodes,
+            ingress,
+            request,
+            SCRIPTED_TIMEOUT,
+        );
+        self.run_until(2 * SCRIPTED_TIMEOUT, |simulation| {
+            simulation.clients.unrecorded_result.is_some()
+        });
+        self.clients.unrecorded_result.take().expect("a request ends by its deadline")
     }
 
     pub fn run_for(&mut self, duration: Duration) {

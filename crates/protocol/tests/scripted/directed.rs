@@ -1,0 +1,139 @@
+//! Five-replica schedules that a random search rarely reaches. Each one runs twice: it must give
+//! the right answer, and a wrong one once the rule that it depends on is disabled.
+
+use cellswarm_protocol::{Message, RegisterMessage};
+use cellswarm_types::mutation::set_active_mutation;
+use cellswarm_types::{Epoch, ErrorCode};
+
+use crate::cluster::*;
+
+type Reply = Result<String, ErrorCode>;
+
+/// Returns the results of `schedule` without and with `mutation`.
+fn run_both_variants<T>(mutation: &'static str, schedule: fn(&mut ScriptedCluster) -> T) -> [T; 2] {
+    [None, Some(mutation)].map(|mutation| {
+        let mut cluster = ScriptedCluster::with_active_host();
+        set_active_mutation(mutation);
+        schedule(&mut cluster)
+    })
+}
+
+fn create_reply(text: &str) -> Reply {
+    Ok(text.to_owned())
+}
+
+fn deliver_within(side: &[usize], link: [usize; 2]) -> Action {
+    if link.iter().all(|node| side.contains(node)) { Action::Deliver } else { Action::Drop }
+}
+
+/// Delivers messages within `side`, except for the register messages that `decide` has an action for.
+fn set_register_filter(
+    cluster: &mut ScriptedCluster,
+    side: &'static [usize],
+    decide: fn([usize; 2], Epoch, &RegisterMessage) -> Option<Action>,
+) {
+    cluster.set_filter(move |from, to, message| {
+        let action = match message {
+            Message::Register { epoch, body, .. } => decide([from, to], *epoch, body),
+            _ => None,
+        };
+        action.unwrap_or(deliver_within(side, [from, to]))
+    });
+}
+
+fn call_within(
+    cluster: &mut ScriptedCluster,
+    side: &'static [usize],
+    method: &str,
+    payload: &str,
+) -> Reply {
+    cluster.isolate_nodes(side);
+    cluster.call(side[0], method, payload)
+}
+
+/// Nodes 0, 1 and 4 are a majority of epoch 0 that never hears of epoch 1.
+#[test]
+fn read_after_a_seal_would_be_stale() {
+    let reads = run_both_variants("serve_after_seal", |cluster| {
+        set_register_filter(cluster, &[0, 1, 2, 3, 4, 5], |link, epoch, body| match body {
+            RegisterMessage::SealCommitted { .. } => Some(deliver_within(&[0, 2, 3], link)),
+            RegisterMessage::Moved(_) => Some(Action::Drop),
+            _ => (epoch == 1).then(|| deliver_within(&[2, 3, 5], link)),
+        });
+        cluster.set_target([2, 3, 5, 1, 4]);
+        cluster.run_for(3000);
+        assert_eq!(call_within(cluster, &[2, 3, 5], "append", "b"), create_reply("ab"));
+        call_within(cluster, &[0, 1, 4], "get", "")
+    });
+    assert_eq!(reads, [Err(ErrorCode::Unavailable), create_reply("a")]);
+}
+
+/// Node 0 hosts both epochs under the same ballot, and node 3's votes of epoch 0 arrive in epoch 1.
+#[test]
+fn vote_from_an_earlier_epoch_would_lose_a_write() {
+    let [correct, mutated] = run_both_variants("vote_without_epoch", |cluster| {
+        let delay_votes = |link, epoch, body: &RegisterMessage| {
+            let is_vote = matches!(body, RegisterMessage::Accepted { round: 1, .. });
+            (is_vote && link == [3, 0] && epoch == 0).then_some(Action::Delay)
+        };
+        set_register_filter(cluster, &[0, 3], delay_votes);
+        for _ in 0..2 {
+            cluster.submit_request(0, create_call(CELL, "append", "x"));
+        }
+        cluster.run_for(20);
+        cluster.restart_node(0);
+        set_register_filter(cluster, &[1, 2, 4], delay_votes);
+        assert_eq!(cluster.call(1, "get", ""), create_reply("a"));
+
+        set_register_filter(cluster, &[0, 1, 2, 3, 4, 5], delay_votes);
+        cluster.run_for(3000);
+        cluster.set_target([0, 1, 2, 3, 5]);
+        cluster.run_for(5000);
+        set_register_filter(cluster, &[0, 1], |_, epoch, _| {
+            (epoch == 0).then_some(Action::Deliver)
+        });
+        (cluster.call(0, "append", "b"), call_within(cluster, &[2, 3, 5], "get", ""))
+    });
+    assert_eq!(correct, (Err(ErrorCode::Unavailable), create_reply("a")));
+    assert_eq!(mutated, (create_reply("ab"), create_reply("a")));
+}
+
+/// Node 1 forgets its ballot in a power loss, and proposes another value under it.
+#[test]
+fn ballot_reuse_after_a_restart_would_lose_a_write() {
+    use RegisterMessage::{Accept, Accepted, PreVote};
+    let reads = run_both_variants("prepare_before_sync", |cluster| {
+        cluster.nodes[1].is_syncing = false;
+        set_register_filter(cluster, &[1, 2, 3], |link, _, body| {
+            matches!(body, Accept(_)).then(|| deliver_within(&[1, 2], link))
+        });
+        cluster.submit_request(1, create_call(CELL, "append", "x"));
+        cluster.run_for(600);
+        cluster.restart_node(0);
+        cluster.restart_node(1);
+
+        set_register_filter(cluster, &[0, 1, 4], |link, _, body| match body {
+            Accept(_) | Accepted { .. } => Some(deliver_within(&[0, 1, 2], link)),
+            PreVote { .. } if link[0] != 1 => Some(Action::Drop),
+            _ => None,
+        });
+        assert_eq!(cluster.call(1, "append", "b"), create_reply("ab"));
+        call_within(cluster, &[2, 3, 4], "get", "")
+    });
+    assert_eq!(reads, [create_reply("ab"), create_reply("ax")]);
+}
+
+/// Node 2 forgets its promise to node 1 in a power loss, and then accepts a write of node 0.
+#[test]
+fn unsynced_promise_would_lose_a_write() {
+    let reads = run_both_variants("promise_before_sync", |cluster| {
+        cluster.nodes[2].is_syncing = false;
+        cluster.isolate_nodes(&[1, 2, 3]);
+        cluster.submit_request(1, create_call(CELL, "get", ""));
+        cluster.run_for(600);
+        cluster.restart_node(2);
+        assert_eq!(call_within(cluster, &[0, 2, 4], "append", "b"), create_reply("ab"));
+        call_within(cluster, &[1, 3, 4], "get", "")
+    });
+    assert_eq!(reads, [create_reply("ab"), create_reply("a")]);
+}

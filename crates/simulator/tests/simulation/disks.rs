@@ -1,0 +1,140 @@
+//! Power loss, and disks that fail or lose data.
+
+use cellswarm_checker::NodeIndex;
+use cellswarm_simulator::{Corruption, Crash, Parameters, Simulation};
+use cellswarm_storage::{DiskFault, MemoryFileSystem};
+
+use crate::script::*;
+
+#[test]
+pub fn write_survives_power_loss_of_the_only_shared_replica() {
+    let (mut simulation, members) = start_swarm();
+    isolate_nodes(&mut simulation, &members[..3]);
+    append_element(&mut simulation, members[0], 2);
+    simulation.crash_node(members[2], Crash::PowerLoss);
+    isolate_nodes(&mut simulation, &members[2..]);
+    simulation.start_node(members[2]);
+    assert_eq!(read_list(&mut simulation, members[3]), Some(vec![1, 2]));
+    simulation.verify_run();
+}
+
+/// Every process's clock restarts from zero.
+#[test]
+fn site_recovers_from_power_loss_without_two_of_its_nodes() {
+    for seed in 0..3 {
+        let (mut simulation, members) = start_swarm_with::<5>(Parameters {
+            seed,
+            grace_period: 20 * SECOND,
+            ..Parameters::default()
+        });
+        append_element(&mut simulation, members[0], 2);
+        members[..2].iter().for_each(|&node| simulation.destroy_node(node));
+        let mut survivors = simulation.list_other_nodes(&members[..2]);
+        survivors.iter().for_each(|&node| simulation.crash_node(node, Crash::PowerLoss));
+        survivors.rotate_left(2 * seed as usize);
+        for node in survivors {
+            simulation.run_for(SECOND * seed as u32);
+            simulation.start_node(node);
+        }
+        assert_eq!(read_list(&mut simulation, members[4]), Some(vec![1, 2]));
+        simulation.verify_run();
+    }
+}
+
+#[test]
+fn damage_to_any_file_of_two_replicas_is_repaired() {
+    for corruption in Corruption::ALL {
+        let (mut simulation, members) =
+            start_swarm_with::<5>(Parameters { log_bytes: 2048, ..Parameters::default() });
+        let get_replica = |simulation: &Simulation| {
+            simulation.get_membership(members[0]).get_local_member().profile.replica
+        };
+        simulation.run_for(15 * SECOND);
+        for name_pattern in
+            ["observations", "snapshot", "log", "manifest", "identity", "genesis", "members"]
+        {
+            let replica = get_replica(&simulation);
+            for &node in &members[..2] {
+                simulation.corrupt_file(node, name_pattern, corruption);
+                simulation.crash_node(node, Crash::Kill);
+            }
+            simulation.run_liveness_phase();
+            assert!(name_pattern != "identity" || get_replica(&simulation) != replica);
+            simulation.start_load();
+            simulation.run_for(SECOND);
+        }
+        simulation.verify_run();
+    }
+}
+
+/// Commits a write at three replicas, stops two of them, and lets `lose_data` damage the third.
+/// It also gets an image of that disk from before the write.
+fn check_lost_vote(
+    has_later_boot: bool,
+    lose_data: fn(&mut Simulation, NodeIndex, MemoryFileSystem),
+) {
+    let (mut simulation, members) = start_swarm();
+    let image = simulation.clone_disk(members[2]);
+    if has_later_boot {
+        simulation.crash_node(members[2], Crash::Kill);
+        simulation.start_node(members[2]);
+    }
+    isolate_nodes(&mut simulation, &members[..3]);
+    append_element(&mut simulation, members[0], 2);
+    members[..2].iter().for_each(|&node| simulation.crash_node(node, Crash::Kill));
+    // With stalled disks, the last two replicas observe the third one but cannot copy the write.
+    members[3..].iter().for_each(|&node| simulation.set_disk_stalled(node, true));
+    simulation.heal_network();
+    simulation.run_for(10 * SECOND);
+    lose_data(&mut simulation, members[2], image);
+    simulation.start_node(members[2]);
+    members[3..].iter().for_each(|&node| simulation.set_disk_stalled(node, false));
+    for &ingress in &members[2..] {
+        assert_eq!(read_list(&mut simulation, ingress), None);
+    }
+    simulation.start_node(members[1]);
+    assert_eq!(read_list(&mut simulation, members[3]), Some(vec![1, 2]));
+    simulation.verify_run();
+}
+
+#[test]
+fn replica_with_an_empty_disk_does_not_vote() {
+    check_lost_vote(false, |simulation, node, _| {
+        simulation.replace_disk(node, MemoryFileSystem::default())
+    });
+}
+
+#[test]
+pub fn replica_with_a_rolled_back_disk_does_not_vote() {
+    for has_later_boot in [false, true] {
+        check_lost_vote(has_later_boot, Simulation::replace_disk);
+    }
+}
+
+#[test]
+pub fn replica_with_a_corrupt_disk_does_not_vote() {
+    check_lost_vote(false, |simulation, node, _| {
+        simulation.corrupt_file(node, "identity", Corruption::BitFlip);
+        simulation.crash_node(node, Crash::Kill);
+    });
+}
+
+#[test]
+fn cells_of_a_host_with_a_failing_disk_answer_within_5_seconds() {
+    for fault in
+        [Some(DiskFault::Full), Some(DiskFault::ReadOnly), Some(DiskFault::FailingSync), None]
+    {
+        let (mut simulation, [host, ..]) =
+            start_swarm_with::<5>(Parameters { log_bytes: 2048, ..Parameters::default() });
+        simulation.set_disk_fault(host, fault);
+        simulation.set_disk_stalled(host, fault.is_none());
+        for _ in 0..6 {
+            require_failover(&mut simulation, host, &[get_scripted_cell()]);
+        }
+        assert!(
+            !simulation.get_replica(host, &get_scripted_cell()).unwrap().is_host,
+            "fault {fault:?}"
+        );
+        simulation.verify_run();
+    }
+}

@@ -1,0 +1,14 @@
+//! Named fault scenarios, a fixed set of seeds, and the deliberate faults that both must catch.
+//!
+//! Every scenario runs under load and ends in `verify_run`, which checks every promise.
+
+mod deduplication;
+mod disks;
+mod failover;
+mod load;
+mod membership;
+#[cfg(debug_assertions)]
+mod mutations;
+mod partitions;
+mod script;
+mod seeds;

@@ -1,0 +1,69 @@
+//! Nodes that are replaced, restart repeatedly or share a name.
+
+use cellswarm_membership::{MembershipError, Mode};
+use cellswarm_simulator::{Crash, Parameters, Simulation};
+use cellswarm_types::ValueStatus;
+
+use crate::script::*;
+
+#[test]
+fn write_survives_the_replacement_of_every_node_with_a_crash_at_each_step() {
+    let (mut simulation, members) =
+        start_swarm_with::<5>(Parameters { node_count: 5, ..Parameters::default() });
+    let cell = get_scripted_cell();
+    isolate_nodes(&mut simulation, &members[..3]);
+    append_element(&mut simulation, members[0], 2);
+    simulation.heal_network();
+    let find_sealed_node = |simulation: &Simulation| {
+        simulation.list_nodes().into_iter().find(|&node| {
+            simulation
+                .get_replica(node, &cell)
+                .is_some_and(|replica| matches!(replica.header.status, ValueStatus::Sealed { .. }))
+        })
+    };
+    for (step, old_node) in (0..).zip(members) {
+        simulation.add_node(|_| {});
+        simulation.set_mode(old_node, Mode::Decommissioning);
+        simulation.run_until(30 * SECOND, |simulation| find_sealed_node(simulation).is_some());
+        let host = find_sealed_node(&simulation).expect("the host proposes a seal");
+        simulation.run_for(step * SECOND / 100);
+        simulation.crash_node(host, Crash::PowerLoss);
+        simulation.run_for(2 * SECOND);
+        simulation.run_liveness_phase();
+        simulation.destroy_node(old_node);
+        simulation.start_load();
+    }
+    let new_node = simulation.add_node(|profile| profile.weight = 1);
+    simulation.run_for(5 * SECOND);
+    assert_eq!(read_list(&mut simulation, new_node), Some(vec![1, 2]));
+    assert!(simulation.list_members(&cell).iter().all(|node| !members.contains(node)));
+    simulation.verify_run();
+}
+
+#[test]
+fn member_tables_stay_bounded_through_1000_restarts_with_new_addresses() {
+    let parameters = Parameters { node_count: 4, replica_count: 3, ..Parameters::default() };
+    let (mut simulation, [node, observer, _]) = start_swarm_with(parameters);
+    for restart_count in 1..=1000 {
+        simulation.crash_node(node, Crash::Kill);
+        simulation.change_address(node, restart_count);
+        simulation.start_node(node);
+        simulation.run_for(SECOND / 25);
+        assert_eq!(simulation.get_membership(observer).list_members().count(), 4);
+    }
+    assert_eq!(simulation.verify_run().reconfiguration_count, 0);
+}
+
+#[test]
+fn second_node_with_the_same_name_exits_with_an_error() {
+    let (mut simulation, _) = start_swarm();
+    let duplicate = simulation.add_node(|profile| profile.name = "node-0".into());
+    simulation.run_for(10 * SECOND);
+    let errors = simulation.take_exit_errors();
+    assert!(
+        matches!(errors[..], [(node, MembershipError::DuplicateName { .. })] if node == duplicate),
+        "{errors:?}"
+    );
+    simulation.destroy_node(duplicate);
+    assert_eq!(simulation.verify_run().reconfiguration_count, 0);
+}
