@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use cellswarm_checker::NodeIndex;
 use cellswarm_protocol::ReplicaSummary;
-use cellswarm_types::{CellName, ReplicaId, Section, Table, ValueStatus};
+use cellswarm_types::{CellName, PeerStatus, ReplicaId, Section, Table, ValueStatus};
 
 use crate::Simulation;
 
@@ -75,6 +75,9 @@ fn check_replicas(
     let members = &header.config.members;
     let is_target =
         |(node, _)| simulation.get_membership(node).select_replicas(cell.id()) == *members;
+    // A member that has restarted repeatedly stays `Starting` for minutes.
+    let is_host_preferred = get_replica_id(simulation, host) == members[0]
+        || simulation.get_membership(host).get_peer_status(members[0]) == PeerStatus::Starting;
     let conditions = [
         (simulation.list_processes().all(is_target), "a cell is not on its target"),
         (
@@ -83,7 +86,7 @@ fn check_replicas(
         ),
         (replicas.len() == simulation.parameters.replica_count, "a member has no record"),
         (*current_voter_count == replicas.len(), "a host considers a current follower lagging"),
-        (get_replica_id(simulation, host) == members[0], "the preferred member is not the host"),
+        (is_host_preferred, "the preferred member is not the host"),
         (header.status == ValueStatus::Idle, "a cell has timers, sends or a seal pending"),
     ];
     conditions.into_iter().find(|(is_met, _)| !is_met).map_or(Ok(()), |(_, cause)| Err(cause))

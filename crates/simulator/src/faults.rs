@@ -17,6 +17,8 @@ use crate::random::Random;
 use crate::{Corruption, Crash, LinkState, Simulation};
 
 const MAX_NODE_COUNT: usize = 10;
+/// Exceeds the time for which a member in a crash loop gets no cells back.
+const MAX_STARTING_PERIOD: Duration = Duration::from_secs(400);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fault {
@@ -98,6 +100,7 @@ impl<'a> FaultSchedule<'a> {
     /// Runs a safety phase and a liveness phase on a converged swarm.
     pub fn run_phases(&mut self) {
         self.enable_faults();
+        self.skip_starting_periods();
         self.simulation.start_load();
         let max_gap = self.random.draw_milliseconds(&[150, 400, 1000, 2500]);
         self.max_fault_duration = max_gap * self.random.draw_element(&[1, 2, 4]);
@@ -113,6 +116,16 @@ impl<'a> FaultSchedule<'a> {
             self.simulation.crash_node(node, Crash::PowerLoss);
         }
         self.simulation.run_liveness_phase();
+        self.skip_starting_periods();
+    }
+
+    /// Usually advances every clock so that hosts must hand cells back to their preferred members.
+    fn skip_starting_periods(&mut self) {
+        if self.random.draw_bool(0.75) {
+            for node in self.simulation.list_nodes() {
+                self.simulation.skew_clock(node, MAX_STARTING_PERIOD, 100);
+            }
+        }
     }
 
     /// Each phase enables a random subset, because some bugs need the absence of a fault.

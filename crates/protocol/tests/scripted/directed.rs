@@ -62,8 +62,11 @@ fn read_after_a_seal_would_be_stale() {
         });
         cluster.set_target([2, 3, 5, 1, 4]);
         cluster.run_for(3000);
-        assert_eq!(call_within(cluster, &[2, 3, 5], "append", "b"), create_reply("ab"));
-        call_within(cluster, &[0, 1, 4], "get", "")
+        assert_eq!(cluster.call(2, "append", "b"), create_reply("ab"));
+        set_register_filter(cluster, &[0, 1, 4], |_, _, body| {
+            matches!(body, RegisterMessage::SealCommitted { .. }).then_some(Action::Drop)
+        });
+        cluster.call(0, "get", "")
     });
     assert_eq!(reads, [Err(ErrorCode::Unavailable), create_reply("a")]);
 }

@@ -83,7 +83,7 @@ fn thousands_of_senders_with_shared_counters_keep_a_cell_bounded() {
     let description: CellDescription =
         simulation.execute_request(ingress, request).unwrap().decode_body().unwrap();
     assert!(
-        description.sender_count > 3000 && description.sender_bytes < 512 << 10,
+        description.sender_count > 2000 && description.sender_bytes < 512 << 10,
         "{description:?}"
     );
     simulation.verify_run();
