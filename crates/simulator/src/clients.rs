@@ -223,7 +223,10 @@ impl Clients {
     fn generate_message(&mut self, now: Timestamp) -> usize {
         // The minimum of two draws makes some cells busy and leaves others to be created late.
         let [first, second] = [(); 2].map(|()| self.random.draw_index(self.parameters.cell_count));
-        let command = self.workload.generate_command(&create_cell_name(first.min(second)));
+        let mut command = self.workload.generate_command(&create_cell_name(first.min(second)));
+        if self.random.draw_bool(self.parameters.read_probability) {
+            command.operation = cellswarm_checker::Operation::Get;
+        }
         let has_id = !self.random.draw_bool(ANONYMOUS_PROBABILITY);
         let index = self.add_message(command, has_id);
         if has_id && self.random.draw_bool(self.parameters.hedge_probability) {

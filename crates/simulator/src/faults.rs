@@ -13,6 +13,7 @@ use cellswarm_membership::Mode;
 use cellswarm_storage::{DiskFault, MemoryFileSystem};
 use cellswarm_types::Timestamp;
 
+use crate::engine::create_cell_name;
 use crate::random::Random;
 use crate::{Corruption, Crash, LinkState, Simulation};
 
@@ -52,8 +53,8 @@ impl Fault {
         (Self::PartialPartition, 6),
         (Self::Pause, 3),
         (Self::ClockSkew, 2),
-        (Self::Crash, 8),
-        (Self::MajorityPowerLoss, 2),
+        (Self::Crash, 6),
+        (Self::MajorityPowerLoss, 1),
         (Self::SitePowerLoss, 1),
         (Self::DiskError, 2),
         (Self::DiskStall, 4),
@@ -160,6 +161,7 @@ impl<'a> FaultSchedule<'a> {
 
     /// Returns the node to aim the next fault at. Half of the faults closely follow a step of an
     /// activation, a transfer or a reconfiguration, which uniform timing would rarely hit.
+    /// Half of the others hit the host of the busiest cell.
     fn wait_for_next_fault(&mut self, max_gap: Duration) -> NodeIndex {
         let follows_transition = self.random.draw_bool(0.5);
         let fault_time = self.simulation.now
@@ -185,7 +187,18 @@ impl<'a> FaultSchedule<'a> {
                 .extract_if(.., |(time, _)| *time <= now)
                 .for_each(|(_, recovery)| recovery(self.simulation));
         }
-        self.random.draw_index(self.simulation.nodes.len())
+        let mut candidates = self.simulation.list_nodes();
+        let busiest_cell = create_cell_name(0);
+        for node in self.simulation.list_nodes() {
+            if self
+                .simulation
+                .get_replica(node, &busiest_cell)
+                .is_some_and(|replica| replica.is_host)
+            {
+                candidates.extend(vec![node; self.simulation.nodes.len()]);
+            }
+        }
+        self.random.draw_element(&candidates)
     }
 
     fn inject_fault(&mut self, fault: Fault, node: NodeIndex) {
@@ -202,7 +215,15 @@ impl<'a> FaultSchedule<'a> {
             }
             Fault::ClockSkew => {
                 let jump = self.random.draw_milliseconds(&[0, 300, 5000, 120_000]);
-                self.simulation.skew_clock(node, jump, self.random.draw_element(&[85, 100, 115]));
+                // A fast clock shortens every timeout, which provokes competing ballots.
+                self.simulation.skew_clock(
+                    node,
+                    jump,
+                    self.random.draw_element(&[85, 115, 400, 1500]),
+                );
+                self.schedule_recovery(move |simulation| {
+                    simulation.skew_clock(node, Duration::ZERO, 100)
+                });
             }
             Fault::Crash => {
                 let crash =
@@ -241,35 +262,51 @@ impl<'a> FaultSchedule<'a> {
         }
     }
 
-    fn schedule_recovery(&mut self, recovery: impl FnOnce(&mut Simulation) + 'static) {
+    fn draw_fault_duration(&mut self) -> Duration {
         let max_duration = self.max_fault_duration / self.random.draw_element(&[1, 1, 1, 50]);
-        let time = self.simulation.now + self.random.draw_duration(max_duration);
+        self.random.draw_duration(max_duration)
+    }
+
+    fn schedule_recovery(&mut self, recovery: impl FnOnce(&mut Simulation) + 'static) {
+        let time = self.simulation.now + self.draw_fault_duration();
         self.recoveries.push((time, Box::new(recovery)));
     }
 
+    /// Each direction of each link heals by itself, so that old messages meet nodes that have moved on
+    /// while their sender still knows nothing of it.
     fn partition_network(&mut self, fault: Fault, node: NodeIndex) {
-        let peers = self.simulation.list_other_nodes(&[node]);
-        let peer_count = 1 + self.random.draw_index(peers.len() - 1);
-        let selected_peers = self.random.draw_subset(peers.clone(), peer_count);
-        let (side, other_side) = match fault {
-            Fault::PartialPartition => (vec![node], selected_peers),
-            Fault::Partition => (self.simulation.list_other_nodes(&selected_peers), selected_peers),
-            _ => (vec![node], peers),
-        };
-        let directions = vec![(side.clone(), other_side.clone()), (other_side, side)];
-        let directions = self
-            .random
-            .draw_subset(directions, if fault == Fault::OneWayPartition { 1 } else { 2 });
-        let set_state = move |simulation: &mut Simulation, state| {
-            directions.iter().for_each(|(sources, destinations)| {
-                simulation.set_links(sources, destinations, state)
-            });
-        };
-        set_state(
-            self.simulation,
-            self.random.draw_element(&[LinkState::Dropping, LinkState::Buffering]),
-        );
-        self.schedule_recovery(move |simulation| set_state(simulation, LinkState::Open));
+        let nodes = self.simulation.list_nodes();
+        let side_size =
+            if fault == Fault::Partition { 1 + self.random.draw_index(nodes.len() / 2) } else { 0 };
+        let mut side = self.random.draw_subset(nodes.clone(), side_size);
+        side.push(node);
+        let is_outbound = self.random.draw_bool(0.5);
+        let state = self.random.draw_element(&[LinkState::Dropping, LinkState::Buffering]);
+        let duration = self.draw_fault_duration();
+        let max_extra_duration = duration * self.random.draw_element(&[0, 1]);
+        for (source, destination) in
+            nodes.iter().flat_map(|&source| nodes.iter().map(move |&node| (source, node)))
+        {
+            let is_crossing = side.contains(&source) != side.contains(&destination);
+            let is_cut = match fault {
+                Fault::PartialPartition => {
+                    self.random.draw_bool(if is_crossing { 0.6 } else { 0.15 })
+                }
+                Fault::OneWayPartition => is_crossing && side.contains(&source) == is_outbound,
+                _ => is_crossing,
+            };
+            if is_cut {
+                self.simulation.set_links(&[source], &[destination], state);
+                let time =
+                    self.simulation.now + duration + self.random.draw_duration(max_extra_duration);
+                self.recoveries.push((
+                    time,
+                    Box::new(move |simulation| {
+                        simulation.set_links(&[source], &[destination], LinkState::Open)
+                    }),
+                ));
+            }
+        }
     }
 
     fn restart_node(&mut self, node: NodeIndex, crash: Crash) {

@@ -57,6 +57,8 @@ pub struct LoadParameters {
     pub timeout: Duration,
     /// The probability that a message is also sent through a second node.
     pub hedge_probability: f64,
+    /// The probability that a generated write is replaced by a read of its key.
+    pub read_probability: f64,
 }
 
 impl Default for Parameters {
@@ -85,6 +87,7 @@ impl Default for Parameters {
                 max_attempt_count: 4,
                 timeout: Duration::from_secs(2),
                 hedge_probability: 0.05,
+                read_probability: 0.0,
             },
         }
     }
@@ -116,7 +119,7 @@ impl Parameters {
             log_bytes: random.draw_element(&[2 << 10, 16 << 10, 64 << 10]),
             max_disk_latency: random.draw_milliseconds(&[1, 10, 40, 120]),
             network: NetworkParameters {
-                max_latency: random.draw_milliseconds(&[1, 1, 5, 30]),
+                max_latency: random.draw_milliseconds(&[1, 1, 5, 30, 150]),
                 loss_probability: random.draw_element(&[0.0, 0.01, 0.05, 0.2]),
                 duplication_probability: random.draw_element(&[0.0, 0.0, 0.1]),
                 long_delay_probability: random.draw_element(&[0.0, 0.01, 0.1]),
@@ -134,10 +137,11 @@ impl Parameters {
                 cell_count: random.draw_element(&[1, 1, 2, 3, 6]),
                 sender_count: random.draw_element(&[1, 4, 30]),
                 subscriber_count: random.draw_index(3),
-                mean_message_interval: random.draw_milliseconds(&[15, 40, 40, 150, 800]),
+                mean_message_interval: random.draw_milliseconds(&[10, 25, 25, 100, 600]),
                 max_pending_per_node: random.draw_element(&[2, 4]),
                 max_attempt_count: random.draw_element(&[1, 3, 5]),
                 timeout: random.draw_milliseconds(&[300, 1000, 3000]),
+                read_probability: random.draw_element(&[0.0, 0.0, 0.7]),
                 hedge_probability: random.draw_element(&[0.0, 0.1, 0.5]),
             },
         }

@@ -18,6 +18,16 @@ fn run_both_variants<T>(mutation: &'static str, schedule: fn(&mut ScriptedCluste
     })
 }
 
+/// `schedule` returns the reply to appending "b", and the reply to a later read.
+fn assert_only_mutation_acknowledges_a_lost_write(
+    mutation: &'static str,
+    schedule: fn(&mut ScriptedCluster) -> (Reply, Reply),
+) {
+    let [correct, mutated] = run_both_variants(mutation, schedule);
+    assert_eq!(correct, (Err(ErrorCode::Unavailable), create_reply("a")));
+    assert_eq!(mutated, (create_reply("ab"), create_reply("a")));
+}
+
 fn create_reply(text: &str) -> Reply {
     Ok(text.to_owned())
 }
@@ -74,7 +84,7 @@ fn read_after_a_seal_would_be_stale() {
 /// Node 0 hosts both epochs under the same ballot, and node 3's votes of epoch 0 arrive in epoch 1.
 #[test]
 fn vote_from_an_earlier_epoch_would_lose_a_write() {
-    let [correct, mutated] = run_both_variants("vote_without_epoch", |cluster| {
+    assert_only_mutation_acknowledges_a_lost_write("vote_without_epoch", |cluster| {
         let delay_votes = |link, epoch, body: &RegisterMessage| {
             let is_vote = matches!(body, RegisterMessage::Accepted { round: 1, .. });
             (is_vote && link == [3, 0] && epoch == 0).then_some(Action::Delay)
@@ -97,8 +107,6 @@ fn vote_from_an_earlier_epoch_would_lose_a_write() {
         });
         (cluster.call(0, "append", "b"), call_within(cluster, &[2, 3, 5], "get", ""))
     });
-    assert_eq!(correct, (Err(ErrorCode::Unavailable), create_reply("a")));
-    assert_eq!(mutated, (create_reply("ab"), create_reply("a")));
 }
 
 /// Node 1 forgets its ballot in a power loss, and proposes another value under it.
@@ -135,8 +143,96 @@ fn unsynced_promise_would_lose_a_write() {
         cluster.submit_request(1, create_call(CELL, "get", ""));
         cluster.run_for(600);
         cluster.restart_node(2);
-        assert_eq!(call_within(cluster, &[0, 2, 4], "append", "b"), create_reply("ab"));
-        call_within(cluster, &[1, 3, 4], "get", "")
+        write_through_the_deposed_host_and_read(cluster)
     });
     assert_eq!(reads, [create_reply("ab"), create_reply("a")]);
+}
+
+/// Node 2 has promised node 1's ballot but accepted nothing under it when node 0 writes.
+#[test]
+fn accept_below_a_promise_would_lose_a_write() {
+    let reads = run_both_variants("accept_ignores_promise", |cluster| {
+        set_register_filter(cluster, &[1, 2, 3], |link, _, body| {
+            matches!(body, RegisterMessage::Accept(_)).then(|| deliver_within(&[1, 3], link))
+        });
+        cluster.submit_request(1, create_call(CELL, "get", ""));
+        cluster.run_for(600);
+        write_through_the_deposed_host_and_read(cluster)
+    });
+    assert_eq!(reads, [create_reply("ab"), create_reply("a")]);
+}
+
+fn write_through_the_deposed_host_and_read(cluster: &mut ScriptedCluster) -> Reply {
+    assert_eq!(call_within(cluster, &[0, 2, 4], "append", "b"), create_reply("ab"));
+    call_within(cluster, &[1, 3, 4], "get", "")
+}
+
+/// Node 0 holds the highest version, but under an earlier ballot than the committed value.
+#[test]
+fn adoption_by_version_would_lose_a_write() {
+    let reads = run_both_variants("adopt_by_version", |cluster| {
+        for _ in 0..2 {
+            cluster.submit_request(0, create_call(CELL, "append", "x"));
+        }
+        assert_eq!(call_within(cluster, &[1, 2, 3, 4], "append", "b"), create_reply("ab"));
+        cluster.restart_node(0);
+        call_within(cluster, &[0, 3, 4], "get", "")
+    });
+    assert_eq!(reads, [create_reply("ab"), create_reply("axx")]);
+}
+
+#[test]
+fn unsynced_vote_of_the_host_would_lose_a_write() {
+    assert_only_mutation_acknowledges_a_lost_write("count_own_vote_before_sync", |cluster| {
+        cluster.nodes[0].is_syncing = false;
+        let write = call_within(cluster, &[0, 1, 2], "append", "b");
+        cluster.restart_node(0);
+        (write, call_within(cluster, &[0, 3, 4], "get", ""))
+    });
+}
+
+/// Only node 0 has accepted the seal, so the other members continue epoch 0.
+#[test]
+fn epoch_from_an_uncommitted_seal_would_fork_the_cell() {
+    assert_only_mutation_acknowledges_a_lost_write("install_before_seal_commits", |cluster| {
+        set_register_filter(cluster, &[0, 1, 2, 3, 4, 5, 6], |link, _, _| {
+            Some(deliver_within(&[0, 5, 6], link))
+        });
+        cluster.set_target([0, 1, 2, 5, 6]);
+        cluster.run_for(3000);
+        (cluster.call(0, "append", "b"), call_within(cluster, &[2, 3, 4], "get", ""))
+    });
+}
+
+/// The seal commits at the outgoing nodes 0 and 1 and at node 2, which then fails.
+#[test]
+fn early_tombstones_would_lose_the_cell() {
+    use RegisterMessage::{Accept, Accepted, SealCommitted};
+    let reads = run_both_variants("early_tombstone", |cluster| {
+        set_register_filter(cluster, &[0, 1, 2, 3, 4, 5, 6], |link, _, body| match body {
+            Accept(_) | Accepted { .. } | SealCommitted { .. } => {
+                Some(deliver_within(&[0, 1, 2], link))
+            }
+            _ => Some(Action::Drop),
+        });
+        cluster.set_target([2, 3, 4, 5, 6]);
+        cluster.run_for(3000);
+        call_within(cluster, &[3, 4, 5, 6, 0, 1], "get", "")
+    });
+    assert_eq!(reads, [create_reply("a"), Err(ErrorCode::Unavailable)]);
+}
+
+/// The creation of the cell is repeated on its first members after it has left them.
+#[test]
+fn deleted_tombstones_would_create_the_cell_again() {
+    let reads = run_both_variants("delete_tombstone", |cluster| {
+        let header = cluster.get_record(0).unwrap().0;
+        cluster.set_target([5, 6, 7, 8, 9]);
+        cluster.run_for(20_000);
+        for TestNode { protocol, environment, .. } in &mut cluster.nodes {
+            protocol.create_initial_cell(environment, header.name.clone(), header.config.clone());
+        }
+        call_within(cluster, &[0, 1, 2, 3, 4], "get", "")
+    });
+    assert_eq!(reads, [Err(ErrorCode::Unavailable), create_reply("")]);
 }

@@ -87,8 +87,9 @@ impl Node {
             }
         };
         if let Origin::Retired { reason } = &stored.recovered.origin {
+            let is_justified = std::mem::take(&mut self.has_damaged_data);
             assert!(
-                self.has_damaged_data,
+                is_justified,
                 "storage: {} retired an undamaged disk: {reason}",
                 self.profile.name
             );

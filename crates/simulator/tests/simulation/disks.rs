@@ -7,7 +7,7 @@ use cellswarm_storage::{DiskFault, MemoryFileSystem};
 use crate::script::*;
 
 #[test]
-pub fn write_survives_power_loss_of_the_only_shared_replica() {
+fn write_survives_power_loss_of_the_only_shared_replica() {
     let (mut simulation, members) = start_swarm();
     isolate_nodes(&mut simulation, &members[..3]);
     append_element(&mut simulation, members[0], 2);

@@ -58,7 +58,7 @@ fn resumed_host_answers_nothing_stale() {
 }
 
 #[test]
-pub fn returning_host_does_not_reuse_its_cached_state() {
+fn returning_host_does_not_reuse_its_cached_state() {
     let (mut simulation, [first_host, second_host, ..]) = start_swarm();
     simulation.set_mode(first_host, Mode::Draining);
     wait_until_hosted_by(&mut simulation, second_host);
@@ -89,7 +89,7 @@ fn late_accepts_of_a_deposed_host_are_refused() {
 }
 
 #[test]
-pub fn every_majority_agrees_with_the_first_read_of_a_partial_write() {
+fn every_majority_agrees_with_the_first_read_of_a_partial_write() {
     for (absent_ranks, expected) in [([1, 2, 3, 4], vec![1]), ([4, 1, 2, 3], vec![1, 2])] {
         let (mut simulation, members) = start_swarm();
         isolate_nodes(&mut simulation, &members[..2]);

@@ -1,1 +1,120 @@
+//! Each deliberate fault in the production code is caught, and none is in a release build.
 
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use cellswarm_simulator::run_seed;
+use cellswarm_types::mutation::set_active_mutation;
+
+use crate::{disks, partitions};
+
+/// Any change of the production code changes what a seed does, so the tests search the first seeds.
+const MAX_SEED_COUNT: u64 = 1000;
+
+/// Each mutation with a part of the description of the violation that it must cause.
+const CAUGHT_BY_SEEDS: [(&str, &str); 17] = [
+    ("accept_ignores_base", "malformed encoding of delta"),
+    ("acknowledge_before_sync", "Durable"),
+    ("adopt_first_promise", "Durable"),
+    ("answer_before_commit", "Durable"),
+    ("commit_with_minority", "Durable"),
+    ("create_without_directory", "Linearizable"),
+    ("keep_fired_timer", "liveness"),
+    ("overwrite_directory_entry", "Linearizable"),
+    ("prepare_with_minority", "Linearizable"),
+    ("reuse_cached_state", "Linearizable"),
+    ("send_before_commit", "sends"),
+    ("send_out_of_order", "sends"),
+    ("skip_deduplication", "Once"),
+    ("skip_directory_sync", "storage"),
+    ("skip_fsync", "storage"),
+    ("skip_write_back", "liveness"),
+    ("snapshot_overwrites_record", "liveness"),
+];
+
+const CAUGHT_BY_SCENARIOS: [(&str, fn()); 3] = [
+    ("read_without_quorum", partitions::isolated_host_answers_nothing_from_local_state),
+    ("skip_rollback_check", disks::replica_with_a_rolled_back_disk_does_not_vote),
+    ("wipe_keeps_replica_id", disks::replica_with_a_corrupt_disk_does_not_vote),
+];
+
+/// The tests of other crates that run mutations.
+const OTHER_TEST_PATHS: [&str; 2] = ["../protocol/tests", "../storage/tests"];
+
+/// Returns the concatenation of the Rust files under `path`.
+fn read_sources(path: &Path) -> String {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.map(|entry| read_sources(&entry.unwrap().path())).collect(),
+        Err(_) if path.extension() == Some("rs".as_ref()) => fs::read_to_string(path).unwrap(),
+        Err(_) => String::new(),
+    }
+}
+
+#[test]
+fn random_schedules_catch_mutations() {
+    for (mutation, expected) in CAUGHT_BY_SEEDS {
+        let mut failures =
+            (0..MAX_SEED_COUNT).filter_map(|seed| run_seed(seed, Some(mutation)).err());
+        let failure = failures.find(|failure| failure.description.contains(expected));
+        let failure =
+            failure.unwrap_or_else(|| panic!("no seed caught {mutation} with {expected:?}"));
+        assert!(
+            failure.to_string().contains(&format!("--seed {} --mutation {mutation}", failure.seed))
+        );
+    }
+}
+
+#[test]
+fn scenarios_catch_mutations() {
+    for (mutation, scenario) in CAUGHT_BY_SCENARIOS {
+        set_active_mutation(Some(mutation));
+        assert!(
+            std::panic::catch_unwind(scenario).is_err(),
+            "the scenario did not catch {mutation}"
+        );
+    }
+}
+
+#[test]
+fn every_mutation_in_the_source_has_a_test() {
+    let sources = read_sources(Path::new(".."));
+    let guards = sources.split("is_mutation_active(\"").skip(1);
+    let mut untested: BTreeSet<_> = guards.filter_map(|text| text.split('"').next()).collect();
+    let listed =
+        CAUGHT_BY_SEEDS.iter().map(|entry| entry.0).chain(CAUGHT_BY_SCENARIOS.map(|entry| entry.0));
+    // "name" is the example in the documentation of the guard.
+    for mutation in listed.chain(["name"]) {
+        assert!(untested.remove(mutation), "mutation {mutation} has no guard");
+    }
+    let other_tests = OTHER_TEST_PATHS.map(|path| read_sources(Path::new(path))).concat();
+    untested.retain(|mutation| !other_tests.contains(&format!("\"{mutation}\"")));
+    assert!(untested.is_empty(), "mutations without a test: {untested:?}");
+}
+
+/// The probe compiles only if the guard is the compile-time constant `false`.
+#[test]
+fn release_build_contains_no_mutation() {
+    let manifest: toml::Table = fs::read_to_string("../../Cargo.toml").unwrap().parse().unwrap();
+    assert!(!manifest["profile"]["release"].to_string().contains("debug-assertions"));
+
+    let output_directory = tempfile::tempdir().unwrap();
+    let guard_source = read_sources(Path::new("../types/src/mutation.rs"));
+    let probe_path = output_directory.path().join("probe.rs");
+    fs::write(
+        &probe_path,
+        guard_source + "const _: () = assert!(!is_mutation_active(\"skip_fsync\"));",
+    )
+    .unwrap();
+    for (flag, is_guard_constant) in
+        [("-Cdebug-assertions=off", true), ("-Cdebug-assertions=on", false)]
+    {
+        let mut compiler = Command::new("rustc");
+        compiler
+            .args(["--edition=2024", "--crate-type=lib", flag, "--out-dir"])
+            .args([output_directory.path(), &probe_path]);
+        let output = compiler.output().unwrap();
+        assert_eq!(output.status.success(), is_guard_constant, "{output:?}");
+    }
+}

@@ -39,7 +39,7 @@ pub fn isolated_host_answers_nothing_from_local_state() {
 
 /// Both sides get enough new members for a full target, and for evicting the other side.
 #[test]
-pub fn both_sides_of_a_partition_create_at_most_one_cell() {
+fn both_sides_of_a_partition_create_at_most_one_cell() {
     let parameters = Parameters {
         node_count: 4,
         replica_count: 3,
