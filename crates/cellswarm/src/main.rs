@@ -7,7 +7,6 @@ mod load_output;
 mod output;
 mod parsers;
 mod payload;
-mod signals;
 mod tls_arguments;
 
 use std::process::ExitCode;

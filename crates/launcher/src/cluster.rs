@@ -218,7 +218,7 @@ async fn initialize_swarm(options: &ClusterOptions, urls: &[String]) -> Result<S
 }
 
 /// Returns the stdout of `command`, or its stderr as the error.
-async fn run_command(command: &mut Command) -> Result<Vec<u8>> {
+pub async fn run_command(command: &mut Command) -> Result<Vec<u8>> {
     let output = command.kill_on_drop(true).output().await;
     let output = output.with_context(|| format!("cannot run {:?}", command.as_std()))?;
     let message = String::from_utf8_lossy(&output.stderr);

@@ -5,9 +5,11 @@ mod cluster_file;
 mod options;
 mod ports;
 mod process;
+mod signals;
 
-pub use cluster::LocalCluster;
+pub use cluster::{LocalCluster, run_command};
 pub use cluster_file::*;
 pub use options::{ClusterOptions, NodeOptions};
 pub use process::NodeProcess;
 pub use rustix::process::Signal;
+pub use signals::wait_for_termination;

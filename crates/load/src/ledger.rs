@@ -7,7 +7,7 @@
 //! - no two writes return the same value;
 //! - the final value includes every acknowledged write.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 const MAX_REPORTED_PROBLEMS: usize = 10;
@@ -85,7 +85,7 @@ impl Ledger {
 }
 
 /// The result of all checks since the cells were created.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Verification {
     pub cell_count: u64,
     pub acknowledged_write_count: u64,
@@ -123,7 +123,7 @@ impl Verification {
         }
     }
 
-    pub(crate) fn merge(mut self, other: Self) -> Self {
+    pub fn merge(mut self, other: Self) -> Self {
         self.cell_count += other.cell_count;
         self.acknowledged_write_count += other.acknowledged_write_count;
         self.unresolved_write_count += other.unresolved_write_count;

@@ -8,13 +8,14 @@ use anyhow::{Context, Result, ensure};
 use cellswarm_api::DEFAULT_REPLICA_COUNT;
 use cellswarm_client::Client;
 use cellswarm_examples::EXAMPLE_TYPES;
-use cellswarm_launcher::{ClusterOptions, DEFAULT_DATA_DIRECTORY, LocalCluster, NodeProcess};
+use cellswarm_launcher::{
+    ClusterOptions, DEFAULT_DATA_DIRECTORY, LocalCluster, NodeProcess, wait_for_termination,
+};
 use cellswarm_types::validate_identifier;
 use serde_json::json;
 use tokio::time::sleep;
 
 use crate::output::{OutputArguments, format_table};
-use crate::signals::wait_for_termination;
 
 const DEFAULT_NODE_COUNT: usize = 7;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);

@@ -1,10 +1,9 @@
 //! `cellswarm node`: runs one node until SIGINT or SIGTERM.
 
 use anyhow::Result;
+use cellswarm_launcher::wait_for_termination;
 pub use cellswarm_server::NodeSettings as Arguments;
 use cellswarm_server::run_node;
-
-use crate::signals::wait_for_termination;
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     // The flags follow the names of the program and the command.

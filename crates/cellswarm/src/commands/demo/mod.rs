@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use cellswarm_client::{Client, ClientConfig};
 use cellswarm_examples::EXAMPLE_TYPES;
-use cellswarm_launcher::{ClusterOptions, LocalCluster};
+use cellswarm_launcher::{ClusterOptions, LocalCluster, wait_for_termination};
 use cellswarm_load::{Phase, Summary, Verification};
 use failover::{Failover, Fault, inject_fault};
 use sensors::{BED_COUNT, create_beds};
@@ -16,7 +16,6 @@ use serde::Serialize;
 
 use crate::load_output::{format_throughput, format_verification};
 use crate::output::{OutputArguments, print_line};
-use crate::signals::wait_for_termination;
 
 /// Six power domains of two nodes.
 const NODE_COUNT: usize = 12;

@@ -1,0 +1,154 @@
+//! This machine's node processes, each in its board's namespace and memory cgroup.
+//!
+//! Use it only on the main thread: the kernel kills a node when the thread that started it exits.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use cellswarm_board::{MemoryGroup, Network, get_board_address};
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::scenario::{Scenario, format_board_name};
+
+pub const MEMORY_LIMIT_BYTES: u64 = 64 << 20;
+const SLOW_DISK_LIBRARY: &str = "libcellswarm_slow_disk.so";
+const LISTEN_PORT: u16 = 7400;
+const HTTP_PORT: u16 = 7401;
+const JOIN_ADDRESS_COUNT: usize = 8;
+
+/// The process ID of each running node, by board index.
+pub type ProcessIds = Arc<Mutex<BTreeMap<usize, u32>>>;
+
+pub struct NodePaths<'a> {
+    /// The `cellswarm` binary. The slow disk library is in the same directory.
+    pub binary: &'a Path,
+    pub key_file: &'a Path,
+    pub data_directory: &'a Path,
+    pub log_directory: &'a Path,
+}
+
+struct Board {
+    command: Command,
+    child: Option<Child>,
+    memory_group: MemoryGroup,
+}
+
+/// Dropping it kills the nodes and removes their cgroups.
+pub struct Boards {
+    boards: BTreeMap<usize, Board>,
+    pub process_ids: ProcessIds,
+}
+
+pub fn format_board_url(index: usize) -> String {
+    format!("https://{}:{HTTP_PORT}", get_board_address(index))
+}
+
+impl Boards {
+    pub fn start(scenario: &Scenario, network: &Network, paths: &NodePaths) -> Result<Self> {
+        let library = paths.binary.with_file_name(SLOW_DISK_LIBRARY);
+        ensure!(library.exists(), "{} is missing; build cellswarm-slow-disk", library.display());
+        MemoryGroup::remove_stale_groups()?;
+        std::fs::create_dir_all(paths.log_directory)?;
+        let mut boards = Self { boards: BTreeMap::new(), process_ids: ProcessIds::default() };
+        for (&index, namespace) in &network.boards {
+            let memory_group = MemoryGroup::create(index, MEMORY_LIMIT_BYTES)?;
+            let log_name = format!("{}.log", format_board_name(index));
+            let log_file = File::create(paths.log_directory.join(log_name))?;
+            let mut command = namespace.build_command();
+            memory_group.wrap_command(&mut command);
+            add_node_arguments(&mut command, scenario, paths, index);
+            command.env("LD_PRELOAD", &library).process_group(0);
+            command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log_file);
+            boards.boards.insert(index, Board { command, child: None, memory_group });
+            boards.start_node(index)?;
+        }
+        Ok(boards)
+    }
+
+    /// Does nothing if the board is on another machine, as does [`Self::stop_node`].
+    pub fn start_node(&mut self, index: usize) -> Result<()> {
+        let Some(board) = self.boards.get_mut(&index) else { return Ok(()) };
+        if let Some(mut child) = board.child.take() {
+            child.kill().and_then(|()| child.wait())?;
+        }
+        let child = board.child.insert(board.command.spawn().context("cannot start a node")?);
+        self.process_ids.lock().insert(index, child.id());
+        Ok(())
+    }
+
+    pub fn stop_node(&mut self, index: usize, signal: Signal) -> Result<()> {
+        let child = self.boards.get_mut(&index).and_then(|board| board.child.as_mut());
+        let Some(child) = child else { return Ok(()) };
+        if self.process_ids.lock().remove(&index).is_some() {
+            let status = child.try_wait()?;
+            ensure!(status.is_none(), "board {index} has exited by itself ({status:?})");
+            kill_process(Pid::from_child(child), signal)?;
+        }
+        Ok(())
+    }
+
+    /// Fails unless every node is in its memory cgroup and has loaded the slow disk library.
+    pub fn verify_limits(&self) -> Result<()> {
+        for (index, &pid) in self.process_ids.lock().iter() {
+            self.boards[index].memory_group.verify_process(pid)?;
+            let mappings = std::fs::read_to_string(format!("/proc/{pid}/maps"))?;
+            ensure!(mappings.contains(SLOW_DISK_LIBRARY), "board {index} has no slow disk");
+        }
+        Ok(())
+    }
+
+    /// Describes each node that has exited by itself, and each out-of-memory kill.
+    pub fn list_crashes(&mut self) -> Result<Vec<String>> {
+        let mut crashes = Vec::new();
+        for (index, board) in &mut self.boards {
+            if self.process_ids.lock().contains_key(index)
+                && let Some(child) = &mut board.child
+                && let Some(status) = child.try_wait()?
+            {
+                crashes.push(format!("board {index} exited ({status})"));
+            }
+            if board.memory_group.count_oom_kills()? > 0 {
+                crashes.push(format!("board {index} ran out of memory"));
+            }
+        }
+        Ok(crashes)
+    }
+}
+
+impl Drop for Boards {
+    fn drop(&mut self) {
+        let mut children: Vec<_> =
+            self.boards.values_mut().filter_map(|board| board.child.take()).collect();
+        children.iter_mut().for_each(|child| drop(child.kill()));
+        children.iter_mut().for_each(|child| drop(child.wait()));
+    }
+}
+
+fn add_node_arguments(command: &mut Command, scenario: &Scenario, paths: &NodePaths, index: usize) {
+    let member = scenario.describe_board(index);
+    let address = get_board_address(index);
+    let join_addresses: Vec<_> = (0..scenario.board_count)
+        .step_by(scenario.board_count.div_ceil(JOIN_ADDRESS_COUNT))
+        .filter(|&other_index| other_index != index)
+        .map(|other_index| format!("{}:{LISTEN_PORT}", get_board_address(other_index)))
+        .collect();
+    command.arg(paths.binary).arg("node").arg("--key-file").arg(paths.key_file);
+    command.arg("--data-dir").arg(paths.data_directory.join(&member.name));
+    command.args([
+        format!("--name={}", member.name),
+        format!("--listen={address}:{LISTEN_PORT}"),
+        format!("--http={address}:{HTTP_PORT}"),
+        format!("--join={}", join_addresses.join(",")),
+        format!("--power={}", member.power.unwrap_or_default()),
+        format!("--rack={}", member.rack.unwrap_or_default()),
+        format!("--weight={}", member.weight),
+        format!("--grace-period-seconds={}", scenario.grace_period_seconds),
+    ]);
+    command.args(&scenario.node_arguments);
+}

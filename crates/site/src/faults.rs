@@ -1,0 +1,204 @@
+//! Resolves a scenario's faults to board indices, and injects them at their times.
+//!
+//! Resolution depends only on the scenario, so every machine computes the same schedule.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use cellswarm_board::{BlockedPath, Network};
+use cellswarm_client::CellName;
+use cellswarm_client::api::DEFAULT_REPLICA_COUNT;
+use cellswarm_membership::Placement;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rustix::process::Signal;
+
+use crate::boards::Boards;
+use crate::results::Recovery;
+use crate::scenario::{BoardSet, Fault, FaultAction, Scenario};
+use crate::sweep::CellSweeper;
+
+#[derive(Debug)]
+pub struct ResolvedFault {
+    fault: Fault,
+    stopped_boards: Vec<usize>,
+    blocked_paths: Vec<BlockedPath>,
+}
+
+impl Fault {
+    pub fn is_site_outage(&self) -> bool {
+        matches!(
+            self.action,
+            FaultAction::PowerLoss(BoardSet::All) | FaultAction::Shutdown(BoardSet::All)
+        )
+    }
+
+    pub fn stops_nodes(&self) -> bool {
+        matches!(self.action, FaultAction::PowerLoss(_) | FaultAction::Shutdown(_))
+    }
+
+    fn is_power_loss(&self) -> bool {
+        matches!(self.action, FaultAction::PowerLoss(_))
+    }
+
+    fn is_active(&self, seconds: f64) -> bool {
+        self.start_seconds <= seconds && self.end_seconds.is_none_or(|end| seconds < end)
+    }
+}
+
+pub fn build_placement(scenario: &Scenario) -> Placement {
+    let members: Vec<_> =
+        (0..scenario.board_count).map(|index| scenario.describe_board(index)).collect();
+    Placement::new(&members, DEFAULT_REPLICA_COUNT)
+}
+
+pub fn list_replica_boards(placement: &Placement, cell: &CellName) -> Vec<usize> {
+    placement.select_replicas(cell.id()).iter().map(|replica| replica.0 as usize).collect()
+}
+
+pub fn resolve_faults(scenario: &Scenario) -> Result<Vec<ResolvedFault>> {
+    let hot_cell = scenario.loads[0].build_cell_name(0)?;
+    let mut resolver = Resolver {
+        scenario,
+        replica_boards: list_replica_boards(&build_placement(scenario), &hot_cell),
+        rng: StdRng::seed_from_u64(scenario.seed),
+    };
+    scenario.faults.iter().map(|fault| resolver.resolve_fault(fault)).collect()
+}
+
+struct Resolver<'a> {
+    scenario: &'a Scenario,
+    replica_boards: Vec<usize>,
+    rng: StdRng,
+}
+
+impl Resolver<'_> {
+    fn resolve_fault(&mut self, fault: &Fault) -> Result<ResolvedFault> {
+        let (stopped_boards, blocked_paths) = match &fault.action {
+            FaultAction::PowerLoss(set) | FaultAction::Shutdown(set) => {
+                (self.list_boards(set)?, Vec::new())
+            }
+            FaultAction::Partition(sets) => (Vec::new(), self.resolve_partition(sets)?),
+            FaultAction::Block { from, to } => {
+                let (sources, destinations) = (self.list_boards(from)?, self.list_boards(to)?);
+                (Vec::new(), vec![BlockedPath { sources, destinations }])
+            }
+        };
+        Ok(ResolvedFault { fault: fault.clone(), stopped_boards, blocked_paths })
+    }
+
+    fn resolve_partition(&mut self, sets: &[BoardSet]) -> Result<Vec<BlockedPath>> {
+        let mut paths = Vec::new();
+        for set in sets {
+            let inside = self.list_boards(set)?;
+            let outside: Vec<_> =
+                (0..self.scenario.board_count).filter(|index| !inside.contains(index)).collect();
+            paths.push(BlockedPath { sources: inside.clone(), destinations: outside.clone() });
+            paths.push(BlockedPath { sources: outside, destinations: inside });
+        }
+        Ok(paths)
+    }
+
+    fn list_boards(&mut self, set: &BoardSet) -> Result<Vec<usize>> {
+        let Scenario { board_count, strip_size, .. } = *self.scenario;
+        let boards: Vec<_> = match set {
+            BoardSet::All => (0..board_count).collect(),
+            BoardSet::Strips(strips) => {
+                (0..board_count).filter(|index| strips.contains(&(index / strip_size))).collect()
+            }
+            BoardSet::RandomFraction(fraction) => {
+                ensure!(*fraction <= 1.0, "random_fraction is {fraction}, but must be at most 1");
+                let count = (board_count as f64 * fraction).round() as usize;
+                rand::seq::index::sample(&mut self.rng, board_count, count).into_vec()
+            }
+            BoardSet::Replicas(ranks) => {
+                let get_board = |&rank: &usize| {
+                    self.replica_boards
+                        .get(rank)
+                        .copied()
+                        .with_context(|| format!("no replica has rank {rank}"))
+                };
+                ranks.iter().map(get_board).collect::<Result<_>>()?
+            }
+            BoardSet::ReplicaStrips(ranks) => {
+                let boards = self.list_boards(&BoardSet::Replicas(ranks.clone()))?;
+                self.list_boards(&BoardSet::Strips(
+                    boards.iter().map(|index| index / strip_size).collect(),
+                ))?
+            }
+        };
+        ensure!(!boards.is_empty(), "the set {set:?} contains no board");
+        Ok(boards)
+    }
+}
+
+/// Returns the boards that are down at the scenario time `seconds`.
+pub fn list_down_boards<'a>(
+    faults: impl IntoIterator<Item = &'a ResolvedFault>,
+    seconds: f64,
+) -> Vec<usize> {
+    let active_faults = faults.into_iter().filter(|resolved| resolved.fault.is_active(seconds));
+    active_faults.flat_map(|resolved| resolved.stopped_boards.clone()).collect()
+}
+
+pub async fn sleep_until(time: SystemTime) {
+    tokio::time::sleep(time.duration_since(SystemTime::now()).unwrap_or_default()).await;
+}
+
+/// Injects every fault, and returns the recovery from each one, in order.
+pub async fn inject_faults(
+    faults: &[ResolvedFault],
+    start_time: SystemTime,
+    network: &Network,
+    boards: &mut Boards,
+    sweeper: &Arc<CellSweeper>,
+) -> Result<Vec<Recovery>> {
+    let mut sweeps = Vec::new();
+    for seconds in list_event_times(faults) {
+        sleep_until(start_time + Duration::from_secs_f64(seconds)).await;
+        let event_time = Instant::now();
+        apply_network_faults(faults, seconds, network)?;
+        let down_boards = list_down_boards(faults, seconds);
+        for (index, ResolvedFault { fault, stopped_boards, .. }) in faults.iter().enumerate() {
+            if fault.start_seconds == seconds && fault.stops_nodes() {
+                let signal = if fault.is_power_loss() { Signal::KILL } else { Signal::TERM };
+                stopped_boards.iter().try_for_each(|&board| boards.stop_node(board, signal))?;
+                let sweep = sweeper.clone().measure_failover(
+                    event_time,
+                    stopped_boards.clone(),
+                    down_boards.clone(),
+                );
+                sweeps.extend((!fault.is_site_outage()).then(|| (index, tokio::spawn(sweep))));
+            } else if fault.end_seconds == Some(seconds) {
+                let mut returning_boards =
+                    stopped_boards.iter().filter(|board| !down_boards.contains(board));
+                returning_boards.try_for_each(|&board| boards.start_node(board))?;
+                let sweep = sweeper.clone().measure_restart(Instant::now());
+                sweeps.extend(fault.is_site_outage().then(|| (index, tokio::spawn(sweep))));
+            }
+        }
+    }
+    let mut recoveries = vec![Recovery::default(); faults.len()];
+    for (index, sweep) in sweeps {
+        recoveries[index] = sweep.await?;
+    }
+    Ok(recoveries)
+}
+
+fn list_event_times(faults: &[ResolvedFault]) -> Vec<f64> {
+    let times = faults
+        .iter()
+        .flat_map(|resolved| [Some(resolved.fault.start_seconds), resolved.fault.end_seconds]);
+    let mut times: Vec<_> = times.flatten().collect();
+    times.sort_by(f64::total_cmp);
+    times.dedup();
+    times
+}
+
+fn apply_network_faults(faults: &[ResolvedFault], seconds: f64, network: &Network) -> Result<()> {
+    let power_losses = faults.iter().filter(|resolved| resolved.fault.is_power_loss());
+    let active_faults = faults.iter().filter(|resolved| resolved.fault.is_active(seconds));
+    let paths: Vec<_> = active_faults.flat_map(|resolved| resolved.blocked_paths.clone()).collect();
+    network.set_faults(&list_down_boards(power_losses, seconds), &paths)
+}

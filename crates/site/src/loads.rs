@@ -1,0 +1,156 @@
+//! Runs this machine's share of a scenario's loads.
+
+use std::ops::Range;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, anyhow};
+use cellswarm_board::NetworkLayout;
+use cellswarm_client::{CellName, ClientConfig, ClientError, Reply};
+use cellswarm_load::{
+    BlobMethods, CounterMethods, LoadGenerator, MethodCall, Phase, StateSize, SwarmTarget, Workload,
+};
+
+use crate::results::{INTERVAL_SECONDS, LoadResult};
+use crate::scenario::{Load, Scenario};
+
+/// The traffic before time 0, during which clients open their connections.
+pub const WARM_UP: Duration = Duration::from_secs(5);
+/// Keeps a generator thread at about half a core.
+const MAX_RATE_PER_THREAD: f64 = 12_000.0;
+const SETUP_REQUESTS_PER_BOARD: usize = 4;
+
+/// The example type `faulty`, with a handler that uses CPU time.
+struct SlowMethods {
+    iterations: u64,
+}
+
+impl CounterMethods for SlowMethods {
+    const TYPE_NAME: &'static str = "faulty";
+    const READ_METHOD: &'static str = BlobMethods::READ_METHOD;
+
+    /// The type has no idempotent write, so the first `slow` call creates the cell.
+    fn build_create_call(&self, _cell_number: u64) -> MethodCall {
+        (Self::READ_METHOD, String::new())
+    }
+
+    fn build_write_call(&self, _cell_number: u64) -> MethodCall {
+        ("slow", format!(r#"{{"iterations":{}}}"#, self.iterations))
+    }
+
+    fn parse_counter(reply: &Reply) -> Result<u64, ClientError> {
+        BlobMethods::parse_counter(reply)
+    }
+}
+
+impl Load {
+    pub fn validate(&self) -> Result<()> {
+        self.build_cell_name(u64::MAX)?;
+        self.get_state_size()?;
+        self.build_workload(0..self.cell_count).validate()
+    }
+
+    pub fn build_cell_name(&self, cell_number: u64) -> Result<CellName> {
+        let is_slow = self.slow_iterations.is_some();
+        let type_name = if is_slow { SlowMethods::TYPE_NAME } else { BlobMethods::TYPE_NAME };
+        Ok(CellName::new(type_name, &format!("{}-{cell_number}", self.name))?)
+    }
+
+    /// Returns the cell numbers to which this machine sends.
+    pub fn get_local_cells(&self, layout: &NetworkLayout) -> Range<u64> {
+        let get_bound =
+            |index| (self.cell_count * index as u64).div_ceil(layout.count_machines() as u64);
+        get_bound(layout.machine_index)..get_bound(layout.machine_index + 1)
+    }
+
+    fn get_state_size(&self) -> Result<StateSize> {
+        let Some(size_kib) = self.state_kib else { return Ok(StateSize::Mixed) };
+        size_kib.to_string().parse().map_err(|error| anyhow!("state_kib is {size_kib}: {error}"))
+    }
+
+    fn build_workload(&self, cells: Range<u64>) -> Workload {
+        Workload {
+            zipf_exponent: self.zipf_exponent,
+            hot_fraction: self.hot_fraction,
+            hot_sender_count: self.hot_sender_count,
+            read_fraction: self.read_fraction,
+            duplicate_fraction: self.duplicate_fraction,
+            burst_factor: self.burst_factor,
+            ..Workload::new(cells)
+        }
+    }
+}
+
+pub struct LoadRunner {
+    pub generator: LoadGenerator,
+    pub load_index: usize,
+    rate: f64,
+    period: Range<f64>,
+}
+
+impl LoadRunner {
+    /// Returns a runner for each load that has cells on this machine.
+    pub fn start_all(
+        scenario: &Scenario,
+        layout: &NetworkLayout,
+        config: &ClientConfig,
+    ) -> Result<Vec<Self>> {
+        let mut runners = Vec::new();
+        for (load_index, load) in scenario.loads.iter().enumerate() {
+            let cells = load.get_local_cells(layout);
+            if cells.is_empty() {
+                continue;
+            }
+            let share = (cells.end - cells.start) as f64 / load.cell_count as f64;
+            let rate = load.rate * scenario.rate_factor * share;
+            let thread_count = (rate / MAX_RATE_PER_THREAD).ceil().max(1.0) as usize;
+            let setup_concurrency = (SETUP_REQUESTS_PER_BOARD * layout.board_count)
+                .div_ceil(thread_count * layout.count_machines());
+            let seed = scenario.seed.wrapping_add(load_index as u64);
+            let workload =
+                Workload { thread_count, setup_concurrency, seed, ..load.build_workload(cells) };
+            let generator = match load.slow_iterations {
+                Some(iterations) => {
+                    start_generator(load, &workload, config, || SlowMethods { iterations })
+                }
+                None => {
+                    let (size, layout) = (load.get_state_size()?, load.layout);
+                    start_generator(load, &workload, config, || BlobMethods { size, layout })
+                }
+            }?;
+            runners.push(Self {
+                generator,
+                load_index,
+                rate,
+                period: scenario.get_load_period(load),
+            });
+        }
+        Ok(runners)
+    }
+
+    /// Sends the traffic. `start_time` is the scenario's time 0.
+    pub async fn send_traffic(&self, start_time: SystemTime) -> Result<LoadResult> {
+        if self.rate == 0.0 {
+            return Ok(LoadResult::default());
+        }
+        let Range { start, end } = self.period;
+        let warm_up = if start == 0.0 { WARM_UP } else { Duration::ZERO };
+        let phase = Phase {
+            warm_up,
+            interval: Duration::from_secs_f64(INTERVAL_SECONDS),
+            start_time: Some(start_time + Duration::from_secs_f64(start) - warm_up),
+            ..Phase::new(self.rate, Duration::from_secs_f64(end - start))
+        };
+        Ok(self.generator.run_phase(phase).await?.into())
+    }
+}
+
+fn start_generator<M: CounterMethods + Send>(
+    load: &Load,
+    workload: &Workload,
+    config: &ClientConfig,
+    create_methods: impl Fn() -> M,
+) -> Result<LoadGenerator> {
+    LoadGenerator::start(workload, || {
+        SwarmTarget::new(config.clone(), workload, &load.name, create_methods())
+    })
+}

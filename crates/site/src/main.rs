@@ -1,0 +1,85 @@
+//! Runs a whole site of nodes on capped boards through a scenario, and checks each promise.
+//! `docs/site-testbed.md` is the manual.
+
+mod boards;
+mod faults;
+mod html;
+mod loads;
+mod monitor;
+mod results;
+mod run;
+mod scenario;
+mod summary;
+mod swarm;
+mod sweep;
+mod verdicts;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+
+use crate::results::Results;
+use crate::summary::Summary;
+
+const RESULTS_FILE_NAME: &str = "results.json";
+
+/// Runs a site of cellswarm nodes on capped boards, and checks each promise
+#[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Directory for the results, the report and the node logs
+    #[arg(long, global = true, value_name = "DIR", default_value = "target/site")]
+    output: PathBuf,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Run a scenario, or this machine's part of it
+    Run(run::RunOptions),
+    /// Combine the results of all machines of one run
+    Report {
+        /// The output directory of each machine
+        #[arg(required = true)]
+        directories: Vec<PathBuf>,
+    },
+}
+
+fn main() -> Result<()> {
+    let Arguments { command, output } = Arguments::parse();
+    fs::create_dir_all(&output).with_context(|| format!("cannot create {}", output.display()))?;
+    let parts = match command {
+        Command::Run(options) => {
+            let results = run::run_scenario(&options, &output)?;
+            fs::write(output.join(RESULTS_FILE_NAME), serde_json::to_vec(&results)?)?;
+            if results.machine_count > 1 {
+                println!("Done. Pass every machine's output directory to `report`.");
+                return Ok(());
+            }
+            vec![results]
+        }
+        Command::Report { directories } => {
+            directories.iter().map(|directory| read_results(directory)).collect::<Result<_>>()?
+        }
+    };
+    write_report(&Results::merge(parts)?, &output)
+}
+
+fn read_results(directory: &Path) -> Result<Results> {
+    let path = directory.join(RESULTS_FILE_NAME);
+    cellswarm_launcher::read_json_file(&path)?
+        .with_context(|| format!("{} does not exist", path.display()))
+}
+
+fn write_report(results: &Results, output_directory: &Path) -> Result<()> {
+    let summary = Summary::new(results);
+    let report_path = output_directory.join("report.html");
+    fs::write(output_directory.join("summary.json"), serde_json::to_vec_pretty(&summary)?)?;
+    fs::write(&report_path, html::render_report(results, &summary)?)?;
+    println!("{summary}Report: {}", report_path.display());
+    let failed_count = summary.verdicts.iter().filter(|verdict| !verdict.has_passed).count();
+    ensure!(failed_count == 0, "{failed_count} of {} checks failed", summary.verdicts.len());
+    Ok(())
+}

@@ -1,0 +1,204 @@
+//! Samples each node's `/metrics` and its process's resource use, and sums them over this machine.
+//!
+//! Samples are taken at multiples of the interval in Unix time, so those of all machines align.
+
+use std::collections::BTreeMap;
+use std::fs::read_to_string;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use cellswarm_client::{Client, ClientConfig};
+use parking_lot::Mutex;
+
+use crate::boards::ProcessIds;
+use crate::faults::sleep_until;
+use crate::results::{Metrics, merge_metric};
+use crate::swarm::create_board_client;
+
+/// The unit of CPU times in `/proc`.
+const CLOCK_TICKS_PER_SECOND: f64 = 100.0;
+/// The metrics for which a sample also has `max_NAME`, the highest value of any node.
+const MAXIMUM_METRICS: [&str; 5] = [
+    "resident_bytes",
+    "peak_resident_bytes",
+    "replicas",
+    "hosted_cells",
+    "send_queue_delay_seconds",
+];
+
+#[derive(Default)]
+struct BoardMetrics {
+    pid: u32,
+    latest: Metrics,
+    /// The final counters of the board's earlier processes.
+    earlier_counters: Metrics,
+}
+
+#[derive(Default)]
+struct State {
+    boards: BTreeMap<usize, BoardMetrics>,
+    /// By Unix time in seconds.
+    samples: BTreeMap<u64, Metrics>,
+}
+
+/// Its tasks run until the Tokio runtime ends.
+#[derive(Clone)]
+pub struct Monitor {
+    state: Arc<Mutex<State>>,
+    process_ids: ProcessIds,
+    interval: Duration,
+}
+
+pub fn to_unix_seconds(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
+}
+
+impl Monitor {
+    pub fn start(
+        process_ids: ProcessIds,
+        config: &ClientConfig,
+        interval: Duration,
+    ) -> Result<Self> {
+        let indices: Vec<_> = process_ids.lock().keys().copied().collect();
+        let monitor = Self { state: Arc::default(), process_ids, interval };
+        for (position, &index) in indices.iter().enumerate() {
+            // Simultaneous scrapes would be a burst of CPU use that real boards do not share.
+            let delay = interval.mul_f64(position as f64 / indices.len() as f64 / 2.0);
+            let client = create_board_client(config, index, interval / 2)?;
+            tokio::spawn(monitor.clone().scrape_board(index, client, delay));
+        }
+        tokio::spawn(monitor.clone().record_samples());
+        Ok(monitor)
+    }
+
+    /// Returns the samples by their time in seconds after `start_time`.
+    pub fn list_samples(&self, start_time: SystemTime) -> BTreeMap<i64, Metrics> {
+        let samples = self.state.lock().samples.clone().into_iter();
+        samples
+            .map(|(time, metrics)| (time as i64 - to_unix_seconds(start_time) as i64, metrics))
+            .collect()
+    }
+
+    async fn wait_for_sample_time(&self) -> u64 {
+        let seconds =
+            (to_unix_seconds(SystemTime::now()) + 1).next_multiple_of(self.interval.as_secs());
+        sleep_until(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)).await;
+        seconds
+    }
+
+    async fn scrape_board(self, index: usize, client: Client, delay: Duration) {
+        loop {
+            self.wait_for_sample_time().await;
+            tokio::time::sleep(delay).await;
+            let Some(pid) = self.process_ids.lock().get(&index).copied() else { continue };
+            let body = client.get_bytes("/metrics").await.unwrap_or_default();
+            let mut metrics = parse_metrics(&String::from_utf8_lossy(&body));
+            metrics.extend(read_process_metrics(pid).unwrap_or_default());
+            self.state.lock().boards.entry(index).or_default().update_metrics(pid, metrics);
+        }
+    }
+
+    async fn record_samples(self) {
+        loop {
+            let time = self.wait_for_sample_time().await;
+            let mut sample = read_machine_metrics().unwrap_or_default();
+            let process_ids = self.process_ids.lock().clone();
+            let mut state = self.state.lock();
+            for (index, board) in &state.boards {
+                board.add_to_sample(&mut sample, process_ids.contains_key(index));
+            }
+            state.samples.insert(time, sample);
+        }
+    }
+}
+
+impl BoardMetrics {
+    fn update_metrics(&mut self, pid: u32, metrics: Metrics) {
+        if std::mem::replace(&mut self.pid, pid) != pid {
+            for (name, value) in std::mem::take(&mut self.latest) {
+                if is_counter(&name) {
+                    merge_metric(&mut self.earlier_counters, &name, value);
+                }
+            }
+        }
+        self.latest.extend(metrics);
+    }
+
+    fn add_to_sample(&self, sample: &mut Metrics, is_running: bool) {
+        for (name, &value) in self.latest.iter().chain(&self.earlier_counters) {
+            if is_running || is_counter(name) {
+                merge_metric(sample, name, value);
+            }
+            if MAXIMUM_METRICS.contains(&name.as_str()) {
+                merge_metric(sample, &format!("max_{name}"), value);
+            }
+        }
+    }
+}
+
+fn is_counter(name: &str) -> bool {
+    name.ends_with("_total")
+}
+
+/// Returns the metrics that have no labels, without their prefix.
+fn parse_metrics(text: &str) -> Metrics {
+    let parse_line = |line: &str| {
+        let (name, value) = line.strip_prefix("cellswarm_")?.split_once(' ')?;
+        Some((name.to_owned(), value.parse().ok()?))
+    };
+    text.lines().filter(|line| !line.contains('{')).filter_map(parse_line).collect()
+}
+
+/// Returns the numbers that follow `label` on its line of `text`.
+fn parse_numbers(text: &str, label: &str) -> Option<Vec<f64>> {
+    let line = text.split_once(label)?.1.lines().next()?;
+    Some(line.split_whitespace().filter_map(|word| word.parse().ok()).collect())
+}
+
+fn read_cpu_seconds(pid: u32) -> Option<f64> {
+    let fields = parse_numbers(&read_to_string(format!("/proc/{pid}/stat")).ok()?, ") ")?;
+    let (user_ticks, system_ticks) = (fields.get(10)?, fields.get(11)?);
+    Some((user_ticks + system_ticks) / CLOCK_TICKS_PER_SECOND)
+}
+
+fn read_process_metrics(pid: u32) -> Option<Metrics> {
+    let status = read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let get_bytes = |label| Some(parse_numbers(&status, label)?.first()? * 1024.0);
+    let link = parse_numbers(&read_to_string(format!("/proc/{pid}/net/dev")).ok()?, "eth0:")?;
+    Some(Metrics::from([
+        ("resident_bytes".to_owned(), get_bytes("VmRSS:")?),
+        ("peak_resident_bytes".to_owned(), get_bytes("VmHWM:")?),
+        ("cpu_seconds_total".to_owned(), read_cpu_seconds(pid)?),
+        ("link_sent_bytes_total".to_owned(), *link.get(8)?),
+        ("link_sent_packets_total".to_owned(), *link.get(9)?),
+    ]))
+}
+
+fn read_machine_metrics() -> Option<Metrics> {
+    let ticks = parse_numbers(&read_to_string("/proc/stat").ok()?, "cpu ")?;
+    let (idle_ticks, io_wait_ticks) = (ticks.get(3)?, ticks.get(4)?);
+    Some(Metrics::from([
+        (
+            "machine_idle_seconds_total".to_owned(),
+            (idle_ticks + io_wait_ticks) / CLOCK_TICKS_PER_SECOND,
+        ),
+        ("machine_cores".to_owned(), std::thread::available_parallelism().ok()?.get() as f64),
+        ("testbed_cpu_seconds_total".to_owned(), read_cpu_seconds(std::process::id())?),
+    ]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counters_accumulate_across_restarts_and_gauges_do_not() {
+        let mut board = BoardMetrics::default();
+        board.update_metrics(1, parse_metrics("cellswarm_writes_total 7\ncellswarm_members 9"));
+        board.update_metrics(2, parse_metrics("cellswarm_writes_total 1\ncellswarm_members 5"));
+        let mut sample = Metrics::new();
+        board.add_to_sample(&mut sample, true);
+        assert_eq!(sample, parse_metrics("cellswarm_writes_total 8\ncellswarm_members 5"));
+    }
+}

@@ -1,0 +1,233 @@
+//! The raw measurements of one machine, and their combination over all machines of a run.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use anyhow::{Context, Result, ensure};
+use cellswarm_board::LinkMeasurement;
+use cellswarm_load::{PhaseReport, Verification};
+use serde::{Deserialize, Serialize};
+
+use crate::scenario::Scenario;
+
+pub const INTERVAL_SECONDS: f64 = 0.25;
+
+/// Names that start with `max_` hold a maximum, and all others a sum.
+pub type Metrics = BTreeMap<String, f64>;
+
+pub fn merge_metric(metrics: &mut Metrics, name: &str, value: f64) {
+    match metrics.get_mut(name) {
+        Some(maximum) if name.starts_with("max_") => *maximum = maximum.max(value),
+        Some(sum) => *sum += value,
+        None => drop(metrics.insert(name.to_owned(), value)),
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Results {
+    pub scenario: Scenario,
+    pub machine_index: usize,
+    pub machine_count: usize,
+    pub start_unix_seconds: u64,
+    pub link: LinkMeasurement,
+    pub creation_seconds: f64,
+    /// One per load of the scenario.
+    pub loads: Vec<LoadResult>,
+    /// One per fault of the scenario.
+    pub recoveries: Vec<Recovery>,
+    /// By scenario time in seconds. Negative times are the setup.
+    pub samples: BTreeMap<i64, Metrics>,
+    pub verification: Verification,
+    /// The cells without five live voters at the end. They are counted only if a repair is due.
+    pub degraded_cell_count: usize,
+    pub crashes: Vec<String>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct LoadResult {
+    /// From the start of the load, each `INTERVAL_SECONDS` long.
+    pub intervals: Vec<Interval>,
+    /// Errors by code, retries, hedges and the latencies of the whole load.
+    pub statistics: Metrics,
+}
+
+/// The fields are those of [`cellswarm_load::IntervalReport`]. The sum of several intervals has
+/// the highest of their percentiles, which is an upper bound.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Interval {
+    pub message_count: u64,
+    pub late_count: u64,
+    pub error_count: u64,
+    pub completed_count: f64,
+    pub waiting_cell_count: u64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+}
+
+/// The first answers of the cells that a fault affected.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Recovery {
+    pub cell_count: usize,
+    /// Shorter than `cell_count` if cells did not answer.
+    pub answer_times_ms: Vec<u32>,
+    /// The cells that lost their majority. They are not part of `cell_count`.
+    pub minority_cell_count: usize,
+}
+
+impl std::ops::Add for Interval {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            message_count: self.message_count + other.message_count,
+            late_count: self.late_count + other.late_count,
+            error_count: self.error_count + other.error_count,
+            completed_count: self.completed_count + other.completed_count,
+            waiting_cell_count: self.waiting_cell_count + other.waiting_cell_count,
+            p50_ms: self.p50_ms.max(other.p50_ms),
+            p99_ms: self.p99_ms.max(other.p99_ms),
+        }
+    }
+}
+
+impl Interval {
+    /// Returns NaN, which fails every limit, if there was no message.
+    pub fn get_late_percent(&self) -> f64 {
+        100.0 * self.late_count as f64 / self.message_count as f64
+    }
+}
+
+impl From<PhaseReport> for LoadResult {
+    /// A percentile that falls among errors becomes the client's timeout.
+    fn from(report: PhaseReport) -> Self {
+        let timeout_ms = cellswarm_client::api::headers::DEFAULT_TIMEOUT_MS as f64;
+        let intervals = report.intervals.iter().map(|interval| {
+            let summary = &interval.summary;
+            let default_ms = if summary.error_count > 0 { timeout_ms } else { 0.0 };
+            Interval {
+                message_count: summary.message_count,
+                late_count: summary.late_count,
+                error_count: summary.error_count,
+                completed_count: summary.throughput * INTERVAL_SECONDS,
+                waiting_cell_count: interval.waiting_cell_count,
+                p50_ms: summary.p50_ms.unwrap_or(default_ms),
+                p99_ms: summary.p99_ms.unwrap_or(default_ms),
+            }
+        });
+        let counts = report.error_counts.iter().chain(&report.target_statistics);
+        let statistics = counts.map(|(&name, &count)| (name, count as f64)).chain([
+            ("max_p50_ms", report.summary.p50_ms.unwrap_or(timeout_ms)),
+            ("max_p99_ms", report.summary.p99_ms.unwrap_or(timeout_ms)),
+            ("max_send_lag_ms", report.max_send_lag_ms),
+        ]);
+        Self {
+            intervals: intervals.collect(),
+            statistics: statistics.map(|(name, value)| (name.to_owned(), value)).collect(),
+        }
+    }
+}
+
+impl Results {
+    /// Fails unless `parts` has exactly one entry for each machine of one run.
+    pub fn merge(mut parts: Vec<Self>) -> Result<Self> {
+        parts.sort_by_key(|part| part.machine_index);
+        let indices: Vec<_> = parts.iter().map(|part| part.machine_index).collect();
+        let mut parts = parts.into_iter();
+        let mut total = parts.next().context("there are no results")?;
+        ensure!(
+            indices.iter().copied().eq(0..total.machine_count),
+            "the results are from the machines {indices:?}, but the run had {}",
+            total.machine_count
+        );
+        for part in parts {
+            ensure!(
+                part.scenario == total.scenario
+                    && part.start_unix_seconds == total.start_unix_seconds,
+                "the results of machine {} are from another run than those of machine 0",
+                part.machine_index
+            );
+            total.add_machine(part);
+        }
+        Ok(total)
+    }
+
+    fn add_machine(&mut self, other: Self) {
+        let merge_metrics = |metrics: &mut Metrics, other: Metrics| {
+            other.iter().for_each(|(name, &value)| merge_metric(metrics, name, value));
+        };
+        for (load, other) in self.loads.iter_mut().zip(other.loads) {
+            load.intervals
+                .resize(load.intervals.len().max(other.intervals.len()), Interval::default());
+            load.intervals
+                .iter_mut()
+                .zip(other.intervals)
+                .for_each(|(sum, other)| *sum = *sum + other);
+            merge_metrics(&mut load.statistics, other.statistics);
+        }
+        for (recovery, other) in self.recoveries.iter_mut().zip(other.recoveries) {
+            recovery.cell_count += other.cell_count;
+            recovery.minority_cell_count += other.minority_cell_count;
+            recovery.answer_times_ms.extend(other.answer_times_ms);
+        }
+        let mut other_samples = other.samples;
+        self.samples.retain(|time, metrics| {
+            other_samples.remove(time).map(|other| merge_metrics(metrics, other)).is_some()
+        });
+        self.creation_seconds = self.creation_seconds.max(other.creation_seconds);
+        self.verification = std::mem::take(&mut self.verification).merge(other.verification);
+        self.degraded_cell_count += other.degraded_cell_count;
+        self.crashes.extend(other.crashes);
+    }
+
+    /// Sums the intervals of a load that start within `period`, in scenario time.
+    pub fn sum_intervals(&self, load_index: usize, period: &Range<f64>) -> Interval {
+        let start_seconds = self.scenario.loads[load_index].start_seconds;
+        let get_index =
+            |seconds: f64| ((seconds - start_seconds) / INTERVAL_SECONDS).ceil() as usize;
+        let intervals = self.loads[load_index].intervals.iter();
+        let intervals = intervals.take(get_index(period.end)).skip(get_index(period.start));
+        intervals.fold(Interval::default(), |sum, &interval| sum + interval)
+    }
+
+    pub fn sum_all_loads(&self, period: &Range<f64>) -> Interval {
+        (0..self.loads.len())
+            .fold(Interval::default(), |sum, index| sum + self.sum_intervals(index, period))
+    }
+
+    /// Returns the time and value of each sample of a metric.
+    pub fn list_values(&self, name: &str) -> Vec<(f64, f64)> {
+        self.samples
+            .iter()
+            .filter_map(|(&time, metrics)| Some((time as f64, *metrics.get(name)?)))
+            .collect()
+    }
+
+    /// Returns a counter's increase per second between consecutive samples, at the later one's time.
+    pub fn list_rates(&self, name: &str) -> Vec<(f64, f64)> {
+        self.list_values(name)
+            .windows(2)
+            .map(|pair| (pair[1].0, get_slope(pair[0], pair[1])))
+            .collect()
+    }
+
+    /// Returns NaN if the metric has no sample.
+    pub fn get_maximum(&self, name: &str) -> f64 {
+        self.list_values(name).iter().fold(f64::NAN, |maximum, &(_, value)| maximum.max(value))
+    }
+
+    /// Returns a counter's mean increase per second during the scenario, or NaN without samples.
+    pub fn get_mean_rate(&self, name: &str) -> f64 {
+        // A sample holds values that were read up to one interval before it.
+        let period = self.scenario.sample_interval_seconds as f64..=self.scenario.duration_seconds;
+        let mut values =
+            self.list_values(name).into_iter().filter(|(time, _)| period.contains(time));
+        values
+            .next()
+            .zip(values.next_back())
+            .map_or(f64::NAN, |(first, last)| get_slope(first, last))
+    }
+}
+
+fn get_slope(first: (f64, f64), last: (f64, f64)) -> f64 {
+    (last.1 - first.1) / (last.0 - first.0)
+}

@@ -1,0 +1,221 @@
+//! Runs this machine's part of a scenario: setup, the timed part, and the final checks.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use cellswarm_board::{Network, NetworkLayout, verify_links};
+use cellswarm_launcher::wait_for_termination;
+use futures_util::future::try_join_all;
+
+use crate::boards::{Boards, NodePaths, ProcessIds};
+use crate::faults::{ResolvedFault, inject_faults, list_down_boards, resolve_faults, sleep_until};
+use crate::loads::{LoadRunner, WARM_UP};
+use crate::monitor::{Monitor, to_unix_seconds};
+use crate::results::{LoadResult, Results};
+use crate::scenario::Scenario;
+use crate::swarm::{create_key_file, initialize_swarm};
+use crate::sweep::CellSweeper;
+use crate::verdicts::get_repair_start_seconds;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+const CRASH_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct RunOptions {
+    /// Scenario files. A top-level key of a later file replaces that of an earlier one
+    #[arg(required = true, value_name = "FILE")]
+    scenario_files: Vec<PathBuf>,
+    /// Replace a top-level key of the scenario, in TOML syntax
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    overrides: Vec<String>,
+    /// Where to create the temporary directory that holds the boards' disks
+    #[arg(long, value_name = "DIR", default_value = "/var/tmp")]
+    disk_dir: PathBuf,
+    /// The TCP tunnel endpoint of every machine, in the same order on each
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = resolve_address)]
+    #[arg(requires_all = ["machine_index", "key_file", "start_time"])]
+    machines: Vec<SocketAddr>,
+    /// This machine's index in --machines
+    #[arg(long, value_name = "INDEX", requires = "machines")]
+    machine_index: Option<usize>,
+    /// Swarm key from `cellswarm keygen` [default: a new key]
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
+    /// Unix time of the scenario's time 0 [default: when the cells have been created]
+    #[arg(long, value_name = "SECONDS")]
+    start_time: Option<u32>,
+}
+
+fn resolve_address(text: &str) -> Result<SocketAddr> {
+    text.to_socket_addrs()?.next().context("the host has no address")
+}
+
+/// Call it on the main thread, which stays in the client namespace.
+pub fn run_scenario(options: &RunOptions, output_directory: &Path) -> Result<Results> {
+    let scenario = Scenario::load(&options.scenario_files, &options.overrides)?;
+    let layout = NetworkLayout {
+        board_count: scenario.board_count,
+        machine_index: options.machine_index.unwrap_or_default(),
+        machine_addresses: options.machines.clone(),
+    };
+    layout.validate()?;
+    let faults = resolve_faults(&scenario)?;
+    rlimit::increase_nofile_limit(u64::MAX)?;
+    let launch_time = Instant::now();
+    let network = Network::create(layout)?;
+    let link = verify_links(&network).context("the link limits are not in force")?;
+    network.client.move_current_thread()?;
+    let site = Site { options, scenario, faults, network, launch_time };
+    site.print_progress(&format!("created {} boards", site.network.boards.len()));
+    let results = tokio::runtime::Runtime::new()?.block_on(async {
+        tokio::select! {
+            results = site.run_nodes(output_directory) => results,
+            _ = wait_for_termination() => bail!("the run was interrupted"),
+        }
+    })?;
+    Ok(Results { link, ..results })
+}
+
+struct Site<'a> {
+    options: &'a RunOptions,
+    scenario: Scenario,
+    faults: Vec<ResolvedFault>,
+    network: Network,
+    launch_time: Instant,
+}
+
+/// The clients of a swarm whose cells exist.
+struct Clients {
+    monitor: Monitor,
+    runners: Vec<LoadRunner>,
+    sweeper: Arc<CellSweeper>,
+    creation_seconds: f64,
+}
+
+impl Site<'_> {
+    fn print_progress(&self, message: &str) {
+        eprintln!("[{:5.1} s] {message}", self.launch_time.elapsed().as_secs_f64());
+    }
+
+    async fn run_nodes(&self, output_directory: &Path) -> Result<Results> {
+        let data_directory =
+            tempfile::TempDir::with_prefix_in("cellswarm-site-", &self.options.disk_dir)?;
+        let new_key_file = data_directory.path().join("swarm.key");
+        let paths = NodePaths {
+            binary: &std::env::current_exe()?.with_file_name("cellswarm"),
+            key_file: self.options.key_file.as_ref().unwrap_or(&new_key_file),
+            data_directory: data_directory.path(),
+            log_directory: &output_directory.join("logs"),
+        };
+        if self.options.key_file.is_none() {
+            create_key_file(paths.binary, paths.key_file).await?;
+        }
+        let mut boards = Boards::start(&self.scenario, &self.network, &paths)?;
+        let clients = tokio::select! {
+            clients = self.prepare_clients(&paths, boards.process_ids.clone()) => clients?,
+            crashes = wait_for_crashes(&mut boards) => {
+                bail!("{}; see {}", crashes?.join(", "), paths.log_directory.display())
+            }
+        };
+        boards.verify_limits()?;
+        self.measure_scenario(&clients, &mut boards).await
+    }
+
+    async fn prepare_clients(
+        &self,
+        paths: &NodePaths<'_>,
+        process_ids: ProcessIds,
+    ) -> Result<Clients> {
+        let (scenario, layout) = (&self.scenario, &self.network.layout);
+        let config = initialize_swarm(paths, layout).await?;
+        self.print_progress("initialized the swarm");
+        let monitor = Monitor::start(
+            process_ids,
+            &config,
+            Duration::from_secs(scenario.sample_interval_seconds),
+        )?;
+        let runners = LoadRunner::start_all(scenario, layout, &config)?;
+        let creation_start_time = Instant::now();
+        for runner in &runners {
+            self.create_cells(runner).await?;
+        }
+        let creation_seconds = creation_start_time.elapsed().as_secs_f64();
+        let sweeper = Arc::new(CellSweeper::locate_cells(scenario, layout, &config).await?);
+        self.print_progress("created and located all cells");
+        Ok(Clients { monitor, runners, sweeper, creation_seconds })
+    }
+
+    async fn create_cells(&self, runner: &LoadRunner) -> Result<()> {
+        let mut creation = std::pin::pin!(runner.generator.create_cells());
+        loop {
+            if let Ok(result) = tokio::time::timeout(PROGRESS_INTERVAL, &mut creation).await {
+                return result;
+            }
+            let name = &self.scenario.loads[runner.load_index].name;
+            self.print_progress(&format!(
+                "created {} cells of {name}",
+                runner.generator.get_created_count()
+            ));
+        }
+    }
+
+    fn select_start_time(&self) -> Result<SystemTime> {
+        let earliest = to_unix_seconds(SystemTime::now() + WARM_UP) + 1;
+        let seconds = self.options.start_time.map_or(earliest, u64::from);
+        ensure!(
+            seconds >= earliest,
+            "the setup ended {} s too late for --start-time",
+            earliest - seconds
+        );
+        Ok(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds))
+    }
+
+    async fn measure_scenario(&self, clients: &Clients, boards: &mut Boards) -> Result<Results> {
+        let Self { scenario, faults, network, .. } = self;
+        let start_time = self.select_start_time()?;
+        let (load_results, recoveries) = tokio::try_join!(
+            try_join_all(clients.runners.iter().map(|runner| runner.send_traffic(start_time))),
+            inject_faults(faults, start_time, network, boards, &clients.sweeper),
+        )?;
+        sleep_until(start_time + Duration::from_secs_f64(scenario.duration_seconds)).await;
+        self.print_progress("verifying every cell");
+        let mut results = Results {
+            scenario: scenario.clone(),
+            machine_index: network.layout.machine_index,
+            machine_count: network.layout.count_machines(),
+            start_unix_seconds: to_unix_seconds(start_time),
+            creation_seconds: clients.creation_seconds,
+            loads: vec![LoadResult::default(); scenario.loads.len()],
+            recoveries,
+            ..Results::default()
+        };
+        for (runner, result) in clients.runners.iter().zip(load_results) {
+            results.loads[runner.load_index] = result;
+            results.verification =
+                results.verification.merge(runner.generator.verify_counters().await?);
+        }
+        if get_repair_start_seconds(scenario).is_some() {
+            let lost_boards = list_down_boards(faults, scenario.duration_seconds);
+            results.degraded_cell_count = clients.sweeper.count_degraded_cells(&lost_boards).await;
+        }
+        // The last sample includes the peak memory of the final reads.
+        tokio::time::sleep(Duration::from_secs(2 * scenario.sample_interval_seconds)).await;
+        results.samples = clients.monitor.list_samples(start_time);
+        results.crashes = boards.list_crashes()?;
+        network.wait_for_other_machines();
+        Ok(results)
+    }
+}
+
+async fn wait_for_crashes(boards: &mut Boards) -> Result<Vec<String>> {
+    loop {
+        tokio::time::sleep(CRASH_POLL_INTERVAL).await;
+        let crashes = boards.list_crashes()?;
+        if !crashes.is_empty() {
+            return Ok(crashes);
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! The scenario file: topology, loads and faults. Times are in seconds from the start of the load.
+
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use cellswarm_client::api::DEFAULT_REPLICA_COUNT;
+use cellswarm_load::StateLayout;
+use cellswarm_membership::{DEFAULT_GRACE_PERIOD, DEFAULT_WEIGHT, PlacementMember};
+use cellswarm_types::ReplicaId;
+use serde::{Deserialize, Serialize};
+
+const MAX_DURATION_SECONDS: f64 = 20_000.0;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    pub description: String,
+    pub duration_seconds: f64,
+    pub sample_interval_seconds: u64,
+    pub seed: u64,
+    /// False on machines that are too small or too busy for the latency limit.
+    pub checks_latency: bool,
+    /// Multiplies the rate of every load.
+    pub rate_factor: f64,
+    pub board_count: usize,
+    pub strip_size: usize,
+    pub rack_size: usize,
+    pub first_board_weight: u32,
+    pub grace_period_seconds: u64,
+    pub node_arguments: Vec<String>,
+    pub loads: Vec<Load>,
+    pub faults: Vec<Fault>,
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            description: String::new(),
+            duration_seconds: 60.0,
+            sample_interval_seconds: 2,
+            seed: 0,
+            checks_latency: true,
+            rate_factor: 1.0,
+            board_count: 300,
+            strip_size: 25,
+            rack_size: 15,
+            first_board_weight: DEFAULT_WEIGHT,
+            grace_period_seconds: DEFAULT_GRACE_PERIOD.as_secs(),
+            node_arguments: Vec::new(),
+            loads: Vec::new(),
+            faults: Vec::new(),
+        }
+    }
+}
+
+/// A set of cells and the traffic to them. Most fields are those of [`cellswarm_load::Workload`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Load {
+    pub name: String,
+    pub role: LoadRole,
+    pub cell_count: u64,
+    /// 0 leaves the cells idle.
+    pub rate: f64,
+    pub start_seconds: f64,
+    pub end_seconds: Option<f64>,
+    /// `None` is a mix of 1 to 64 KiB.
+    pub state_kib: Option<usize>,
+    pub layout: StateLayout,
+    /// If set, the cells have no state but a counter, and each write loops this many times.
+    pub slow_iterations: Option<u64>,
+    pub zipf_exponent: f64,
+    pub hot_fraction: f64,
+    pub hot_sender_count: usize,
+    pub read_fraction: f64,
+    pub duplicate_fraction: f64,
+    pub burst_factor: f64,
+    pub use_direct_routing: bool,
+}
+
+impl Default for Load {
+    fn default() -> Self {
+        Self {
+            name: "cells".to_owned(),
+            role: LoadRole::Held,
+            cell_count: 1,
+            rate: 0.0,
+            start_seconds: 0.0,
+            end_seconds: None,
+            state_kib: None,
+            layout: StateLayout::Keys,
+            slow_iterations: None,
+            zipf_exponent: 0.0,
+            hot_fraction: 0.0,
+            hot_sender_count: 1,
+            read_fraction: 0.0,
+            duplicate_fraction: 0.0,
+            burst_factor: 1.0,
+            use_direct_routing: true,
+        }
+    }
+}
+
+/// The latency requirement of a load. The answers of every load are checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LoadRole {
+    Held,
+    /// It may be late or refused, but the other loads must be held.
+    Interference,
+    /// It exceeds the site's capacity, so no load needs to be held while it runs.
+    Overload,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub start_seconds: f64,
+    /// `None` is permanent.
+    pub end_seconds: Option<f64>,
+    pub action: FaultAction,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum FaultAction {
+    /// The boards become silent, and their nodes get SIGKILL.
+    PowerLoss(BoardSet),
+    /// The nodes get SIGTERM.
+    Shutdown(BoardSet),
+    /// Separates the sets from each other and from the remaining boards.
+    Partition(Vec<BoardSet>),
+    /// Drops packets in one direction.
+    Block { from: BoardSet, to: BoardSet },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BoardSet {
+    All,
+    Strips(Vec<usize>),
+    RandomFraction(f64),
+    /// Replicas of the first load's first cell, by placement rank. Rank 0 is the preferred host.
+    Replicas(Vec<usize>),
+    /// The power strips of those replicas.
+    ReplicaStrips(Vec<usize>),
+}
+
+impl Scenario {
+    /// Merges the files and then the TOML lines in `overrides`. A later top-level key replaces
+    /// an earlier one.
+    pub fn load(paths: &[impl AsRef<Path>], overrides: &[String]) -> Result<Self> {
+        let mut table = toml::Table::new();
+        for path in paths.iter().map(AsRef::as_ref) {
+            let read_table = || anyhow::Ok(std::fs::read_to_string(path)?.parse::<toml::Table>()?);
+            table.extend(read_table().with_context(|| format!("cannot read {}", path.display()))?);
+        }
+        for line in overrides {
+            let parsed_line = line.parse::<toml::Table>();
+            table.extend(parsed_line.with_context(|| format!("invalid --set {line}"))?);
+        }
+        let scenario: Self = table.try_into().context("invalid scenario")?;
+        scenario.validate().context("invalid scenario")?;
+        Ok(scenario)
+    }
+
+    /// Returns the board's labels. The replica ID is the board index: placement hashes only names.
+    pub fn describe_board(&self, index: usize) -> PlacementMember {
+        PlacementMember {
+            name: format_board_name(index),
+            replica: ReplicaId(index as u64),
+            power: Some(format!("strip-{}", index / self.strip_size)),
+            rack: Some(format!("rack-{}", index / self.rack_size)),
+            weight: if index == 0 { self.first_board_weight } else { DEFAULT_WEIGHT },
+        }
+    }
+
+    pub fn get_load_period(&self, load: &Load) -> Range<f64> {
+        load.start_seconds..load.end_seconds.unwrap_or(self.duration_seconds)
+    }
+
+    pub fn get_fault_period(&self, fault: &Fault) -> Range<f64> {
+        fault.start_seconds..fault.end_seconds.unwrap_or(self.duration_seconds)
+    }
+
+    fn validate(&self) -> Result<()> {
+        let duration = self.duration_seconds;
+        ensure!(
+            (1.0..=MAX_DURATION_SECONDS).contains(&duration),
+            "duration_seconds is {duration}, but must be 1 to {MAX_DURATION_SECONDS}"
+        );
+        ensure!(
+            self.strip_size > 0 && self.rack_size > 0 && self.sample_interval_seconds > 0,
+            "strip_size, rack_size and sample_interval_seconds must be at least 1"
+        );
+        ensure!(
+            self.board_count >= DEFAULT_REPLICA_COUNT,
+            "board_count must be at least {DEFAULT_REPLICA_COUNT}"
+        );
+        ensure!(!self.loads.is_empty(), "at least one [[loads]] table is required");
+        for (index, load) in self.loads.iter().enumerate() {
+            let (name, rate) = (&load.name, load.rate * self.rate_factor);
+            let is_unique = self.loads[..index].iter().all(|other| other.name != *name);
+            ensure!(is_unique, "two loads have the name {name}");
+            ensure!(rate >= 0.0, "the rate of the load {name} is {rate}, but must be at least 0");
+            load.validate().with_context(|| format!("invalid load {name}"))?;
+        }
+        let load_periods = self.loads.iter().map(|load| self.get_load_period(load));
+        let fault_periods = self.faults.iter().map(|fault| self.get_fault_period(fault));
+        for Range { start, end } in load_periods.chain(fault_periods) {
+            ensure!(
+                0.0 <= start && start < end && end <= duration,
+                "the period from {start} to {end} s is empty or outside 0 to {duration} s"
+            );
+        }
+        Ok(())
+    }
+}
+
+pub fn format_board_name(index: usize) -> String {
+    format!("board-{index}")
+}
+
+pub fn parse_board_name(name: &str) -> Option<usize> {
+    name.strip_prefix("board-")?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::faults::resolve_faults;
+
+    const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
+
+    #[test]
+    fn accepts_every_scenario_of_the_repository() {
+        for entry in std::fs::read_dir(DIRECTORY).unwrap() {
+            let paths = [Path::new(DIRECTORY).join("site.toml"), entry.unwrap().path()];
+            resolve_faults(&Scenario::load(&paths, &[]).unwrap()).unwrap();
+        }
+    }
+
+    #[test]
+    fn names_the_invalid_setting() {
+        for (line, expected) in [
+            ("boards = 3", "unknown field `boards`"),
+            ("strip_size = 0", "strip_size"),
+            ("loads = [{ state_kib = 0 }]", "state_kib"),
+            ("loads = [{ start_seconds = 900 }]", "period from 900"),
+            ("faults = [{ start_seconds = 1, action.shutdown.strips = [12] }]", "no board"),
+            ("faults = [{ start_seconds = 1, action.shutdown.replicas = [5] }]", "rank 5"),
+        ] {
+            let scenario = Scenario::load(&[format!("{DIRECTORY}/site.toml")], &[line.to_owned()]);
+            let error = scenario.and_then(|scenario| resolve_faults(&scenario)).unwrap_err();
+            assert!(format!("{error:#}").contains(expected), "{error:#}");
+        }
+    }
+}

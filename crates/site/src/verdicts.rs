@@ -1,0 +1,227 @@
+//! Decides from a run's results whether each promise held. A missing measurement fails its check.
+
+use std::ops::Range;
+
+use serde::Serialize;
+
+use crate::boards::MEMORY_LIMIT_BYTES;
+use crate::results::{INTERVAL_SECONDS, Recovery, Results};
+use crate::scenario::{Fault, LoadRole, Scenario};
+use crate::summary::MEBIBYTE;
+
+const FAILOVER_LIMIT_SECONDS: f64 = 5.0;
+const RESTART_LIMIT_SECONDS: f64 = 30.0;
+const REPAIR_LIMIT_SECONDS: f64 = 300.0;
+const MAX_LATE_PERCENT: f64 = 1.0;
+/// A load has recovered at the start of the first second with at most this share of late messages.
+const RECOVERED_LATE_PERCENT: f64 = 5.0;
+/// The slow disk's mean sync latency is 11.3 ms.
+const MIN_MEAN_COMMIT_MS: f64 = 10.0;
+
+#[derive(Debug, Serialize)]
+pub struct Verdict {
+    pub check: &'static str,
+    pub has_passed: bool,
+    pub details: String,
+}
+
+pub fn list_verdicts(results: &Results) -> Vec<Verdict> {
+    let scenario = &results.scenario;
+    let mut verdicts = vec![check_profile(results), check_answers(results), check_memory(results)];
+    verdicts.push(match get_repair_start_seconds(scenario) {
+        Some(start_seconds) => check_repair(results, start_seconds),
+        None => check_placement(results),
+    });
+    for (fault, recovery) in scenario.faults.iter().zip(&results.recoveries) {
+        verdicts.extend(fault.stops_nodes().then(|| check_recovery(fault, recovery)));
+    }
+    for (index, load) in scenario.loads.iter().enumerate() {
+        if load.role == LoadRole::Held && load.rate > 0.0 {
+            let period = scenario.get_load_period(load);
+            let disruptions =
+                list_disruptions(scenario).filter(|other| period.contains(&other.end));
+            verdicts.extend(disruptions.map(|other| check_full_rate(results, index, other.end)));
+            let periods = subtract_periods(period, list_exempt_periods(scenario));
+            verdicts.extend(periods.iter().map(|period| check_latency(results, index, period)));
+        }
+    }
+    verdicts
+}
+
+/// Returns the end of the first grace period that expires while its boards are down.
+pub fn get_repair_start_seconds(scenario: &Scenario) -> Option<f64> {
+    let faults = scenario.faults.iter().filter(|fault| fault.stops_nodes());
+    let expiry_times = faults.filter_map(|fault| {
+        let expiry_seconds = fault.start_seconds + scenario.grace_period_seconds as f64;
+        scenario.get_fault_period(fault).contains(&expiry_seconds).then_some(expiry_seconds)
+    });
+    expiry_times.min_by(f64::total_cmp)
+}
+
+/// Returns the periods of partitions and of overload.
+fn list_disruptions(scenario: &Scenario) -> impl Iterator<Item = Range<f64>> {
+    let partitions = scenario.faults.iter().filter(|fault| !fault.stops_nodes());
+    let overloads = scenario.loads.iter().filter(|load| load.role == LoadRole::Overload);
+    partitions
+        .map(|fault| scenario.get_fault_period(fault))
+        .chain(overloads.map(|load| scenario.get_load_period(load)))
+}
+
+/// Returns the periods in which a recovery time is checked instead of the latency.
+fn list_exempt_periods(scenario: &Scenario) -> Vec<Range<f64>> {
+    let outages = scenario.faults.iter().filter(|fault| fault.stops_nodes()).map(|fault| {
+        let Range { start, end } = scenario.get_fault_period(fault);
+        start..if fault.is_site_outage() {
+            end + RESTART_LIMIT_SECONDS
+        } else {
+            start + FAILOVER_LIMIT_SECONDS
+        }
+    });
+    let disruptions =
+        list_disruptions(scenario).map(|period| period.start..period.end + FAILOVER_LIMIT_SECONDS);
+    outages.chain(disruptions).collect()
+}
+
+fn subtract_periods(mut period: Range<f64>, mut exclusions: Vec<Range<f64>>) -> Vec<Range<f64>> {
+    exclusions.sort_by(|left, right| left.start.total_cmp(&right.start));
+    let mut parts = Vec::new();
+    for exclusion in exclusions {
+        parts.push(period.start..exclusion.start.min(period.end));
+        period.start = period.start.max(exclusion.end);
+    }
+    parts.push(period);
+    parts.retain(|part| !part.is_empty());
+    parts
+}
+
+/// The run has already failed if a link or memory limit was not in force.
+fn check_profile(results: &Results) -> Verdict {
+    let commit_ms = 1e3 * results.get_maximum("disk_commit_seconds_total")
+        / results.get_maximum("disk_commits_total");
+    let link = results.link;
+    let details = format!(
+        "a link sent {:.1} and received {:.1} Mbit/s with {:.2}% loss; the mean commit took {commit_ms:.1} ms",
+        link.send_mbit_per_second, link.receive_mbit_per_second, link.loss_percent
+    );
+    Verdict { check: "board profile", has_passed: commit_ms >= MIN_MEAN_COMMIT_MS, details }
+}
+
+fn check_answers(results: &Results) -> Verdict {
+    let verification = &results.verification;
+    let result = verification.ensure_passed();
+    let details = match &result {
+        Ok(()) => format!(
+            "{} acknowledged writes in {} cells; {} with an unknown outcome",
+            verification.acknowledged_write_count,
+            verification.cell_count,
+            verification.unresolved_write_count
+        ),
+        Err(error) => error.to_string(),
+    };
+    Verdict {
+        check: "durable, linearizable, once, no divergence",
+        has_passed: result.is_ok(),
+        details,
+    }
+}
+
+fn check_memory(results: &Results) -> Verdict {
+    let peak_bytes = results.get_maximum("max_peak_resident_bytes");
+    let mut details =
+        vec![format!("the highest resident memory was {:.1} MiB", peak_bytes / MEBIBYTE)];
+    details.extend_from_slice(&results.crashes);
+    let has_passed = peak_bytes <= MEMORY_LIMIT_BYTES as f64 && results.crashes.is_empty();
+    Verdict { check: "memory and crashes", has_passed, details: details.join("; ") }
+}
+
+fn check_placement(results: &Results) -> Verdict {
+    let values = results.list_values("reconfigurations_total");
+    let initial_count =
+        values.iter().rfind(|(time, _)| *time <= 0.0).map_or(0.0, |&(_, count)| count);
+    let count = results.get_maximum("reconfigurations_total") - initial_count;
+    Verdict {
+        check: "no replica moves",
+        has_passed: count == 0.0,
+        details: format!("{count} reconfigurations"),
+    }
+}
+
+fn check_repair(results: &Results, start_seconds: f64) -> Verdict {
+    let rates = results.list_rates("reconfigurations_total");
+    let last_change = rates.iter().rfind(|&&(time, rate)| time > start_seconds && rate > 0.0);
+    let seconds = last_change.map_or(f64::NAN, |(time, _)| time - start_seconds);
+    let degraded_count = results.degraded_cell_count;
+    let details = format!(
+        "the last of {} reconfigurations ended within {seconds} s of the grace period's end; \
+         {degraded_count} cells lack a live voter",
+        results.get_maximum("reconfigurations_total")
+    );
+    Verdict {
+        check: "repair",
+        has_passed: degraded_count == 0 && seconds <= REPAIR_LIMIT_SECONDS,
+        details,
+    }
+}
+
+fn check_recovery(fault: &Fault, recovery: &Recovery) -> Verdict {
+    let (check, limit_seconds) = match fault.is_site_outage() {
+        true => ("site restart", RESTART_LIMIT_SECONDS),
+        false => ("failover", FAILOVER_LIMIT_SECONDS),
+    };
+    let mut times_ms = recovery.answer_times_ms.clone();
+    times_ms.sort_unstable();
+    let [median, p99, worst] = [50, 99, 100].map(|percent| {
+        let index = (recovery.cell_count * percent).div_ceil(100).saturating_sub(1);
+        times_ms.get(index).map_or(f64::INFINITY, |&time_ms| f64::from(time_ms) / 1e3)
+    });
+    let details = format!(
+        "fault at {} s: {} of {} affected cells answered; median {median:.2} s, p99 {p99:.2} s, \
+         worst {worst:.2} s; {} cells had no majority",
+        fault.start_seconds,
+        times_ms.len(),
+        recovery.cell_count,
+        recovery.minority_cell_count
+    );
+    Verdict { check, has_passed: worst <= limit_seconds, details }
+}
+
+fn check_full_rate(results: &Results, load_index: usize, end_seconds: f64) -> Verdict {
+    let mut times = (0..)
+        .map(|index| end_seconds + f64::from(index) * INTERVAL_SECONDS)
+        .take_while(|&time| time < results.scenario.duration_seconds);
+    let recovery_time = times.find(|&time| {
+        results.sum_intervals(load_index, &(time..time + 1.0)).get_late_percent()
+            <= RECOVERED_LATE_PERCENT
+    });
+    let seconds = recovery_time.unwrap_or(f64::INFINITY) - end_seconds;
+    let name = &results.scenario.loads[load_index].name;
+    let details =
+        format!("{name}: {seconds:.2} s after the disruption that ended at {end_seconds} s");
+    Verdict { check: "full rate", has_passed: seconds <= FAILOVER_LIMIT_SECONDS, details }
+}
+
+fn check_latency(results: &Results, load_index: usize, period: &Range<f64>) -> Verdict {
+    let sum = results.sum_intervals(load_index, period);
+    let late_percent = sum.get_late_percent();
+    let details = format!(
+        "{}, {} to {} s: {:.0} messages/s, {late_percent:.2}% later than 250 ms, {} errors",
+        results.scenario.loads[load_index].name,
+        period.start,
+        period.end,
+        sum.completed_count / (period.end - period.start),
+        sum.error_count
+    );
+    let has_passed = if results.scenario.checks_latency {
+        late_percent <= MAX_LATE_PERCENT
+    } else {
+        sum.completed_count > 0.0
+    };
+    Verdict {
+        check: if results.scenario.checks_latency { "load held" } else { "load answered" },
+        has_passed,
+        details,
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,134 @@
+//! Shows that each check fails on results that break its promise, and only that check.
+
+use super::*;
+use crate::results::{Interval, LoadResult, Metrics};
+use crate::scenario::{BoardSet, FaultAction, Load};
+
+/// Returns a passing run of 60 s with a strip loss at 10 s and a partition from 30 to 35 s.
+fn build_results() -> Results {
+    let strip = BoardSet::Strips(vec![0]);
+    let faults = vec![
+        Fault {
+            start_seconds: 10.0,
+            end_seconds: None,
+            action: FaultAction::PowerLoss(strip.clone()),
+        },
+        Fault {
+            start_seconds: 30.0,
+            end_seconds: Some(35.0),
+            action: FaultAction::Partition(vec![strip]),
+        },
+    ];
+    let metrics = [
+        ("disk_commit_seconds_total", 1.2),
+        ("disk_commits_total", 100.0),
+        ("max_peak_resident_bytes", 30.0 * MEBIBYTE),
+        ("reconfigurations_total", 0.0),
+    ];
+    let metrics = Metrics::from(metrics.map(|(name, value)| (name.to_owned(), value)));
+    let interval = Interval { message_count: 25, completed_count: 25.0, ..Interval::default() };
+    Results {
+        scenario: Scenario {
+            loads: vec![Load { rate: 100.0, ..Load::default() }],
+            faults,
+            ..Scenario::default()
+        },
+        machine_count: 1,
+        loads: vec![LoadResult { intervals: vec![interval; 240], ..LoadResult::default() }],
+        recoveries: vec![
+            Recovery { cell_count: 2, answer_times_ms: vec![400, 5000], minority_cell_count: 0 },
+            Recovery::default(),
+        ],
+        samples: [(0, metrics.clone()), (60, metrics)].into(),
+        ..Results::default()
+    }
+}
+
+fn list_failed_checks(modify_results: impl FnOnce(&mut Results)) -> Vec<&'static str> {
+    let mut results = build_results();
+    modify_results(&mut results);
+    list_verdicts(&results)
+        .iter()
+        .filter(|verdict| !verdict.has_passed)
+        .map(|verdict| verdict.check)
+        .collect()
+}
+
+fn delay_messages(results: &mut Results, seconds: Range<usize>) {
+    for interval in &mut results.loads[0].intervals[seconds.start * 4..seconds.end * 4] {
+        interval.late_count = interval.message_count;
+    }
+}
+
+fn set_final_metric(results: &mut Results, name: &str, value: f64) {
+    results.samples.get_mut(&60).unwrap().insert(name.to_owned(), value);
+}
+
+#[test]
+fn permits_late_messages_only_during_recovery() {
+    assert!(list_failed_checks(|results| delay_messages(results, 10..15)).is_empty());
+    assert!(list_failed_checks(|results| delay_messages(results, 30..40)).is_empty());
+    assert_eq!(list_failed_checks(|results| delay_messages(results, 10..16)), ["load held"]);
+    assert_eq!(
+        list_failed_checks(|results| delay_messages(results, 30..41)),
+        ["full rate", "load held"]
+    );
+}
+
+#[test]
+fn detects_a_slow_or_missing_failover() {
+    assert_eq!(
+        list_failed_checks(|results| results.recoveries[0].answer_times_ms[0] = 5001),
+        ["failover"]
+    );
+    assert_eq!(list_failed_checks(|results| results.recoveries[0].cell_count += 1), ["failover"]);
+}
+
+#[test]
+fn detects_a_wrong_answer() {
+    let failed_checks = list_failed_checks(|results| results.verification.violation_count = 1);
+    assert_eq!(failed_checks, ["durable, linearizable, once, no divergence"]);
+}
+
+#[test]
+fn detects_crashes_and_metrics_outside_their_limits() {
+    assert_eq!(
+        list_failed_checks(|results| results.crashes.push("exited".into())),
+        ["memory and crashes"]
+    );
+    for (name, value, expected_check) in [
+        ("max_peak_resident_bytes", 65.0 * MEBIBYTE, "memory and crashes"),
+        ("disk_commits_total", 1000.0, "board profile"),
+        ("reconfigurations_total", 1.0, "no replica moves"),
+    ] {
+        assert_eq!(
+            list_failed_checks(|results| set_final_metric(results, name, value)),
+            [expected_check]
+        );
+    }
+}
+
+#[test]
+fn detects_an_incomplete_repair() {
+    for (degraded_cell_count, expected_checks) in [(0, vec![]), (1, vec!["repair"])] {
+        let failed_checks = list_failed_checks(|results| {
+            results.scenario.grace_period_seconds = 20;
+            results.degraded_cell_count = degraded_cell_count;
+            set_final_metric(results, "reconfigurations_total", 9.0);
+        });
+        assert_eq!(failed_checks, expected_checks);
+    }
+}
+
+#[test]
+fn merges_only_the_complete_results_of_one_run() {
+    let build_part = |machine_index| Results { machine_index, machine_count: 2, ..build_results() };
+    let merged = Results::merge(vec![build_part(1), build_part(0)]).unwrap();
+    assert_eq!(merged.sum_intervals(0, &(0.0..1.0)).message_count, 200);
+    assert_eq!(merged.get_maximum("max_peak_resident_bytes"), 30.0 * MEBIBYTE);
+    assert!(Results::merge(vec![build_part(0)]).is_err());
+    assert!(
+        Results::merge(vec![build_part(0), Results { start_unix_seconds: 1, ..build_part(1) }])
+            .is_err()
+    );
+}
