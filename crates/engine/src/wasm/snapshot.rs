@@ -9,6 +9,9 @@ use wasmi::{Global, Instance, Store, Val};
 
 use super::imports::HostState;
 
+/// The granularity of the search for initial data. It divides the Wasm page size.
+const BLOCK_BYTES: usize = 256;
+
 pub(super) struct Snapshot {
     memory_bytes: usize,
     /// The memory is zero except for `data` at this offset.
@@ -20,8 +23,10 @@ pub(super) struct Snapshot {
 impl Snapshot {
     pub fn capture(store: &Store<HostState>, instance: Instance) -> Self {
         let memory = store.data().memory().data(store);
-        let data_offset = memory.iter().position(|byte| *byte != 0).unwrap_or(0);
-        let data_end = memory.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1);
+        let blocks = memory.as_chunks::<BLOCK_BYTES>().0;
+        let has_data = |block| block != &[0; BLOCK_BYTES];
+        let data_offset = blocks.iter().position(has_data).unwrap_or(0) * BLOCK_BYTES;
+        let data_end = blocks.iter().rposition(has_data).map_or(0, |index| index + 1) * BLOCK_BYTES;
         let globals = instance.exports(store).filter_map(wasmi::Export::into_global);
         let globals = globals.filter(|global| global.ty(store).mutability().is_mut());
         Self {
