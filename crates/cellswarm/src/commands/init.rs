@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Error, Result};
 use cellswarm_api::{
     DEFAULT_DIRECTORY_COUNT, DEFAULT_REPLICA_COUNT, InitRequest, InitResponse, paths,
 };
-use cellswarm_client::{Client, ClientConfig, Method, Protocol, TlsSettings};
+use cellswarm_client::{Client, ClientConfig, ClientError, Method, Protocol, TlsSettings};
 use cellswarm_control::{KeyFile, derive_authority_seed, derive_init_token};
 use cellswarm_server::export_authority_certificate;
 
@@ -57,7 +57,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         node_count: arguments.nodes.unwrap_or_default(),
     };
     let result = client.send_json(Method::POST, paths::INIT, &request).await;
-    let swarm: InitResponse = result.context("init did not finish; it is safe to run it again")?;
+    let swarm: InitResponse = result.map_err(describe_failure)?;
     arguments.output.print_result(&swarm, |swarm| {
         format!(
             "Swarm {} is initialized, with {} first nodes and {} replicas of each cell.\n\
@@ -65,4 +65,17 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             swarm.swarm_id, swarm.node_count, swarm.replica_count, swarm.token
         )
     })
+}
+
+/// An unknown outcome needs no warning, because a repeated `init` resumes.
+fn describe_failure(error: ClientError) -> Error {
+    match error {
+        ClientError::OutcomeUnknown(cause) => {
+            Error::new(*cause).context("init did not finish; it is safe to run it again")
+        }
+        ClientError::Unreachable { .. } => {
+            Error::new(error).context("no node with the key in --key-file answered")
+        }
+        _ => error.into(),
+    }
 }

@@ -1,4 +1,4 @@
-//! Commits a change of the catalog, then announces it to every live member.
+//! Commits a change of the catalog, then announces it to every member.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +13,8 @@ use crate::{Control, Deadline, PeerService, ServiceId};
 
 /// A member that does not confirm within this time learns the change from gossip.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A member that gossip reports down may have just returned, and may already serve clients.
+const DOWN_MEMBER_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub struct Committed<T> {
     pub value: T,
@@ -84,11 +86,12 @@ impl Control {
         change: &CatalogChange,
         deadline: Deadline,
     ) -> Result<Vec<String>, CellError> {
-        let reply_deadline = Deadline::after(ANNOUNCEMENT_TIMEOUT);
         let announce_to = async |member: &Member| {
-            let call =
-                self.call_service(member.profile.replica, change, Priority::Live, reply_deadline);
-            (!member.is_alive() || call.await.is_err()).then(|| member.profile.name.clone())
+            let timeout =
+                if member.is_alive() { ANNOUNCEMENT_TIMEOUT } else { DOWN_MEMBER_TIMEOUT };
+            let replica = member.profile.replica;
+            let call = self.call_service(replica, change, Priority::Live, Deadline::after(timeout));
+            call.await.is_err().then(|| member.profile.name.clone())
         };
         let members = self.get_members();
         let recipients = members.iter().filter(|member| member.mode != Mode::Removed);

@@ -23,7 +23,7 @@ use rustls::pki_types::{InvalidDnsNameError, ServerName};
 
 const MAX_CONFIG_BYTES: u64 = 1 << 20;
 const MEGABYTE: u64 = 1_000_000;
-const GIGABYTE: u64 = 1_000 * MEGABYTE;
+const GIGABYTE: f64 = 1e9;
 
 #[derive(Clone, Debug, Args)]
 pub struct NodeSettings {
@@ -78,8 +78,8 @@ pub struct NodeSettings {
     pub max_state_kib: u16,
     /// Flash writes to spend on syncing partly filled pages early; 0 is unlimited, for SSDs
     #[arg(long, env = "CELLSWARM_WEAR_BUDGET_GB_PER_DAY", value_name = "GB")]
-    #[arg(default_value_t = get_default_wear_gigabytes())]
-    pub wear_budget_gb_per_day: u32,
+    #[arg(default_value_t = get_default_wear_gigabytes(), value_parser = parse_gigabytes)]
+    pub wear_budget_gb_per_day: f64,
     /// Flash writes that a burst of traffic may spend beyond the daily budget
     #[arg(long, env = "CELLSWARM_WEAR_BURST_MB", value_name = "MB")]
     #[arg(default_value_t = (WearBudget::default().burst_bytes / MEGABYTE) as u32)]
@@ -122,8 +122,13 @@ pub enum LogFormat {
     Json,
 }
 
-fn get_default_wear_gigabytes() -> u32 {
-    WearBudget::default().padding_bytes_per_day.map_or(0, |bytes| (bytes.get() / GIGABYTE) as u32)
+fn get_default_wear_gigabytes() -> f64 {
+    WearBudget::default().padding_bytes_per_day.map_or(0.0, |bytes| bytes.get() as f64 / GIGABYTE)
+}
+
+fn parse_gigabytes(text: &str) -> Result<f64, &'static str> {
+    let is_valid = |gigabytes: &f64| gigabytes.is_finite() && *gigabytes >= 0.0;
+    text.parse().ok().filter(is_valid).ok_or("expected a number that is not negative, such as 3.5")
 }
 
 fn parse_tls_name(text: &str) -> Result<String, InvalidDnsNameError> {
@@ -178,7 +183,7 @@ impl NodeSettings {
                 Some(CopiedDataAction::Retire) => OpenMode::RetireCopy,
             },
             wear_budget: WearBudget {
-                padding_bytes_per_day: (u64::from(self.wear_budget_gb_per_day) * GIGABYTE)
+                padding_bytes_per_day: ((self.wear_budget_gb_per_day * GIGABYTE).ceil() as u64)
                     .try_into()
                     .ok(),
                 burst_bytes: u64::from(self.wear_burst_mb) * MEGABYTE,

@@ -1,0 +1,61 @@
+//! Server-sent events.
+
+use crate::support::{Swarm, assert_contains, wait_until};
+
+const SCRIPT: &str = "export default {
+    emit(cell, count) { for (let index = 0; index < count; index++) cell.emit('tick', index); },
+    log(cell) { cell.log('first line'); },
+    forward(cell) { cell.send('absent/a', 'run', {}); },
+};";
+const SUBSCRIBE: &str = "GET /v1/cells/source/a/events";
+
+async fn start_swarm() -> Swarm {
+    let swarm = Swarm::start(3).await;
+    swarm.deploy_script("source", SCRIPT);
+    swarm
+}
+
+#[tokio::test]
+async fn resumes_on_another_node_and_reports_a_gap() {
+    let swarm = start_swarm().await;
+    let mut events = swarm.build_request(0, SUBSCRIBE).open_stream();
+    swarm.build_call(1, "source/a/emit", "2").send().expect_json();
+    let [name, data, id] = events.read_event().unwrap();
+    assert_eq!([name, data], ["tick", "0"]);
+
+    let resume_stream = || {
+        swarm.build_request(2, SUBSCRIBE).with_header(&format!("Last-Event-ID: {id}")).open_stream()
+    };
+    assert_eq!(resume_stream().read_event().unwrap()[..2], ["tick", "1"]);
+    for _ in 0..10 {
+        swarm.build_call(1, "source/a/emit", "250").send().expect_json();
+    }
+    assert_eq!(resume_stream().read_event().unwrap()[0], "$gap");
+}
+
+#[tokio::test]
+async fn ends_a_stream_when_its_token_is_revoked() {
+    let swarm = start_swarm().await;
+    let (id, token) = swarm.create_token("--scope read");
+    let mut logs =
+        swarm.build_request(2, "GET /v1/cells/source/a/logs").with_token(&token).open_stream();
+    swarm.build_call(1, "source/a/log", "{}").send().expect_json();
+    assert_eq!(logs.read_event().unwrap()[..2], ["log", "first line"]);
+
+    swarm.run_command(&format!("token revoke {id}")).unwrap();
+    let [name, data, _] = logs.read_event().unwrap();
+    assert_eq!(name, "$error");
+    assert_contains(&data, "unauthorized");
+    assert_eq!(logs.read_event(), None);
+}
+
+#[tokio::test]
+async fn logs_a_send_to_an_unknown_type() {
+    let swarm = start_swarm().await;
+    let mut logs = swarm.build_request(0, "GET /v1/cells/source/a/logs").open_stream();
+    swarm.build_call(0, "source/a/forward", "{}").send().expect_json();
+    assert_contains(&logs.read_event().unwrap()[1], "unknown_type");
+    wait_until(|| {
+        swarm.build_request(0, "GET /v1/cells/source/a").send().expect_json()["outbox_count"] == 0
+    });
+}

@@ -1,0 +1,11 @@
+//! Tests the HTTP API and its commands against real node processes. The client is curl, so that
+//! the server is checked against an independent implementation of HTTP and TLS.
+
+mod calls;
+mod deployments;
+mod events;
+mod keys;
+mod limits;
+mod startup;
+mod support;
+mod tokens;

@@ -1,0 +1,57 @@
+# Example Prometheus alert rules. They assume one scrape job, named cellswarm, for one swarm.
+groups:
+  - name: cellswarm
+    rules:
+      - alert: CellswarmRequestsUnavailable
+        expr: sum(rate(cellswarm_unavailable_total[2m])) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: Cells have no reachable majority. Run `cellswarm status` and restore nodes.
+      - alert: CellswarmDiskUnhealthy
+        expr: cellswarm_disk_healthy == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is stalled, full or failed. Free or replace it."
+      - alert: CellswarmNodesDown
+        expr: max(cellswarm_members - cellswarm_live_members) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Nodes are down or partitioned. `cellswarm members` names them.
+      - alert: CellswarmRepairStalled
+        expr: sum(cellswarm_pending_repairs) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: Repair is not finishing. Check that enough nodes are alive and have disk space.
+      - alert: CellswarmOverloaded
+        expr: rate(cellswarm_overloaded_total[5m]) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests. Reduce the load or add nodes."
+      - alert: CellswarmHighLatency
+        expr: histogram_quantile(0.99, sum by (le) (rate(cellswarm_http_latency_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The p99 of HTTP requests is above 250 ms. Check disks and links.
+      - alert: CellswarmSlowDisk
+        expr: rate(cellswarm_disk_commit_seconds_total[10m]) / rate(cellswarm_disk_commits_total[10m]) > 0.1
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "Syncs on {{ $labels.instance }} average more than 100 ms. Replace its SD card."
+      - alert: CellswarmFlashWear
+        expr: increase(cellswarm_disk_written_bytes_total[1d]) > 16e9
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} wrote over 16 GB in a day. Lower its weight or wear budget."
+      - alert: CellswarmWrongKey
+        expr: sum(rate(cellswarm_wrong_key_handshakes_total[5m])) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: A node with another swarm key tries to join. If it is yours, update its key file.
