@@ -8,6 +8,7 @@ mod lifecycle;
 mod listener;
 mod logging;
 mod metrics;
+mod pipeline;
 mod routes;
 mod settings;
 mod state;

@@ -28,11 +28,14 @@ impl From<CellError> for ApiError {
     }
 }
 
+pub fn to_status_code(code: ErrorCode) -> StatusCode {
+    StatusCode::from_u16(code.to_http_status()).expect("each code has a valid status")
+}
+
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let CellError { code, is_duplicate, .. } = self.0;
-        let status =
-            StatusCode::from_u16(code.to_http_status()).expect("each code has a valid status");
+        let status = to_status_code(code);
         let mut response = (status, Json(ErrorBody::from(self.0))).into_response();
         let response_headers = response.headers_mut();
         if is_duplicate {

@@ -7,7 +7,7 @@ mod extractors;
 
 pub use body::{JsonBody, LimitedBody, MAX_BUFFERED_BODY_BYTES};
 pub use connection::serve_http;
-pub use error::{ApiError, ApiResult};
+pub use error::{ApiError, ApiResult, to_status_code};
 pub use extractors::{
     Caller, CellPath, PathSegment, QueryString, parse_bearer_token, parse_deadline, parse_header,
     parse_message_id,

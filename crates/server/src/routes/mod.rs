@@ -7,6 +7,7 @@ mod cells;
 mod deployments;
 mod events;
 mod openapi;
+mod pipeline;
 mod probes;
 mod swarm;
 mod tokens;
@@ -30,6 +31,7 @@ fn merge_routers() -> ApiRouter {
         .merge(cells::create_router())
         .merge(deployments::create_router())
         .merge(events::create_router())
+        .merge(pipeline::create_router())
         .merge(probes::create_router())
         .merge(swarm::create_router())
         .merge(tokens::create_router())

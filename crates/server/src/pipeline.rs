@@ -1,0 +1,229 @@
+//! Serves the binary client protocol on one connection, with no task per request.
+//!
+//! # Invariant
+//!
+//! The connection's buffers and the payloads of its requests count against the node's budget for
+//! request bodies. Otherwise clients that send without reading could exhaust the node's memory.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::http::StatusCode;
+use bytes::Bytes;
+use cellswarm_api::Scope;
+use cellswarm_api::frame::{MAX_IN_FLIGHT_REQUESTS, RequestCodec, RequestFrame, ResponseCodec};
+use cellswarm_api::headers::MAX_TIMEOUT_MS;
+use cellswarm_control::{Call, Control, Credential, Deadline};
+use cellswarm_node::TaggedResult;
+use cellswarm_types::{CellError, CellResult, ErrorCode, Operation, Request};
+use futures_util::FutureExt;
+use slab::Slab;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+
+use crate::http::{MAX_BUFFERED_BODY_BYTES, to_status_code};
+use crate::state::ServerState;
+
+const READ_BUFFER_BYTES: usize = 2 << 10;
+/// A connection may use this much without reserving any of the node's budget.
+const UNRESERVED_BYTES: usize = 4 * READ_BUFFER_BYTES;
+const MAX_RESERVED_BYTES: usize = MAX_BUFFERED_BODY_BYTES / 2;
+/// Requests are not read while this many response bytes are unsent.
+const BACKPRESSURE_BYTES: usize = 64 << 10;
+const MAX_RESULTS_PER_BATCH: usize = 256;
+
+pub struct Session {
+    state: Arc<ServerState>,
+    credential: Arc<Credential>,
+    input: Vec<u8>,
+    output: Vec<u8>,
+    response_codec: ResponseCodec,
+    /// Indexed by the tag that is passed to the node.
+    requests: Slab<PendingRequest>,
+    payload_bytes: usize,
+    reservation: OwnedSemaphorePermit,
+    /// Holds at most one result for each entry of `requests`.
+    results: mpsc::UnboundedReceiver<TaggedResult>,
+    result_sender: mpsc::UnboundedSender<TaggedResult>,
+}
+
+struct PendingRequest {
+    client_tag: u32,
+    payload_bytes: usize,
+    start_time: Instant,
+}
+
+impl Session {
+    pub fn new(state: Arc<ServerState>, credential: Arc<Credential>) -> Self {
+        let (result_sender, results) = mpsc::unbounded_channel();
+        let reservation = state.body_budget.clone().try_acquire_many_owned(0);
+        Self {
+            state,
+            credential,
+            input: Vec::new(),
+            output: Vec::new(),
+            response_codec: ResponseCodec::default(),
+            requests: Slab::new(),
+            payload_bytes: 0,
+            reservation: reservation.expect("the budget is never closed"),
+            results,
+            result_sender,
+        }
+    }
+
+    /// Returns when the client has closed its side or the node stops, and every request is answered.
+    pub async fn serve_connection(mut self, stream: impl AsyncRead + AsyncWrite) -> io::Result<()> {
+        let (mut reader, mut writer) = tokio::io::split(stream);
+        let mut shutdown = std::pin::pin!(self.state.shutdown.clone().cancelled_owned());
+        let mut request_codec = RequestCodec::default();
+        let mut results = Vec::new();
+        let (mut is_open, mut needs_flush) = (true, false);
+        while is_open || needs_flush || !self.requests.is_empty() {
+            let can_read = is_open && self.can_accept_request();
+            self.input.reserve(READ_BUFFER_BYTES);
+            tokio::select! {
+                biased;
+                _ = self.results.recv_many(&mut results, MAX_RESULTS_PER_BATCH) => {
+                    let now = Instant::now();
+                    results.drain(..).for_each(|(tag, result)| self.queue_response(now, tag, result));
+                    }
+                is_flushed = write_or_flush(&mut writer, &mut self.output), if needs_flush => {
+                    needs_flush = !is_flushed?;
+                }
+                () = &mut shutdown, if is_open => is_open = false,
+                length = reader.read_buf(&mut self.input), if can_read => is_open = length? > 0,
+            }
+            self.start_requests(&mut request_codec)?;
+            needs_flush |= !self.output.is_empty();
+        }
+        writer.shutdown().await
+    }
+
+    fn can_accept_request(&self) -> bool {
+        self.requests.len() < MAX_IN_FLIGHT_REQUESTS && self.output.len() < BACKPRESSURE_BYTES
+    }
+
+    /// Starts the complete requests in `input`, as far as the limits allow.
+    fn start_requests(&mut self, codec: &mut RequestCodec) -> io::Result<()> {
+        let mut input = std::mem::take(&mut self.input);
+        let (mut remainder, start_time) = (&input[..], Instant::now());
+        while self.can_accept_request()
+            && let Some(frame) = codec.decode_frame(&mut remainder).map_err(io::Error::other)?
+        {
+            let (client_tag, payload_bytes) = (frame.tag, 0);
+            let tag =
+                self.requests.insert(PendingRequest { client_tag, payload_bytes, start_time });
+            if let Err(error) = self.start_request(tag, frame) {
+                self.queue_response(start_time, tag as u64, Err(error));
+            }
+        }
+        let decoded_bytes = input.len() - remainder.len();
+        remove_prefix(&mut input, decoded_bytes);
+        self.input = input;
+        // Error responses may exceed the reservation, but `BACKPRESSURE_BYTES` bounds them.
+        if !self.resize_reservation(0)
+            && self.input.len() > UNRESERVED_BYTES + self.reservation.num_permits()
+        {
+            return Err(io::Error::other("no memory is available for the rest of a frame"));
+        }
+        Ok(())
+    }
+
+    fn start_request(&mut self, tag: usize, frame: RequestFrame) -> Result<(), CellError> {
+        let cell = frame.cell.parse()?;
+        if !self.resize_reservation(frame.payload.len()) {
+            return Err(ErrorCode::Overloaded
+                .with_message("this node's memory for payloads is in use; retry later"));
+        }
+        self.requests[tag].payload_bytes = frame.payload.len();
+        self.payload_bytes += frame.payload.len();
+        let payload = Bytes::copy_from_slice(frame.payload);
+        let call =
+            Call { cell, method: frame.method.to_owned(), payload, message_id: frame.message_id };
+        let deadline = Deadline::after(Duration::from_millis(frame.timeout_ms.min(MAX_TIMEOUT_MS)));
+        let (control, credential) = (self.state.control.clone(), self.credential.clone());
+        let (tag, results) = (tag as u64, self.result_sender.clone());
+        let mut submission = Box::pin(async move {
+            match build_request(&control, &credential, call, deadline).await {
+                Ok(request) => control.node().submit_tagged(
+                    request,
+                    deadline.get_remaining_time(),
+                    tag,
+                    &results,
+                ),
+                Err(error) => _ = results.send((tag, Err(error))),
+            }
+        });
+        // Only a catalog miss is pending. It gets a task, so that it does not delay later requests.
+        if submission.as_mut().now_or_never().is_none() {
+            tokio::spawn(submission);
+        }
+        Ok(())
+    }
+
+    fn queue_response(&mut self, now: Instant, tag: u64, mut result: CellResult) {
+        let request = self.requests.remove(tag as usize);
+        self.payload_bytes -= request.payload_bytes;
+        if result.as_ref().is_ok_and(|response| !self.resize_reservation(response.body.len())) {
+            result = Err(ErrorCode::Unavailable.with_message(
+                "the reply was discarded because too many are unsent; retry with the same message ID",
+            ));
+        }
+        let status =
+            result.as_ref().map_or_else(|error| to_status_code(error.code), |_| StatusCode::OK);
+        self.state.metrics.record_response(status, now - request.start_time);
+        self.response_codec.encode_frame(request.client_tag, &result, &mut self.output);
+    }
+
+    /// Makes the reservation cover the current use plus `additional_bytes`, if the budget allows.
+    fn resize_reservation(&mut self, additional_bytes: usize) -> bool {
+        let used_bytes = self.input.len() + self.output.len() + self.payload_bytes;
+        let required_bytes = (used_bytes + additional_bytes).saturating_sub(UNRESERVED_BYTES);
+        let reserved_bytes = self.reservation.num_permits();
+        if required_bytes < reserved_bytes {
+            drop(self.reservation.split(reserved_bytes - required_bytes));
+        } else if (reserved_bytes + 1..=MAX_RESERVED_BYTES).contains(&required_bytes) {
+            let missing_bytes = (required_bytes - reserved_bytes) as u32;
+            if let Ok(permit) = self.state.body_budget.clone().try_acquire_many_owned(missing_bytes)
+            {
+                self.reservation.merge(permit);
+            }
+        }
+        self.reservation.num_permits() == required_bytes
+    }
+}
+
+/// Authorizes `call`. An empty method reads the cell's version.
+async fn build_request(
+    control: &Control,
+    credential: &Credential,
+    call: Call,
+    deadline: Deadline,
+) -> Result<Request, CellError> {
+    if !call.method.is_empty() {
+        return control.build_call(credential, call, deadline).await;
+    }
+    control.authorize(credential, Scope::Read, Some(call.cell.type_name()))?;
+    control.require_type(call.cell.type_name(), deadline).await?;
+    Ok(Request { cell: call.cell, message_id: None, operation: Operation::GetVersion })
+}
+
+/// Writes a part of `output`, or flushes if it is empty. Returns true after a flush. Cancel safe.
+async fn write_or_flush(
+    writer: &mut (impl AsyncWrite + Unpin),
+    output: &mut Vec<u8>,
+) -> io::Result<bool> {
+    if output.is_empty() {
+        return writer.flush().await.map(|()| true);
+    }
+    let written_bytes = writer.write(output).await?;
+    remove_prefix(output, written_bytes);
+    if written_bytes == 0 { Err(io::ErrorKind::WriteZero.into()) } else { Ok(false) }
+}
+
+/// Also releases the capacity that a large frame has left.
+fn remove_prefix(buffer: &mut Vec<u8>, length: usize) {
+    buffer.drain(..length);
+    buffer.shrink_to(UNRESERVED_BYTES.max(4 * buffer.len()));
+}
