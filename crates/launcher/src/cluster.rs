@@ -212,6 +212,7 @@ async fn initialize_swarm(options: &ClusterOptions, urls: &[String]) -> Result<S
     command.args(["init", "--json", "--url", urls.first().context("the cluster has no nodes")?]);
     command.arg("--key-file").arg(options.directory.join(KEY_FILE_NAME));
     command.arg(format!("--nodes={}", urls.len()));
+    command.arg(format!("--timeout={}", STARTUP_TIMEOUT.as_secs() / 2));
     command.arg(format!("--replicas={}", options.replica_count));
     command.arg(format!("--directory-cells={}", options.directory_count));
     Ok(serde_json::from_slice::<InitResponse>(&run_command(&mut command).await?)?.token)

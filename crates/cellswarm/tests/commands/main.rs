@@ -1,0 +1,8 @@
+//! Runs the commands and the Rust client as a user would, against real node processes.
+
+mod bench;
+mod binary_protocol;
+mod cells;
+mod contexts;
+mod dev;
+mod project;
