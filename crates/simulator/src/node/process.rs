@@ -43,6 +43,7 @@ pub(crate) struct Process {
     pub runtime: Runtime<NativeEngine>,
     pub disk: DiskDriver,
     pub clock: Clock,
+    pub is_initialized: bool,
     /// The simulation time of the next batch, unless an input arrives earlier.
     pub wake_time: Timestamp,
     address: SocketAddr,
@@ -78,6 +79,7 @@ impl Process {
                 .expect("the profile is valid"),
             disk,
             clock: Clock::new(now),
+            is_initialized: false,
             wake_time: now,
             random,
             inputs: BTreeMap::new(),
@@ -174,6 +176,7 @@ impl Process {
                     outputs.results.push((request_id, result))
                 }
                 Event::WriteFile { file, content } => self.disk.file_writes.push((file, content)),
+                Event::Initialized(_) => self.is_initialized = true,
                 _ => {}
             }
         }

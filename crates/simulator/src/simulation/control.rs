@@ -152,8 +152,13 @@ impl Simulation {
 
     /// Ends every fault except the destruction of nodes.
     pub fn end_faults(&mut self) {
-        self.heal_network();
-        for node in self.list_nodes() {
+        self.end_faults_among(&self.list_nodes());
+    }
+
+    pub(crate) fn end_faults_among(&mut self, nodes: &[NodeIndex]) {
+        self.set_links(nodes, nodes, LinkState::Open);
+        for &node in nodes {
+            self.skew_clock(node, Duration::ZERO, 100);
             self.set_disk_fault(node, None);
             self.set_disk_stalled(node, false);
             self.set_paused(node, false);

@@ -5,6 +5,8 @@
 //! The schedule stays within what the promises assume. Between two converged states, less than half
 //! of the replica count loses data, and every peer can detect a rolled-back disk.
 
+mod availability;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -111,6 +113,7 @@ impl<'a> FaultSchedule<'a> {
             let fault = self.random.draw_element(&self.faults);
             self.inject_fault(fault, node);
         }
+        self.check_availability();
         self.recoveries.drain(..).for_each(|(_, recovery)| recovery(self.simulation));
         // A restart verifies every record, so no latent corruption carries over to the next phase.
         for node in std::mem::take(&mut self.damaged_nodes) {
@@ -161,7 +164,6 @@ impl<'a> FaultSchedule<'a> {
 
     /// Returns the node to aim the next fault at. Half of the faults closely follow a step of an
     /// activation, a transfer or a reconfiguration, which uniform timing would rarely hit.
-    /// Half of the others hit the host of the busiest cell.
     fn wait_for_next_fault(&mut self, max_gap: Duration) -> NodeIndex {
         let follows_transition = self.random.draw_bool(0.5);
         let fault_time = self.simulation.now
@@ -187,6 +189,11 @@ impl<'a> FaultSchedule<'a> {
                 .extract_if(.., |(time, _)| *time <= now)
                 .for_each(|(_, recovery)| recovery(self.simulation));
         }
+        self.draw_target_node()
+    }
+
+    /// Returns the host of the busiest cell half of the time, and otherwise any node.
+    fn draw_target_node(&mut self) -> NodeIndex {
         let mut candidates = self.simulation.list_nodes();
         let busiest_cell = create_cell_name(0);
         for node in self.simulation.list_nodes() {
