@@ -1,0 +1,35 @@
+"""Client for cellswarm, with safe retries and fenced subscriptions."""
+
+from .client import Client, Reply
+from .errors import (
+    AlreadyAppliedError,
+    AuthorizationError,
+    CellswarmError,
+    HandlerError,
+    NotFoundError,
+    OutcomeUnknownError,
+    OverloadedError,
+    SequenceError,
+    UnavailableError,
+)
+from .message import Message, MessageId
+from .subscription import Event, Gap, Subscription
+
+__all__ = [
+    "AlreadyAppliedError",
+    "AuthorizationError",
+    "CellswarmError",
+    "Client",
+    "Event",
+    "Gap",
+    "HandlerError",
+    "Message",
+    "MessageId",
+    "NotFoundError",
+    "OutcomeUnknownError",
+    "OverloadedError",
+    "Reply",
+    "SequenceError",
+    "Subscription",
+    "UnavailableError",
+]

@@ -1,0 +1,164 @@
+"""Calls cells. Each message keeps one ID through all its attempts, so it takes effect once."""
+
+import json
+import threading
+import time
+import uuid
+from collections import OrderedDict, deque
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+from urllib.parse import quote
+
+from ._dispatcher import Dispatcher, Request, format_cell_path
+from .errors import CellswarmError, OutcomeUnknownError, SequenceError
+from .message import Message, MessageId
+from .subscription import Subscription
+
+_MAX_CACHED_VERSIONS = 100_000
+# These errors come from the cell's record of the message ID, so they hold for every attempt.
+_CONCLUSIVE_CODES = frozenset(
+    [
+        "already_applied",
+        "sequence_reused",
+        "handler_error",
+        "handler_trapped",
+        "state_too_large",
+        "outbox_full",
+    ]
+)
+
+
+@dataclass(frozen=True)
+class Reply:
+    body: bytes
+    version: int
+    host: str
+    is_duplicate: bool
+
+    def parse_json(self) -> Any:
+        """Returns `None` for an empty body."""
+        return json.loads(self.body) if self.body else None
+
+
+class Client:
+    """A connection to a swarm through any of `urls`. Threads may share one client.
+
+    `timeout` is the limit in seconds of one request with its retries. `ca_file` is the swarm's CA
+    certificate, for https URLs.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        token: str,
+        *,
+        timeout: float = 5.0,
+        ca_file: str | None = None,
+        allow_plain_http: bool = False,
+    ) -> None:
+        url_list = urls.split(",") if isinstance(urls, str) else urls
+        self._dispatcher = Dispatcher(url_list, token, ca_file, allow_plain_http)
+        self._timeout = timeout
+        # A sender has one message in flight, so a cell keeps one reply for it.
+        self._idle_senders: deque[tuple[str, int]] = deque()
+        self._versions: OrderedDict[str, int] = OrderedDict()
+        self._lock = threading.Lock()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._dispatcher.close()
+
+    def call(self, cell: str, method: str, payload: Any = None) -> Any:
+        """Sends `payload` as JSON (`None` as no payload) and returns the parsed reply."""
+        body = b"" if payload is None else json.dumps(payload, allow_nan=False).encode()
+        return self.call_with_bytes(cell, method, body).parse_json()
+
+    def call_with_bytes(self, cell: str, method: str, payload: bytes) -> Reply:
+        deadline = self._create_deadline()
+        since = self._versions.get(cell)
+        if since is None:
+            request = Request("GET", format_cell_path(cell, "version"), deadline)
+            since = self._dispatcher.send_request(request).json()["version"]
+        try:
+            return self._send_new_message(cell, method, payload, since, deadline)
+        except SequenceError as error:
+            # `since` was too old, and the message is known not to have taken effect.
+            if error.code != "sequence_expired":
+                raise
+            return self._send_new_message(cell, method, payload, error.details["version"], deadline)
+
+    def send_message(self, message: Message) -> Reply:
+        """Sends a message with the caller's own ID, or resends one whose outcome is unknown."""
+        return self._deliver_message(message, self._create_deadline())
+
+    def subscribe_to_events(self, cell: str, after: str | None = None) -> Subscription:
+        """Follows the events after the token `after`, or from now if it is `None`."""
+        path = format_cell_path(cell, "events")
+        return Subscription(self._dispatcher, path, after, self._timeout)
+
+    def deploy_type(self, type_name: str, module: bytes) -> Any:
+        """Deploys a WebAssembly module or JavaScript or TypeScript source."""
+        return self._request_json("PUT", "/v1/types/" + quote(type_name, safe=""), module)
+
+    def inspect_cell(self, cell: str) -> Any:
+        return self.get_json(format_cell_path(cell))
+
+    def get_json(self, path: str) -> Any:
+        """Reads any route of the HTTP API, such as `/v1/members`."""
+        return self._request_json("GET", path, None)
+
+    def _request_json(self, method: str, path: str, body: bytes | None) -> Any:
+        request = Request(method, path, self._create_deadline(), body=body)
+        return self._dispatcher.send_request(request).json()
+
+    def _create_deadline(self) -> float:
+        return time.monotonic() + self._timeout
+
+    def _send_new_message(
+        self, cell: str, method: str, payload: bytes, since: int, deadline: float
+    ) -> Reply:
+        with self._lock:
+            senders = self._idle_senders
+            sender, sequence = senders.pop() if senders else (uuid.uuid4().hex, 0)
+        message = Message(cell, method, payload, MessageId(sender, sequence, since, retry_window=0))
+        try:
+            reply = self._deliver_message(message, deadline)
+        except CellswarmError as error:
+            # After an unknown outcome the sender stays unused, so that a resend is possible.
+            if not isinstance(error, OutcomeUnknownError):
+                self._idle_senders.append((sender, sequence + 1))
+            raise
+        self._idle_senders.append((sender, sequence + 1))
+        return reply
+
+    def _deliver_message(self, message: Message, deadline: float) -> Reply:
+        path = format_cell_path(message.cell, message.method)
+        request = Request("POST", path, deadline, message.id.to_headers(), message.payload)
+        try:
+            response = self._dispatcher.send_request(request)
+        except CellswarmError as error:
+            if "version" in error.details:
+                self._cache_version(message.cell, error.details["version"])
+            was_repeated = error.details.get("is_only_delivery") is False
+            if (
+                request.has_unknown_outcome or was_repeated
+            ) and error.code not in _CONCLUSIVE_CODES:
+                raise OutcomeUnknownError(error, message) from error
+            raise
+        version = int(response.headers["Cell-Version"])
+        self._cache_version(message.cell, version)
+        is_duplicate = response.headers.get("Cell-Duplicate") == "true"
+        return Reply(response.content, version, response.headers["Cell-Host"], is_duplicate)
+
+    def _cache_version(self, cell: str, version: int) -> None:
+        with self._lock:
+            self._versions[cell] = version
+            self._versions.move_to_end(cell)
+            if len(self._versions) > _MAX_CACHED_VERSIONS:
+                self._versions.popitem(last=False)

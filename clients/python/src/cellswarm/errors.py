@@ -1,0 +1,77 @@
+"""The errors of the API, as exception classes."""
+
+from collections.abc import Mapping
+from typing import Any
+
+from .message import Message
+
+
+class CellswarmError(Exception):
+    """`code` is the API's error code, and `details` is the whole error body."""
+
+    def __init__(self, code: str, text: str, details: Mapping[str, Any] | None = None) -> None:
+        super().__init__(f"{code}: {text}")
+        self.code = code
+        self.text = text
+        self.details = details or {}
+
+
+class AuthorizationError(CellswarmError):
+    """The token is invalid, or its scope does not cover the request."""
+
+
+class NotFoundError(CellswarmError):
+    """The type, method or cell does not exist."""
+
+
+class HandlerError(CellswarmError):
+    """The handler failed or exceeded a limit. The cell's state is unchanged."""
+
+
+class SequenceError(CellswarmError):
+    """The cell refused the message ID."""
+
+
+class AlreadyAppliedError(CellswarmError):
+    """The message took effect once, and its reply is no longer stored."""
+
+
+class OverloadedError(CellswarmError):
+    """Every attempt was refused for lack of capacity."""
+
+
+class UnavailableError(CellswarmError):
+    """No node produced an answer before the timeout."""
+
+
+class OutcomeUnknownError(UnavailableError):
+    """The message may have taken effect. Pass `message` to `Client.send_message` to find out."""
+
+    def __init__(self, cause: CellswarmError, message: Message) -> None:
+        super().__init__(cause.code, cause.text, cause.details)
+        self.message = message
+
+
+_CLASS_BY_CODE: dict[str, type[CellswarmError]] = {
+    "unauthorized": AuthorizationError,
+    "forbidden": AuthorizationError,
+    "unknown_type": NotFoundError,
+    "unknown_method": NotFoundError,
+    "unknown_cell": NotFoundError,
+    "not_found": NotFoundError,
+    "handler_error": HandlerError,
+    "handler_trapped": HandlerError,
+    "state_too_large": HandlerError,
+    "outbox_full": HandlerError,
+    "sequence_reused": SequenceError,
+    "sequence_expired": SequenceError,
+    "too_many_senders": SequenceError,
+    "already_applied": AlreadyAppliedError,
+    "overloaded": OverloadedError,
+    "unavailable": UnavailableError,
+}
+
+
+def create_error(body: Mapping[str, Any]) -> CellswarmError:
+    """Converts the JSON body of an error response."""
+    return _CLASS_BY_CODE.get(body["error"], CellswarmError)(body["error"], body["message"], body)

@@ -1,0 +1,106 @@
+import os
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import islice
+
+import httpx
+import pytest
+
+import cellswarm
+from cellswarm import Client, Gap, Message, MessageId
+
+
+@contextmanager
+def serve_mock(handle_request):
+    methods = {"do_GET": handle_request, "do_POST": handle_request}
+    handler_class = type("Handler", (BaseHTTPRequestHandler,), methods)
+    with ThreadingHTTPServer(("127.0.0.1", 0), handler_class) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+def send_body(handler, body):
+    handler.send_response(200)
+    handler.end_headers()
+    handler.wfile.write(body)
+
+
+def test_threads_share_a_client(client):
+    with ThreadPoolExecutor(8) as pool:
+        totals = pool.map(lambda _: client.call("counter/bed 1?#%é", "add", 1), range(100))
+    assert sorted(totals) == list(range(1, 101))
+
+
+def test_errors_have_types(client, cluster):
+    with pytest.raises(cellswarm.HandlerError, match="tank is empty"):
+        client.call("counter/errors", "fail")
+    with pytest.raises(cellswarm.NotFoundError):
+        client.call("missing/errors", "add", 1)
+    with pytest.raises(cellswarm.AuthorizationError):
+        Client(cluster["nodes"][0]["url"], "wrong").get_json("/v1/members")
+    client.send_message(Message("counter/errors", "add", b"1", MessageId("sensor", 7)))
+    with pytest.raises(cellswarm.SequenceError) as raised:
+        client.send_message(Message("counter/errors", "add", b"2", MessageId("sensor", 7)))
+    assert raised.value.details["highest_sequence"] == 7
+
+
+def test_unsafe_arguments_are_refused(client):
+    with pytest.raises(ValueError, match="clear text"):
+        Client("http://board.invalid:7480", "token")
+    with pytest.raises(ValueError, match="TYPE/NAME"):
+        client.call("counter/..", "add", 1)
+
+
+def test_message_with_lost_replies_takes_effect_once(client, cluster):
+    def drop_replies_to_calls(handler):
+        body = handler.rfile.read(int(handler.headers.get("Content-Length", 0)))
+        url = cluster["nodes"][0]["url"] + handler.path
+        response = httpx.request(handler.command, url, headers=dict(handler.headers), content=body)
+        if handler.command == "GET":
+            send_body(handler, response.content)
+
+    with (
+        serve_mock(drop_replies_to_calls) as url,
+        pytest.raises(cellswarm.OutcomeUnknownError) as raised,
+    ):
+        Client(url, cluster["token"], timeout=3).call("counter/lost", "add", 5)
+    reply = client.send_message(raised.value.message)
+    assert (reply.parse_json(), reply.is_duplicate) == (5, True)
+
+
+def test_calls_and_events_continue_while_the_host_is_paused(client, cluster):
+    host_name = client.call_with_bytes("counter/paused", "add", b"1").host
+    nodes = sorted(cluster["nodes"], key=lambda node: node["name"] != host_name)
+    host_client = Client([node["url"] for node in nodes], cluster["token"])
+    with host_client, host_client.subscribe_to_events("counter/paused") as subscription:
+        os.kill(nodes[0]["pid"], signal.SIGSTOP)
+        try:
+            assert [host_client.call("counter/paused", "add", 1) for _ in range(2)] == [2, 3]
+            assert [event.parse_json() for event in islice(subscription, 2)] == [2, 3]
+        finally:
+            os.kill(nodes[0]["pid"], signal.SIGCONT)
+
+
+def test_subscription_reports_a_gap(client):
+    for _ in range(2):
+        client.call("counter/gap", "publish", {"count": 200, "text": "a\u2028b"})
+    with client.subscribe_to_events("counter/gap", after="0-0-0") as subscription:
+        assert next(subscription) == Gap()
+        assert next(subscription).parse_json() == "a\u2028b"
+
+
+def test_subscription_drops_stale_events_and_reports_unavailability():
+    tokens = ["0-9-0", "0-9-0", "0-8-5", "0-10-0", "1-1-0", "0-11-0"]
+    bodies = ["".join(f"id: {token}\nevent: raw;base64\ndata: /w==\n\n" for token in tokens)]
+    with serve_mock(lambda handler: bodies and send_body(handler, bodies.pop().encode())) as url:
+        subscription = Client(url, "token", timeout=1).subscribe_to_events("a/b", after="0-1-0")
+        events = list(islice(subscription, 3))
+        with pytest.raises(cellswarm.UnavailableError):
+            next(subscription)
+    assert events == [
+        cellswarm.Event(token, "raw", b"\xff") for token in ["0-9-0", "0-10-0", "1-1-0"]
+    ]

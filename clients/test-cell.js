@@ -1,0 +1,15 @@
+// The cell type that the tests of both client libraries deploy.
+export default {
+  add(cell, amount) {
+    const total = (cell.state.get("total") ?? 0) + amount;
+    cell.state.put("total", total);
+    cell.emit("total", total);
+    return total;
+  },
+  publish(cell, { count, text }) {
+    for (let index = 0; index < count; index++) cell.emit("message", text);
+  },
+  fail() {
+    throw new Error("tank is empty");
+  },
+};

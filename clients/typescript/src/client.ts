@@ -1,0 +1,174 @@
+// Calls cells. Each message keeps one ID through all its attempts, so it takes effect once.
+
+import { type ApiRequest, Dispatcher, formatCellPath } from "./dispatcher.js";
+import {
+  AlreadyAppliedError,
+  CellswarmError,
+  HandlerError,
+  OutcomeUnknownError,
+  SequenceError,
+} from "./errors.js";
+import { formatIdHeaders, type Message, type Payload } from "./message.js";
+import { Subscription } from "./subscription.js";
+
+const DEFAULT_TIMEOUT_MS = 5000;
+const MAX_CACHED_VERSIONS = 100_000;
+
+export interface ClientOptions {
+  /** The limit of one request with its retries. The default is 5000. */
+  timeoutMs?: number;
+  /** Allows http URLs of other hosts than loopback, which send the token in clear text. */
+  allowPlainHttp?: boolean;
+}
+
+export interface Reply {
+  body: Uint8Array;
+  version: number;
+  host: string;
+  isDuplicate: boolean;
+}
+
+async function readReply(response: Response): Promise<Reply> {
+  return {
+    body: new Uint8Array(await response.arrayBuffer()),
+    version: Number(response.headers.get("Cell-Version")),
+    host: response.headers.get("Cell-Host") ?? "",
+    isDuplicate: response.headers.get("Cell-Duplicate") === "true",
+  };
+}
+
+/** True if `error` comes from the cell's record of the message ID, and so holds for every attempt. */
+function isConclusive(error: CellswarmError): boolean {
+  return (
+    error.code === "sequence_reused" ||
+    [AlreadyAppliedError, HandlerError].some((type) => error instanceof type)
+  );
+}
+
+/** A connection to a swarm through any of its nodes. Calls may run concurrently. */
+export class Client {
+  readonly #dispatcher: Dispatcher;
+  readonly #timeoutMs: number;
+  /** A sender has one message in flight, so a cell keeps one reply for it. */
+  readonly #idleSenders: { sender: string; sequence: number }[] = [];
+  readonly #versions = new Map<string, number>();
+
+  constructor(urls: string | string[], token: string, options: ClientOptions = {}) {
+    const urlList = typeof urls === "string" ? urls.split(",") : urls;
+    this.#dispatcher = new Dispatcher(urlList, token, options.allowPlainHttp ?? false);
+    this.#timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
+  }
+
+  /** Sends `payload` as JSON and returns the parsed reply, or null for an empty one. */
+  async call<T = unknown>(cell: string, method: string, payload?: unknown): Promise<T> {
+    const { body } = await this.callWithBytes(
+      cell,
+      method,
+      payload === undefined ? "" : JSON.stringify(payload),
+    );
+    return JSON.parse(new TextDecoder().decode(body) || "null") as T;
+  }
+
+  async callWithBytes(cell: string, method: string, payload: Payload): Promise<Reply> {
+    const deadline = this.#createDeadline();
+    const since =
+      this.#versions.get(cell) ??
+      (await this.getJson<{ version: number }>(formatCellPath(cell, "version"))).version;
+    try {
+      return await this.#sendNewMessage({ cell, method, payload }, since, deadline);
+    } catch (error) {
+      if (!(error instanceof SequenceError) || error.code !== "sequence_expired") throw error;
+      // `since` was too old, and the message is known not to have taken effect.
+      return this.#sendNewMessage({ cell, method, payload }, error.details.version ?? 0, deadline);
+    }
+  }
+
+  /** Sends a message with the caller's own ID, or resends one whose outcome is unknown. */
+  sendMessage(message: Message): Promise<Reply> {
+    return this.#deliverMessage(message, this.#createDeadline());
+  }
+
+  /** Follows the events after the token `after`, or from now if it is omitted. */
+  async subscribeToEvents(cell: string, after?: string): Promise<Subscription> {
+    return Subscription.open(
+      this.#dispatcher,
+      formatCellPath(cell, "events"),
+      after,
+      this.#timeoutMs,
+    );
+  }
+
+  /** Deploys a WebAssembly module or JavaScript or TypeScript source. */
+  deployType<T = unknown>(typeName: string, module: Payload): Promise<T> {
+    return this.#requestJson("PUT", `/v1/types/${encodeURIComponent(typeName)}`, module);
+  }
+
+  async inspectCell<T = unknown>(cell: string): Promise<T> {
+    return this.getJson(formatCellPath(cell));
+  }
+
+  /** Reads any route of the HTTP API, such as `/v1/members`. */
+  async getJson<T = unknown>(path: string): Promise<T> {
+    if (!path.startsWith("/")) throw new TypeError(`path "${path}" must start with "/"`);
+    return this.#requestJson("GET", path);
+  }
+
+  #requestJson<T>(method: string, path: string, body?: Payload): Promise<T> {
+    const request = { method, path, body, deadline: this.#createDeadline() };
+    return this.#dispatcher.sendRequest(request, (response) => response.json() as Promise<T>);
+  }
+
+  #createDeadline(): number {
+    return performance.now() + this.#timeoutMs;
+  }
+
+  async #sendNewMessage(
+    content: Omit<Message, "id">,
+    since: number,
+    deadline: number,
+  ): Promise<Reply> {
+    const { sender, sequence } = this.#idleSenders.pop() ?? {
+      sender: crypto.randomUUID(),
+      sequence: 0,
+    };
+    let isSettled = true;
+    try {
+      return await this.#deliverMessage(
+        { ...content, id: { sender, sequence, since, retryWindow: 0 } },
+        deadline,
+      );
+    } catch (error) {
+      isSettled = !(error instanceof OutcomeUnknownError);
+      throw error;
+    } finally {
+      // After an unknown outcome the sender stays unused, so that a resend is possible.
+      if (isSettled) this.#idleSenders.push({ sender, sequence: sequence + 1 });
+    }
+  }
+
+  async #deliverMessage(message: Message, deadline: number): Promise<Reply> {
+    const { cell, method, payload, id } = message;
+    const request: ApiRequest = {
+      method: "POST",
+      path: formatCellPath(cell, method),
+      deadline,
+      headers: formatIdHeaders(id),
+      body: payload,
+    };
+    try {
+      const reply = await this.#dispatcher.sendRequest(request, readReply);
+      this.#cacheVersion(cell, reply.version);
+      return reply;
+    } catch (error) {
+      if (!(error instanceof CellswarmError)) throw error;
+      if (error.details.version !== undefined) this.#cacheVersion(cell, error.details.version);
+      const wasRepeated = request.hasUnknownOutcome || error.details.is_only_delivery === false;
+      throw wasRepeated && !isConclusive(error) ? new OutcomeUnknownError(error, message) : error;
+    }
+  }
+
+  #cacheVersion(cell: string, version: number): void {
+    if (this.#versions.size >= MAX_CACHED_VERSIONS) this.#versions.clear();
+    this.#versions.set(cell, version);
+  }
+}

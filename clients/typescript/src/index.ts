@@ -1,0 +1,15 @@
+export { Client, type ClientOptions, type Reply } from "./client.js";
+export {
+  AlreadyAppliedError,
+  AuthorizationError,
+  CellswarmError,
+  type ErrorBody,
+  HandlerError,
+  NotFoundError,
+  OutcomeUnknownError,
+  OverloadedError,
+  SequenceError,
+  UnavailableError,
+} from "./errors.js";
+export type { Message, MessageId, Payload } from "./message.js";
+export type { CellEvent, Gap, Subscription } from "./subscription.js";

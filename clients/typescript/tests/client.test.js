@@ -1,0 +1,134 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import { buffer } from "node:stream/consumers";
+import { after, before, test } from "node:test";
+
+import * as cellswarm from "cellswarm-client";
+
+import { startCluster } from "./cluster.js";
+
+const { Client } = cellswarm;
+let cluster, client;
+
+before(async () => {
+  cluster = await startCluster(5);
+  const urls = cluster.nodes.map((node) => node.url);
+  const source = await readFile(new URL("../../test-cell.js", import.meta.url));
+  await new Client(urls, cluster.token, { timeoutMs: 60_000 }).deployType("counter", source);
+  client = new Client(urls, cluster.token);
+});
+after(() => cluster?.stop());
+
+async function serveMock(context, handleRequest) {
+  const server = createServer(handleRequest).listen(0, "127.0.0.1");
+  context.after(() => server.close());
+  await once(server, "listening");
+  return `http://127.0.0.1:${server.address().port}`;
+}
+
+async function takeNotifications(subscription, count) {
+  const notifications = [];
+  for await (const notification of subscription) {
+    if (notifications.push(notification) === count) break;
+  }
+  return notifications;
+}
+
+test("concurrent calls each take effect once", async () => {
+  const expected = Array.from({ length: 40 }, (_, index) => index + 1);
+  const totals = await Promise.all(expected.map(() => client.call("counter/bed 1?#%é", "add", 1)));
+  assert.deepEqual(
+    totals.toSorted((left, right) => left - right),
+    expected,
+  );
+});
+
+test("errors have types", async () => {
+  await assert.rejects(client.call("counter/errors", "fail"), {
+    name: "HandlerError",
+    message: /tank is empty/,
+  });
+  await assert.rejects(client.call("missing/errors", "add", 1), cellswarm.NotFoundError);
+  await assert.rejects(
+    new Client(cluster.nodes[0].url, "wrong").getJson("/v1/members"),
+    cellswarm.AuthorizationError,
+  );
+  const message = { cell: "counter/errors", method: "add", id: { sender: "sensor", sequence: 7n } };
+  await client.sendMessage({ ...message, payload: "1" });
+  await assert.rejects(client.sendMessage({ ...message, payload: "2" }), cellswarm.SequenceError);
+});
+
+test("unsafe arguments are refused", async () => {
+  assert.throws(() => new Client("http://board.invalid:7480", "token"), /clear text/);
+  await assert.rejects(client.call("counter/..", "add", 1), /TYPE\/NAME/);
+});
+
+test("a message with lost replies takes effect once", async (context) => {
+  const url = await serveMock(context, async (request, response) => {
+    const { method, headers } = request;
+    const body = method === "POST" ? await buffer(request) : undefined;
+    const text = await (
+      await fetch(cluster.nodes[0].url + request.url, { method, headers, body })
+    ).text();
+    if (method === "GET") response.end(text);
+    else response.destroy();
+  });
+  const lossyClient = new Client(url, cluster.token, { timeoutMs: 3000 });
+  const error = await lossyClient.call("counter/lost", "add", 5).catch((error) => error);
+  assert.ok(error instanceof cellswarm.OutcomeUnknownError);
+  const reply = await client.sendMessage(error.pendingMessage);
+  assert.deepEqual([new TextDecoder().decode(reply.body), reply.isDuplicate], ["5", true]);
+});
+
+test("calls and events continue while the host is paused", async (context) => {
+  const { host } = await client.callWithBytes("counter/paused", "add", "1");
+  const nodes = cluster.nodes.toSorted(
+    (left, right) => (right.name === host) - (left.name === host),
+  );
+  const hostClient = new Client(
+    nodes.map((node) => node.url),
+    cluster.token,
+  );
+  const subscription = await hostClient.subscribeToEvents("counter/paused");
+  process.kill(nodes[0].pid, "SIGSTOP");
+  context.after(() => process.kill(nodes[0].pid, "SIGCONT"));
+  assert.equal(await hostClient.call("counter/paused", "add", 1), 2);
+  assert.equal(await hostClient.call("counter/paused", "add", 1), 3);
+  const events = await takeNotifications(subscription, 2);
+  assert.deepEqual(
+    events.map((event) => event.parseJson()),
+    [2, 3],
+  );
+});
+
+test("a subscription reports a gap", async () => {
+  for (const count of [200, 200])
+    await client.call("counter/gap", "publish", { count, text: "a\u2028b" });
+  const [gap, event] = await takeNotifications(
+    await client.subscribeToEvents("counter/gap", "0-0-0"),
+    2,
+  );
+  assert.deepEqual([gap.kind, event.parseJson()], ["gap", "a\u2028b"]);
+});
+
+test("a subscription drops stale events and reports unavailability", async (context) => {
+  const tokens = ["0-9-0", "0-9-0", "0-8-5", "0-10-0", "1-1-0", "0-11-0"];
+  const bodies = [
+    tokens.map((token) => `id: ${token}\nevent: raw;base64\ndata: /w==\n\n`).join(""),
+  ];
+  const url = await serveMock(context, (_, response) =>
+    bodies.length ? response.end(bodies.pop()) : response.destroy(),
+  );
+  const subscription = await new Client(url, "token", { timeoutMs: 1000 }).subscribeToEvents(
+    "a/b",
+    "0-1-0",
+  );
+  const events = await takeNotifications(subscription, 3);
+  assert.deepEqual(
+    events.map(({ token, name, payload }) => [token, name, ...payload]),
+    ["0-9-0", "0-10-0", "1-1-0"].map((token) => [token, "raw", 255]),
+  );
+  await assert.rejects(takeNotifications(subscription, 1), cellswarm.UnavailableError);
+});

@@ -1,0 +1,10 @@
+import javascript from "@eslint/js";
+import globals from "globals";
+import typescript from "typescript-eslint";
+
+export default [
+  { ignores: ["**/target/", "**/dist/", ".cellswarm/"] },
+  javascript.configs.recommended,
+  ...typescript.configs.recommended,
+  { files: ["**/tests/**"], languageOptions: { globals: globals.node } },
+];
