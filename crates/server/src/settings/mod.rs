@@ -95,6 +95,7 @@ pub struct NodeSettings {
     // tokens; turn it on only for a trusted network or behind a TLS proxy (journal/tls.md).
     /// Accept tokens over plain HTTP from other machines, and not only over HTTPS
     #[arg(long, env = "CELLSWARM_ALLOW_PLAIN_HTTP", value_parser = BoolishValueParser::new())]
+    #[arg(num_args = 0..=1, require_equals = true, value_name = "BOOL")]
     pub allow_plain_http: bool,
     /// Further host names or IP addresses for this node's certificate, separated by commas
     #[arg(long, env = "CELLSWARM_TLS_NAME", value_name = "NAME", value_delimiter = ',')]
