@@ -99,8 +99,7 @@ impl Network {
         for index in layout.list_boards(layout.machine_index) {
             let port = format!("board{index}");
             let board = attach_host(&router, &port, get_board_address(index))?;
-            limit_rate(&router, &port)?;
-            limit_rate(&board, "eth0")?;
+            limit_link(&router, &board, index, LINK_BITS_PER_SECOND)?;
             boards.insert(index, board);
         }
         let tunnel =
@@ -112,6 +111,13 @@ impl Network {
     /// stopping boards that the other machines' clients may still use.
     pub fn wait_for_other_machines(&self) {
         self.tunnel.iter().for_each(Tunnel::wait_for_peers);
+    }
+
+    /// Changes the rate of every board's link, which is initially [`LINK_BITS_PER_SECOND`].
+    pub fn set_link_rate(&self, bits_per_second: u64) -> Result<()> {
+        let mut boards = self.boards.iter();
+        boards
+            .try_for_each(|(&index, board)| limit_link(&self.router, board, index, bits_per_second))
     }
 
     /// Atomically replaces all network faults. An offline board sends and receives nothing, so
@@ -182,10 +188,20 @@ fn attach_host(router: &Namespace, port: &str, address: Ipv4Addr) -> Result<Name
     Ok(host)
 }
 
+fn limit_link(
+    router: &Namespace,
+    board: &Namespace,
+    board_index: usize,
+    bits_per_second: u64,
+) -> Result<()> {
+    limit_rate(router, &format!("board{board_index}"), bits_per_second)?;
+    limit_rate(board, "eth0", bits_per_second)
+}
+
 /// Limits what `device` sends, with a burst of three frames and a queue of 100 ms.
-fn limit_rate(namespace: &Namespace, device: &str) -> Result<()> {
+fn limit_rate(namespace: &Namespace, device: &str, bits_per_second: u64) -> Result<()> {
     let command = format!(
-        "qdisc add dev {device} root tbf rate {LINK_BITS_PER_SECOND}bit burst 4700 latency 100ms \
+        "qdisc replace dev {device} root tbf rate {bits_per_second}bit burst 4700 latency 100ms \
          overhead {FRAME_OVERHEAD_BYTES} mpu 84\n"
     );
     namespace.run_batch("tc", &command)

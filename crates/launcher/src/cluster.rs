@@ -136,7 +136,7 @@ impl LocalCluster {
     }
 
     pub fn build_client_config(&self) -> ClientConfig {
-        ClientConfig::new(self.list_urls(), self.token())
+        create_client_config(&self.list_urls(), self.token())
     }
 
     fn remove_cluster_file(&self) {
@@ -152,6 +152,13 @@ impl Drop for LocalCluster {
             let _ = node.send_signal(Signal::KILL);
         }
     }
+}
+
+/// Allows plain HTTP, which stays on this machine also if a node is in another network namespace.
+fn create_client_config(urls: &[String], token: &str) -> ClientConfig {
+    let mut config = ClientConfig::new(urls, token);
+    config.tls.allow_plain_http = true;
+    config
 }
 
 fn lock_directory(directory: &Path) -> Result<File> {
@@ -180,7 +187,7 @@ async fn prepare_swarm(
             timeout: STARTUP_TIMEOUT,
             protocol: Protocol::Http,
             use_direct_routing: false,
-            ..ClientConfig::new([url], &token)
+            ..create_client_config(std::slice::from_ref(url), &token)
         })
     };
     for url in urls {

@@ -1,6 +1,6 @@
 //! The settings of a local cluster and of its nodes.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
 use cellswarm_api::{DEFAULT_DIRECTORY_COUNT, DEFAULT_REPLICA_COUNT};
@@ -48,6 +48,10 @@ pub struct NodeOptions {
     pub data_directory: PathBuf,
     /// If `None`, the cluster sets it to the listen addresses of other nodes.
     pub join_addresses: Option<Vec<SocketAddr>>,
+    /// The address on which the node listens.
+    pub ip_address: IpAddr,
+    /// A program and its arguments, such as `taskset`, that executes the node's command.
+    pub command_prefix: Vec<String>,
     /// Additional flags of `cellswarm node`.
     pub extra_arguments: Vec<String>,
     pub environment: Vec<(String, String)>,
@@ -64,6 +68,8 @@ impl NodeOptions {
             power: format!("strip-{domain_number}"),
             rack: format!("rack-{domain_number}"),
             join_addresses: None,
+            ip_address: Ipv4Addr::LOCALHOST.into(),
+            command_prefix: Vec::new(),
             extra_arguments: Vec::new(),
             environment: Vec::new(),
         }

@@ -34,16 +34,20 @@ impl NodeProcess {
     }
 
     pub fn url(&self) -> String {
-        format!("http://{}", self.ports.http_address())
+        format!("http://{}", self.http_address())
+    }
+
+    pub fn http_address(&self) -> SocketAddr {
+        (self.options.ip_address, self.ports.http_address().port()).into()
     }
 
     /// The UDP address for traffic between nodes.
     pub fn listen_address(&self) -> SocketAddr {
-        self.ports.listen_address()
+        (self.options.ip_address, self.ports.listen_address().port()).into()
     }
 
     pub fn mqtt_address(&self) -> SocketAddr {
-        self.ports.mqtt_address()
+        (self.options.ip_address, self.ports.mqtt_address().port()).into()
     }
 
     pub fn data_directory(&self) -> PathBuf {
@@ -65,8 +69,9 @@ impl NodeProcess {
     pub fn start_process(&mut self) -> Result<()> {
         self.kill_process();
         let log_file = File::options().create(true).append(true).open(self.log_path())?;
-        let mut command = Command::new(&self.binary);
-        command.args(&self.build_command()[1..]).envs(self.options.environment.iter().cloned());
+        let arguments = self.build_command();
+        let mut command = Command::new(&arguments[0]);
+        command.args(&arguments[1..]).envs(self.options.environment.iter().cloned());
         command.stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file);
         // Ctrl-C then reaches only the launcher.
         command.process_group(0);
@@ -123,14 +128,15 @@ impl NodeProcess {
             ("--data-dir", self.data_directory().display().to_string()),
             ("--key-file", self.cluster_directory.join(KEY_FILE_NAME).display().to_string()),
             ("--listen", self.listen_address().to_string()),
-            ("--http", self.ports.http_address().to_string()),
+            ("--http", self.http_address().to_string()),
             ("--mqtt", self.mqtt_address().to_string()),
             ("--join", join_addresses.map(SocketAddr::to_string).collect::<Vec<_>>().join(",")),
             ("--power", self.options.power.clone()),
             ("--rack", self.options.rack.clone()),
         ];
         let flags = flags.into_iter().filter(|(_, value)| !value.is_empty());
-        let mut command = vec![self.binary.display().to_string(), "node".to_owned()];
+        let mut command = self.options.command_prefix.clone();
+        command.extend([self.binary.display().to_string(), "node".to_owned()]);
         command.extend(flags.flat_map(|(flag, value)| [flag.to_owned(), value]));
         command.extend_from_slice(&self.options.extra_arguments);
         command
