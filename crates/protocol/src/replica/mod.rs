@@ -230,7 +230,8 @@ impl Replica {
         poll_time
     }
 
-    /// Passes a follower's requests to the host if one is known, and otherwise campaigns.
+    /// Passes a follower's requests to the host if one is known, and otherwise campaigns. A draining
+    /// node campaigns too, because the members that seem willing to host may be unable to.
     fn find_host(&mut self, context: &mut Context) {
         if let Some(next_hop) = self.election.get_next_hop(context) {
             context.probe_peer(next_hop);
@@ -242,16 +243,9 @@ impl Replica {
                 }
             }
         }
-        if self.should_leave_hosting_to_others(context) {
-            self.answer_queue(context, &ReplyStatus::Refused);
-        } else if !self.queue.is_empty() {
+        if !self.queue.is_empty() {
             self.start_campaign(context, CampaignReason::Request);
         }
-    }
-
-    fn should_leave_hosting_to_others(&self, context: &Context) -> bool {
-        context.is_draining()
-            && self.record.config().members.iter().any(|&member| context.is_willing_to_host(member))
     }
 
     fn is_frozen(&self) -> bool {

@@ -68,3 +68,12 @@ fn draining_host_hands_over_and_later_gets_the_cell_back() {
     }
     assert_eq!(cluster.call(0, "get", "").as_deref(), Ok("abbb"));
 }
+
+#[test]
+fn draining_majority_takes_over_from_members_that_cannot_host() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    (2..5).for_each(|index| cluster.set_status(index, PeerStatus::Draining));
+    cluster.nodes[0].is_running = false;
+    cluster.nodes[1].environment.has_disk_failure = true;
+    assert_eq!(cluster.call(7, "append", "b").as_deref(), Ok("ab"));
+}
