@@ -106,7 +106,22 @@ impl Default for NetworkParameters {
 }
 
 impl Parameters {
+    /// A few runs are large in one dimension, to reach the protocol's size and pacing limits.
     pub(crate) fn draw_parameters(random: &mut Random) -> Self {
+        let mut parameters = Self::draw_small_parameters(random);
+        match random.draw_index(80) {
+            0 => {
+                parameters.engine.padding_bytes = 140_000;
+                parameters.load.mean_message_interval = Duration::from_millis(100);
+            }
+            1 => parameters.load.cell_count = 60,
+            2 => (parameters.replica_count, parameters.node_count) = (7, 9),
+            _ => {}
+        }
+        parameters
+    }
+
+    fn draw_small_parameters(random: &mut Random) -> Self {
         let replica_count = random.draw_element(&[3, 3, 5]);
         Self {
             seed: random.draw_seed(),
