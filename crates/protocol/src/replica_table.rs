@@ -169,7 +169,8 @@ impl ReplicaTable {
         message: RegisterMessage,
     ) {
         if !context.environment.is_disk_healthy() {
-            return;
+            // The poll makes a host resign. It may have just lost its own vote, which nothing resends.
+            return self.update(context, cell, |_, _| {});
         }
         if self.entries.contains_key(&cell) {
             return self.update(context, cell, |replica, context| {

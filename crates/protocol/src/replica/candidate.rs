@@ -249,6 +249,12 @@ impl Replica {
         }
         self.step_down();
         self.maintenance.record_live_host(context.now);
+        // After a failed campaign this replica cannot vote for `host`, and an idle host would never
+        // find that out. The host ignores a promise that is not above its ballot.
+        let promised = self.record.header().promised;
+        if promised.proposer != host {
+            self.record.send(context, host, RegisterMessage::Rejected { promised });
+        }
         context.probe_peer(host);
         let next_hop = if context.is_suspected(host) && decliner != context.local_replica() {
             decliner

@@ -1,3 +1,4 @@
+use cellswarm_protocol::{Message, RegisterMessage};
 use cellswarm_types::PeerStatus;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -76,4 +77,19 @@ fn draining_majority_takes_over_from_members_that_cannot_host() {
     cluster.nodes[0].is_running = false;
     cluster.nodes[1].environment.has_disk_failure = true;
     assert_eq!(cluster.call(7, "append", "b").as_deref(), Ok("ab"));
+}
+
+#[test]
+fn idle_host_regains_the_vote_of_a_failed_candidate() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.set_filter(|from, to, message| match message {
+        Message::Register { body: RegisterMessage::Prepare { .. }, .. } => Action::Drop,
+        _ if from == 0 || to == 0 => Action::Drop,
+        _ => Action::Deliver,
+    });
+    cluster.call(1, "get", "").unwrap_err();
+    (1..5).for_each(|index| cluster.restart_node(index));
+    cluster.isolate_nodes(&[]);
+    cluster.run_for(10_000);
+    assert_eq!(cluster.get_record(1), cluster.get_record(0));
 }
