@@ -8,11 +8,13 @@ mod error;
 pub mod frame;
 pub mod headers;
 pub mod paths;
+mod routes;
 mod swarm;
 mod tokens;
 
 pub use cells::*;
 pub use deployments::*;
 pub use error::*;
+pub use routes::*;
 pub use swarm::*;
 pub use tokens::*;

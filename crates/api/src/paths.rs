@@ -36,6 +36,10 @@ pub const INIT: &str = "/v1/init";
 pub const TOKENS: &str = "/v1/tokens";
 /// `DELETE` revokes the token and returns [`crate::RevokedToken`].
 pub const TOKEN: &str = "/v1/tokens/{id}";
+/// `GET` returns [`crate::RouteList`].
+pub const ROUTES: &str = "/v1/routes";
+/// `PUT` with [`crate::Route`] returns the same. `DELETE` returns the removed route.
+pub const ROUTE: &str = "/v1/routes/{name}";
 /// `PUT` with [`crate::KeyRotationRequest`] returns [`crate::KeyRotationStatus`].
 pub const KEY: &str = "/v1/key";
 /// `GET` with `Upgrade:` [`crate::frame::UPGRADE_PROTOCOL`] switches to the binary protocol.

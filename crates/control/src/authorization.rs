@@ -40,6 +40,11 @@ pub struct Credential {
 }
 
 impl Credential {
+    /// Identifies the token without revealing it.
+    pub fn catalog_key(&self) -> &str {
+        &self.catalog_key
+    }
+
     pub fn covers_type(&self, type_name: &str) -> bool {
         self.grant.types.is_empty() || self.grant.types.iter().any(|name| name == type_name)
     }

@@ -8,11 +8,13 @@ mod catalog;
 mod deadline;
 mod deployments;
 mod digest;
+mod events;
 mod init;
 mod key_file;
 mod key_ring;
 mod listing;
 mod members;
+mod message_id;
 mod modules;
 mod peer_service;
 mod rate_limit;
@@ -26,6 +28,7 @@ pub use authorization::{Call, Credential};
 pub use catalog::{Catalog, CatalogEntries, Committed};
 pub use deadline::Deadline;
 pub use key_file::{AuthoritySeed, KeyFile, derive_authority_seed, derive_init_token};
+pub use message_id::build_message_id;
 pub use peer_service::{PeerService, ServiceId};
 
 pub struct Control {

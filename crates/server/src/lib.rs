@@ -8,6 +8,7 @@ mod lifecycle;
 mod listener;
 mod logging;
 mod metrics;
+mod mqtt;
 mod pipeline;
 mod routes;
 mod settings;

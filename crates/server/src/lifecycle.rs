@@ -12,6 +12,7 @@ use tokio::time::timeout;
 use crate::NodeSettings;
 use crate::http::serve_http;
 use crate::logging::start_logging;
+use crate::mqtt::{bind_mqtt_listener, serve_mqtt};
 use crate::routes::create_router;
 use crate::state::ServerState;
 
@@ -29,10 +30,12 @@ pub async fn run_node(settings: NodeSettings, stop_signal: impl Future) -> Resul
         format!("cannot listen on --http {}; choose another address", settings.http)
     })?;
     config.http_address = Some(http_listener.local_addr()?);
+    let mqtt_listener = bind_mqtt_listener(&settings).await?;
+    config.mqtt_address = mqtt_listener.as_ref().map(TcpListener::local_addr).transpose()?;
     let (node, mut node_task) = start_node(config).await?;
     let state = Arc::new(ServerState::new(Control::start(node, key_file).await, &settings));
     tokio::spawn(state.clone().invalidate_host_names());
-    tokio::spawn(serve_clients(state.clone(), settings, http_listener));
+    tokio::spawn(serve_clients(state.clone(), settings, http_listener, mqtt_listener));
 
     tokio::select! {
         result = &mut node_task => return Ok(result??),
@@ -51,9 +54,13 @@ async fn serve_clients(
     state: Arc<ServerState>,
     settings: NodeSettings,
     http_listener: TcpListener,
+    mqtt_listener: Option<TcpListener>,
 ) {
     _ = state.control.refresh_catalog(Deadline::after(STARTUP_REFRESH_TIMEOUT)).await;
     tracing::info!(address = %http_listener.local_addr().unwrap_or(settings.http), "serving HTTP");
+    if let Some(listener) = mqtt_listener {
+        tokio::spawn(serve_mqtt(listener, state.clone(), settings.allow_plain_mqtt));
+    }
     serve_http(http_listener, create_router(state.clone()), state, settings.allow_plain_http).await;
 }
 

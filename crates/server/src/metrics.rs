@@ -39,6 +39,7 @@ impl HttpMetrics {
 pub fn encode_metrics(state: &ServerState, statistics: &NodeStatistics) -> String {
     let mut registry = Registry::with_prefix("cellswarm");
     register_server_metrics(&mut registry, state);
+    state.mqtt.metrics.register_metrics(&mut registry);
     register_cell_metrics(&mut registry, statistics);
     register_network_metrics(&mut registry, statistics);
     register_disk_metrics(&mut registry, statistics);

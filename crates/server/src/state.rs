@@ -6,6 +6,7 @@ use std::sync::Arc;
 use axum::http::HeaderValue;
 use cellswarm_control::Control;
 use cellswarm_membership::Profile;
+use cellswarm_mqtt::MqttServer;
 use cellswarm_types::ReplicaId;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -21,6 +22,7 @@ use crate::tls::TlsServer;
 pub struct ServerState {
     pub control: Arc<Control>,
     pub metrics: HttpMetrics,
+    pub mqtt: Arc<MqttServer>,
     pub tls: TlsServer,
     pub connection_limit: ConnectionLimit,
     pub connection_tasks: TaskTracker,
@@ -33,14 +35,17 @@ pub struct ServerState {
 
 impl ServerState {
     pub fn new(control: Arc<Control>, settings: &NodeSettings) -> Self {
+        let body_budget = Arc::new(Semaphore::new(MAX_BUFFERED_BODY_BYTES));
+        let shutdown = CancellationToken::new();
         Self {
+            mqtt: Arc::new(MqttServer::new(control.clone(), body_budget.clone(), shutdown.clone())),
             control,
             metrics: HttpMetrics::default(),
             tls: TlsServer::new(settings.tls_name.clone()),
             connection_limit: ConnectionLimit::new(settings.max_connections),
             connection_tasks: TaskTracker::new(),
-            body_budget: Arc::new(Semaphore::new(MAX_BUFFERED_BODY_BYTES)),
-            shutdown: CancellationToken::new(),
+            body_budget,
+            shutdown,
             host_names: Mutex::default(),
         }
     }

@@ -15,6 +15,7 @@ mod keygen;
 mod members;
 mod new;
 mod node;
+mod route;
 mod status;
 mod tail;
 mod token;
@@ -51,6 +52,8 @@ pub enum Command {
     Members(members::Arguments),
     /// Create, list or revoke API tokens
     Token(token::Arguments),
+    /// Add, list or remove routes between MQTT topics and cells
+    Route(route::Arguments),
     /// Rotate the swarm key, or export its CA certificate
     Key(key::Arguments),
     /// Store the URLs and token of each swarm under a name
@@ -80,6 +83,7 @@ impl Command {
             Self::Status(arguments) => status::run(arguments).await,
             Self::Members(arguments) => members::run(arguments).await,
             Self::Token(arguments) => token::run(arguments).await,
+            Self::Route(arguments) => route::run(arguments).await,
             Self::Key(arguments) => key::run(arguments).await,
             Self::Context(arguments) => context::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),

@@ -11,15 +11,13 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, Uri};
 use cellswarm_api::Scope;
 use cellswarm_api::headers::{self, DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS};
-use cellswarm_control::{Control, Credential, Deadline};
-use cellswarm_types::{CellName, ErrorCode, MessageId, SenderId};
+use cellswarm_control::{Control, Credential, Deadline, build_message_id};
+use cellswarm_types::{CellName, ErrorCode, MessageId};
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 
 use super::{ApiError, ApiResult};
 use crate::state::ServerState;
-
-const MAX_SENDER_BYTES: usize = 256;
 
 /// An authenticated request. Its handler must still authorize it.
 pub struct Caller {
@@ -149,21 +147,10 @@ pub fn parse_deadline(headers: &HeaderMap) -> ApiResult<Deadline> {
 }
 
 pub fn parse_message_id(headers: &HeaderMap) -> ApiResult<Option<MessageId>> {
-    let since = parse_header(headers, headers::SINCE)?;
-    let retry_window = parse_header(headers, headers::RETRY_WINDOW)?;
-    match (get_header_text(headers, headers::SENDER)?, parse_header(headers, headers::SEQUENCE)?) {
-        (Some(sender), Some(sequence)) if (1..=MAX_SENDER_BYTES).contains(&sender.len()) => {
-            Ok(Some(MessageId {
-                sender: SenderId::from_name(sender),
-                sequence,
-                since,
-                retry_window,
-            }))
-        }
-        (None, None) if since.or(retry_window).is_none() => Ok(None),
-        _ => Err(ApiError::new_invalid(format!(
-            "a message ID needs both Cell-Sender, of 1 to {MAX_SENDER_BYTES} bytes, and \
-             Cell-Sequence; Cell-Since and Cell-Retry-Window are valid only with them"
-        ))),
-    }
+    Ok(build_message_id(
+        get_header_text(headers, headers::SENDER)?,
+        parse_header(headers, headers::SEQUENCE)?,
+        parse_header(headers, headers::SINCE)?,
+        parse_header(headers, headers::RETRY_WINDOW)?,
+    )?)
 }

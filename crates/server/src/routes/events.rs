@@ -18,9 +18,7 @@ use cellswarm_api::{
     headers::DEFAULT_TIMEOUT_MS, paths,
 };
 use cellswarm_control::Deadline;
-use cellswarm_types::{
-    CellError, CellName, ErrorCode, Event, EventPage, EventStream, FencingToken, Operation,
-};
+use cellswarm_types::{CellError, CellName, Event, EventPage, EventStream, FencingToken};
 use futures_util::stream::{self, StreamExt};
 use utoipa_axum::routes;
 
@@ -30,8 +28,6 @@ use crate::http::{ApiResult, Caller, CellPath, parse_header};
 /// Includes the time for a failover, so that a stream survives one.
 const POLL_TIMEOUT: Duration =
     Duration::from_millis(EVENT_HEARTBEAT_MS as u64 + DEFAULT_TIMEOUT_MS);
-/// A cell that does not exist yet has no host on which a poll could wait.
-const ABSENT_CELL_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub fn create_router() -> ApiRouter {
     ApiRouter::default().routes(routes!(stream_events)).routes(routes!(stream_logs))
@@ -105,21 +101,9 @@ impl Subscription {
         wait_ms: u32,
         deadline: Deadline,
     ) -> Result<EventPage, CellError> {
-        let operation = Operation::ReadEvents { stream: self.stream, after: self.cursor, wait_ms };
-        let page: EventPage = match self
-            .caller
-            .state
-            .control
-            .submit_operation(self.cell.clone(), operation, deadline)
-            .await
-        {
-            Err(error) if error.code == ErrorCode::UnknownCell => {
-                let wait_time = Duration::from_millis(wait_ms.into());
-                tokio::time::sleep(wait_time.min(ABSENT_CELL_POLL_INTERVAL)).await;
-                EventPage::default()
-            }
-            result => result?.decode_body()?,
-        };
+        let control = &self.caller.state.control;
+        let page =
+            control.read_events(&self.cell, self.stream, self.cursor, wait_ms, deadline).await?;
         self.cursor = self.cursor.max(Some(page.cursor));
         Ok(page)
     }

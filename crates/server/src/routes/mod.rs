@@ -6,6 +6,7 @@
 mod cells;
 mod deployments;
 mod events;
+mod mqtt_routes;
 mod openapi;
 mod pipeline;
 mod probes;
@@ -31,6 +32,7 @@ fn merge_routers() -> ApiRouter {
         .merge(cells::create_router())
         .merge(deployments::create_router())
         .merge(events::create_router())
+        .merge(mqtt_routes::create_router())
         .merge(pipeline::create_router())
         .merge(probes::create_router())
         .merge(swarm::create_router())

@@ -48,7 +48,7 @@ pub struct NodeSettings {
     /// TCP address for HTTP and HTTPS
     #[arg(long, env = "CELLSWARM_HTTP", value_name = "IP:PORT", default_value = "0.0.0.0:7401")]
     pub http: SocketAddr,
-    /// TCP address for MQTT
+    /// TCP address for MQTT, with and without TLS [default: port 1883 on the IP of --http, if free]
     #[arg(long, env = "CELLSWARM_MQTT", value_name = "IP:PORT")]
     pub mqtt: Option<SocketAddr>,
     /// The --listen addresses of any other nodes, separated by commas
@@ -97,6 +97,11 @@ pub struct NodeSettings {
     #[arg(long, env = "CELLSWARM_ALLOW_PLAIN_HTTP", value_parser = BoolishValueParser::new())]
     #[arg(num_args = 0..=1, require_equals = true, value_name = "BOOL")]
     pub allow_plain_http: bool,
+    // Admits devices that cannot do TLS. Off because anyone on the network could read their
+    // tokens; turn it on only with tokens that are limited to the devices' types (journal/mqtt.md).
+    /// Accept tokens over plain MQTT from other machines, and not only over TLS
+    #[arg(long, env = "CELLSWARM_ALLOW_PLAIN_MQTT", value_parser = BoolishValueParser::new())]
+    pub allow_plain_mqtt: bool,
     /// Further host names or IP addresses for this node's certificate, separated by commas
     #[arg(long, env = "CELLSWARM_TLS_NAME", value_name = "NAME", value_delimiter = ',')]
     #[arg(value_parser = parse_tls_name)]
@@ -172,7 +177,6 @@ impl NodeSettings {
         let config = NodeConfig {
             advertised_address: self.advertise,
             join_addresses: join_addresses.filter(|address| !address.is_empty()).collect(),
-            mqtt_address: self.mqtt,
             power: self.power.clone().filter(|label| !label.is_empty()),
             rack: self.rack.clone().filter(|label| !label.is_empty()),
             weight: self.weight,

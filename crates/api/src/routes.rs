@@ -1,0 +1,37 @@
+//! The bodies of `/v1/routes`.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The MQTT 5 user property that holds an event's fencing token.
+pub const EVENT_ID_PROPERTY: &str = "cell-event-id";
+
+/// Connects MQTT topics to cells. It has either `method` or `event`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Route {
+    /// A topic with at most one `{capture}` in each level.
+    pub topic: String,
+    /// `TYPE/NAME`. Like `method` and `event`, it may use the topic's captures.
+    pub cell: String,
+    /// The method that a publish to the topic calls.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub method: Option<String>,
+    /// The event that is published to the topic.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub event: Option<String>,
+    /// A JSON pointer to the part of the payload to pass on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub field: Option<String>,
+    /// Replacements for the payload or its field, such as `true` to `ON`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub values: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RouteList {
+    /// By route name.
+    pub routes: BTreeMap<String, Route>,
+}

@@ -1,0 +1,22 @@
+//! MQTT 3.1.1 and 5: turns publishes into calls of cell methods, and cell events into publishes.
+//!
+//! This is no general broker: a message reaches another client only through a cell. The caller
+//! owns the listener and TLS, and `cellswarm_control::Control` makes every authorization decision.
+
+mod connection;
+mod feed;
+mod handshake;
+mod inbound;
+mod metrics;
+mod outbound;
+mod pattern;
+mod route;
+mod route_table;
+mod server;
+mod session;
+mod subscriptions;
+mod wire;
+
+pub use handshake::Refusal;
+pub use route_table::{list_routes, put_route, remove_route};
+pub use server::MqttServer;

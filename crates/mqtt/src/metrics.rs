@@ -1,0 +1,43 @@
+//! The Prometheus metrics of the MQTT server.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+#[derive(Default)]
+pub struct MqttMetrics {
+    pub connections: Gauge,
+    pub refused_connections: Counter,
+    pub fenced_connections: Counter,
+    pub deliveries: Counter,
+    pub skipped_deliveries: Counter,
+    pub event_gaps: Counter,
+    publishes: Family<[(&'static str, &'static str); 1], Counter>,
+}
+
+impl MqttMetrics {
+    /// `outcome` is `committed`, `unrouted` or an error code.
+    pub fn record_publish(&self, outcome: &'static str) {
+        self.publishes.get_or_create(&[("outcome", outcome)]).inc();
+    }
+
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        let registry = registry.sub_registry_with_prefix("mqtt");
+        registry.register(
+            "connections",
+            "Authenticated MQTT connections",
+            self.connections.clone(),
+        );
+        registry.register("publishes", "Received publishes by outcome", self.publishes.clone());
+        for (name, description, counter) in [
+            ("refused_connections", "Refused CONNECT packets", &self.refused_connections),
+            ("fenced_connections", "Connections replaced by a newer one", &self.fenced_connections),
+            ("deliveries", "Events sent to subscribers", &self.deliveries),
+            ("skipped_deliveries", "Events that lacked a route's field", &self.skipped_deliveries),
+            ("event_gaps", "Subscribers that skipped to the current value", &self.event_gaps),
+        ] {
+            registry.register(name, description, counter.clone());
+        }
+    }
+}

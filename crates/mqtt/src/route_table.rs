@@ -1,0 +1,119 @@
+//! The swarm's routes: their catalog entries, and the compiled table of one catalog revision.
+
+use std::sync::Arc;
+
+use cellswarm_api::{Route, RouteList};
+use cellswarm_control::{Catalog, CatalogEntries, Control, Deadline};
+use cellswarm_types::{CellError, ErrorCode, validate_identifier};
+
+use crate::pattern::Captures;
+use crate::route::{CompiledRoute, create_invalid_error};
+
+const ROUTE_PREFIX: &str = "route/";
+const MAX_ROUTE_COUNT: usize = 256;
+const MAX_ROUTE_BYTES: usize = 1024;
+/// Only the built-in routes match the topics with this prefix.
+pub const RESERVED_TOPIC_PREFIX: &str = "cells/";
+
+pub struct RouteTable {
+    pub revision: u64,
+    routes: Vec<Arc<CompiledRoute>>,
+}
+
+impl RouteTable {
+    pub fn new(catalog: &Catalog) -> Self {
+        let built_in = [
+            ("{method}", Some("{method}"), None),
+            ("{method}/{sender}/{sequence}", Some("{method}"), None),
+            ("events/{event}", None, Some("{event}")),
+        ];
+        let built_in = built_in.into_iter().map(|(suffix, method, event)| Route {
+            topic: format!("{RESERVED_TOPIC_PREFIX}{{type}}/{{name}}/{suffix}"),
+            cell: "{type}/{name}".into(),
+            method: method.map(String::from),
+            event: event.map(String::from),
+            ..Route::default()
+        });
+        let stored = scan_routes(&catalog.entries).map(|(name, route)| (Some(name), route));
+        let routes =
+            built_in.map(|route| (None, route)).chain(stored).filter_map(|(name, route)| {
+                let log_error =
+                    |error: &CellError| tracing::error!(%error, "ignoring an invalid route");
+                CompiledRoute::new(name, route).inspect_err(log_error).ok().map(Arc::new)
+            });
+        Self { revision: catalog.revision, routes: routes.collect() }
+    }
+
+    /// Iterates over the routes, of both directions, whose topic overlaps `filter`.
+    pub fn match_routes(
+        &self,
+        filter: &str,
+    ) -> impl Iterator<Item = (&Arc<CompiledRoute>, Captures)> {
+        let is_reserved = filter.starts_with(RESERVED_TOPIC_PREFIX);
+        let routes = self.routes.iter().filter(move |route| !is_reserved || route.name.is_none());
+        routes.filter_map(move |route| {
+            Some((route, route.topic.match_filter(filter, Captures::new())?))
+        })
+    }
+}
+
+fn scan_routes(entries: &CatalogEntries) -> impl Iterator<Item = (String, Route)> {
+    entries
+        .scan_prefix(ROUTE_PREFIX)
+        .map(|(key, route)| (key[ROUTE_PREFIX.len()..].to_owned(), route))
+}
+
+pub async fn list_routes(control: &Control, deadline: Deadline) -> Result<RouteList, CellError> {
+    let catalog = control.refresh_catalog(deadline).await?;
+    Ok(RouteList { routes: scan_routes(&catalog.entries).collect() })
+}
+
+/// Adds the route `name`, or replaces it. Its cell type need not be deployed yet.
+pub async fn put_route(
+    control: &Control,
+    name: &str,
+    route: &Route,
+    deadline: Deadline,
+) -> Result<(), CellError> {
+    validate_identifier("route name", name)?;
+    CompiledRoute::new(Some(name.into()), route.clone())?;
+    if route.topic.starts_with(RESERVED_TOPIC_PREFIX) {
+        return Err(create_invalid_error(format!(
+            "topics that start with \"{RESERVED_TOPIC_PREFIX}\" are built in; choose another topic"
+        )));
+    }
+    let byte_count = serde_json::json!(route).to_string().len();
+    if byte_count > MAX_ROUTE_BYTES {
+        return Err(ErrorCode::TooLarge.with_message(format!(
+            "the route is {byte_count} bytes of JSON, above the limit of {MAX_ROUTE_BYTES}"
+        )));
+    }
+    let insert_route = |entries: &mut CatalogEntries| {
+        entries.insert(&format!("{ROUTE_PREFIX}{name}"), route);
+        if scan_routes(entries).count() > MAX_ROUTE_COUNT {
+            return Err(ErrorCode::TooLarge.with_message(format!(
+                "the swarm already has {MAX_ROUTE_COUNT} routes; use a {{capture}} to serve many devices with one"
+            )));
+        }
+        Ok(())
+    };
+    control.update_catalog(deadline, insert_route).await.map(drop)
+}
+
+/// Returns the removed route.
+pub async fn remove_route(
+    control: &Control,
+    name: &str,
+    deadline: Deadline,
+) -> Result<Route, CellError> {
+    let key = format!("{ROUTE_PREFIX}{name}");
+    let remove_entry = |entries: &mut CatalogEntries| {
+        let route = entries.get::<Route>(&key);
+        entries.remove(&key);
+        Ok(route)
+    };
+    control.update_catalog(deadline, remove_entry).await?.value.ok_or_else(|| {
+        ErrorCode::NotFound
+            .with_message(format!("no route is named \"{name:.80}\"; see `cellswarm route list`"))
+    })
+}
