@@ -1,0 +1,116 @@
+"""A paho client with blocking calls, and the CLI and mosquitto commands of a cluster."""
+
+import json
+import queue
+import socket
+import subprocess
+import time
+import urllib.request
+
+import paho.mqtt.client as mqtt
+from dev_cluster import BINARY
+
+TIMEOUT_SECONDS = 30
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline, "the condition is still false at the deadline"
+        time.sleep(0.05)
+
+
+class Swarm:
+    def __init__(self, cluster):
+        self.token, self.nodes = cluster["token"], cluster["nodes"]
+
+    def get_port(self, node_index):
+        return int(self.nodes[node_index]["mqtt"].split(":")[1])
+
+    def run_command(self, command, *arguments):
+        """Returns the JSON output, or raises RuntimeError with stderr."""
+        flags = ["--json", "--url", self.nodes[-1]["url"], "--token", self.token]
+        result = subprocess.run(
+            [BINARY, *command.split(), *arguments, *flags], capture_output=True, text=True
+        )
+        if result.returncode:
+            raise RuntimeError(result.stderr)
+        return json.loads(result.stdout)
+
+    def call_method(self, cell, method, payload=None):
+        url = f"{self.nodes[-1]['url']}/v1/cells/{cell}/{method}"
+        headers = {"Authorization": f"Bearer {self.token}", "Cell-Timeout-Ms": "30000"}
+        request = urllib.request.Request(url, json.dumps(payload).encode(), headers)
+        with urllib.request.urlopen(request) as response:
+            return json.loads(response.read() or "null")
+
+    def list_records(self, name):
+        return self.call_method(f"recorder/{name}", "list")
+
+    def emit_events(self, name, *events):
+        self.call_method(f"recorder/{name}", "emit", events)
+
+    def read_metric(self, name, node_index=0):
+        with urllib.request.urlopen(f"{self.nodes[node_index]['url']}/metrics") as response:
+            samples = dict(line.rsplit(" ", 1) for line in response.read().decode().splitlines())
+        return int(samples.get(f"cellswarm_mqtt_{name}", 0))
+
+    def run_mosquitto(self, command, input_text=None):
+        program, *arguments = command.split()
+        flags = ["-h", "127.0.0.1", "-p", str(self.get_port(0)), "-u", "device", "-P", self.token]
+        return subprocess.run(
+            [program, *flags, *arguments],
+            input=input_text,
+            capture_output=True,
+            text=True,
+            timeout=120,
+        )
+
+
+class Device:
+    """Queues the arguments of each paho callback. It never reconnects."""
+
+    def __init__(
+        self, port, token, protocol=mqtt.MQTTv5, client_id="", will=None, **connect_options
+    ):
+        self.client = mqtt.Client(
+            mqtt.CallbackAPIVersion.VERSION2,
+            client_id,
+            protocol=protocol,
+            reconnect_on_failure=False,
+        )
+        self.callbacks = {}
+        for name in ["connect", "disconnect", "message", "publish", "subscribe", "unsubscribe"]:
+            calls = self.callbacks[name] = queue.SimpleQueue()
+            setattr(self.client, f"on_{name}", lambda *values, calls=calls: calls.put(values[2:]))
+        self.client.username_pw_set("device", token)
+        if will:
+            self.client.will_set(*will, qos=1, retain=True)
+        self.client.connect("127.0.0.1", port, **connect_options)
+        self.client.socket().setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.client.loop_start()
+        self.connect_reason = self.wait_for_callback("connect")[1]
+
+    def wait_for_callback(self, name):
+        return self.callbacks[name].get(timeout=TIMEOUT_SECONDS)
+
+    def publish_message(self, topic, payload, qos=1, **options):
+        self.client.publish(topic, payload, qos, **options)
+        return self.wait_for_callback("publish")[1]
+
+    def add_subscription(self, topic_filter, qos=1):
+        self.client.subscribe(topic_filter, qos)
+        return self.wait_for_callback("subscribe")[1][0]
+
+    def receive_message(self):
+        return self.wait_for_callback("message")[0]
+
+    def receive_payloads(self, count):
+        return [self.receive_message().payload.decode() for _ in range(count)]
+
+    def wait_for_disconnection(self):
+        return self.wait_for_callback("disconnect")[1]
+
+    def close_connection(self):
+        self.client.disconnect()
+        self.client.loop_stop()

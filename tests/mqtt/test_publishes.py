@@ -1,0 +1,96 @@
+import json
+
+import paho.mqtt.client as mqtt
+import pytest
+from paho.mqtt.packettypes import PacketTypes
+from paho.mqtt.properties import Properties
+from support import wait_until
+
+
+def build_id_properties(sequence):
+    properties = Properties(PacketTypes.PUBLISH)
+    properties.UserProperty = [("Cell-Sender", "probe"), ("Cell-Sequence", str(sequence))]
+    return properties
+
+
+@pytest.mark.parametrize("version", ["311", "5"])
+@pytest.mark.parametrize("qos", [0, 1, 2])
+def test_applies_pipelined_publishes_once_and_in_order(swarm, name, version, qos):
+    expected = list(range(150))
+    command = f"mosquitto_pub -V {version} -q {qos} -l -t cells/recorder/{name}/record"
+    result = swarm.run_mosquitto(command, "".join(f"{value}\n" for value in expected))
+    assert (result.returncode, result.stderr) == (0, "")
+    if qos == 0:
+        wait_until(lambda: len(swarm.list_records(name)) >= len(expected))
+    assert swarm.list_records(name) == expected
+
+
+def test_serves_the_topics_of_esphome_and_tasmota(swarm, connect_device, name, protocol):
+    unrouted_count = swarm.read_metric('publishes_total{outcome="unrouted"}')
+    device = connect_device(protocol=protocol, will=(f"tele/{name}/LWT", "Offline"))
+    for topic_filter in [f"cmnd/{name}/#", "cmnd/tasmotas/#", "esphome/discover", "$SYS/#"]:
+        assert device.add_subscription(topic_filter, qos=0) == "Granted QoS 0"
+    for topic, payload in [
+        (f"tele/{name}/LWT", "Online"),
+        (f"cmnd/{name}/POWER", ""),
+        (f"homeassistant/sensor/{name}/ph/config", "{}"),
+        (f"{name}/sensor/ph/state", "6.25"),
+        (f"tele/{name}/SENSOR", '{"AM2301": {"Temperature": 21.5, "Humidity": 60}}'),
+    ]:
+        assert not device.publish_message(topic, payload, retain=True).is_failure
+    assert swarm.list_records(name) == ["Online", 6.25, 60, 21.5]
+    assert swarm.read_metric('publishes_total{outcome="unrouted"}') == unrouted_count + 2
+
+
+def test_deduplicates_by_message_id_across_nodes_and_versions(swarm, connect_device, name):
+    topic = f"cells/recorder/{name}/record"
+    device = connect_device()
+    assert device.publish_message(topic, "1", properties=build_id_properties(7)) == "Success"
+    assert device.publish_message(topic, "9", properties=build_id_properties(7)).is_failure
+    assert device.publish_message(topic, "9", properties=build_id_properties("x")).is_failure
+    device = connect_device(node_index=1, protocol=mqtt.MQTTv311)
+    device.publish_message(f"{topic}/probe/7", "1")
+    device.publish_message(f"{topic}/probe/8", "2")
+    assert swarm.list_records(name) == [1, 2]
+
+
+def test_deduplicates_each_route_of_one_publish(swarm, connect_device, name):
+    payload = json.dumps({"AM2301": {"Temperature": 2, "Humidity": 1}})
+    for node_index in range(2):
+        device = connect_device(node_index)
+        reason = device.publish_message(
+            f"tele/{name}/SENSOR", payload, properties=build_id_properties(1)
+        )
+        assert reason == "Success"
+    assert swarm.list_records(name) == [1, 2]
+
+
+def test_reports_failures_with_version_5_reason_codes(swarm, connect_device, name):
+    device = connect_device()
+    for topic, expected in [
+        (f"cells/recorder/{name}/fail", "Implementation specific error"),
+        (f"cells/recorder/{name}/absent", "Topic name invalid"),
+        (f"cells/recorder/{name}", "Topic name invalid"),
+        ("cells/$catalog/main/record", "Topic name invalid"),
+        ("other/topic", "No matching subscribers"),
+        (f"cells/recorder/{name}/record", "Success"),
+    ]:
+        assert device.publish_message(topic, "1") == expected
+    assert swarm.list_records(name) == [1]
+
+
+def test_refuses_a_version_3_publish_by_disconnecting(connect_device, name):
+    device = connect_device(protocol=mqtt.MQTTv311)
+    device.publish_message(f"cells/absent/{name}/record", "1", qos=0)
+    device.publish_message(f"cells/recorder/{name}/fail", "1")
+    device.client.publish(f"cells/absent/{name}/record", "1", qos=1)
+    device.wait_for_disconnection()
+    assert device.callbacks["publish"].empty()
+
+
+def test_delays_publishes_above_the_rate_limit(swarm, connect_device, name):
+    token = swarm.run_command("token create slow --scope call --max-request-rate 10")["token"]
+    device = connect_device(token=token)
+    for value in range(25):
+        device.publish_message(f"cells/recorder/{name}/record", value, qos=int(value == 24))
+    assert swarm.list_records(name) == list(range(25))

@@ -1,0 +1,87 @@
+import pytest
+
+
+@pytest.mark.parametrize("qos", [0, 1, 2])
+def test_delivers_events_in_order(swarm, connect_device, name, protocol, qos):
+    device = connect_device(protocol=protocol)
+    assert device.add_subscription(f"cells/recorder/{name}/events/+", qos).value == qos
+    swarm.emit_events(name, *[(f"event-{value % 2}", value) for value in range(200)])
+    for value in range(200):
+        message = device.receive_message()
+        assert message.topic == f"cells/recorder/{name}/events/event-{value % 2}"
+        assert (int(message.payload), message.qos, message.retain) == (value, qos, False)
+
+
+@pytest.mark.parametrize("version", ["311", "5"])
+def test_sends_only_the_current_command_as_retained(swarm, name, version):
+    swarm.emit_events(name, ("pump", {"on": True}), ("pump", {"on": False}))
+    result = swarm.run_mosquitto(f"mosquitto_sub -V {version} -C 1 -F %t,%p,%r -t cmnd/{name}/#")
+    assert result.stdout == f"cmnd/{name}/POWER,OFF,1\n"
+
+
+def test_sends_the_last_of_the_events_that_share_a_topic(swarm, connect_device, name):
+    swarm.emit_events(name, ("open", "OPEN"), ("close", "CLOSE"))
+    device = connect_device()
+    device.add_subscription(f"valve/{name}")
+    swarm.emit_events(name, ("open", "HALF"))
+    assert device.receive_payloads(2) == ["CLOSE", "HALF"]
+
+
+def test_skips_to_the_current_value_after_a_gap(swarm, connect_device, name):
+    device = connect_device()
+    device.add_subscription(f"cmnd/{name}/POWER")
+    gap_count = swarm.read_metric("event_gaps_total")
+    filler = [("filler", "x" * 8000)] * 10
+    swarm.emit_events(name, ("pump", {"on": True}), ("pump", {"on": False}), *filler)
+    message = device.receive_message()
+    assert (message.payload, message.retain) == (b"OFF", True)
+    assert dict(message.properties.UserProperty)["cell-event-id"].endswith("-1")
+    assert swarm.read_metric("event_gaps_total") == gap_count + 1
+
+
+def test_merges_overlapping_filters_and_stops_after_unsubscribe(swarm, connect_device, name):
+    device = connect_device()
+    device.add_subscription(f"cells/recorder/{name}/#")
+    device.add_subscription(f"cells/recorder/{name}/events/kept")
+    swarm.emit_events(name, ("kept", 1), ("other", 2))
+    assert device.receive_payloads(2) == ["1", "2"]
+    device.client.unsubscribe(f"cells/recorder/{name}/#")
+    device.wait_for_callback("unsubscribe")
+    swarm.emit_events(name, ("other", 3), ("kept", 4))
+    assert device.receive_payloads(1) == ["4"]
+
+
+def test_refuses_filters_that_name_no_cell_or_exceed_the_limit(connect_device, protocol):
+    device = connect_device(protocol=protocol)
+    assert device.add_subscription("cells/recorder/+/events/#").is_failure
+    device.client.subscribe([(f"other/{index}", 0) for index in range(129)])
+    reasons = device.wait_for_callback("subscribe")[1]
+    assert [reason.is_failure for reason in reasons] == [False] * 128 + [True]
+
+
+def test_applies_route_changes_to_open_connections(swarm, connect_device, name):
+    device = connect_device()
+    device.add_subscription(f"fan/{name}")
+    device.add_subscription(f"valve/{name}")
+    swarm.emit_events(name, ("fan", 1))
+    route = swarm.run_command("route add fan --topic fan/{id} --cell recorder/{id} --event fan")
+    assert swarm.run_command("route list")["routes"]["fan"] == route
+    assert device.receive_payloads(1) == ["1"]
+    swarm.run_command("route remove fan")
+    swarm.emit_events(name, ("fan", 2), ("open", 3))
+    assert device.receive_payloads(1) == ["3"]
+    assert "fan" not in swarm.run_command("route list")["routes"]
+
+
+@pytest.mark.parametrize(
+    ("command", "expected"),
+    [
+        ("add invalid --topic a/+ --cell kv/a --method put", "without '\\+'"),
+        ("add invalid --topic a --cell kv/{name} --method put", "lacks"),
+        ("add invalid --topic cells/a --cell kv/a --method put", "built in"),
+        ("remove absent", "no route is named"),
+    ],
+)
+def test_refuses_invalid_route_commands(swarm, command, expected):
+    with pytest.raises(RuntimeError, match=expected):
+        swarm.run_command(f"route {command}")
