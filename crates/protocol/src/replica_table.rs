@@ -110,6 +110,8 @@ impl ReplicaTable {
         update(&mut entry.replica, context);
         let tombstone = entry.replica.get_tombstone().cloned();
         if tombstone.is_some() {
+            // This redirects the requests that arrived in the same batch.
+            entry.replica.poll(context);
             entry.replica.record.evict_value();
         }
         entry.account_for_value(context);

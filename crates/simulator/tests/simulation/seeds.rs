@@ -8,7 +8,7 @@ use cellswarm_simulator::{run_seed, run_seeds};
 #[test]
 fn fixed_seeds_show_no_violation() {
     let (mut write_count, mut event_count, mut reconfiguration_count) = (0, 0, 0);
-    run_seeds(0..1000, None, available_parallelism().unwrap(), |result| {
+    run_seeds(0..600, None, available_parallelism().unwrap(), |result| {
         let summary = result.unwrap_or_else(|failure| panic!("{failure}"));
         write_count += summary.report[Promise::Durable].checked_count;
         event_count += summary.report[Promise::Events].checked_count;

@@ -1,0 +1,49 @@
+# The deterministic simulator
+
+## Problem
+
+The protocol had only scripted tests, and the runtime, transport, gossip and store had never run
+together under overlapping faults. Real processes give a few schedules a minute and cannot replay one.
+
+## Design
+
+**Drive the whole runtime, encryption included.** Driving only the protocol would be cheaper and could
+delay messages by kind, but would miss the rollback witness, lost first packets, transfers and recovery.
+X25519 is the main price: about 30% of the samples in a profile of the dev build. The schedules that
+need a choice per message are scripted against the protocol alone, in `directed.rs`.
+
+**Search for a mutation's seed instead of listing it.** Any change of a message or timeout changes what
+every seed does. The test tries the first seeds until one fails with the expected kind of violation.
+
+**What the first schedules missed.** With 40 seeds per mutation, the first version caught 19 of 32. It
+missed even `accept_ignores_promise` and `read_without_quorum`. The likely cause: a partition healed all
+at once, so a stale host heard of its successor before its own messages arrived. Links now heal one by
+one, faults prefer hosts, some workloads are mostly reads, and clocks may run 15 times too fast. The gain
+of each change was not measured; those two mutations have a directed schedule and a scenario.
+
+**Keep a minority faulty.** A liveness phase that ends every fault cannot see a cell that waits for a node
+it does not need. The availability phase, added later, found bug 4.
+
+## Bugs found
+
+No seed has shown a fault in the register or in reconfiguration itself.
+
+| # | Symptom | Frequency | Cause | Fix |
+| --- | --- | --- | --- | --- |
+| 1 | `already_applied` for a write without effect; lost timer firings; sends blocked forever | About 27 of 200 seeds | A node's failure to run a handler was stored as the message's outcome | Repeat the run and store nothing |
+| 2 | A read of a missing cell got `unavailable` in a healthy swarm | 1 of 800 | The same failure at the ingress | The same |
+| 3 | Two attempts of one message were both reported as the first | 4 of 800 | A copy that a deposed host had proposed was matched to its effect by version alone, and another attempt had taken that version | Every deduplication hit is a duplicate |
+| 4 | A cell with a live majority was unavailable for over 5 s | 1 of 8,000 | Draining replicas left hosting to any live member, even one with a failed disk | They campaign; the pre-vote already protects a working host |
+| 5 | An idle cell had one voter fewer than its host reported, and that replica ran pre-votes forever | 5 of 8,000 | A failed candidate kept a promise above the host's ballot | A declined candidate reports its promise to the host |
+| 6 | A host counted itself as lagging until its next write | 1 of 8,000 | Its own vote was dropped while its disk was briefly unhealthy, and nothing resends that vote | A dropped message makes the host resign |
+| 7 | A request stayed in a node's admission count forever | 1 of 8,000 | A replica became a tombstone in the batch that had queued the request | Redirect the queue first |
+
+The overload scenario also showed goodput collapsing to 49 to 174 messages/s on 1 Mbit/s links. The
+congestion window of `overload.md`, developed from real links at the same time, brought it above 400.
+
+## False alarms
+
+- Replicas with equal headers seemed to store different values. The check had read a store whose last
+  records were still queued. It now waits for idle logs.
+- A node in a crash loop did not get its cells back within 90 s. That delay is intended, and grows to 320 s.
+  The check now accepts a preferred member that is still starting, and most seeds advance all clocks past that.
