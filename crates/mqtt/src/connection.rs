@@ -68,6 +68,11 @@ impl Connection {
             error = server.control.wait_for_revocation(&session.credential) => Err(error.into()),
             result = self.exchange_packets() => result,
         };
+        // A client would resend unacknowledged publishes, and those without an ID would run twice.
+        while server.shutdown.is_cancelled()
+            && let Some(completion) = self.publishes.wait_for_completion().await
+            && self.acknowledge_publish(completion).await.is_ok()
+        {}
         if let Err(CloseReason { code, message }) = result {
             session.log_disconnection(&message);
             server
