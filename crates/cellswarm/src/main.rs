@@ -3,7 +3,6 @@
 mod commands;
 mod connection;
 mod contexts;
-mod load_output;
 mod output;
 mod parsers;
 mod payload;

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod cluster_file;
+mod network;
 mod options;
 mod ports;
 mod process;
@@ -9,6 +10,7 @@ mod signals;
 
 pub use cluster::{LocalCluster, run_command};
 pub use cluster_file::*;
+pub use network::{LinkConditions, Network, NetworkFault};
 pub use options::{ClusterOptions, NodeOptions};
 pub use process::NodeProcess;
 pub use rustix::process::Signal;

@@ -89,11 +89,10 @@ async fn names_the_cause_of_a_failed_start() {
 }
 
 #[tokio::test]
-async fn demo_survives_the_loss_of_a_host_and_a_power_domain() {
+async fn demo_runs_its_doses_through_kills_a_pause_and_a_partition() {
     let report = Project::new().run_json_command("demo").await;
-    assert_eq!(
-        [&report["stages"][0]["fault"], &report["stages"][1]["fault"]],
-        ["host", "power_domain"]
-    );
+    let faults = [0, 1, 2, 3].map(|index| &report["stages"][index]["fault"]);
+    assert_eq!(faults, ["host", "power_domain", "pause", "partition"]);
+    assert!(report["verification"]["executed_dose_count"].as_u64() > Some(48));
     assert!(report["verification"]["acknowledged_write_count"].as_u64() > Some(1000));
 }

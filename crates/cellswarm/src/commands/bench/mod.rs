@@ -1,6 +1,7 @@
 //! `cellswarm bench`: offers open-loop load to `blob` cells, and verifies every answer.
 
 mod arguments;
+mod formatting;
 
 use std::time::{Duration, Instant};
 
@@ -14,7 +15,7 @@ use cellswarm_load::{
 use indicatif::ProgressBar;
 use serde::Serialize;
 
-use crate::load_output::{format_latency, format_throughput, format_verification};
+use self::formatting::{format_latency, format_throughput, format_verification};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 

@@ -1,90 +1,139 @@
-//! Kills nodes, and measures when each bed that they hosted answers again.
+//! Injects a fault during a dose, and measures when each affected cell answers again.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use cellswarm_client::{CellName, Client};
-use cellswarm_launcher::{LocalCluster, NodeOptions};
+use cellswarm_client::{CellName, Client, ClientConfig};
+use cellswarm_launcher::{ClusterOptions, LocalCluster, Network, Signal};
 use futures_util::future::try_join_all;
 use serde::Serialize;
 
-use super::sensors::list_beds;
+use super::farm::Bed;
+use super::{POLL_INTERVAL, REQUEST_TIMEOUT};
 
 #[derive(Clone, Copy, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Fault {
     Host,
     PowerDomain,
+    Pause,
+    Partition,
 }
 
 impl Fault {
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Host => "host",
-            Self::PowerDomain => "power domain",
-        }
-    }
+    pub const ALL: [Self; 4] = [Self::Host, Self::PowerDomain, Self::Pause, Self::Partition];
 
-    /// Returns the label that `node` shares with the nodes that fail together with it.
-    fn get_label(self, node: &NodeOptions) -> &str {
+    pub fn get_description(self) -> &'static str {
         match self {
-            Self::Host => &node.name,
-            Self::PowerDomain => &node.power,
+            Self::Host => "Kill the host of a running pump",
+            Self::PowerDomain => "Kill a whole power domain",
+            Self::Pause => "Pause a host, then resume it",
+            Self::Partition => "Partition a power domain from the other nodes, then heal",
         }
     }
 }
 
-/// The times are from the kill to the answer of a quorum read.
-#[derive(Serialize)]
 pub struct Failover {
-    pub fault: Fault,
-    pub killed_nodes: Vec<String>,
-    pub cell_count: usize,
-    pub median_failover_ms: u128,
-    pub max_failover_ms: u128,
+    pub node_indices: Vec<usize>,
+    pub node_names: Vec<String>,
+    /// For each cell that the nodes hosted, the time from the fault to the answer of a quorum read.
+    pub durations: Vec<Duration>,
 }
 
-/// Kills the current host of the first bed, or its whole power domain.
-pub async fn inject_fault(
-    cluster: &mut LocalCluster,
-    client: &Client,
-    fault: Fault,
-) -> Result<Failover> {
-    let beds = list_beds()?;
-    let infos = try_join_all(beds.iter().map(|bed| client.inspect_cell(bed))).await?;
-    let host = cluster.nodes.iter().find(|node| node.options.name == infos[0].host);
-    let label = fault.get_label(&host.context("the host is not a local node")?.options).to_owned();
-    let kill_time = Instant::now();
-    let mut killed_nodes = Vec::new();
-    for node in &mut cluster.nodes {
-        if fault.get_label(&node.options) == label && node.pid().is_some() {
-            node.kill_process();
-            killed_nodes.push(node.options.name.clone());
+/// A cluster whose traffic between nodes crosses a proxy, so a partition needs no privileges.
+pub struct FaultCluster {
+    pub cluster: LocalCluster,
+    network: Network,
+}
+
+impl FaultCluster {
+    pub async fn start(options: ClusterOptions) -> Result<Self> {
+        let (mut cluster, network) = (LocalCluster::new(options)?, Network::new(rand::random()));
+        for (index, node) in cluster.nodes.iter_mut().enumerate() {
+            node.options.join_addresses = Some(network.list_proxy_addresses());
+            let address = network.attach_node(index, node.listen_address()).await?;
+            node.options.extra_arguments.push(format!("--advertise={address}"));
+        }
+        cluster.start_swarm().await?;
+        Ok(Self { cluster, network })
+    }
+
+    /// Returns a client of the nodes whose index satisfies `is_included`.
+    pub fn create_client(&self, is_included: impl Fn(&usize) -> bool) -> Result<Client> {
+        let nodes = &self.cluster.nodes;
+        let urls = (0..nodes.len()).filter(is_included).map(|index| nodes[index].url());
+        let defaults = ClientConfig::new(urls, self.cluster.token());
+        Ok(Client::new(ClientConfig {
+            timeout: REQUEST_TIMEOUT,
+            use_direct_routing: false,
+            ..defaults
+        })?)
+    }
+
+    pub async fn inject_fault(&mut self, fault: Fault, beds: &[Bed]) -> Result<Failover> {
+        let client = self.create_client(|_| true)?;
+        let host_index = self.select_host(&client, beds).await?;
+        let cells: Vec<_> = beds.iter().flat_map(|bed| &bed.cells).collect();
+        let hosts = try_join_all(cells.iter().map(|cell| self.find_host(&client, cell))).await?;
+        let nodes = &mut self.cluster.nodes;
+        let is_affected = |&index: &usize| match fault {
+            Fault::Host | Fault::Pause => index == host_index,
+            Fault::PowerDomain | Fault::Partition => {
+                nodes[index].options.power == nodes[host_index].options.power
+            }
+        };
+        let node_indices: Vec<_> = (0..nodes.len()).filter(is_affected).collect();
+        let node_names =
+            node_indices.iter().map(|&index| nodes[index].options.name.clone()).collect();
+        let fault_time = Instant::now();
+        for &index in &node_indices {
+            match fault {
+                Fault::Host | Fault::PowerDomain => nodes[index].send_signal(Signal::KILL)?,
+                Fault::Pause => nodes[index].send_signal(Signal::STOP)?,
+                Fault::Partition => self.network.isolate_group(&node_indices),
+            }
+        }
+        let client = self.create_client(|index| !node_indices.contains(index))?;
+        let affected = cells.iter().zip(hosts).filter(|(_, host)| node_indices.contains(host));
+        let durations = try_join_all(affected.map(async |(cell, _)| {
+            let host = self.find_host(&client, cell).await?;
+            ensure!(!node_indices.contains(&host), "{cell} reports a faulty node as its host");
+            Ok(fault_time.elapsed())
+        }))
+        .await?;
+        Ok(Failover { node_indices, node_names, durations })
+    }
+
+    /// Ends `fault`, and waits until its nodes are ready.
+    pub async fn restore_nodes(&mut self, fault: Fault, node_indices: &[usize]) -> Result<()> {
+        for &index in node_indices {
+            match fault {
+                Fault::Host | Fault::PowerDomain => self.cluster.nodes[index].start_process()?,
+                Fault::Pause => self.cluster.nodes[index].send_signal(Signal::CONT)?,
+                Fault::Partition => self.network.heal_links(),
+            }
+            self.create_client(|&other| other == index)?.wait_until_ready().await?;
+        }
+        Ok(())
+    }
+
+    /// Waits for a node that hosts a running pump and also serves the connection of a relay.
+    async fn select_host(&self, client: &Client, beds: &[Bed]) -> Result<usize> {
+        loop {
+            for bed in beds.iter().filter(|bed| bed.is_pump_on()) {
+                let host_index = self.find_host(client, &bed.cells[2]).await?;
+                if beds.iter().any(|bed| bed.relay_node_index.get() == host_index) {
+                    return Ok(host_index);
+                }
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
-    let affected = beds.iter().zip(&infos).filter(|(_, info)| killed_nodes.contains(&info.host));
-    let mut times = try_join_all(
-        affected.map(|(bed, _)| measure_failover(client, bed, kill_time, &killed_nodes)),
-    )
-    .await?;
-    times.sort_unstable();
-    Ok(Failover {
-        fault,
-        killed_nodes,
-        cell_count: times.len(),
-        median_failover_ms: times[times.len() / 2].as_millis(),
-        max_failover_ms: times[times.len() - 1].as_millis(),
-    })
-}
 
-async fn measure_failover(
-    client: &Client,
-    bed: &CellName,
-    kill_time: Instant,
-    killed_nodes: &[String],
-) -> Result<Duration> {
-    let info =
-        client.inspect_cell(bed).await.with_context(|| format!("{bed} did not fail over"))?;
-    ensure!(!killed_nodes.contains(&info.host), "{bed} reports the killed host {}", info.host);
-    Ok(kill_time.elapsed())
+    async fn find_host(&self, client: &Client, cell: &CellName) -> Result<usize> {
+        let info =
+            client.inspect_cell(cell).await.with_context(|| format!("{cell} does not answer"))?;
+        let index = self.cluster.nodes.iter().position(|node| node.options.name == info.host);
+        index.with_context(|| format!("{cell} reports the unknown host {}", info.host))
+    }
 }

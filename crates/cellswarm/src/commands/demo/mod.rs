@@ -1,31 +1,35 @@
-//! `cellswarm demo`: runs a farm on a temporary local cluster while its nodes are killed.
+//! `cellswarm demo`: runs a farm's control loop on a temporary local cluster while its nodes fail.
 
+mod device;
 mod failover;
-mod sensors;
+mod farm;
+mod relay_check;
+mod verification;
 
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use cellswarm_client::{Client, ClientConfig};
 use cellswarm_examples::EXAMPLE_TYPES;
-use cellswarm_launcher::{ClusterOptions, LocalCluster, wait_for_termination};
-use cellswarm_load::{Phase, Summary, Verification};
-use failover::{Failover, Fault, inject_fault};
-use sensors::{BED_COUNT, create_beds};
+use cellswarm_launcher::{ClusterOptions, wait_for_termination};
+use failover::{Fault, FaultCluster};
+use farm::{BED_COUNT, DOSE_MS, Farm};
 use serde::Serialize;
+use tokio::time::sleep;
+use verification::{Verification, verify_beds};
 
-use crate::load_output::{format_throughput, format_verification};
 use crate::output::{OutputArguments, print_line};
 
 /// Six power domains of two nodes.
 const NODE_COUNT: usize = 12;
-const MESSAGE_RATE: f64 = 300.0;
-const STAGE_DURATION: Duration = Duration::from_secs(4);
-/// From the start of a stage's traffic to its fault.
-const FAULT_DELAY: Duration = Duration::from_millis(1500);
+/// The time without a fault before each fault.
+const HEALTHY_DURATION: Duration = Duration::from_millis(1500);
+/// The time for which a fault lasts after its failover, so that the faulty nodes become stale.
+const FAULT_DURATION: Duration = Duration::from_secs(2);
 const FAILOVER_LIMIT_MS: u128 = 5000;
 /// Above the failover limit, so that a slow failover is measured instead of timing out.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+const SCENARIO_TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -34,11 +38,30 @@ pub struct Arguments {
 }
 
 #[derive(Serialize)]
+struct DurationSummary {
+    count: usize,
+    median_ms: u128,
+    max_ms: u128,
+}
+
+impl From<Vec<Duration>> for DurationSummary {
+    fn from(mut durations: Vec<Duration>) -> Self {
+        durations.sort_unstable();
+        let count = durations.len();
+        let [median_ms, max_ms] = [durations.get(count / 2), durations.last()]
+            .map(|duration| duration.map_or(0, Duration::as_millis));
+        Self { count, median_ms, max_ms }
+    }
+}
+
+#[derive(Serialize)]
 struct Stage {
-    #[serde(flatten)]
-    failover: Failover,
-    traffic: Summary,
-    longest_outage_ms: Option<f64>,
+    fault: Fault,
+    nodes: Vec<String>,
+    failovers: DurationSummary,
+    readings: DurationSummary,
+    doses: DurationSummary,
+    reconnection_count: u64,
 }
 
 #[derive(Serialize)]
@@ -48,74 +71,118 @@ struct DemoReport {
 }
 
 pub async fn run(Arguments { output }: Arguments) -> Result<()> {
-    let print_progress = |text: String| if output.json { Ok(()) } else { print_line(text) };
     let report = tokio::select! {
         biased;
         _ = wait_for_termination() => bail!("the demo was interrupted"),
-        report = run_farm(print_progress) => report?,
+        report = run_farm(output) => report?,
     };
     output.print_result(&report, |report| format_verification(&report.verification))?;
     check_report(&report)?;
-    print_progress("PASSED: every acknowledged reading took effect exactly once.".into())
+    print_progress(
+        output,
+        "PASSED: every acknowledged reading took effect exactly once. No dose ran twice, and no\n\
+         relay received a command that was uncommitted or out of order.",
+    )
 }
 
-async fn run_farm(print_progress: impl Fn(String) -> Result<()>) -> Result<DemoReport> {
+fn print_progress(output: OutputArguments, text: impl std::fmt::Display) -> Result<()> {
+    if output.json { Ok(()) } else { print_line(text) }
+}
+
+async fn run_farm(output: OutputArguments) -> Result<DemoReport> {
     let directory = tempfile::TempDir::with_prefix("cellswarm-demo-")?;
     let mut options = ClusterOptions::new(std::env::current_exe()?, directory.path(), NODE_COUNT);
     options.types = EXAMPLE_TYPES.to_vec();
-    print_progress(format!(
-        "Starting {NODE_COUNT} node processes, with {} replicas per cell.",
+    let introduction = format!(
+        "Starting {NODE_COUNT} node processes, with {} replicas per cell. Each of {BED_COUNT} beds \
+         runs this loop:\n\n  \
+         pH sensor -MQTT-> grow-bed -> dosing-controller -> pump ({DOSE_MS} ms timer) -MQTT-> relay\n",
         options.replica_count
-    ))?;
-    let mut cluster = LocalCluster::start(options).await?;
-    let config = ClientConfig { timeout: REQUEST_TIMEOUT, ..cluster.build_client_config() };
-    let generator = create_beds(&config).await?;
-    let client = Client::new(config)?;
-    print_progress(format!(
-        "Sending {MESSAGE_RATE} messages/s to {BED_COUNT} grow beds, which drive dosing controllers and pumps.\n"
-    ))?;
-    let mut stages = Vec::new();
-    for fault in [Fault::Host, Fault::PowerDomain] {
-        let traffic = generator.run_phase(Phase::new(MESSAGE_RATE, STAGE_DURATION));
-        let failover = async {
-            tokio::time::sleep(FAULT_DELAY).await;
-            print_progress(format!("Killing a {} under traffic.", fault.as_str()))?;
-            inject_fault(&mut cluster, &client, fault).await
+    );
+    print_progress(output, introduction)?;
+    let mut cluster = FaultCluster::start(options).await?;
+    let client = cluster.create_client(|_| true)?;
+    let farm = Farm::create(&cluster.cluster, &client).await?;
+    let scenario = async {
+        let sensors = async {
+            farm.run_sensors().await;
+            Ok(())
         };
-        let (traffic, failover) = tokio::try_join!(traffic, failover)?;
-        let longest_outage_ms = traffic.outages.first().map(|outage| outage.duration_ms);
-        let stage = Stage { failover, traffic: traffic.summary, longest_outage_ms };
-        print_progress(format_stage(&stage))?;
-        stages.push(stage);
+        let (stages, ()) = tokio::try_join!(run_stages(&mut cluster, &farm, output), sensors)?;
+        Ok(DemoReport { stages, verification: verify_beds(&client, &farm.beds).await? })
+    };
+    tokio::select! {
+        report = scenario => report,
+        never = farm.run_relays() => match never {},
+        () = sleep(SCENARIO_TIMEOUT) => bail!("the farm made no progress within {SCENARIO_TIMEOUT:?}"),
     }
-    Ok(DemoReport { stages, verification: generator.verify_counters().await? })
 }
 
-fn format_stage(Stage { failover, traffic, .. }: &Stage) -> String {
-    let Failover { killed_nodes, cell_count, median_failover_ms, max_failover_ms, .. } = failover;
+async fn run_stages(
+    cluster: &mut FaultCluster,
+    farm: &Farm,
+    output: OutputArguments,
+) -> Result<Vec<Stage>> {
+    let mut stages = Vec::new();
+    sleep(HEALTHY_DURATION).await;
+    for (number, fault) in (1..).zip(Fault::ALL) {
+        print_progress(output, format!("{number}. {}", fault.get_description()))?;
+        let failover = cluster.inject_fault(fault, &farm.beds).await?;
+        sleep(FAULT_DURATION).await;
+        cluster.restore_nodes(fault, &failover.node_indices).await?;
+        sleep(HEALTHY_DURATION).await;
+        let stage = Stage {
+            fault,
+            nodes: failover.node_names,
+            failovers: failover.durations.into(),
+            readings: farm.reading_latencies.take().into(),
+            doses: farm.dose_durations.take().into(),
+            reconnection_count: farm.reconnection_count.take(),
+        };
+        print_progress(output, format_stage(&stage))?;
+        stages.push(stage);
+    }
+    farm.is_stopping.set(true);
+    Ok(stages)
+}
+
+fn format_stage(
+    Stage { nodes, failovers, readings, doses, reconnection_count, .. }: &Stage,
+) -> String {
+    let summaries = [(failovers, "cells"), (readings, "acknowledged"), (doses, "doses")];
+    let [failovers, readings, doses] = summaries.map(|(summary, unit)| {
+        let DurationSummary { count, median_ms, max_ms } = summary;
+        format!("{count} {unit}: median {median_ms} ms, worst {max_ms} ms")
+    });
+    let nodes = nodes.join(" and ");
     let lines = [
-        format!("  Killed    {}, hosting {cell_count} of the beds\n", killed_nodes.join(" and ")),
-        format!("  Failover  median {median_failover_ms} ms, worst {max_failover_ms} ms\n"),
-        format!("  Traffic   {}\n", format_throughput(traffic)),
+        format!("   Nodes     {nodes}; devices reconnected {reconnection_count} times\n"),
+        format!("   Failover  {failovers}\n"),
+        format!("   Readings  {readings}\n"),
+        format!("   Relays    {doses}\n"),
     ];
     lines.concat()
 }
 
+fn format_verification(verification: &Verification) -> String {
+    format!(
+        "Checked {} readings and {} relay commands: {} violations. The relays ran {} of {} doses;\n\
+         a relay skips a dose that ends while it is disconnected.",
+        verification.acknowledged_write_count,
+        verification.received_command_count,
+        verification.violations.len(),
+        verification.executed_dose_count,
+        verification.committed_dose_count
+    )
+}
+
 fn check_report(DemoReport { stages, verification }: &DemoReport) -> Result<()> {
-    verification.ensure_passed()?;
-    let unresolved_count = verification.unresolved_write_count;
-    ensure!(unresolved_count == 0, "the outcome of {unresolved_count} readings is unknown");
-    for Stage { failover, traffic, longest_outage_ms } in stages {
-        let fault = failover.fault.as_str();
-        let worst_ms = failover.max_failover_ms.max(longest_outage_ms.unwrap_or_default() as u128);
+    ensure!(verification.violations.is_empty(), "{}", verification.violations.join("\n"));
+    for (number, Stage { failovers, readings, .. }) in (1..).zip(stages) {
+        let worst_ms = failovers.max_ms.max(readings.max_ms);
         ensure!(
             worst_ms <= FAILOVER_LIMIT_MS,
-            "a bed did not answer for {worst_ms} ms after the loss of a {fault}; the limit is {FAILOVER_LIMIT_MS} ms"
-        );
-        ensure!(
-            traffic.error_count == 0,
-            "{} messages failed during the loss of a {fault}",
-            traffic.error_count
+            "a cell did not answer for {worst_ms} ms in stage {number}; the limit is {FAILOVER_LIMIT_MS} ms"
         );
     }
     Ok(())

@@ -1,4 +1,4 @@
-//! Formats the results of the load generator for `bench` and `demo`.
+//! Formats the results of the load generator.
 
 use cellswarm_load::{Summary, Verification};
 
