@@ -7,4 +7,5 @@ export default [
   javascript.configs.recommended,
   ...typescript.configs.recommended,
   { files: ["**/tests/**"], languageOptions: { globals: globals.node } },
+  { files: ["**/dashboard/*.js"], languageOptions: { globals: globals.browser } },
 ];

@@ -9,6 +9,7 @@ pub mod frame;
 pub mod headers;
 pub mod paths;
 mod routes;
+mod status;
 mod swarm;
 mod tokens;
 
@@ -16,5 +17,6 @@ pub use cells::*;
 pub use deployments::*;
 pub use error::*;
 pub use routes::*;
+pub use status::*;
 pub use swarm::*;
 pub use tokens::*;

@@ -24,6 +24,10 @@ pub const TYPE: &str = "/v1/types/{type}";
 pub const TYPE_DEPLOYMENTS: &str = "/v1/types/{type}/deployments";
 /// `POST` with [`crate::RollbackRequest`] returns [`crate::DeploymentInfo`].
 pub const TYPE_ROLLBACK: &str = "/v1/types/{type}/rollback";
+/// `GET` returns [`crate::SwarmStatus`].
+pub const STATUS: &str = "/v1/status";
+/// `POST` with [`crate::FailureScenario`] returns [`crate::CellCounts`].
+pub const FAILURE_PREDICTION: &str = "/v1/status/prediction";
 /// `GET` returns [`crate::MemberList`].
 pub const MEMBERS: &str = "/v1/members";
 /// `PUT` with [`crate::ModeSetting`] returns the same.

@@ -14,7 +14,7 @@ pub struct MemberList {
     pub members: Vec<MemberInfo>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct MemberInfo {
     pub name: String,
     /// `alive`, `draining`, `decommissioning`, `down`, or `evicted` after the grace period.

@@ -18,6 +18,7 @@ mod message_id;
 mod modules;
 mod peer_service;
 mod rate_limit;
+mod status;
 mod tokens;
 
 use std::sync::Arc;
@@ -28,6 +29,7 @@ pub use authorization::{Call, Credential};
 pub use catalog::{Catalog, CatalogEntries, Committed};
 pub use deadline::Deadline;
 pub use key_file::{AuthoritySeed, KeyFile, derive_authority_seed, derive_init_token};
+pub use members::describe_member;
 pub use message_id::build_message_id;
 pub use peer_service::{PeerService, ServiceId};
 
@@ -37,6 +39,7 @@ pub struct Control {
     credentials: authorization::CredentialCache,
     modules: modules::ModuleStore,
     key_file: KeyFile,
+    status: status::StatusCache,
 }
 
 impl Control {
@@ -46,12 +49,14 @@ impl Control {
             catalog: catalog::CatalogCache::default(),
             credentials: authorization::CredentialCache::default(),
             modules: modules::ModuleStore::new(node.clone()),
+            status: status::StatusCache::default(),
             node,
             key_file,
         });
         control.load_stored_catalog().await;
         control.start_catalog_services();
         control.start_module_services();
+        control.start_status_services();
         control.register_service(Self::handle_genesis_proposal);
         control.register_service(Self::handle_mode_change);
         tokio::spawn(control.clone().maintain_key_file());

@@ -1,12 +1,34 @@
-//! Changes the mode of any member, from any node. Only a member itself can gossip its mode.
+//! Describes members, and changes their mode from any node. Only a member itself can gossip its mode.
 
 use std::sync::Arc;
 
-use cellswarm_api::MemberMode;
-use cellswarm_membership::Mode;
+use cellswarm_api::{MemberInfo, MemberMode};
+use cellswarm_membership::{Liveness, Member, Mode};
 use cellswarm_types::{CellError, ErrorCode, Priority, ReplicaId};
 
 use crate::{Control, Deadline, PeerService, ServiceId};
+
+pub fn describe_member(member: &Member) -> MemberInfo {
+    let status = match (member.liveness, member.mode) {
+        (_, Mode::Removed) => "removed",
+        (Liveness::Evicted, _) => "evicted",
+        (Liveness::Down | Liveness::Unconfirmed, _) => "down",
+        (Liveness::Alive, Mode::Active) => "alive",
+        (Liveness::Alive, Mode::Draining) => "draining",
+        (Liveness::Alive, Mode::Decommissioning) => "decommissioning",
+    };
+    let profile = member.profile.clone();
+    MemberInfo {
+        name: profile.name,
+        status: status.into(),
+        power: profile.power.unwrap_or_default(),
+        rack: profile.rack.unwrap_or_default(),
+        weight: profile.weight,
+        replica_id: profile.replica.to_string(),
+        address: profile.node_address.to_string(),
+        http_address: profile.http_address.map(|address| address.to_string()),
+    }
+}
 
 impl PeerService for MemberMode {
     const ID: ServiceId = ServiceId::SetMode;

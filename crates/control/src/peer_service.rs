@@ -22,6 +22,8 @@ pub trait PeerService: Serialize + DeserializeOwned + Send + Sync + 'static {
 
 /// The numbers are part of the wire format.
 pub enum ServiceId {
+    ReportStatus = 14,
+    CountCells = 15,
     ProposeGenesis = 16,
     AnnounceCatalog = 17,
     FetchCatalog = 18,

@@ -1,6 +1,6 @@
 //! What the protocol reports about itself.
 
-use cellswarm_types::RecordHeader;
+use cellswarm_types::{LatencyHistogram, RecordHeader};
 use serde::{Deserialize, Serialize};
 
 /// The fields that end in `_total` count from the start of the node; the others are gauges.
@@ -16,6 +16,8 @@ pub struct Statistics {
     pub resident_value_bytes: u64,
     /// Hosted cells that wait for a reconfiguration or for the catch-up of a live replica.
     pub pending_repair_count: u64,
+    /// From submission to result, of clients' calls since the start of the node.
+    pub request_latency: LatencyHistogram,
     pub writes_total: u64,
     pub reads_total: u64,
     pub duplicates_total: u64,

@@ -9,6 +9,7 @@ mod demo;
 mod deploy;
 mod deployment;
 mod dev;
+mod doctor;
 mod init;
 mod key;
 mod keygen;
@@ -46,7 +47,9 @@ pub enum Command {
     Tail(tail::Arguments),
     /// List, inspect or delete cells
     Cell(cell::Arguments),
-    /// Summarize the nodes and cell types
+    /// Name risky topology, slow disks and other problems, each with its remedy
+    Doctor(doctor::Arguments),
+    /// Summarize nodes, cells and traffic, and the failures that the swarm survives
     Status(status::Arguments),
     /// List the nodes
     Members(members::Arguments),
@@ -81,6 +84,7 @@ impl Command {
             Self::Tail(arguments) => tail::run(arguments).await,
             Self::Cell(arguments) => cell::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
+            Self::Doctor(arguments) => doctor::run(arguments).await,
             Self::Members(arguments) => members::run(arguments).await,
             Self::Token(arguments) => token::run(arguments).await,
             Self::Route(arguments) => route::run(arguments).await,

@@ -1,61 +1,103 @@
-//! `cellswarm status`: summarizes the nodes and cell types.
+//! `cellswarm status`: summarizes nodes, cells and traffic, or predicts the effect of a failure.
 
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use cellswarm_api::{DeploymentInfo, MemberInfo};
-use serde::Serialize;
+use cellswarm_api::{
+    CellCounts, FailureScenario, NodeStatus, SwarmStatus, ToleratedFailures, paths,
+};
+use cellswarm_client::Method;
 
 use crate::connection::ConnectionArguments;
 use crate::output::{OutputArguments, format_table};
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// Count the cells that the loss of this power domain would affect; may be repeated
+    #[arg(long, value_name = "LABEL")]
+    without_power: Vec<String>,
+    /// Count the cells that the loss of this rack would affect; may be repeated
+    #[arg(long, value_name = "LABEL")]
+    without_rack: Vec<String>,
     #[command(flatten)]
     connection: ConnectionArguments,
     #[command(flatten)]
     output: OutputArguments,
 }
 
-/// The number of nodes with each gossiped status.
-type NodeCounts = BTreeMap<String, usize>;
-
-#[derive(Default, Serialize)]
-struct SwarmStatus {
-    nodes: NodeCounts,
-    power_domains: BTreeMap<String, NodeCounts>,
-    types: Vec<DeploymentInfo>,
-    /// Set if `types` could not be read. The member list needs no quorum, but the types do.
-    types_error: Option<String>,
-}
-
 pub async fn run(arguments: Arguments) -> Result<()> {
     let client = arguments.connection.create_client()?;
-    let mut status = SwarmStatus::default();
-    for MemberInfo { status: member_status, power, .. } in client.list_members().await?.members {
-        *status.nodes.entry(member_status.clone()).or_default() += 1;
-        *status.power_domains.entry(power).or_default().entry(member_status).or_default() += 1;
+    let scenario =
+        FailureScenario { power_domains: arguments.without_power, racks: arguments.without_rack };
+    if scenario == FailureScenario::default() {
+        return arguments
+            .output
+            .print_result(&client.get_json(paths::STATUS).await?, format_status);
     }
-    match client.list_types().await {
-        Ok(list) => status.types = list.types,
-        Err(error) => status.types_error = Some(error.to_string()),
-    }
-    arguments.output.print_result(&status, format_status)
+    let cells = client.send_json(Method::POST, paths::FAILURE_PREDICTION, &scenario).await?;
+    arguments.output.print_result(&cells, |cells| {
+        format!("Cells after that failure: {}", format_cell_counts(cells))
+    })
 }
 
 fn format_status(status: &SwarmStatus) -> String {
-    let type_names: Vec<_> = status.types.iter().map(|info| info.type_name.as_str()).collect();
-    let domains = status.power_domains.iter();
-    let rows = domains.map(|(power, counts)| [power.clone(), format_node_counts(counts)]);
+    let ToleratedFailures { nodes, power_domains, racks } = status.tolerated_failures;
+    let latency = status.latency_p50_ms.zip(status.latency_p99_ms);
+    let latency =
+        latency.map(|(p50, p99)| format!(", p50 {p50} ms, p99 {p99} ms")).unwrap_or_default();
+    let mut lines = vec![
+        format!("Nodes:    {}", format_node_counts(status.nodes.iter())),
+        format!("Cells:    {}", format_cell_counts(&status.cells)),
+        format!(
+            "Repair:   {} cells pending, {:.0} kB/s",
+            status.pending_repair_count,
+            status.repair_bytes_per_second / 1e3
+        ),
+        format!(
+            "Traffic:  {:.0} messages/s, {:.0} errors/s{latency}",
+            status.messages_per_second, status.errors_per_second
+        ),
+        format!(
+            "Survives: with all members up, the loss of any {nodes} nodes, {power_domains} power domains or {racks} racks"
+        ),
+        format!("Problems: {}; `cellswarm doctor` has details", status.findings.len()),
+        String::new(),
+        format_power_domains(&status.nodes),
+    ];
+    if !status.hottest_cells.is_empty() {
+        let rows = status
+            .hottest_cells
+            .iter()
+            .map(|rate| [rate.cell.clone(), format!("{:.0}", rate.messages_per_second)]);
+        lines.extend([String::new(), format_table(["HOTTEST CELL", "MESSAGES/S"], rows)]);
+    }
+    lines.join("\n")
+}
+
+fn format_cell_counts(
+    CellCounts { total, system, degraded, at_risk, unavailable, .. }: &CellCounts,
+) -> String {
     format!(
-        "Nodes: {}\nTypes: {}\n\n{}",
-        format_node_counts(&status.nodes),
-        status.types_error.clone().unwrap_or_else(|| type_names.join(", ")),
-        format_table(["POWER", "NODES"], rows)
+        "{total} ({system} system): {unavailable} unavailable, {at_risk} at risk, {degraded} degraded"
     )
 }
 
-fn format_node_counts(counts: &NodeCounts) -> String {
+fn format_power_domains(nodes: &[NodeStatus]) -> String {
+    let mut domains = BTreeMap::<&str, Vec<&NodeStatus>>::new();
+    for node in nodes {
+        domains.entry(&node.member.power).or_default().push(node);
+    }
+    let rows = domains.into_iter().map(|(power, nodes)| {
+        let replica_count: u64 =
+            nodes.iter().flat_map(|node| &node.health).map(|health| health.replica_count).sum();
+        [power.to_owned(), format_node_counts(nodes.into_iter()), replica_count.to_string()]
+    });
+    format_table(["POWER", "NODES", "LIVE REPLICAS"], rows)
+}
+
+fn format_node_counts<'a>(nodes: impl Iterator<Item = &'a NodeStatus>) -> String {
+    let mut counts = BTreeMap::<&str, usize>::new();
+    nodes.for_each(|node| *counts.entry(&node.member.status).or_default() += 1);
     let entries: Vec<_> =
         counts.iter().map(|(status, count)| format!("{count} {status}")).collect();
     entries.join(", ")

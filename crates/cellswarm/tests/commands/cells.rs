@@ -28,7 +28,11 @@ async fn calls_lists_inspects_and_deletes_a_cell() {
         json!({"entries": []})
     );
     assert_eq!(project.run_command("members").await.lines().count(), 6);
-    assert_eq!(project.run_json_command("status").await["nodes"], json!({"alive": 5}));
+    assert!(project.run_command("status").await.contains("5 alive"));
+    let prediction = "status --without-power strip-1 --without-power strip-2 --without-rack rack-3";
+    let cells = project.run_json_command(prediction).await;
+    assert!(cells["total"].as_u64() > Some(0) && cells["unavailable"] == cells["total"]);
+    assert!(project.run_command("doctor").await.contains("no_spare_node"));
 }
 
 #[tokio::test]

@@ -71,7 +71,7 @@ async fn deploys_a_watched_file_after_each_change() {
         std::fs::write(&path, format!("export default {{ greet() {{ return {revision}; }} }};"))
             .unwrap();
         wait_until("the type exists", async || {
-            project.run_command("status").await.contains("greeter")
+            project.run_command("deployment list").await.contains("greeter")
         })
         .await;
         let is_deployed =

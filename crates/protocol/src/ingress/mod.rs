@@ -12,7 +12,8 @@ mod routing;
 use std::time::Duration;
 
 use cellswarm_types::{
-    CellId, CellResult, ErrorCode, MessageId, ReplicaId, ReplicaSet, Request, SenderId, Timestamp,
+    CellId, CellResult, ErrorCode, MessageId, Operation, ReplicaId, ReplicaSet, Request, SenderId,
+    Timestamp,
 };
 use route_cache::RouteCache;
 use routing::LatencyEstimator;
@@ -214,7 +215,15 @@ impl Ingress {
                 self.counters_by_cell.remove(&pending.cell);
             }
         }
-        self.deliver_result(context, replicas, pending.submission.caller, result);
+        let Submission { caller, request, .. } = pending.submission;
+        if let (Caller::Client(_), Operation::Call { .. }) = (caller, request.operation) {
+            context
+                .node
+                .statistics
+                .request_latency
+                .record_latency(context.now - pending.started_at);
+        }
+        self.deliver_result(context, replicas, caller, result);
     }
 
     fn deliver_result(

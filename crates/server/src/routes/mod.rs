@@ -4,12 +4,14 @@
 //! `/openapi.json`, so the two cannot differ.
 
 mod cells;
+mod dashboard;
 mod deployments;
 mod events;
 mod mqtt_routes;
 mod openapi;
 mod pipeline;
 mod probes;
+mod status;
 mod swarm;
 mod tokens;
 
@@ -35,12 +37,14 @@ fn merge_routers() -> ApiRouter {
         .merge(mqtt_routes::create_router())
         .merge(pipeline::create_router())
         .merge(probes::create_router())
+        .merge(status::create_router())
         .merge(swarm::create_router())
         .merge(tokens::create_router())
 }
 
 pub fn create_router(state: Arc<ServerState>) -> Router {
     Router::from(merge_routers())
+        .merge(dashboard::create_router())
         .route(
             paths::OPENAPI,
             get(async || openapi::complete_description(merge_routers().into_openapi())),

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{FromRequest, Request, State};
 use cellswarm_api::{
-    InitRequest, InitResponse, KeyRotationRequest, KeyRotationStatus, MemberInfo, MemberList,
-    ModeSetting, Scope, paths,
+    InitRequest, InitResponse, KeyRotationRequest, KeyRotationStatus, MemberList, ModeSetting,
+    Scope, paths,
 };
-use cellswarm_membership::{Liveness, Member, Mode};
+use cellswarm_control::describe_member;
+use cellswarm_membership::Mode;
 use cellswarm_transport::SwarmKey;
 use utoipa_axum::routes;
 
@@ -32,28 +33,6 @@ async fn list_members(caller: Caller) -> ApiResult<Json<MemberList>> {
     let members = caller.authorize(Scope::Read, None)?.get_members();
     let members = members.iter().filter(|member| member.mode != Mode::Removed);
     Ok(Json(MemberList { members: members.map(describe_member).collect() }))
-}
-
-fn describe_member(member: &Member) -> MemberInfo {
-    let status = match (member.liveness, member.mode) {
-        (_, Mode::Removed) => "removed",
-        (Liveness::Evicted, _) => "evicted",
-        (Liveness::Down | Liveness::Unconfirmed, _) => "down",
-        (Liveness::Alive, Mode::Active) => "alive",
-        (Liveness::Alive, Mode::Draining) => "draining",
-        (Liveness::Alive, Mode::Decommissioning) => "decommissioning",
-    };
-    let profile = member.profile.clone();
-    MemberInfo {
-        name: profile.name,
-        status: status.into(),
-        power: profile.power.unwrap_or_default(),
-        rack: profile.rack.unwrap_or_default(),
-        weight: profile.weight,
-        replica_id: profile.replica.to_string(),
-        address: profile.node_address.to_string(),
-        http_address: profile.http_address.map(|address| address.to_string()),
-    }
 }
 
 /// Drains or decommissions a live member, or returns it to service.

@@ -1,0 +1,251 @@
+//! The checks behind `cellswarm doctor`: each names a problem in a status, and its remedy.
+
+use std::collections::BTreeMap;
+
+use cellswarm_api::Severity::{Error, Warning};
+use cellswarm_api::{Finding, NodeHealth, NodeStatus, Severity, SwarmStatus};
+
+/// Above the slowest fsync of a working SD card.
+const MAX_COMMIT_MS: f64 = 60.0;
+const MAX_CLOCK_SKEW_MS: u64 = 5000;
+const MAX_LISTED_NODES: usize = 8;
+
+struct Diagnosis<'a> {
+    status: &'a SwarmStatus,
+    findings: Vec<Finding>,
+}
+
+pub(super) fn diagnose_swarm(status: &SwarmStatus) -> Vec<Finding> {
+    let mut diagnosis = Diagnosis { status, findings: Vec::new() };
+    diagnosis.check_cells();
+    diagnosis.check_nodes();
+    diagnosis.check_topology();
+    diagnosis.check_clocks();
+    diagnosis.check_versions();
+    diagnosis.findings.sort_by_key(|finding| finding.severity);
+    diagnosis.findings
+}
+
+fn match_health(predicate: impl Fn(&NodeHealth) -> bool) -> impl Fn(&NodeStatus) -> bool {
+    move |node| node.health.as_ref().is_some_and(&predicate)
+}
+
+impl<'a> Diagnosis<'a> {
+    fn check_cells(&mut self) {
+        let cells = &self.status.cells;
+        if cells.unavailable > 0 {
+            self.add_finding(
+                Error,
+                "unavailable_cells",
+                format!("{} cells have no live majority", cells.unavailable),
+                "Restart or reconnect the nodes that are down. If their disks are lost, run `cellswarm recover`.",
+            );
+        }
+        if cells.at_risk > 0 {
+            self.add_finding(
+                Warning,
+                "cells_at_risk",
+                format!(
+                    "{} cells become unavailable if one more of their replicas fails",
+                    cells.at_risk
+                ),
+                "Stop no further node until the others are back or repair has finished.",
+            );
+        }
+    }
+
+    fn check_nodes(&mut self) {
+        self.add_node_finding(
+            (Warning, "unreachable_nodes"),
+            |node| node.health.is_none(),
+            "Down or not answering",
+            "Check their power and network. Their replicas move by themselves after the grace period.",
+        );
+        self.add_node_finding(
+            (Error, "disk_fault"),
+            match_health(|health| health.disk_fault.is_some()),
+            "Not voting because the disk is stalled, full or failed",
+            "Free space on the card or replace it. A node with an empty card refills itself.",
+        );
+        self.add_node_finding(
+            (Warning, "slow_disk"),
+            match_health(|health| health.commit_ms > MAX_COMMIT_MS),
+            &format!("Commits take more than {MAX_COMMIT_MS} ms on average"),
+            "Stop other programs that write to the card, or replace it with a high-endurance one.",
+        );
+        self.add_node_finding(
+            (Warning, "overloaded_nodes"),
+            match_health(|health| health.is_overloaded),
+            "Refusing requests",
+            "Reduce the traffic of the hottest cells in `cellswarm status`, or add nodes.",
+        );
+    }
+
+    fn check_topology(&mut self) {
+        let SwarmStatus { replica_count, tolerated_failures, .. } = *self.status;
+        for (code, domain, flag, tolerated_count) in [
+            ("power_topology", "power domain", "--power", tolerated_failures.power_domains),
+            ("rack_topology", "rack", "--rack", tolerated_failures.racks),
+        ] {
+            if tolerated_count == 0 {
+                self.add_finding(
+                    Warning,
+                    code,
+                    format!("The loss of one {domain} can make cells unavailable"),
+                    &format!("Spread the nodes over at least 3 {domain}s, better {replica_count}, and label each with {flag}."),
+                );
+            }
+        }
+        self.add_node_finding(
+            (Warning, "missing_labels"),
+            |node| node.member.power.is_empty() || node.member.rack.is_empty(),
+            "No power or rack label",
+            "Set --power and --rack, and restart these nodes. Replicas then move by themselves.",
+        );
+        let domain_sizes = self.count_nodes_by(|node| &node.member.power);
+        if let (Some(smallest), Some(largest)) =
+            (domain_sizes.values().min(), domain_sizes.values().max())
+            && *largest > 3 * smallest
+        {
+            self.add_finding(
+                Warning,
+                "uneven_domains",
+                format!("Power domains have {smallest} to {largest} nodes, so those in small ones store more replicas"),
+                "Move nodes from the largest power domains to the smallest.",
+            );
+        }
+        if self.status.nodes.iter().filter(|node| node.member.status != "evicted").count()
+            <= replica_count
+        {
+            self.add_finding(
+                Warning,
+                "no_spare_node",
+                format!("With {replica_count} replicas of each cell, no node is left to replace a failed one"),
+                "Add a node.",
+            );
+        }
+    }
+
+    fn check_clocks(&mut self) {
+        let mut offsets: Vec<i64> = self
+            .status
+            .nodes
+            .iter()
+            .filter_map(|node| Some(node.health.as_ref()?.clock_offset_ms))
+            .collect();
+        offsets.sort_unstable();
+        let median = offsets.get(offsets.len() / 2).copied().unwrap_or(0);
+        self.add_node_finding(
+            (Warning, "clock_skew"),
+            match_health(|health| health.clock_offset_ms.abs_diff(median) > MAX_CLOCK_SKEW_MS),
+            &format!("Wall clock more than {MAX_CLOCK_SKEW_MS} ms from the median"),
+            "Run NTP against one local machine, so that logs line up. Cells and timers do not use the wall clock.",
+        );
+    }
+
+    fn check_versions(&mut self) {
+        let versions = self.count_nodes_by(|node| &node.software_version);
+        let Some((common_version, _)) = versions.into_iter().max_by_key(|&(_, count)| count) else {
+            return;
+        };
+        self.add_node_finding(
+            (Warning, "version_skew"),
+            |node| node.software_version != common_version,
+            &format!("Not running version {common_version}, as most nodes do"),
+            "Install one version everywhere, and restart the nodes with `cellswarm reboot`.",
+        );
+    }
+
+    fn count_nodes_by(&self, get_key: fn(&NodeStatus) -> &str) -> BTreeMap<&'a str, usize> {
+        let mut counts = BTreeMap::new();
+        for key in self.status.nodes.iter().map(get_key).filter(|key| !key.is_empty()) {
+            *counts.entry(key).or_default() += 1;
+        }
+        counts
+    }
+
+    /// Adds a finding that lists the nodes for which `has_problem` holds, if there are any.
+    fn add_node_finding(
+        &mut self,
+        (severity, code): (Severity, &str),
+        has_problem: impl Fn(&NodeStatus) -> bool,
+        problem: &str,
+        remedy: &str,
+    ) {
+        let nodes = self.status.nodes.iter().filter(|node| has_problem(node));
+        let names: Vec<&str> = nodes.map(|node| node.member.name.as_str()).collect();
+        let list = match names.len() {
+            0 => return,
+            1..=MAX_LISTED_NODES => names.join(", "),
+            count => format!(
+                "{} and {} more",
+                names[..MAX_LISTED_NODES].join(", "),
+                count - MAX_LISTED_NODES
+            ),
+        };
+        self.add_finding(severity, code, format!("{problem}: {list}"), remedy);
+    }
+
+    fn add_finding(&mut self, severity: Severity, code: &str, message: String, remedy: &str) {
+        self.findings.push(Finding { severity, code: code.into(), message, remedy: remedy.into() });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cellswarm_api::{MemberInfo, ToleratedFailures};
+
+    use super::*;
+
+    fn diagnose_changed_swarm(change: fn(&mut SwarmStatus)) -> Vec<String> {
+        let nodes = (0..12).map(|index| {
+            let label = (index % 6).to_string();
+            let member = MemberInfo {
+                name: index.to_string(),
+                power: label.clone(),
+                rack: label,
+                ..MemberInfo::default()
+            };
+            NodeStatus { member, software_version: "1".into(), health: Some(NodeHealth::default()) }
+        });
+        let tolerated_failures = ToleratedFailures { nodes: 2, power_domains: 2, racks: 2 };
+        let mut status = SwarmStatus {
+            replica_count: 5,
+            nodes: nodes.collect(),
+            tolerated_failures,
+            ..SwarmStatus::default()
+        };
+        change(&mut status);
+        diagnose_swarm(&status).into_iter().map(|finding| finding.code).collect()
+    }
+
+    fn get_health(status: &mut SwarmStatus) -> &mut NodeHealth {
+        status.nodes[0].health.as_mut().unwrap()
+    }
+
+    #[test]
+    fn healthy_swarm_has_no_finding() {
+        assert!(diagnose_changed_swarm(|_| {}).is_empty());
+    }
+
+    #[test]
+    fn each_problem_has_its_own_finding() {
+        let assert_finding =
+            |code: &str, change| assert_eq!(diagnose_changed_swarm(change), [code]);
+        assert_finding("unavailable_cells", |status| status.cells.unavailable = 1);
+        assert_finding("cells_at_risk", |status| status.cells.at_risk = 1);
+        assert_finding("unreachable_nodes", |status| status.nodes[0].health = None);
+        assert_finding("disk_fault", |status| get_health(status).disk_fault = Some("full".into()));
+        assert_finding("slow_disk", |status| get_health(status).commit_ms = 80.0);
+        assert_finding("overloaded_nodes", |status| get_health(status).is_overloaded = true);
+        assert_finding("clock_skew", |status| get_health(status).clock_offset_ms = -6000);
+        assert_finding("version_skew", |status| status.nodes[0].software_version = "2".into());
+        assert_finding("power_topology", |status| status.tolerated_failures.power_domains = 0);
+        assert_finding("rack_topology", |status| status.tolerated_failures.racks = 0);
+        assert_finding("missing_labels", |status| status.nodes[0].member.rack.clear());
+        assert_finding("no_spare_node", |status| status.nodes.truncate(5));
+        assert_finding("uneven_domains", |status| {
+            status.nodes[..4].iter_mut().for_each(|node| node.member.power = "0".into())
+        });
+    }
+}

@@ -1,0 +1,149 @@
+//! The state of the whole swarm, collected on demand from every live member.
+//!
+//! It needs no quorum, so it also works while cells are unavailable. A node collects at most once
+//! per refresh interval, however many clients ask, and not at all if none does.
+
+mod cell_counts;
+mod diagnosis;
+mod report;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellswarm_api::{CellCounts, FailureScenario, NodeStatus, SwarmStatus, ToleratedFailures};
+use cellswarm_membership::{Member, Mode, Placement};
+use cellswarm_types::{CellError, ErrorCode, LatencyHistogram, Priority, ReplicaId};
+use futures_util::{StreamExt, stream};
+use report::{NodeReport, ReportRequest, Sample};
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+use crate::{Control, Deadline, PeerService, describe_member};
+
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// Keeps the collecting node's traffic near 5% of a 10 Mbit/s link, whatever the swarm's size.
+const REFRESH_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(5);
+const MAX_CONCURRENT_QUERIES: usize = 256;
+const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
+
+#[derive(Default)]
+pub(crate) struct StatusCache {
+    /// The last status, with the time at which it expires.
+    swarm: Mutex<Option<(Instant, SwarmStatus)>>,
+    local: Mutex<Option<(Sample, NodeReport)>>,
+}
+
+impl Control {
+    pub(crate) fn start_status_services(self: &Arc<Self>) {
+        self.register_service(Self::handle_report_request);
+        self.register_service(Self::handle_failure_scenario);
+    }
+
+    pub async fn get_swarm_status(&self) -> SwarmStatus {
+        let mut cache = self.status.swarm.lock().await;
+        if let Some((_, status)) = cache.as_ref().filter(|(expiry, _)| Instant::now() < *expiry) {
+            return status.clone();
+        }
+        let reports = self.query_live_members(&ReportRequest).await;
+        let replica_count =
+            self.node.watch_genesis().borrow().as_ref().map_or(0, |genesis| genesis.replica_count);
+        let status = build_status(&self.get_members(), replica_count, reports);
+        *cache = Some((
+            Instant::now() + Duration::from_millis(status.refresh_interval_ms),
+            status.clone(),
+        ));
+        status
+    }
+
+    /// Counts the cells as they would be after `scenario`, from their actual configs.
+    pub async fn predict_failure(
+        &self,
+        scenario: &FailureScenario,
+    ) -> Result<CellCounts, CellError> {
+        cell_counts::validate_scenario(scenario, &self.get_members())?;
+        let replies = self.query_live_members(scenario).await;
+        let members = self.get_members();
+        let is_missing = |member: &&Member| {
+            is_live_member(member) && !replies.contains_key(&member.profile.replica)
+        };
+        if let Some(member) = members.iter().find(is_missing) {
+            return Err(ErrorCode::Unavailable.with_message(format!(
+                "node {} did not report its cells; retry",
+                member.profile.name
+            )));
+        }
+        Ok(replies.into_values().fold(CellCounts::default(), cell_counts::merge_counts))
+    }
+
+    /// Returns the replies of the live members that answer in time.
+    async fn query_live_members<S: PeerService>(
+        &self,
+        request: &S,
+    ) -> BTreeMap<ReplicaId, S::Reply> {
+        let members = self.get_members();
+        let replicas: Vec<_> = members
+            .iter()
+            .filter(|member| is_live_member(member))
+            .map(|member| member.profile.replica)
+            .collect();
+        let replies = stream::iter(replicas).map(|replica| async move {
+            let reply = self
+                .call_service(replica, request, Priority::Live, Deadline::after(QUERY_TIMEOUT))
+                .await;
+            reply.ok().map(|reply| (replica, reply))
+        });
+        replies
+            .buffer_unordered(MAX_CONCURRENT_QUERIES)
+            .filter_map(std::future::ready)
+            .collect()
+            .await
+    }
+}
+
+fn is_live_member(member: &Member) -> bool {
+    member.is_alive() && member.mode != Mode::Removed
+}
+
+fn build_status(
+    members: &[Member],
+    replica_count: usize,
+    mut reports: BTreeMap<ReplicaId, NodeReport>,
+) -> SwarmStatus {
+    let refresh_interval =
+        MIN_REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_MEMBER * members.len() as u32);
+    let placed = members.iter().filter(|member| member.is_in_placement());
+    let placed: Vec<_> = placed.map(|member| member.profile.to_placement_member()).collect();
+    let tolerance = Placement::new(&placed, replica_count).get_fault_tolerance();
+    let mut status = SwarmStatus {
+        refresh_interval_ms: refresh_interval.as_millis() as u64,
+        replica_count,
+        tolerated_failures: ToleratedFailures {
+            nodes: tolerance.tolerated_node_failure_count,
+            power_domains: tolerance.power.tolerated_failure_count,
+            racks: tolerance.rack.tolerated_failure_count,
+        },
+        ..SwarmStatus::default()
+    };
+    let mut latency = LatencyHistogram::default();
+    for member in members.iter().filter(|member| member.mode != Mode::Removed) {
+        let health = reports.remove(&member.profile.replica).map(|report| {
+            status.cells =
+                cell_counts::merge_counts(std::mem::take(&mut status.cells), report.cells);
+            status.pending_repair_count += report.health.pending_repair_count;
+            status.messages_per_second += report.health.messages_per_second;
+            status.errors_per_second += report.errors_per_second;
+            status.repair_bytes_per_second += report.repair_bytes_per_second;
+            status.hottest_cells.extend(report.hottest_cells);
+            latency = latency + report.latency;
+            report.health
+        });
+        let software_version = member.profile.software_version.clone();
+        status.nodes.push(NodeStatus { member: describe_member(member), software_version, health });
+    }
+    report::keep_hottest_cells(&mut status.hottest_cells);
+    (status.latency_p50_ms, status.latency_p99_ms) =
+        (latency.get_quantile_ms(0.5), latency.get_quantile_ms(0.99));
+    status.findings = diagnosis::diagnose_swarm(&status);
+    status
+}

@@ -1,0 +1,150 @@
+//! One node's share of the status. Rates are differences between two samples of its counters.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use cellswarm_api::{CellCounts, CellRate, FailureScenario, NodeHealth};
+use cellswarm_node::{DiskHealth, NodeStatistics};
+use cellswarm_types::{CellError, CellName, LatencyHistogram, ReplicaId};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::{Control, PeerService, ServiceId};
+
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// An older sample would hide the present rates in a long average.
+const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(15);
+const MAX_HOTTEST_CELLS: usize = 8;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReportRequest;
+
+impl PeerService for ReportRequest {
+    const ID: ServiceId = ServiceId::ReportStatus;
+    type Reply = NodeReport;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct NodeReport {
+    pub health: NodeHealth,
+    pub cells: CellCounts,
+    pub errors_per_second: f64,
+    pub repair_bytes_per_second: f64,
+    pub latency: LatencyHistogram,
+    pub hottest_cells: Vec<CellRate>,
+}
+
+pub(super) struct Sample {
+    time: Instant,
+    statistics: NodeStatistics,
+    cells: CellCounts,
+    message_counts: BTreeMap<CellName, u64>,
+}
+
+impl Control {
+    pub(super) async fn handle_report_request(
+        self: Arc<Self>,
+        _caller: ReplicaId,
+        _request: ReportRequest,
+    ) -> Result<NodeReport, CellError> {
+        let mut cache = self.status.local.lock().await;
+        if let Some((_, report)) =
+            cache.as_ref().filter(|(sample, _)| sample.time.elapsed() < MIN_SAMPLE_INTERVAL)
+        {
+            return Ok(report.clone());
+        }
+        let previous = match cache.take() {
+            Some((sample, _)) if sample.time.elapsed() < MAX_SAMPLE_INTERVAL => sample,
+            _ => self.take_sample().await?,
+        };
+        tokio::time::sleep_until(previous.time + MIN_SAMPLE_INTERVAL).await;
+        let current = self.take_sample().await?;
+        let report = build_report(&previous, &current);
+        *cache = Some((current, report.clone()));
+        Ok(report)
+    }
+
+    async fn take_sample(&self) -> Result<Sample, CellError> {
+        let (statistics, replicas) =
+            tokio::try_join!(self.node.get_statistics(), self.node.list_replicas())?;
+        let used = replicas
+            .iter()
+            .filter(|replica| replica.message_count > 0 && !replica.header.name.is_system());
+        Ok(Sample {
+            time: Instant::now(),
+            statistics,
+            cells: self.count_cells(
+                replicas.iter().map(|replica| &replica.header),
+                &FailureScenario::default(),
+            ),
+            message_counts: used
+                .map(|replica| (replica.header.name.clone(), replica.message_count))
+                .collect(),
+        })
+    }
+}
+
+fn build_report(previous: &Sample, current: &Sample) -> NodeReport {
+    let seconds = (current.time - previous.time).as_secs_f64();
+    let get_rate = |get_total: fn(&NodeStatistics) -> u64| {
+        get_total(&current.statistics).saturating_sub(get_total(&previous.statistics)) as f64
+            / seconds
+    };
+    let mut hottest_cells = Vec::new();
+    for (cell, &count) in &current.message_counts {
+        let new_count =
+            count.saturating_sub(previous.message_counts.get(cell).copied().unwrap_or(0));
+        if new_count > 0 {
+            hottest_cells.push(CellRate {
+                cell: cell.to_string(),
+                messages_per_second: new_count as f64 / seconds,
+            });
+        }
+    }
+    keep_hottest_cells(&mut hottest_cells);
+
+    let runtime = &current.statistics.runtime;
+    let health = NodeHealth {
+        replica_count: runtime.protocol.replica_count,
+        hosted_cell_count: runtime.protocol.hosted_cell_count,
+        pending_repair_count: runtime.protocol.pending_repair_count,
+        messages_per_second: get_rate(|node| {
+            node.runtime.protocol.writes_total + node.runtime.protocol.reads_total
+        }),
+        is_overloaded: runtime.is_overloaded,
+        disk_fault: (runtime.disk_health != DiskHealth::Healthy)
+            .then(|| format!("{:?}", runtime.disk_health).to_lowercase()),
+        commit_ms: compute_commit_ms(&previous.statistics, &current.statistics),
+        clock_offset_ms: UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64
+            - runtime.swarm_time as i64,
+    };
+    NodeReport {
+        health,
+        cells: current.cells.clone(),
+        errors_per_second: get_rate(|node| {
+            node.runtime.protocol.overloaded_total + node.runtime.protocol.unavailable_total
+        }),
+        repair_bytes_per_second: get_rate(|node| node.runtime.protocol.snapshot_bytes_total),
+        latency: runtime.protocol.request_latency
+            - previous.statistics.runtime.protocol.request_latency,
+        hottest_cells,
+    }
+}
+
+/// Returns the mean between the samples or, for an idle node, since its start.
+fn compute_commit_ms(previous: &NodeStatistics, current: &NodeStatistics) -> f64 {
+    let (previous, current) = (&previous.storage, &current.storage);
+    let (duration, count) = match current.commit_count.saturating_sub(previous.commit_count) {
+        0 => (current.total_commit_duration, current.commit_count.max(1)),
+        count => {
+            (current.total_commit_duration.saturating_sub(previous.total_commit_duration), count)
+        }
+    };
+    duration.as_secs_f64() * 1000.0 / count as f64
+}
+
+pub(super) fn keep_hottest_cells(cells: &mut Vec<CellRate>) {
+    cells.sort_by(|left, right| right.messages_per_second.total_cmp(&left.messages_per_second));
+    cells.truncate(MAX_HOTTEST_CELLS);
+}

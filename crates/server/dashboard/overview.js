@@ -1,0 +1,81 @@
+// The page of the whole swarm.
+
+import { requestJson } from "./api.js";
+import {
+  createCellLink,
+  createElement,
+  formatNumber,
+  renderSummary,
+  renderTable,
+  setChildren,
+} from "./dom.js";
+import { renderPlot } from "./plot.js";
+import { renderSiteMap } from "./site-map.js";
+
+const PLOT_DURATION_MS = 300_000;
+let samples = [];
+
+function renderPlots(status) {
+  const time = performance.now();
+  samples = samples.filter((sample) => time - sample.time < PLOT_DURATION_MS);
+  samples.push({
+    time,
+    messages: status.messages_per_second,
+    errors: status.errors_per_second,
+    p50: status.latency_p50_ms,
+    p99: status.latency_p99_ms,
+    "moving or catching up": status.pending_repair_count,
+    "missing a voter": status.cells.degraded + status.cells.at_risk + status.cells.unavailable,
+  });
+  renderPlot("throughput-plot", samples, Object.entries({ errors: "error", messages: "good" }));
+  renderPlot("latency-plot", samples, Object.entries({ p50: "info", p99: "warning" }));
+  renderPlot(
+    "repair-plot",
+    samples,
+    Object.entries({ "moving or catching up": "info", "missing a voter": "warning" }),
+  );
+}
+
+function createFinding({ severity, message, remedy }) {
+  return createElement(
+    "p",
+    { class: severity },
+    createElement("strong", {}, `${message}. `),
+    remedy,
+  );
+}
+
+/** Returns the time until the next refresh. */
+export async function refreshOverview(signal) {
+  const status = await requestJson("/v1/status", { signal });
+  const { nodes, cells } = status;
+  const liveCount = nodes.filter((node) => node.health).length;
+  renderSummary("summary", [
+    ["nodes up", `${liveCount} / ${nodes.length}`, liveCount < nodes.length ? "warning" : "good"],
+    ["cells", formatNumber(cells.total - cells.system)],
+    ["unavailable", formatNumber(cells.unavailable), cells.unavailable ? "error" : "good"],
+    ["at risk", formatNumber(cells.at_risk), cells.at_risk ? "warning" : "good"],
+    ["messages/s", formatNumber(status.messages_per_second)],
+    ["repair kB/s", formatNumber(status.repair_bytes_per_second / 1000)],
+  ]);
+  setChildren("findings", ...status.findings.map(createFinding));
+  renderPlots(status);
+  renderSiteMap(status);
+  renderTable(
+    "hottest-cells",
+    ["Cell", "Messages/s"],
+    status.hottest_cells.map((rate) => [
+      createCellLink(rate.cell),
+      formatNumber(rate.messages_per_second),
+    ]),
+  );
+  renderTable(
+    "endangered-cells",
+    ["Cell", "State"],
+    [
+      ...cells.unavailable_examples.map((cell) => [createCellLink(cell), "unavailable"]),
+      ...cells.at_risk_examples.map((cell) => [createCellLink(cell), "at risk"]),
+    ],
+  );
+  return status.refresh_interval_ms;
+}

@@ -1,0 +1,95 @@
+// The map of nodes by power domain and rack, and the predicted effect of losing selected domains.
+
+import { requestJson } from "./api.js";
+import { createElement, formatNumber, getElement, setChildren } from "./dom.js";
+
+const selectedDomains = new Set();
+const collator = new Intl.Collator("en", { numeric: true });
+let predictionController;
+
+function groupNodes(nodes, label) {
+  return [...Map.groupBy(nodes, (node) => node[label])].sort(([left], [right]) =>
+    collator.compare(left, right),
+  );
+}
+
+function classifyNode({ status, health }) {
+  if (status === "down" || status === "evicted") return "error";
+  if (!health || health.disk_fault || health.is_overloaded) return "warning";
+  return status === "alive" ? "good" : "info";
+}
+
+function createNode(node) {
+  const { name, status, address, health } = node;
+  const lines = [`${name} (${address}): ${status}`];
+  if (health) {
+    lines.push(
+      `${health.replica_count} replicas, ${health.hosted_cell_count} hosted cells`,
+      `disk: ${health.disk_fault ?? "working"}`,
+    );
+  }
+  return createElement("span", {
+    class: `node ${classifyNode(node)}`,
+    role: "img",
+    title: lines.join("\n"),
+  });
+}
+
+function createDomain([power, nodes]) {
+  const checkbox = createElement("input", { type: "checkbox" });
+  Object.assign(checkbox, { checked: selectedDomains.has(power), disabled: !power });
+  checkbox.onchange = () => {
+    if (!selectedDomains.delete(power)) selectedDomains.add(power);
+    showPrediction();
+  };
+  const racks = groupNodes(nodes, "rack").map(([rack, rackNodes]) =>
+    createElement(
+      "div",
+      { class: "rack" },
+      createElement("span", { class: "hint" }, rack || "no rack label"),
+      ...rackNodes.map(createNode),
+    ),
+  );
+  return createElement(
+    "div",
+    { class: "domain" },
+    createElement("label", {}, checkbox, power || "no power label"),
+    ...racks,
+  );
+}
+
+async function showPrediction() {
+  predictionController?.abort();
+  const { signal } = (predictionController = new AbortController());
+  setChildren("prediction");
+  if (selectedDomains.size === 0) return;
+  const domains = [...selectedDomains];
+  getElement("prediction").className = "error";
+  try {
+    const cells = await requestJson("/v1/status/prediction", {
+      method: "POST",
+      body: JSON.stringify({ power_domains: domains }),
+      signal,
+    });
+    if (!cells.unavailable) getElement("prediction").className = cells.at_risk ? "warning" : "good";
+    const [unavailable, atRisk, degraded] = [cells.unavailable, cells.at_risk, cells.degraded].map(
+      formatNumber,
+    );
+    setChildren(
+      "prediction",
+      `Without ${domains.join(", ")}: ${unavailable} cells unavailable, ${atRisk} at risk, ${degraded} degraded.`,
+    );
+  } catch (error) {
+    if (!signal.aborted) setChildren("prediction", error.message);
+  }
+}
+
+export function renderSiteMap({ nodes, tolerated_failures: tolerated }) {
+  setChildren(
+    "tolerance",
+    `With all members up, every cell survives the loss of any ${tolerated.nodes} nodes, ` +
+      `${tolerated.power_domains} power domains or ${tolerated.racks} racks. ` +
+      "What if a strip fails? Select it to find out.",
+  );
+  setChildren("site-map", ...groupNodes(nodes, "power").map(createDomain));
+}

@@ -1,0 +1,47 @@
+//! `/v1/status`: the health of the whole swarm.
+
+use axum::Json;
+use cellswarm_api::{CellCounts, FailureScenario, Scope, SwarmStatus, paths};
+use utoipa_axum::routes;
+
+use super::ApiRouter;
+use crate::http::{ApiResult, Caller, JsonBody};
+
+pub fn create_router() -> ApiRouter {
+    ApiRouter::default().routes(routes!(get_status)).routes(routes!(predict_failure))
+}
+
+/// Returns the nodes, the availability of cells, the traffic, and problems with their remedies.
+#[utoipa::path(get, path = paths::STATUS, responses((status = OK, body = SwarmStatus)))]
+async fn get_status(caller: Caller) -> ApiResult<Json<SwarmStatus>> {
+    let control = caller.authorize(Scope::Read, None)?;
+    let mut status =
+        caller.deadline.run("collecting the status", control.get_swarm_status()).await?;
+    hide_other_types(&caller, &mut status.cells);
+    status.hottest_cells.retain(|rate| is_visible(&caller, &rate.cell));
+    Ok(Json(status))
+}
+
+/// Counts the cells that the loss of power domains or racks would affect. Changes nothing.
+#[utoipa::path(post, path = paths::FAILURE_PREDICTION, request_body = FailureScenario,
+    responses((status = OK, body = CellCounts)))]
+async fn predict_failure(
+    caller: Caller,
+    JsonBody(scenario): JsonBody<FailureScenario>,
+) -> ApiResult<Json<CellCounts>> {
+    let control = caller.authorize(Scope::Read, None)?;
+    let mut cells =
+        caller.deadline.run("counting cells", control.predict_failure(&scenario)).await??;
+    hide_other_types(&caller, &mut cells);
+    Ok(Json(cells))
+}
+
+fn hide_other_types(caller: &Caller, cells: &mut CellCounts) {
+    for examples in [&mut cells.at_risk_examples, &mut cells.unavailable_examples] {
+        examples.retain(|cell| is_visible(caller, cell));
+    }
+}
+
+fn is_visible(caller: &Caller, cell: &str) -> bool {
+    cell.split_once('/').is_some_and(|(type_name, _)| caller.credential.covers_type(type_name))
+}
