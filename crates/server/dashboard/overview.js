@@ -52,7 +52,7 @@ export async function refreshOverview(signal) {
   const liveCount = nodes.filter((node) => node.health).length;
   renderSummary("summary", [
     ["nodes up", `${liveCount} / ${nodes.length}`, liveCount < nodes.length ? "warning" : "good"],
-    ["cells", formatNumber(cells.total - cells.system)],
+    [`cells (${formatNumber(cells.system)} system)`, formatNumber(cells.total)],
     ["unavailable", formatNumber(cells.unavailable), cells.unavailable ? "error" : "good"],
     ["at risk", formatNumber(cells.at_risk), cells.at_risk ? "warning" : "good"],
     ["messages/s", formatNumber(status.messages_per_second)],
