@@ -1,0 +1,55 @@
+# What is replicated, and how little of it
+
+## Problem
+
+Five boards share 6.25 MB/s of send capacity, and every change goes to four followers. The sizing
+assumed 647 bytes per message. A cell has state, a deduplication table, timers, an outbox and
+events; a delta format for each would be five formats to get right. At 2 million cells a node also
+holds 160 MB of replicas in 64 MiB.
+
+Figures are from the protocol's scripted cluster (`crates/protocol/tests/scripted`): encoded message
+bytes without packet headers, 1 ms per hop and per sync. The rejected options were reasoned, not built.
+
+## One table type
+
+Every part of a value is a section of ordered byte strings. Acceptors, storage and transfers know
+only "put, delete or patch this key". The host records the first old value of each changed key, so a
+batch merges by itself. The patch coder is general (copies and literals), because a deduplication
+entry changes at its front and its end, which defeats a common prefix and suffix alone.
+
+A one-byte append costs 276 bytes for four `Accept`s and four acknowledgements with a 1 KiB value,
+and 280 with 64 KiB, deduplication entry included. Whole values would cost 4 KiB and 256 KiB.
+Cells travel as a 64-bit hash of the name. Negotiated handles would save about 6 bytes more per
+message, but need state per peer; the directory refuses the improbable second name with one hash.
+
+## Followers do not apply deltas
+
+The first design verified a checksum of the resulting value on each follower. That needs the value
+in memory: five times the resident data, or a read from the SD card per update. So a follower checks
+the base `(ballot, version)`, appends the delta, and leaves the folding to storage.
+
+What is lost: a bug in the patch coder would be found when the value is loaded, not when it is
+written. Against that, debug builds apply each patch after creating it, the coder has property
+tests, and the simulator compares all replicas' values at the end of each run. Packets and log
+records have their own integrity checks. A bit flip in a host's memory is not detected.
+
+## Catch-up without history
+
+A log of deltas per cell cannot serve a node that was down for ten minutes, nor one whose value
+comes from another ballot. The receiver instead sends 4 bytes per content-defined chunk, and gets
+the chunks that differ. The same exchange serves installs and a candidate's fetch.
+
+| Value | Bytes to catch up after one missed append, all messages included |
+| --- | --- |
+| 1 KiB | 1,321 (no gain) |
+| 16 KiB | 2,108 |
+| 64 KiB | 2,902 |
+
+## Smaller decisions
+
+- A client may declare a retry window, which lets the cell drop its older replies at once. An entry
+  then stays near 30 bytes.
+- A read asks the two followers that answered last, and all four only after 40 ms: 52 bytes in four
+  messages instead of eight.
+- The generation is the high bits of the version and the epoch. `since` values, send sequences and
+  fencing tokens then include it with no further field.
