@@ -30,6 +30,20 @@ pub const STATUS: &str = "/v1/status";
 pub const FAILURE_PREDICTION: &str = "/v1/status/prediction";
 /// `GET` returns [`crate::MemberList`].
 pub const MEMBERS: &str = "/v1/members";
+/// `GET` returns [`crate::MemberActivity`]. `DELETE` removes the member.
+pub const MEMBER: &str = "/v1/members/{name}";
+/// `POST` with [`crate::StopCheckRequest`] returns [`crate::StopCheck`].
+pub const STOP_CHECK: &str = "/v1/stop-check";
+/// `POST` with [`crate::RecoveryRequest`] returns [`crate::RecoveryPage`].
+pub const RECOVERY: &str = "/v1/recovery";
+/// `PUT` with [`crate::RestoreState`] starts a restore and returns the same. `DELETE` finishes it.
+pub const RESTORE: &str = "/v1/restore";
+/// `GET` returns a type's module. `PUT` with [`crate::RestoreQuery`] restores it.
+pub const MODULE: &str = "/v1/modules/{type}";
+/// `GET` returns a cell's version and value. `PUT` with [`crate::RestoreQuery`] restores the value.
+pub const VALUE: &str = "/v1/values/{type}/{name}";
+/// `DELETE` resumes the timers and sends of a restored cell.
+pub const VALUE_SUSPENSION: &str = "/v1/values/{type}/{name}/suspension";
 /// `PUT` with [`crate::ModeSetting`] returns the same.
 pub const MEMBER_MODE: &str = "/v1/members/{name}/mode";
 /// `POST` with [`crate::InitRequest`] returns [`crate::InitResponse`]. Its bearer token is derived

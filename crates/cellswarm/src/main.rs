@@ -1,12 +1,16 @@
 //! The `cellswarm` binary: parses the command line and runs one command.
 
+mod backup_file;
 mod commands;
 mod connection;
 mod contexts;
+mod maintenance;
 mod output;
 mod parsers;
 mod payload;
+mod progress;
 mod tls_arguments;
+mod transfer;
 
 use std::process::ExitCode;
 

@@ -120,6 +120,7 @@ impl Catalog {
         type_name: &str,
         method: &str,
     ) -> Result<(DeploymentNumber, bool), CellError> {
+        self.check_no_restore()?;
         let DeploymentInfo { deployment, methods, .. } = self.get_current_deployment(type_name)?;
         let found = methods.iter().find(|candidate| candidate.name == method).ok_or_else(|| {
             let names: Vec<_> = methods.iter().map(|method| method.name.as_str()).collect();
@@ -200,7 +201,7 @@ impl Control {
     }
 
     /// Runs `query` on this node's copy and, if it fails there, on a fresh one.
-    async fn query_catalog<T>(
+    pub(crate) async fn query_catalog<T>(
         &self,
         deadline: Deadline,
         query: impl Fn(&Catalog) -> Result<T, CellError>,

@@ -4,6 +4,7 @@
 //! This crate knows no client protocol. Each module adds its methods to [`Control`].
 
 mod authorization;
+mod backup;
 mod catalog;
 mod deadline;
 mod deployments;
@@ -18,7 +19,9 @@ mod message_id;
 mod modules;
 mod peer_service;
 mod rate_limit;
+mod recovery;
 mod status;
+mod stop_check;
 mod tokens;
 
 use std::sync::Arc;
@@ -29,6 +32,7 @@ pub use authorization::{Call, Credential};
 pub use catalog::{Catalog, CatalogEntries, Committed};
 pub use deadline::Deadline;
 pub use key_file::{AuthoritySeed, KeyFile, derive_authority_seed, derive_init_token};
+pub use members::create_unknown_member_error;
 pub use members::describe_member;
 pub use message_id::build_message_id;
 pub use peer_service::{PeerService, ServiceId};
@@ -40,6 +44,7 @@ pub struct Control {
     modules: modules::ModuleStore,
     key_file: KeyFile,
     status: status::StatusCache,
+    recovery: recovery::RecoveryState,
 }
 
 impl Control {
@@ -52,6 +57,7 @@ impl Control {
             status: status::StatusCache::default(),
             node,
             key_file,
+            recovery: recovery::RecoveryState::default(),
         });
         control.load_stored_catalog().await;
         control.start_catalog_services();
@@ -59,6 +65,11 @@ impl Control {
         control.start_status_services();
         control.register_service(Self::handle_genesis_proposal);
         control.register_service(Self::handle_mode_change);
+        control.register_service(Self::handle_activity_query);
+        control.register_service(Self::handle_replica_removal);
+        control.register_service(Self::handle_vote_ability_query);
+        control.register_service(Self::handle_stop_check);
+        control.start_recovery_services();
         tokio::spawn(control.clone().maintain_key_file());
         control
     }

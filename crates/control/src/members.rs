@@ -1,10 +1,12 @@
-//! Describes members, and changes their mode from any node. Only a member itself can gossip its mode.
+//! Describes members, changes their mode and removes them, from any node. Only a member itself can
+//! gossip its mode.
 
 use std::sync::Arc;
 
-use cellswarm_api::{MemberInfo, MemberMode};
-use cellswarm_membership::{Liveness, Member, Mode};
+use cellswarm_api::{MemberActivity, MemberInfo, MemberMode};
+use cellswarm_membership::{Liveness, Member, Mode, PlacementMember};
 use cellswarm_types::{CellError, ErrorCode, Priority, ReplicaId};
+use serde::{Deserialize, Serialize};
 
 use crate::{Control, Deadline, PeerService, ServiceId};
 
@@ -30,6 +32,24 @@ pub fn describe_member(member: &Member) -> MemberInfo {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QueryActivity {
+    name: String,
+}
+
+impl PeerService for QueryActivity {
+    const ID: ServiceId = ServiceId::QueryActivity;
+    type Reply = MemberActivity;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RemoveReplica(ReplicaId);
+
+impl PeerService for RemoveReplica {
+    const ID: ServiceId = ServiceId::RemoveReplica;
+    type Reply = ();
+}
+
 impl PeerService for MemberMode {
     const ID: ServiceId = ServiceId::SetMode;
     type Reply = ();
@@ -43,15 +63,109 @@ impl Control {
         mode: MemberMode,
         deadline: Deadline,
     ) -> Result<(), CellError> {
-        let members = self.get_members();
-        let member = members
-            .iter()
-            .find(|member| member.profile.name == name && member.mode != Mode::Removed);
-        let member = member.ok_or_else(|| {
-            ErrorCode::NotFound
-                .with_message(format!("\"{name:.80}\" is not a member; see `cellswarm members`"))
-        })?;
+        let member = self.find_member(name)?;
+        if mode == MemberMode::Decommissioning {
+            self.list_remaining_members(&[member.profile.replica])?;
+        }
         self.call_service(member.profile.replica, &mode, Priority::Live, deadline).await
+    }
+
+    pub async fn get_member_activity(
+        &self,
+        name: &str,
+        deadline: Deadline,
+    ) -> Result<MemberActivity, CellError> {
+        let replica = self.find_member(name)?.profile.replica;
+        self.call_service(
+            replica,
+            &QueryActivity { name: name.to_owned() },
+            Priority::Live,
+            deadline,
+        )
+        .await
+    }
+
+    /// Returns when the removal is durable on every other live member. A removed node exits at once,
+    /// so it cannot answer the request that removes it.
+    pub async fn remove_member(&self, name: &str, deadline: Deadline) -> Result<(), CellError> {
+        let member = self.find_member(name)?;
+        let replica = member.profile.replica;
+        self.list_remaining_members(&[replica])?;
+        let check = self.check_stop(&[name.to_owned()], deadline).await?;
+        if member.is_alive() && check.cell_count > 0 {
+            return Err(ErrorCode::Conflict.with_message(format!(
+                "{name} is alive and votes in {} cells; run `cellswarm decommission` without --dead",
+                check.cell_count
+            )));
+        }
+        if check.blocking_cell_count > 0 {
+            return Err(ErrorCode::Unavailable.with_message(format!(
+                "{} cells have no current majority without {name}; start the nodes that are down, \
+                 or see `cellswarm recover`",
+                check.blocking_cell_count
+            )));
+        }
+        if replica == self.node.get_replica_id() {
+            let message = format!("{name} cannot remove itself; pass the --url of another node");
+            return Err(ErrorCode::Unavailable.with_message(message));
+        }
+        let mut others = Vec::clone(&self.get_members());
+        others.retain(|other| other.is_alive() && other.profile.replica != replica);
+        self.call_members(&others, &RemoveReplica(replica), deadline).await.map(drop)
+    }
+
+    pub(crate) fn find_member(&self, name: &str) -> Result<Member, CellError> {
+        let is_named =
+            |member: &&Member| member.profile.name == name && member.mode != Mode::Removed;
+        self.get_members()
+            .iter()
+            .find(is_named)
+            .cloned()
+            .ok_or_else(|| create_unknown_member_error(name))
+    }
+
+    /// Returns the members in placement other than `leaving`. Fails if they cannot store a cell.
+    pub(crate) fn list_remaining_members(
+        &self,
+        leaving: &[ReplicaId],
+    ) -> Result<Vec<PlacementMember>, CellError> {
+        let (members, replica_count) = (self.get_members(), self.get_genesis()?.replica_count);
+        let remaining: Vec<_> = members
+            .iter()
+            .filter(|member| member.is_in_placement() && !leaving.contains(&member.profile.replica))
+            .map(|member| member.profile.to_placement_member())
+            .collect();
+        if remaining.len() < replica_count {
+            return Err(ErrorCode::Conflict.with_message(format!(
+                "{} nodes would remain, but each cell needs {replica_count} replicas; add nodes first",
+                remaining.len()
+            )));
+        }
+        Ok(remaining)
+    }
+
+    pub(crate) async fn handle_activity_query(
+        self: Arc<Self>,
+        _caller: ReplicaId,
+        request: QueryActivity,
+    ) -> Result<MemberActivity, CellError> {
+        let Member { profile, incarnation, .. } = self.find_member(&request.name)?;
+        let statistics = self.node.get_statistics().await?.runtime.protocol;
+        Ok(MemberActivity {
+            replica_id: profile.replica.to_string(),
+            boot_count: incarnation.boot_count,
+            software_version: profile.software_version,
+            replica_count: statistics.replica_count,
+            hosted_cell_count: statistics.hosted_cell_count,
+        })
+    }
+
+    pub(crate) async fn handle_replica_removal(
+        self: Arc<Self>,
+        _caller: ReplicaId,
+        RemoveReplica(replica): RemoveReplica,
+    ) -> Result<(), CellError> {
+        self.node.remove_replicas(vec![replica]).await
     }
 
     pub(crate) async fn handle_mode_change(
@@ -66,4 +180,9 @@ impl Control {
             MemberMode::Decommissioning => self.node.decommission().await,
         }
     }
+}
+
+pub fn create_unknown_member_error(name: &str) -> CellError {
+    ErrorCode::NotFound
+        .with_message(format!("\"{name:.80}\" is not a member; see `cellswarm members`"))
 }

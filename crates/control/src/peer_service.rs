@@ -8,11 +8,15 @@ use bytes::Bytes;
 use cellswarm_membership::Member;
 use cellswarm_types::codec::{self, DecodeError};
 use cellswarm_types::{CellError, ErrorCode, Priority, ReplicaId};
+use futures_util::stream::{self, StreamExt, TryStreamExt};
 use rand::seq::IteratorRandom;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::{Control, Deadline};
+
+/// Limits the replies that converge on one link at a time.
+const MAX_CONCURRENT_MEMBER_CALLS: usize = 32;
 
 /// The request of one service.
 pub trait PeerService: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -30,6 +34,16 @@ pub enum ServiceId {
     PrefetchModule = 19,
     FetchModuleChunk = 20,
     SetMode = 21,
+    QueryActivity = 32,
+    RemoveReplica = 33,
+    QueryVoteAbility = 34,
+    CheckStop = 35,
+    SurveyShard = 36,
+    QueryGeneration = 37,
+    PromiseGeneration = 38,
+    FreezeCells = 39,
+    FetchCopy = 40,
+    InstallCell = 41,
 }
 
 impl Control {
@@ -66,6 +80,27 @@ impl Control {
         codec::decode(&reply).map_err(convert_decode_error)?
     }
 
+    /// Returns the reply of each of `members`, or the first error with its member's name.
+    pub(crate) async fn call_members<S: PeerService>(
+        &self,
+        members: &[Member],
+        request: &S,
+        deadline: Deadline,
+    ) -> Result<Vec<(ReplicaId, S::Reply)>, CellError> {
+        let call_member = |index: usize| async move {
+            let profile = &members[index].profile;
+            match self.call_service(profile.replica, request, Priority::Background, deadline).await
+            {
+                Ok(reply) => Ok((profile.replica, reply)),
+                Err(error) => {
+                    Err(error.code.with_message(format!("{}: {}", profile.name, error.message)))
+                }
+            }
+        };
+        let calls = stream::iter(0..members.len()).map(call_member);
+        calls.buffer_unordered(MAX_CONCURRENT_MEMBER_CALLS).try_collect().await
+    }
+
     /// Returns the member table, in order of name.
     pub fn get_members(&self) -> Arc<Vec<Member>> {
         self.node.watch_members().borrow().clone()
@@ -83,7 +118,7 @@ impl Control {
     }
 }
 
-fn convert_decode_error(error: DecodeError) -> CellError {
+pub(crate) fn convert_decode_error(error: DecodeError) -> CellError {
     ErrorCode::Unavailable
         .with_message(format!("{error}; check that all nodes run compatible versions"))
 }

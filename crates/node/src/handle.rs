@@ -133,21 +133,6 @@ impl NodeHandle {
         self.set_mode(Mode::Decommissioning).await
     }
 
-    /// Makes every node refuse the current replica ID of member `name` permanently.
-    pub async fn remove_member(&self, name: String) -> Result<(), CellError> {
-        self.run_job(move |event_loop| {
-            let membership = event_loop.runtime.get_membership_mut();
-            let member = membership.get_member_by_name(&name).ok_or_else(|| {
-                ErrorCode::NotFound.with_message(format!(
-                    "no member is named \"{name:.80}\"; `cellswarm members` lists the names"
-                ))
-            })?;
-            membership.remove_member(member.profile.replica);
-            Ok(())
-        })
-        .await?
-    }
-
     pub async fn get_statistics(&self) -> Result<NodeStatistics, CellError> {
         self.run_job(|event_loop| event_loop.get_statistics()).await
     }
@@ -193,7 +178,7 @@ impl NodeHandle {
         let _ = self.shared.jobs.send(Box::new(job));
     }
 
-    async fn run_job<T: Send + 'static>(
+    pub(crate) async fn run_job<T: Send + 'static>(
         &self,
         job: impl FnOnce(&mut EventLoop) -> T + Send + 'static,
     ) -> Result<T, CellError> {

@@ -9,6 +9,7 @@ mod error;
 mod event_loop;
 mod handle;
 mod lifecycle;
+mod recovery;
 mod shared;
 mod socket;
 
@@ -17,4 +18,4 @@ pub use cellswarm_runtime::{DiskHealth, MAX_CALL_BYTES};
 pub use config::NodeConfig;
 pub use error::NodeError;
 pub use handle::{NodeHandle, NodeStatistics, TaggedResult};
-pub use lifecycle::start_node;
+pub use lifecycle::{run_blocking, start_node};

@@ -43,8 +43,12 @@ pub async fn start_node(
     let advertised_address = choose_advertised_address(&config, local_address, &join_addresses)?;
 
     let (store, stored) = recover_store(file_system.clone(), config.open_mode).await?;
-    let (shared, receivers) =
-        Shared::new(&config, stored.recovered.replica, store.get_named_files());
+    let (shared, receivers) = Shared::new(
+        &config,
+        stored.recovered.replica,
+        store.get_named_files(),
+        file_system.clone(),
+    );
     let handle = NodeHandle { shared };
     let node = Node {
         config,
@@ -88,6 +92,7 @@ impl Node {
         let replica_count = stored.recovered.cells.len();
         tracing::info!(name = self.config.name, %replica, %address, replica_count, "node started");
         let shared = self.handle.shared.clone();
+        shared.lock_state().retired_replicas = stored.recovered.retired_replicas.clone();
         let settings = Settings {
             profile: self.config.create_profile(replica, address),
             key: shared.lock_state().key.clone(),
@@ -115,6 +120,7 @@ async fn recover_store(
     run_blocking(|| open_store(file_system, options)).await
 }
 
+/// Runs `operation` on a thread that may block, and propagates its panic.
 pub async fn run_blocking<T: Send + 'static>(operation: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(operation).await.map_err(JoinError::try_into_panic) {
         Ok(result) => result,

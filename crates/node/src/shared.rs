@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cellswarm_engine::TypeRegistry;
 use cellswarm_membership::{Genesis, Member};
-use cellswarm_storage::NamedFiles;
+use cellswarm_storage::{FileSystem, NamedFiles};
 use cellswarm_transport::SwarmKey;
 use cellswarm_types::{CellError, CellResult, ErrorCode, ReplicaId, Request};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -31,11 +31,13 @@ pub struct Shared {
     pub catalog_version: watch::Sender<u64>,
     pub type_registry: TypeRegistry,
     pub files: NamedFiles,
+    pub file_system: Arc<dyn FileSystem>,
     state: Mutex<MutableState>,
 }
 
 pub struct MutableState {
     pub replica: ReplicaId,
+    pub retired_replicas: Vec<ReplicaId>,
     pub key: SwarmKey,
     pub other_keys: Vec<SwarmKey>,
     pub services: BTreeMap<u8, Service>,
@@ -51,6 +53,7 @@ impl Shared {
         config: &NodeConfig,
         replica: ReplicaId,
         files: NamedFiles,
+        file_system: Arc<dyn FileSystem>,
     ) -> (Arc<Self>, Receivers) {
         let (submission_sender, submissions) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let (job_sender, jobs) = mpsc::unbounded_channel();
@@ -63,7 +66,14 @@ impl Shared {
             catalog_version: watch::Sender::default(),
             type_registry: TypeRegistry::default(),
             files,
-            state: Mutex::new(MutableState { replica, key, other_keys, services: BTreeMap::new() }),
+            file_system,
+            state: Mutex::new(MutableState {
+                replica,
+                retired_replicas: Vec::new(),
+                key,
+                other_keys,
+                services: BTreeMap::new(),
+            }),
         };
         (Arc::new(shared), Receivers { submissions, jobs })
     }

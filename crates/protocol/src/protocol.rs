@@ -145,16 +145,32 @@ impl Protocol {
         timeouts.into_iter().flatten().fold(next_tick_at, Timestamp::min)
     }
 
-    /// For `recover`: makes the record of `cell` stop voting for good, and returns its header.
-    /// The caller must wait for the log to be synced before it relies on either.
-    pub fn freeze_record(
-        &mut self,
-        environment: &mut dyn Environment,
-        cell: CellId,
-    ) -> Option<RecordHeader> {
+    /// For `recover`: makes the record of `cell` stop voting permanently, from the next sync.
+    pub fn freeze_record(&mut self, environment: &mut dyn Environment, cell: CellId) {
         let (components, context) = &mut self.split(environment);
         components.replicas.update(context, cell, Replica::freeze);
-        components.replicas.get(cell).map(|replica| replica.record.header().clone())
+    }
+
+    /// For `recover`: returns the value of the record of `cell`, or starts to load it.
+    pub fn load_value(&mut self, environment: &mut dyn Environment, cell: CellId) -> Option<Value> {
+        let (components, context) = &mut self.split(environment);
+        let mut loaded_value = None;
+        components.replicas.update(context, cell, |replica, context| {
+            loaded_value = replica.record.load_value(context).map(|(_, value)| value.clone());
+        });
+        loaded_value
+    }
+
+    /// For `recover`: returns the records and tombstones of the cells for which `is_selected` holds.
+    pub fn list_stored_cells(
+        &self,
+        is_selected: impl Fn(CellId) -> bool,
+    ) -> Vec<(CellId, StoredCell)> {
+        self.components
+            .replicas
+            .list_stored_cells()
+            .filter(|(cell, _)| is_selected(*cell))
+            .collect()
     }
 
     /// For `recover`: installs the initial value of a new generation. Returns false if the config

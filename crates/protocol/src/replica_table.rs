@@ -90,6 +90,15 @@ impl ReplicaTable {
         self.entries.keys().copied().collect()
     }
 
+    pub fn list_stored_cells(&self) -> impl Iterator<Item = (CellId, StoredCell)> {
+        let records = self.iter().map(|Replica { record, .. }| {
+            (record.cell, StoredCell::Record(record.header().clone()))
+        });
+        let tombstones = self.tombstones.iter();
+        records
+            .chain(tombstones.map(|(&cell, config)| (cell, StoredCell::Tombstone(config.clone()))))
+    }
+
     pub fn count_tombstones(&self) -> usize {
         self.tombstones.len()
     }

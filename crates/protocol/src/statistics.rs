@@ -1,6 +1,6 @@
 //! What the protocol reports about itself.
 
-use cellswarm_types::{LatencyHistogram, RecordHeader};
+use cellswarm_types::{LatencyHistogram, RecordHeader, ReplicaSet};
 use serde::{Deserialize, Serialize};
 
 /// The fields that end in `_total` count from the start of the node; the others are gauges.
@@ -40,8 +40,8 @@ pub struct ReplicaSummary {
     pub is_host: bool,
     /// Whether the config equalled the target when they were last compared.
     pub is_on_target: bool,
-    /// On the host: the voters that keep up with its proposals. Elsewhere 0.
-    pub current_voter_count: usize,
+    /// On the host: the voters that keep up with its proposals. Elsewhere empty.
+    pub current_voters: ReplicaSet,
     /// The requests and timers that this node has run for the cell since it became the host.
     pub message_count: u64,
 }

@@ -91,6 +91,10 @@ impl DiskQueue {
         self.failure = None;
     }
 
+    pub fn get_appended_position(&self) -> LogPosition {
+        self.appended_position
+    }
+
     pub fn get_unsynced_bytes(&self) -> usize {
         self.unsynced_bytes
     }

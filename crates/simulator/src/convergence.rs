@@ -69,7 +69,7 @@ fn check_replicas(
     replicas: &Replicas,
 ) -> Result<(), &'static str> {
     let hosts: Vec<_> = replicas.iter().filter(|(_, replica)| replica.is_host).collect();
-    let [(&host, ReplicaSummary { header, current_voter_count, .. })] = hosts[..] else {
+    let [(&host, ReplicaSummary { header, current_voters, .. })] = hosts[..] else {
         return Err("a cell does not have exactly one host");
     };
     let members = &header.config.members;
@@ -85,7 +85,7 @@ fn check_replicas(
             "the records of a cell differ",
         ),
         (replicas.len() == simulation.parameters.replica_count, "a member has no record"),
-        (*current_voter_count == replicas.len(), "a host considers a current follower lagging"),
+        (current_voters.len() == replicas.len(), "a host considers a current follower lagging"),
         (is_host_preferred, "the preferred member is not the host"),
         (header.status == ValueStatus::Idle, "a cell has timers, sends or a seal pending"),
     ];

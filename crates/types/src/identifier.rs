@@ -42,6 +42,13 @@ define_identifier! {
     SenderId
 }
 
+impl CellId {
+    /// Returns the index of the directory cell that lists this cell.
+    pub fn get_directory_index(self, directory_count: u32) -> u32 {
+        (self.0 % u64::from(directory_count)) as u32
+    }
+}
+
 impl SenderId {
     pub fn from_name(name: &str) -> Self {
         Self(xxh3_64(name.as_bytes()))
@@ -117,7 +124,7 @@ impl CellName {
 
     /// Returns the directory cell that lists this cell.
     pub fn get_directory(&self, directory_count: u32) -> Self {
-        Self::new_directory((self.id().0 % u64::from(directory_count)) as u32)
+        Self::new_directory(self.id().get_directory_index(directory_count))
     }
 
     pub fn id(&self) -> CellId {

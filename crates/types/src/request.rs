@@ -61,6 +61,8 @@ pub enum Operation {
     Lookup { name: CellName },
     /// On a directory cell: returns `Vec<CellName>`, at most `limit`, in order of ID after `after`.
     ListCells { after: Option<CellId>, limit: u32 },
+    /// Starts the timers and sends that a restore has suspended.
+    Resume,
 }
 
 impl Operation {

@@ -154,6 +154,11 @@ impl Value {
         if input.is_empty() { Ok(value) } else { Err(DecodeError("value")) }
     }
 
+    /// True if the value has timers or undelivered sends.
+    pub fn has_pending_work(&self) -> bool {
+        !self[Section::Timers].is_empty() || !self[Section::Outbox].is_empty()
+    }
+
     pub fn estimate_memory_bytes(&self) -> usize {
         let tables = self.tables.iter().filter(|table| !table.is_empty());
         tables

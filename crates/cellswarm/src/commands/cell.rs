@@ -66,7 +66,7 @@ pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<
     }
 }
 
-async fn list_all_cells(client: &Client, type_name: Option<String>) -> Result<Vec<String>> {
+pub async fn list_all_cells(client: &Client, type_name: Option<String>) -> Result<Vec<String>> {
     let mut query = CellListQuery { type_name, after: None, limit: Some(PAGE_CELL_COUNT) };
     let mut cells = Vec::new();
     loop {

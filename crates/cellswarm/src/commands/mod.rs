@@ -1,21 +1,27 @@
 //! The commands. Each module has an `Arguments` type and a `run` function.
 
+mod backup;
 mod bench;
 mod call;
 mod cell;
 mod completions;
 mod context;
+mod decommission;
 mod demo;
 mod deploy;
 mod deployment;
 mod dev;
 mod doctor;
+mod drain;
 mod init;
 mod key;
 mod keygen;
 mod members;
 mod new;
 mod node;
+mod reboot;
+mod recover;
+mod restore;
 mod route;
 mod status;
 mod tail;
@@ -53,6 +59,18 @@ pub enum Command {
     Status(status::Arguments),
     /// List the nodes
     Members(members::Arguments),
+    /// Move a node's cells to other hosts, or return it to service
+    Drain(drain::Arguments),
+    /// Move a node's replicas to other nodes, and remove it permanently
+    Decommission(decommission::Arguments),
+    /// Restart or upgrade every node, with no cell unavailable
+    Reboot(reboot::Arguments),
+    /// Copy every cell and type to a file
+    Backup(backup::Arguments),
+    /// Load a backup into a swarm that has no user cells
+    Restore(restore::Arguments),
+    /// Restart the cells that have permanently lost a majority of their replicas
+    Recover(recover::Arguments),
     /// Create, list or revoke API tokens
     Token(token::Arguments),
     /// Add, list or remove routes between MQTT topics and cells
@@ -86,6 +104,12 @@ impl Command {
             Self::Status(arguments) => status::run(arguments).await,
             Self::Doctor(arguments) => doctor::run(arguments).await,
             Self::Members(arguments) => members::run(arguments).await,
+            Self::Drain(arguments) => drain::run(arguments).await,
+            Self::Decommission(arguments) => decommission::run(arguments).await,
+            Self::Reboot(arguments) => reboot::run(arguments).await,
+            Self::Backup(arguments) => backup::run(arguments).await,
+            Self::Restore(arguments) => restore::run(arguments).await,
+            Self::Recover(arguments) => recover::run(arguments).await,
             Self::Token(arguments) => token::run(arguments).await,
             Self::Route(arguments) => route::run(arguments).await,
             Self::Key(arguments) => key::run(arguments).await,

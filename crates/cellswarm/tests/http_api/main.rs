@@ -1,11 +1,14 @@
 //! Tests the HTTP API and its commands against real node processes. The client is curl, so that
 //! the server is checked against an independent implementation of HTTP and TLS.
 
+mod backup;
 mod calls;
 mod deployments;
 mod events;
 mod keys;
 mod limits;
+mod maintenance;
+mod recovery;
 mod startup;
 mod support;
 mod tokens;

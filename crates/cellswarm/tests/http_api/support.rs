@@ -21,13 +21,18 @@ pub struct Swarm {
 impl Swarm {
     /// Starts `node_count` nodes with three replicas of each cell and the type `kv`.
     pub async fn start(node_count: usize) -> Self {
+        Self::start_with_options(node_count, |_| {}).await
+    }
+
+    pub async fn start_with_options(node_count: usize, edit: fn(&mut ClusterOptions)) -> Self {
         let directory = TempDir::new().unwrap();
-        let options = ClusterOptions {
+        let mut options = ClusterOptions {
             replica_count: 3,
             directory_count: 8,
             types: vec![("kv", cellswarm_examples::KV)],
             ..ClusterOptions::new(BINARY, directory.path(), node_count)
         };
+        edit(&mut options);
         Self { cluster: LocalCluster::start(options).await.unwrap(), directory }
     }
 
@@ -61,14 +66,42 @@ impl Swarm {
         self.build_request(node_index, &format!("POST /v1/cells/{address}")).with_body(payload)
     }
 
-    /// Runs `cellswarm --json` against the first node. `arguments` are separated by spaces.
-    pub fn run_command(&self, arguments: &str) -> Result<Value, String> {
+    /// Returns `cellswarm` for the first node. `arguments` are separated by spaces.
+    pub fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(BINARY);
-        command.args(arguments.split(' ')).arg("--json").current_dir(&self.directory);
+        command.args(arguments.split(' ')).current_dir(&self.directory);
         command.env("CELLSWARM_URL", self.cluster.nodes[0].url());
         command.env("CELLSWARM_TOKEN", self.cluster.token());
         command.env("CELLSWARM_KEY_FILE", self.cluster.key_file_path());
-        Ok(serde_json::from_slice(&check_output(&mut command)?).unwrap())
+        command
+    }
+
+    pub fn run_command(&self, arguments: &str) -> Result<Value, String> {
+        Ok(serde_json::from_slice(&check_output(self.build_command(arguments).arg("--json"))?)
+            .unwrap())
+    }
+
+    /// Adds 1 to each of the first `cell_count` cells `kv/counter-INDEX`.
+    pub fn increment_counters(&self, cell_count: usize) {
+        for index in 0..cell_count {
+            self.build_call(0, &format!("kv/counter-{index}/add"), ADD_ONE).send().expect_json();
+        }
+    }
+
+    #[track_caller]
+    pub fn assert_counters(&self, cell_count: usize, expected_value: u64) {
+        for index in 0..cell_count {
+            let read = self.build_call(index % 3, &format!("kv/counter-{index}/get"), GET_COUNT);
+            assert_eq!(read.send().expect_json()["value"], expected_value, "counter {index}");
+        }
+    }
+
+    /// Waits until the first node reports `status` for the member at `node_index`.
+    #[track_caller]
+    pub fn wait_for_status(&self, node_index: usize, status: &str) {
+        wait_until(|| {
+            self.run_command("members").unwrap()["members"][node_index]["status"] == status
+        });
     }
 
     pub fn write_file(&self, name: &str, contents: impl AsRef<[u8]>) {

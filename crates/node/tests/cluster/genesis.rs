@@ -70,8 +70,9 @@ async fn refuses_a_node_of_another_swarm_with_the_same_key() {
 async fn refuses_a_removed_replica_that_returns() {
     let mut cluster = TestCluster::start_swarm(4).await;
     cluster.increment_counter(0, "a").await;
+    let replica = cluster.get_node(3).get_replica_id();
     cluster.kill_node(3).await;
-    cluster.get_node(0).remove_member("node-3".into()).await.unwrap();
+    cluster.get_node(0).remove_replicas(vec![replica]).await.unwrap();
 
     cluster.start_node(3).await;
     let error = cluster.wait_for_exit(3).await.unwrap_err();

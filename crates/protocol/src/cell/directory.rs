@@ -30,6 +30,11 @@ pub fn insert_directory_entry(value: &mut Value, name: &CellName, config: &Confi
     }
 }
 
+/// Returns the entries in the `value` of a directory cell.
+pub fn list_directory_entries(value: &Value) -> impl Iterator<Item = (CellName, Config)> {
+    value[Section::State].iter().map(|(_, entry)| decode_entry(entry))
+}
+
 impl Transaction<'_> {
     fn get_directory_entry(&self, name: &CellName) -> Option<DirectoryEntry> {
         self.value[Section::State].get(&get_key(name.id())).map(|entry| decode_entry(entry))

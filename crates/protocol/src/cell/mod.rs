@@ -9,6 +9,7 @@ mod events;
 mod handler;
 mod operations;
 pub(crate) mod outbox;
+pub(crate) mod restoration;
 pub(crate) mod timers;
 mod validation;
 
@@ -33,6 +34,8 @@ enum MetadataKey {
     EvictedThrough = 5,
     LastDroppedEvent = 6,
     LastDroppedLog = 7,
+    /// Present while a restore has suspended the timers and sends.
+    Suspension = 8,
 }
 
 /// Decodes an entry of a section that only this module writes.

@@ -112,6 +112,10 @@ impl Transaction<'_> {
                 self.delete_cell();
                 Ok(Bytes::new())
             }
+            Operation::Resume => {
+                self.resume_pending_work();
+                Ok(Bytes::new())
+            }
             Operation::Export => Ok(self.value.encode()),
             Operation::Import { generation, value } => {
                 self.import_value(*generation, value).map(|()| Bytes::new())

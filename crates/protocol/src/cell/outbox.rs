@@ -8,6 +8,7 @@ use cellswarm_types::{
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::restoration::is_suspended;
 use super::{MetadataKey, Transaction, decode_entry};
 
 const MAX_OUTBOX_ENTRIES: usize = 1024;
@@ -53,8 +54,13 @@ pub(crate) enum OutboxContent {
     },
 }
 
+/// Returns no keys while the sends are suspended.
 pub(crate) fn list_outbox_keys(value: &Value) -> impl Iterator<Item = OutboxKey> {
-    value[Section::Outbox].iter().map(|(key, _)| OutboxKey::decode(key))
+    let is_active = !is_suspended(value);
+    value[Section::Outbox]
+        .iter()
+        .take_while(move |_| is_active)
+        .map(|(key, _)| OutboxKey::decode(key))
 }
 
 pub(crate) fn get_outbox_entry(value: &Value, key: OutboxKey) -> Option<OutboxEntry> {

@@ -7,6 +7,7 @@ use cellswarm_types::{
 };
 use serde_json::json;
 
+use super::restoration::is_suspended;
 use super::{Transaction, decode_entry};
 
 const MAX_TIMERS: usize = 256;
@@ -22,12 +23,16 @@ pub(super) fn list_timers(value: &Value) -> impl Iterator<Item = NamedTimer> {
 }
 
 pub(crate) fn find_next_timer(value: &Value) -> Option<NamedTimer> {
-    list_timers(value).min_by_key(|(_, timer)| timer.due_time)
+    list_timers(value).min_by_key(|(_, timer)| timer.due_time).filter(|_| !is_suspended(value))
 }
 
 pub(crate) fn get_next_due_time(value: &Value) -> Option<SwarmTime> {
     // `due_time` is the first field of the encoding, so the rest need not be decoded.
-    value[Section::Timers].iter().map(|(_, entry)| decode_entry(entry)).min()
+    value[Section::Timers]
+        .iter()
+        .map(|(_, entry)| decode_entry(entry))
+        .min()
+        .filter(|_| !is_suspended(value))
 }
 
 impl Transaction<'_> {

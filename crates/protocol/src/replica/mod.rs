@@ -90,7 +90,7 @@ impl Replica {
             header: self.record.header().clone(),
             is_host: host.is_some(),
             is_on_target: self.maintenance.is_on_target,
-            current_voter_count: members.iter().filter(is_current).count(),
+            current_voters: members.iter().filter(is_current).copied().collect(),
             message_count: host.map_or(0, |host| host.message_count),
         }
     }

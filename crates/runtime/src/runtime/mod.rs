@@ -5,6 +5,7 @@ mod genesis;
 mod gossip;
 mod persistence;
 mod receive;
+mod recovery;
 mod requests;
 
 use std::collections::VecDeque;

@@ -69,6 +69,16 @@ impl<E: Engine> Runtime<E> {
         }
     }
 
+    /// Starts a scheduled write of the member table now. Returns true if the table is durable.
+    pub fn flush_member_table(&mut self) -> bool {
+        let state = &mut self.files.files[StateFile::Members as usize];
+        state.due_time = state.due_time.and(Some(self.context.local.now));
+        let snapshot_version = Some(self.context.membership.get_snapshot_version());
+        self.files.scheduled_snapshot_version == snapshot_version
+            && state.due_time.is_none()
+            && !state.is_writing
+    }
+
     pub fn is_writing_files(&self) -> bool {
         self.files.files.iter().any(|state| state.is_writing)
     }

@@ -3,10 +3,12 @@
 //! A handler's `utoipa::path` attribute both registers its route and describes it in
 //! `/openapi.json`, so the two cannot differ.
 
+mod backup;
 mod cells;
 mod dashboard;
 mod deployments;
 mod events;
+mod maintenance;
 mod mqtt_routes;
 mod openapi;
 mod pipeline;
@@ -31,10 +33,12 @@ pub type ApiRouter = OpenApiRouter<Arc<ServerState>>;
 
 fn merge_routers() -> ApiRouter {
     ApiRouter::default()
+        .merge(backup::create_router())
         .merge(cells::create_router())
         .merge(deployments::create_router())
         .merge(events::create_router())
         .merge(mqtt_routes::create_router())
+        .merge(maintenance::create_router())
         .merge(pipeline::create_router())
         .merge(probes::create_router())
         .merge(status::create_router())

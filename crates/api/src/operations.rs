@@ -1,0 +1,87 @@
+//! The bodies of the routes for node maintenance, backup, restore and recovery.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+/// Keeps versions below 2^53, which JavaScript reads exactly, with room for later recoveries.
+pub const MAX_RESTORE_GENERATION: u64 = 4096;
+
+/// What a live member reports about itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MemberActivity {
+    pub replica_id: String,
+    /// Rises with each start on the same data directory.
+    pub boot_count: u64,
+    pub software_version: String,
+    pub replica_count: u64,
+    pub hosted_cell_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StopCheckRequest {
+    /// The names of the members that would stop together.
+    pub nodes: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StopCheck {
+    /// The cells that have one of the nodes as a voter.
+    pub cell_count: usize,
+    /// Those whose host does not confirm a live, current majority without the nodes.
+    pub blocking_cell_count: usize,
+    /// Those whose host does not confirm that the nodes are up to date.
+    pub lagging_cell_count: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RestoreState {
+    /// The checksum of the backup file, in hexadecimal.
+    pub checksum: String,
+    /// The generation of the restored cells. A resumed restore keeps its first one.
+    pub generation: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct RestoreQuery {
+    /// The number of the type's deployment in the backup.
+    pub source_deployment: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct RecoveryRequest {
+    /// The names of the members that will never return.
+    pub destroyed: Vec<String>,
+    /// If false, the request only reports.
+    pub apply: bool,
+    /// The `next` of the previous page.
+    pub start: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RecoveryPage {
+    pub cells: Vec<LostCell>,
+    /// The number of directory cells that are done. It equals `directory_count` on the last page.
+    pub next: u32,
+    pub directory_count: u32,
+}
+
+/// A cell that has permanently lost a majority of its voters.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LostCell {
+    pub cell: String,
+    /// The latest copy. If null, the cell restarts empty.
+    pub source: Option<RecoverySource>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RecoverySource {
+    pub node: String,
+    /// Any write after this version is lost.
+    pub version: u64,
+    /// True if the copy is from the files of a retired replica ID.
+    pub is_retired: bool,
+}

@@ -1,0 +1,155 @@
+//! The backup file: a magic string, the format version, a [`Manifest`], its modules, its cells, and
+//! the SHA-256 of all these. Each record is a 32-bit little-endian length and a postcard encoding.
+//!
+//! # Invariant
+//!
+//! The file gets its name only when it is complete and durable, so a failed backup never replaces
+//! an earlier one.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use cellswarm_api::DeploymentInfo;
+use cellswarm_types::{CellName, Version, codec};
+use ring::digest::{self, SHA256, SHA256_OUTPUT_LEN};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+use crate::progress::create_progress_bar;
+
+const MAGIC: [u8; 16] = *b"cellswarm-backup";
+const FORMAT_VERSION: u32 = 1;
+const HEADER_BYTES: u64 = (MAGIC.len() + size_of::<u32>()) as u64;
+const MAX_RECORD_BYTES: usize = 16 << 20;
+
+/// The first record. A module for each type follows it, and then `cell_count` cells.
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    pub types: Vec<DeploymentInfo>,
+    /// The JSON text of each MQTT route, by name.
+    pub routes: BTreeMap<String, String>,
+    pub cell_count: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct CellRecord {
+    pub name: CellName,
+    pub version: Version,
+    pub value: Bytes,
+}
+
+pub struct BackupWriter {
+    file: BufWriter<NamedTempFile>,
+    checksum: digest::Context,
+    directory: File,
+    path: PathBuf,
+}
+
+impl BackupWriter {
+    /// Starts a temporary file with mode 0600 in the directory of `path`.
+    pub fn create(path: &Path) -> Result<Self> {
+        let path = std::path::absolute(path)?;
+        ensure!(!path.exists() || path.is_file(), "it exists and is not a regular file");
+        let directory = path.parent().context("the path has no parent directory")?;
+        let mut writer = Self {
+            file: BufWriter::new(NamedTempFile::new_in(directory)?),
+            checksum: digest::Context::new(&SHA256),
+            directory: File::open(directory)?,
+            path,
+        };
+        writer.write_bytes(&MAGIC)?;
+        writer.write_bytes(&FORMAT_VERSION.to_le_bytes())?;
+        Ok(writer)
+    }
+
+    pub fn write_record(&mut self, record: &impl Serialize) -> Result<()> {
+        let encoding = codec::encode(record);
+        self.write_bytes(&u32::try_from(encoding.len())?.to_le_bytes())?;
+        self.write_bytes(&encoding)
+    }
+
+    /// Makes the file durable under its name, and returns its length.
+    pub fn commit_file(mut self) -> Result<u64> {
+        self.file.write_all(self.checksum.finish().as_ref())?;
+        let file = self.file.into_inner()?;
+        file.as_file().sync_all()?;
+        let file = file.persist(self.path)?;
+        self.directory.sync_all()?;
+        Ok(file.metadata()?.len())
+    }
+
+    fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        self.checksum.update(bytes);
+        Ok(self.file.write_all(bytes)?)
+    }
+}
+
+pub struct BackupReader {
+    file: BufReader<File>,
+    /// In hexadecimal.
+    pub checksum: String,
+}
+
+impl BackupReader {
+    /// Verifies the format version and the checksum of the whole file.
+    pub fn open(path: &Path) -> Result<Self> {
+        let mut file = BufReader::new(File::open(path)?);
+        let content_length =
+            file.get_ref().metadata()?.len().saturating_sub(SHA256_OUTPUT_LEN as u64);
+        ensure!(
+            content_length >= HEADER_BYTES && read_array(&mut file)? == MAGIC,
+            "it is not a cellswarm backup"
+        );
+        let version = u32::from_le_bytes(read_array(&mut file)?);
+        ensure!(
+            version == FORMAT_VERSION,
+            "its format version is {version}, but this release reads version {FORMAT_VERSION}"
+        );
+        file.rewind()?;
+        let checksum = compute_checksum(&mut file, content_length)?;
+        ensure!(
+            read_array::<SHA256_OUTPUT_LEN>(&mut file)? == checksum.as_ref(),
+            "its checksum does not match, so it is truncated or corrupt"
+        );
+        Ok(Self { file, checksum: hex::encode(checksum) })
+    }
+
+    /// Restarts reading at the first record.
+    pub fn read_manifest(&mut self) -> Result<Manifest> {
+        self.file.seek(SeekFrom::Start(HEADER_BYTES))?;
+        self.read_record()
+    }
+
+    pub fn read_record<T: DeserializeOwned>(&mut self) -> Result<T> {
+        let length = u32::from_le_bytes(read_array(&mut self.file)?) as usize;
+        ensure!(
+            length <= MAX_RECORD_BYTES,
+            "a record has {length} bytes, above the limit of {MAX_RECORD_BYTES}"
+        );
+        let mut encoding = vec![0; length];
+        self.file.read_exact(&mut encoding)?;
+        Ok(codec::decode(&encoding)?)
+    }
+}
+
+fn read_array<const LENGTH: usize>(file: &mut impl Read) -> Result<[u8; LENGTH]> {
+    let mut bytes = [0; LENGTH];
+    file.read_exact(&mut bytes)?;
+    Ok(bytes)
+}
+
+fn compute_checksum(file: &mut impl BufRead, length: u64) -> Result<digest::Digest> {
+    let mut content = create_progress_bar("Verifying", length).wrap_read(file.take(length));
+    let mut checksum = digest::Context::new(&SHA256);
+    while let chunk @ [_, ..] = content.fill_buf()? {
+        let chunk_length = chunk.len();
+        checksum.update(chunk);
+        content.consume(chunk_length);
+    }
+    Ok(checksum.finish())
+}

@@ -1,0 +1,143 @@
+//! `backup` and `restore`.
+
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
+
+use cellswarm_types::get_generation;
+use serde_json::{Value, json};
+
+use crate::support::{ADD_ONE, GET_COUNT, Response, Swarm, assert_contains, wait_until};
+
+/// Counts its migrations. Its timer increments `kv/counter-0`.
+const ALARM_SOURCE: &str = r#"
+export function migrate(cell) { cell.state.put("migrations", (cell.state.get("migrations") ?? 0) + 1); }
+export default {
+  touch(cell) { cell.state.put("touched", true); return cell.state.get("migrations") ?? 0; },
+  arm(cell) { cell.setTimer("fire", { delayMs: 8000 }); },
+  fire(cell) { cell.send("kv/counter-0", "add", { key: "count", amount: 1 }); },
+};"#;
+
+fn send_identified_message(swarm: &Swarm) -> Response {
+    let request = swarm.build_call(0, "kv/identified/add", ADD_ONE);
+    request.with_header("Cell-Sender: sensor").with_header("Cell-Sequence: 7").send()
+}
+
+fn count_migrations(swarm: &Swarm, name: &str) -> Value {
+    swarm.build_call(0, &format!("alarm/{name}/touch"), "{}").send().expect_json()
+}
+
+fn create_backup(swarm: &Swarm) -> Vec<u8> {
+    swarm.run_command("backup site.backup").unwrap();
+    let path = swarm.directory.path().join("site.backup");
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    std::fs::read(path).unwrap()
+}
+
+#[tokio::test]
+async fn restores_state_deduplication_and_code_into_a_swarm_of_another_size() {
+    let source = Swarm::start(3).await;
+    source.increment_counters(30);
+    let route = r#"{"topic":"sensors/first","cell":"kv/sensor","method":"add"}"#;
+    source.build_request(0, "PUT /v1/routes/sensor").with_body(route).send().expect_json();
+    send_identified_message(&source).expect_json();
+    source.deploy_script("alarm", ALARM_SOURCE);
+    assert_eq!(["migrated", "outdated"].map(|name| count_migrations(&source, name)), [0, 0]);
+    source.deploy_script("alarm", &format!("{ALARM_SOURCE} // Second deployment."));
+    assert_eq!(count_migrations(&source, "migrated"), 1);
+    let backup = create_backup(&source);
+    assert_contains(&source.run_command("restore site.backup").unwrap_err(), "has user cells");
+    drop(source);
+
+    // The destination's deployment number is below, and then above, that of the backup.
+    for deployment_count in [0, 3] {
+        let destination = Swarm::start(4).await;
+        for index in 0..deployment_count {
+            destination
+                .deploy_script("alarm", &format!("export default {{ other{index}() {{}} }};"));
+        }
+        destination.write_file("site.backup", &backup);
+        let report = destination.run_command("restore site.backup --min-generation 3").unwrap();
+        assert_eq!(report, json!({"cell_count": 33, "generation": 3}));
+        destination.assert_counters(30, 1);
+        assert_contains(&destination.build_request(0, "GET /v1/routes").send().body, route);
+        let retry = send_identified_message(&destination);
+        assert_eq!(
+            (retry.expect_json(), retry.get_header("Cell-Duplicate")),
+            (json!({"value": 1}), Some("true"))
+        );
+        assert_eq!(
+            ["migrated", "outdated"].map(|name| count_migrations(&destination, name)),
+            [1, 1]
+        );
+        let cell = destination.run_command("cell inspect kv/identified").unwrap();
+        assert_eq!(get_generation(cell["version"].as_u64().unwrap()), 3);
+    }
+}
+
+#[tokio::test]
+async fn resumes_an_interrupted_restore_and_fires_timers_only_at_its_end() {
+    let source = Swarm::start(3).await;
+    source.deploy_script("alarm", ALARM_SOURCE);
+    // These cells make the paced restore last long enough to be interrupted.
+    source.write_file("payload", json!({"key": "filler", "value": "x".repeat(30_000)}).to_string());
+    for index in 0..40 {
+        source.build_call(0, &format!("kv/bulk-{index}/put"), "@payload").send().expect_json();
+    }
+    source.increment_counters(1);
+    assert_eq!(source.build_call(0, "alarm/first/arm", "{}").send().status, 200);
+    let backup = create_backup(&source);
+    drop(source);
+
+    let destination = Swarm::start(3).await;
+    destination.run_command("backup other.backup").unwrap();
+    destination.write_file("site.backup", backup);
+    let mut restore =
+        destination.build_command("restore site.backup --max-rate 100").spawn().unwrap();
+    let inspect_alarm = || destination.run_command("cell inspect alarm/first").unwrap_or_default();
+    wait_until(|| inspect_alarm()["timers"][0].is_object());
+    restore.kill().and_then(|()| restore.wait()).unwrap();
+    wait_until(|| inspect_alarm()["timers"][0]["due_in_ms"] == 0);
+    std::thread::sleep(Duration::from_millis(500));
+    assert_eq!(inspect_alarm()["timers"][0]["name"], "fire");
+    destination.build_call(1, "kv/counter-0/add", ADD_ONE).send().expect_error(503, "unavailable");
+    assert_contains(&destination.run_command("restore other.backup").unwrap_err(), "is unfinished");
+
+    assert_eq!(
+        destination.run_command("restore site.backup --max-rate 9999").unwrap()["generation"],
+        1
+    );
+    wait_until(|| {
+        destination.build_call(0, "kv/counter-0/get", GET_COUNT).send().expect_json()["value"] == 2
+    });
+}
+
+#[tokio::test]
+async fn refuses_damaged_files_and_keeps_the_previous_backup_after_a_failure() {
+    let mut swarm = Swarm::start(5).await;
+    let backup = create_backup(&swarm);
+    let flip_byte = |index: usize| {
+        let mut contents = backup.clone();
+        contents[index] ^= 2;
+        contents
+    };
+    for (contents, expected_message) in [
+        (Vec::new(), "not a cellswarm backup"),
+        (flip_byte(16), "format version is 3"),
+        (flip_byte(backup.len() / 2), "checksum does not match"),
+        (backup[..backup.len() - 1].to_vec(), "checksum does not match"),
+    ] {
+        swarm.write_file("damaged.backup", contents);
+        assert_contains(
+            &swarm.run_command("restore damaged.backup").unwrap_err(),
+            expected_message,
+        );
+    }
+
+    swarm.increment_counters(40);
+    swarm.cluster.nodes[3..].iter_mut().for_each(|node| node.kill_process());
+    assert_contains(
+        &swarm.run_command("backup site.backup --timeout 1").unwrap_err(),
+        "no backup was written",
+    );
+    assert!(std::fs::read(swarm.directory.path().join("site.backup")).unwrap() == backup);
+}

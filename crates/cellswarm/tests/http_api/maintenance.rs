@@ -1,0 +1,108 @@
+//! `drain`, `decommission` and `reboot`.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use cellswarm_client::{CellName, Client};
+use cellswarm_launcher::Signal;
+use serde_json::{Value, json};
+use tokio::task::JoinSet;
+
+use crate::support::{ADD_ONE, Swarm, assert_contains, check_output, wait_until};
+
+/// Increments a counter until `is_stopped`. Each call must succeed and take effect once.
+async fn run_writer(client: Client, cell: CellName, is_stopped: Arc<AtomicBool>) -> u64 {
+    let mut count = 0;
+    while !is_stopped.load(Ordering::Relaxed) {
+        let reply: Value = client.call(&cell, "add", ADD_ONE).await.unwrap().parse_json().unwrap();
+        count += 1;
+        assert_eq!(reply["value"], count, "{cell}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    count
+}
+
+fn get_activity(swarm: &Swarm, name: &str) -> Value {
+    swarm.build_request(0, &format!("GET /v1/members/{name}")).send().expect_json()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn reboots_every_node_under_load_and_splits_a_domain_that_holds_a_majority() {
+    let mut swarm = Swarm::start_with_options(4, |options| {
+        for node in &mut options.nodes[..3] {
+            node.power = "strip-1".into();
+        }
+    })
+    .await;
+    swarm.increment_counters(20);
+    let client = Client::new(swarm.cluster.build_client_config()).unwrap();
+    let is_stopped = Arc::new(AtomicBool::new(false));
+    let cells = (0..20).map(|index| format!("kv/load-{index}").parse().unwrap());
+    let writers: JoinSet<_> =
+        cells.map(|cell| run_writer(client.clone(), cell, is_stopped.clone())).collect();
+
+    let mut command = swarm.build_command("reboot --json --wait-timeout 60 -- touch {name}@{ip}");
+    let reboot = std::thread::spawn(move || check_output(&mut command));
+    while !reboot.is_finished() {
+        for node in &mut swarm.cluster.nodes {
+            if std::fs::remove_file(
+                swarm.directory.path().join(format!("{}@127.0.0.1", node.options.name)),
+            )
+            .is_ok()
+            {
+                node.send_signal(Signal::TERM).unwrap();
+            }
+            if node.poll_exit().is_some() {
+                node.start_process().unwrap();
+            }
+        }
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    is_stopped.store(true, Ordering::Relaxed);
+
+    let report: Value = serde_json::from_slice(&reboot.join().unwrap().unwrap()).unwrap();
+    assert_eq!(report["batches"], json!([["node-1"], ["node-2"], ["node-3"], ["node-4"]]));
+    assert!(writers.join_all().await.into_iter().all(|count| count > 4));
+    for node in &swarm.cluster.nodes {
+        assert_eq!(get_activity(&swarm, &node.options.name)["boot_count"], 2);
+    }
+    swarm.assert_counters(20, 1);
+}
+
+#[tokio::test]
+async fn reboot_stops_when_the_command_fails_or_a_majority_is_at_risk() {
+    let mut swarm = Swarm::start(3).await;
+    let error = swarm.run_command("reboot -- false").unwrap_err();
+    assert_contains(&error, "the command for node-1 failed");
+    swarm.wait_for_status(0, "alive");
+    let version = env!("CARGO_PKG_VERSION");
+    check_output(&mut swarm.build_command(&format!("reboot --expect-version {version} -- false")))
+        .unwrap();
+
+    swarm.cluster.nodes[2].kill_process();
+    swarm.wait_for_status(2, "down");
+    let error = swarm.run_command("reboot --wait-timeout 10 -- false").unwrap_err();
+    assert_contains(&error, "no current majority without node-1");
+}
+
+#[tokio::test]
+async fn drains_and_removes_nodes_until_too_few_would_remain() {
+    let mut swarm = Swarm::start(5).await;
+    swarm.increment_counters(40);
+    assert_contains(&swarm.run_command("drain node-9").unwrap_err(), "not a member");
+    assert_eq!(swarm.run_command("drain node-5").unwrap()["hosted_cell_count"], 0);
+    swarm.run_command("drain node-5 --undo").unwrap();
+    wait_until(|| get_activity(&swarm, "node-5")["hosted_cell_count"] != 0);
+
+    assert_contains(&swarm.run_command("decommission node-5 --dead").unwrap_err(), "is alive");
+    swarm.run_command("decommission node-5 --wait-timeout 60").unwrap();
+    wait_until(|| swarm.cluster.nodes[4].poll_exit().is_some());
+
+    swarm.cluster.nodes[3].kill_process();
+    swarm.wait_for_status(3, "down");
+    assert_contains(&swarm.run_command("decommission node-4").unwrap_err(), "--dead");
+    swarm.run_command("decommission node-4 --dead").unwrap();
+    assert_contains(&swarm.run_command("decommission node-3").unwrap_err(), "2 nodes would remain");
+    swarm.assert_counters(40, 1);
+}

@@ -1,0 +1,130 @@
+//! `recover`.
+
+use cellswarm_launcher::NodeProcess;
+use cellswarm_types::get_generation;
+use serde_json::Value;
+
+use crate::support::{ADD_ONE, GET_COUNT, Swarm, assert_contains, wait_until};
+
+const CELL_COUNT: usize = 40;
+
+fn wipe_disk(node: &NodeProcess) {
+    std::fs::remove_dir_all(node.data_directory()).unwrap();
+}
+
+/// The node retires its replica ID, and its records stay readable.
+fn corrupt_identity(node: &NodeProcess) {
+    std::fs::write(node.data_directory().join("identity"), "corrupt").unwrap();
+}
+
+/// Returns five nodes that each stored every counter, after `damage` to the last `damaged_count`.
+async fn start_damaged_swarm(damaged_count: usize, damage: fn(&NodeProcess)) -> Swarm {
+    let mut swarm = Swarm::start_with_options(5, |options| options.replica_count = 5).await;
+    swarm.increment_counters(CELL_COUNT);
+    wait_until(|| {
+        let check =
+            swarm.build_request(0, "POST /v1/stop-check").with_body(r#"{"nodes":["node-1"]}"#);
+        check.send().expect_json()["lagging_cell_count"] == 0
+    });
+    let list_members = |swarm: &Swarm| swarm.run_command("members").unwrap()["members"].take();
+    let previous_members = list_members(&swarm);
+    let damaged_indexes = 5 - damaged_count..5;
+    let damaged_nodes = &mut swarm.cluster.nodes[damaged_indexes.clone()];
+    damaged_nodes.iter_mut().for_each(NodeProcess::kill_process);
+    for node in damaged_nodes {
+        damage(node);
+        node.start_process().unwrap();
+    }
+    for index in damaged_indexes {
+        wait_until(|| {
+            list_members(&swarm)[index]["replica_id"] != previous_members[index]["replica_id"]
+        });
+    }
+    (0..5).for_each(|index| swarm.wait_for_status(index, "alive"));
+    swarm
+}
+
+fn list_lost_cells(swarm: &Swarm, arguments: &str) -> Vec<Value> {
+    serde_json::from_value(swarm.run_command(arguments).unwrap()["cells"].take()).unwrap()
+}
+
+fn assert_complete_recovery(swarm: &Swarm) {
+    swarm.assert_counters(CELL_COUNT, 1);
+    swarm.increment_counters(CELL_COUNT + 1);
+    swarm.assert_counters(CELL_COUNT, 2);
+    assert_eq!(
+        swarm.run_command("cell list").unwrap()["cells"].as_array().unwrap().len(),
+        CELL_COUNT + 1
+    );
+    let cell = swarm.run_command("cell inspect kv/counter-0").unwrap();
+    assert!(get_generation(cell["version"].as_u64().unwrap()) > 0);
+    swarm.deploy_script("other", "export default { run() {} };");
+    assert_eq!(list_lost_cells(swarm, "recover"), [] as [Value; 0]);
+}
+
+#[tokio::test]
+async fn recovers_after_three_of_five_disks_are_wiped() {
+    let mut swarm = start_damaged_swarm(3, wipe_disk).await;
+    let planned_cells = list_lost_cells(&swarm, "recover");
+    for name in ["kv/counter-0", "$directory/0", "$catalog/main"] {
+        assert!(planned_cells.iter().any(|lost| lost["cell"] == name), "{name}");
+    }
+    let read =
+        swarm.build_call(0, "kv/counter-0/get", GET_COUNT).with_header("Cell-Timeout-Ms: 1000");
+    read.send().expect_error(503, "unavailable");
+
+    assert_eq!(list_lost_cells(&swarm, "recover --apply").len(), planned_cells.len());
+    (0..5).for_each(|index| swarm.restart_node(index, "/readyz"));
+    assert_complete_recovery(&swarm);
+}
+
+#[tokio::test]
+async fn recovers_from_retired_copies_when_every_disk_is_corrupt() {
+    let swarm = start_damaged_swarm(5, corrupt_identity).await;
+    let cells = list_lost_cells(&swarm, "recover --apply");
+    assert!(cells.iter().all(|lost| lost["source"]["is_retired"] == true), "{cells:?}");
+    assert_complete_recovery(&swarm);
+}
+
+#[tokio::test]
+async fn refuses_one_of_two_concurrent_runs() {
+    let swarm = start_damaged_swarm(3, wipe_disk).await;
+    let requests = [0, 1].map(|index| {
+        let request =
+            swarm.build_request(index, "POST /v1/recovery").with_body(r#"{"apply":true}"#);
+        request.with_header("Cell-Timeout-Ms: 50000")
+    });
+    let runs = requests.map(|request| std::thread::spawn(|| request.send()));
+    let statuses = runs.map(|run| run.join().unwrap().status);
+    assert!(statuses.contains(&409), "{statuses:?}");
+    swarm.run_command("recover --apply").unwrap();
+    assert_complete_recovery(&swarm);
+}
+
+#[tokio::test]
+async fn requires_a_declaration_for_nodes_that_are_down_and_reports_total_losses() {
+    let mut swarm = Swarm::start(7).await;
+    swarm.increment_counters(CELL_COUNT);
+    assert_contains(&swarm.run_command("recover --destroyed node-4").unwrap_err(), "is alive");
+    swarm.cluster.nodes[3..].iter_mut().for_each(NodeProcess::kill_process);
+    (3..7).for_each(|index| swarm.wait_for_status(index, "down"));
+    let names = "node-4,node-5,node-6,node-7";
+    assert_contains(&swarm.run_command("recover --apply").unwrap_err(), names);
+
+    let cells = list_lost_cells(&swarm, &format!("recover --apply --destroyed {names}"));
+    let listed_names = swarm.run_command("cell list").unwrap()["cells"].take();
+    for name in (0..CELL_COUNT).map(|index| format!("kv/counter-{index}")) {
+        let reply = swarm.build_call(1, &format!("{name}/add"), ADD_ONE).send().expect_json();
+        // Nothing names a cell whose directory cell has lost every copy too.
+        let is_listed = listed_names.as_array().unwrap().contains(&name.as_str().into());
+        let is_empty =
+            !is_listed || cells.iter().any(|lost| lost["cell"] == name && lost["source"].is_null());
+        assert_eq!(reply["value"], if is_empty { 1 } else { 2 }, "{name}");
+    }
+    swarm.cluster.nodes[3].start_process().unwrap();
+    wait_until(|| swarm.cluster.nodes[3].poll_exit().is_some());
+    assert_contains(
+        &std::fs::read_to_string(swarm.cluster.nodes[3].log_path()).unwrap(),
+        "was removed",
+    );
+}

@@ -1,0 +1,160 @@
+//! The swarm's side of `backup` and `restore`. The client reads and writes the file.
+//!
+//! # Invariant
+//!
+//! From the start of a restore to its end, the catalog names its file and calls are refused.
+//! Otherwise an import could overwrite an acknowledged write, or two backups could be mixed.
+
+use bytes::Bytes;
+use cellswarm_api::{CellListQuery, MAX_RESTORE_GENERATION, RestoreState};
+use cellswarm_protocol::prepare_restored_value;
+use cellswarm_types::{
+    CellError, CellName, CellResult, DeploymentNumber, ErrorCode, Operation, Value,
+};
+
+use crate::{Catalog, CatalogEntries, Control, Deadline};
+
+const RESTORE_KEY: &str = "restore";
+
+impl Catalog {
+    pub(crate) fn check_no_restore(&self) -> Result<(), CellError> {
+        if self.entries.contains(RESTORE_KEY) {
+            return Err(ErrorCode::Unavailable.with_message(
+                "a restore is in progress; if it was interrupted, run `cellswarm restore` again",
+            ));
+        }
+        Ok(())
+    }
+}
+
+impl Control {
+    /// Returns the module of the type's current deployment.
+    pub async fn export_module(
+        &self,
+        type_name: &str,
+        deadline: Deadline,
+    ) -> Result<Bytes, CellError> {
+        let catalog = self.refresh_catalog(deadline).await?;
+        let load = self.load_module(catalog.get_current_deployment(type_name)?);
+        deadline.run("fetching the module", load).await?
+    }
+
+    /// Starts a restore, or returns the state of an unfinished one of the same file.
+    pub async fn start_restore(
+        &self,
+        request: &RestoreState,
+        deadline: Deadline,
+    ) -> Result<RestoreState, CellError> {
+        if !(1..=MAX_RESTORE_GENERATION).contains(&request.generation) {
+            return Err(ErrorCode::InvalidRequest.with_message(format!(
+                "generation is {}, but must be 1 to {MAX_RESTORE_GENERATION}",
+                request.generation
+            )));
+        }
+        let is_new = !self.refresh_catalog(deadline).await?.entries.contains(RESTORE_KEY);
+        if is_new {
+            self.check_no_user_cells(deadline).await?;
+        }
+        let state =
+            self.update_catalog(deadline, |entries| claim_restore(entries, request)).await?;
+        // A call may have created a cell before its node learned of the restore.
+        if is_new && let Err(error) = self.check_no_user_cells(deadline).await {
+            self.finish_restore(deadline).await?;
+            return Err(error);
+        }
+        Ok(state.value)
+    }
+
+    /// Imports an exported `value` with its timers and sends suspended. Repeating it has no effect.
+    pub async fn import_cell(
+        &self,
+        cell: CellName,
+        value: &[u8],
+        source_deployment: DeploymentNumber,
+        deadline: Deadline,
+    ) -> CellResult {
+        let read_settings = |catalog: &Catalog| {
+            let state: RestoreState = catalog.entries.get(RESTORE_KEY).ok_or_else(|| {
+                ErrorCode::Conflict
+                    .with_message("no restore is in progress; use `cellswarm restore`")
+            })?;
+            let key = format_type_key(cell.type_name());
+            let deployment = catalog.entries.get(&key).or((source_deployment == 0).then_some(0));
+            let deployment = deployment.ok_or_else(|| {
+                ErrorCode::Conflict
+                    .with_message(format!("the type of cell {cell} is not restored yet"))
+            })?;
+            Ok((state.generation, deployment))
+        };
+        let (generation, deployment) = self.query_catalog(deadline, read_settings).await?;
+        let mut value = Value::decode(value).map_err(|error| {
+            ErrorCode::InvalidRequest.with_message(format!("cannot import cell {cell}: {error}"))
+        })?;
+        prepare_restored_value(&mut value, source_deployment, deployment);
+        let operation = Operation::Import { generation, value: { value }.encode() };
+        self.submit_operation(cell, operation, deadline).await
+    }
+
+    /// Deploys `module` under a number of at least `source_deployment`, and records that number for
+    /// [`Self::import_cell`], which must not take it from a stale catalog.
+    pub async fn import_type(
+        &self,
+        type_name: &str,
+        module: Bytes,
+        source_deployment: DeploymentNumber,
+        deadline: Deadline,
+    ) -> Result<(), CellError> {
+        let deployed = self.deploy_module(type_name, module, source_deployment, deadline).await?;
+        let record_number = |entries: &mut CatalogEntries| {
+            entries.insert(&format_type_key(type_name), &deployed.deployment);
+            Ok(())
+        };
+        self.update_catalog(deadline, record_number).await.map(drop)
+    }
+
+    pub async fn finish_restore(&self, deadline: Deadline) -> Result<(), CellError> {
+        let remove_state = |entries: &mut CatalogEntries| {
+            for (key, _) in entries.clone().scan_prefix::<serde::de::IgnoredAny>(RESTORE_KEY) {
+                entries.remove(key);
+            }
+            Ok(())
+        };
+        self.update_catalog(deadline, remove_state).await.map(drop)
+    }
+
+    async fn check_no_user_cells(&self, deadline: Deadline) -> Result<(), CellError> {
+        let mut query = CellListQuery { limit: Some(1), ..CellListQuery::default() };
+        loop {
+            let page = self.list_cells(&query, |_| true, deadline).await?;
+            if let Some(cell) = page.cells.first() {
+                return Err(ErrorCode::Conflict.with_message(format!(
+                    "the swarm has user cells, such as {cell}; restore into a new swarm"
+                )));
+            }
+            query.after = page.next;
+            if query.after.is_none() {
+                return Ok(());
+            }
+        }
+    }
+}
+
+fn format_type_key(type_name: &str) -> String {
+    format!("{RESTORE_KEY}/{type_name}")
+}
+
+fn claim_restore(
+    entries: &mut CatalogEntries,
+    request: &RestoreState,
+) -> Result<RestoreState, CellError> {
+    let state = entries.get(RESTORE_KEY).unwrap_or_else(|| request.clone());
+    if state.checksum != request.checksum || state.generation < request.generation {
+        return Err(ErrorCode::Conflict.with_message(format!(
+            "the restore of the backup with checksum {:.64} into generation {} is unfinished; \
+             resume that one, or restore into a new swarm",
+            state.checksum, state.generation
+        )));
+    }
+    entries.insert(RESTORE_KEY, &state);
+    Ok(state)
+}

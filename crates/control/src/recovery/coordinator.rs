@@ -1,0 +1,225 @@
+//! Orders the steps of a recovery: survey, promise, freeze, survey again, install.
+//!
+//! The coordinator stores nothing. Each request is a run with its own generation, and finds the
+//! remaining work in the members' records, so a request after any interruption resumes it.
+
+use std::collections::BTreeSet;
+
+use cellswarm_api::{LostCell, RecoveryPage, RecoveryRequest, RecoverySource};
+use cellswarm_membership::{Member, Placement};
+use cellswarm_protocol::list_directory_entries;
+use cellswarm_types::{
+    CellError, CellName, Config, ErrorCode, Priority, ReplicaId, get_generation_start,
+};
+use futures_util::stream::{self, TryStreamExt};
+
+use super::participant::{
+    FreezeCells, InstallCell, QueryGeneration, Run, SurveyShard, compute_member_digest,
+};
+use super::survey::Survey;
+use crate::members::create_unknown_member_error;
+use crate::{Control, Deadline};
+
+const MAX_CONCURRENT_INSTALLATIONS: usize = 16;
+/// A page ends after the shard with which it reaches this many cells.
+const PAGE_CELL_COUNT: usize = 10_000;
+
+struct Coordinator<'a> {
+    control: &'a Control,
+    destroyed: Vec<ReplicaId>,
+    survivors: Vec<Member>,
+    survivor_ids: BTreeSet<ReplicaId>,
+    deadline: Deadline,
+}
+
+impl Control {
+    /// Processes shards from `request.start` until half of the time has passed.
+    pub async fn recover_cells(
+        &self,
+        request: &RecoveryRequest,
+        deadline: Deadline,
+    ) -> Result<RecoveryPage, CellError> {
+        let coordinator = Coordinator::new(self, &request.destroyed, deadline)?;
+        let directory_count = self.get_genesis()?.directory_count;
+        let mut page = RecoveryPage {
+            cells: Vec::new(),
+            next: request.start.min(directory_count),
+            directory_count,
+        };
+        let reserved_time = deadline.get_remaining_time() / 2;
+        let mut started_run = None;
+        while page.next < directory_count {
+            if page.cells.len() >= PAGE_CELL_COUNT || deadline.get_remaining_time() < reserved_time
+            {
+                return Ok(page);
+            }
+            let mut survey = coordinator.survey_shard(page.next).await?;
+            let lost_cells = coordinator.list_lost_cells(&survey);
+            if request.apply && !lost_cells.is_empty() {
+                let Some((run, placement)) = &started_run else {
+                    // Until the promise, another run can change the shard, so the survey is repeated.
+                    started_run = Some(coordinator.start_run().await?);
+                    continue;
+                };
+                coordinator.freeze_cells(*run, &survey, &lost_cells).await?;
+                survey = coordinator.survey_shard(page.next).await?;
+                coordinator.install_cells(*run, placement, &survey, &lost_cells).await?;
+            }
+            page.cells
+                .extend(lost_cells.iter().map(|name| coordinator.describe_cell(&survey, name)));
+            page.next += 1;
+        }
+        if request.apply {
+            self.rewrite_system_cells(deadline).await?;
+        }
+        Ok(page)
+    }
+
+    /// Restores what the catalog and module cells have lost from the copies that every node keeps.
+    async fn rewrite_system_cells(&self, deadline: Deadline) -> Result<(), CellError> {
+        self.update_catalog(deadline, |_| Ok(())).await?;
+        for deployment in self.get_catalog().types.values() {
+            self.store_module(self.load_module(deployment).await?, deadline).await?;
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Coordinator<'a> {
+    fn new(
+        control: &'a Control,
+        destroyed_names: &[String],
+        deadline: Deadline,
+    ) -> Result<Self, CellError> {
+        let members = control.get_members();
+        let find_destroyed = |name: &String| match members
+            .iter()
+            .find(|member| member.profile.name == *name)
+        {
+            None => Err(create_unknown_member_error(name)),
+            Some(member) if member.is_alive() => Err(ErrorCode::Conflict.with_message(format!(
+                "{name} is alive, so it cannot be declared destroyed; a node that runs on an empty \
+                 or retired disk needs no declaration"
+            ))),
+            Some(member) => Ok(member.profile.replica),
+        };
+        let destroyed =
+            destroyed_names.iter().map(find_destroyed).collect::<Result<Vec<_>, _>>()?;
+        let survivors = control.list_survivors(&destroyed);
+        let down_members = survivors.iter().filter(|member| !member.is_alive());
+        let down_names: Vec<_> = down_members.map(|member| member.profile.name.as_str()).collect();
+        if !down_names.is_empty() {
+            return Err(ErrorCode::Conflict.with_message(format!(
+                "members that are down may hold the latest copies: {}; start them, or name those \
+                 that will never return in --destroyed",
+                down_names.join(",")
+            )));
+        }
+        let survivor_ids = survivors.iter().map(|member| member.profile.replica).collect();
+        Ok(Self { control, destroyed, survivors, survivor_ids, deadline })
+    }
+
+    async fn survey_shard(&self, directory_index: u32) -> Result<Survey, CellError> {
+        let survivor_digest = compute_member_digest(&self.survivors);
+        let request =
+            SurveyShard { directory_index, destroyed: self.destroyed.clone(), survivor_digest };
+        let mut survey = Survey::new();
+        for (_, copies) in
+            self.control.call_members(&self.survivors, &request, self.deadline).await?
+        {
+            for (location, stored) in copies {
+                survey.entry(location.cell).or_default().add_stored_cell(location, stored);
+            }
+        }
+        let directory_name = CellName::new_directory(directory_index);
+        let directory = survey.entry(directory_name.id()).or_default();
+        directory.name = Some(directory_name);
+        // Only the directory knows the cells of which no record remains.
+        if let Some(&(location, _)) = directory.find_latest_copy() {
+            let value = self.control.fetch_copy(location, self.deadline).await?;
+            for (name, config) in list_directory_entries(&value) {
+                let cell = survey.entry(name.id()).or_default();
+                cell.name.get_or_insert(name);
+                cell.add_config(config);
+            }
+        }
+        Ok(survey)
+    }
+
+    fn list_lost_cells(&self, survey: &Survey) -> Vec<CellName> {
+        let lost_cells = survey.values().filter(|cell| cell.is_lost(&self.survivor_ids));
+        lost_cells.filter_map(|cell| cell.name.clone()).collect()
+    }
+
+    async fn start_run(&self) -> Result<(Run, Placement), CellError> {
+        let members = self.control.list_remaining_members(&self.destroyed)?;
+        let placement = Placement::new(&members, self.control.get_genesis()?.replica_count);
+        let generations =
+            self.control.call_members(&self.survivors, &QueryGeneration, self.deadline).await?;
+        let highest_generation = generations.into_iter().map(|(_, generation)| generation).max();
+        let run = Run { generation: highest_generation.unwrap_or(0) + 1, nonce: rand::random() };
+        self.control.call_members(&self.survivors, &run, self.deadline).await?;
+        Ok((run, placement))
+    }
+
+    async fn freeze_cells(
+        &self,
+        run: Run,
+        survey: &Survey,
+        names: &[CellName],
+    ) -> Result<(), CellError> {
+        let cells: Vec<_> = names.iter().map(CellName::id).collect();
+        let mut voters = BTreeSet::from_iter(self.destroyed.iter().copied());
+        for config in cells.iter().flat_map(|cell| survey[cell].list_required_configs()) {
+            voters.extend(&config.members);
+        }
+        let lost_replicas = voters.difference(&self.survivor_ids).copied().collect();
+        let request = FreezeCells { run, cells, lost_replicas };
+        self.control.call_members(&self.survivors, &request, self.deadline).await.map(drop)
+    }
+
+    async fn install_cells(
+        &self,
+        run: Run,
+        placement: &Placement,
+        survey: &Survey,
+        names: &[CellName],
+    ) -> Result<(), CellError> {
+        let build_request = |name: &CellName| {
+            let listed_cells = survey.values().take_while(|_| name.is_directory());
+            let entries =
+                listed_cells.filter_map(|cell| cell.name.clone().zip(cell.config.clone()));
+            let members = placement.select_replicas(name.id());
+            Ok(InstallCell {
+                run,
+                name: name.clone(),
+                config: Config { epoch: get_generation_start(run.generation), members },
+                source: survey.get(&name.id()).and_then(|cell| Some(cell.find_latest_copy()?.0)),
+                directory_entries: entries.filter(|(listed_name, _)| listed_name != name).collect(),
+            })
+        };
+        let requests: Vec<_> = names.iter().map(build_request).collect();
+        let install_cell = |request: InstallCell| async move {
+            self.control
+                .call_service(request.config.members[0], &request, Priority::Live, self.deadline)
+                .await
+        };
+        stream::iter(requests)
+            .try_for_each_concurrent(MAX_CONCURRENT_INSTALLATIONS, install_cell)
+            .await
+    }
+
+    fn describe_cell(&self, survey: &Survey, name: &CellName) -> LostCell {
+        let describe_source = || {
+            let (location, header) = survey.get(&name.id())?.find_latest_copy()?;
+            let holder =
+                self.survivors.iter().find(|member| member.profile.replica == location.holder)?;
+            Some(RecoverySource {
+                node: holder.profile.name.clone(),
+                version: header.accepted.version,
+                is_retired: location.is_retired(),
+            })
+        };
+        LostCell { cell: name.to_string(), source: describe_source() }
+    }
+}

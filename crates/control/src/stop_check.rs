@@ -1,0 +1,121 @@
+//! Determines from the stored configs whether a set of members can stop together.
+//!
+//! # Invariant
+//!
+//! A cell permits the stop only if the host of its latest known epoch confirms that. A cell without
+//! a host blocks it, because nobody knows which of its voters are up to date.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cellswarm_api::StopCheck;
+use cellswarm_node::{DiskHealth, ReplicaSummary};
+use cellswarm_types::{CellError, CellId, Config, Epoch, ReplicaId, ValueStatus};
+use serde::{Deserialize, Serialize};
+
+use crate::{Control, Deadline, PeerService, ServiceId};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QueryVoteAbility;
+
+impl PeerService for QueryVoteAbility {
+    const ID: ServiceId = ServiceId::QueryVoteAbility;
+    type Reply = bool;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CheckStop {
+    stopping: BTreeSet<ReplicaId>,
+    /// The other members that have just confirmed that they can vote.
+    remaining: BTreeSet<ReplicaId>,
+}
+
+impl PeerService for CheckStop {
+    const ID: ServiceId = ServiceId::CheckStop;
+    type Reply = Vec<(CellId, Verdict)>;
+}
+
+/// Of the verdicts on one cell, the greatest in the derived order counts.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Verdict {
+    epoch: Epoch,
+    is_from_host: bool,
+    is_blocking: bool,
+    is_lagging: bool,
+    is_affected: bool,
+}
+
+impl CheckStop {
+    fn evaluate_replica(&self, replica: &ReplicaSummary) -> Option<(CellId, Verdict)> {
+        let ReplicaSummary { header, is_host, current_voters, .. } = replica;
+        let mut configs = vec![&header.config];
+        if let ValueStatus::Sealed { next, .. } = &header.status {
+            configs.push(next);
+        }
+        let keeps_majority = |config: &&Config| {
+            let is_counted =
+                |voter: &&ReplicaId| self.remaining.contains(voter) && config.contains(**voter);
+            current_voters.iter().filter(is_counted).count() >= config.quorum_size()
+        };
+        let voters = configs.iter().flat_map(|config| &config.members);
+        let mut stopping_voters = voters.filter(|voter| self.stopping.contains(voter)).peekable();
+        let is_affected = stopping_voters.peek().is_some();
+        let verdict = Verdict {
+            epoch: header.config.epoch,
+            is_from_host: *is_host,
+            is_blocking: is_affected && !configs.iter().all(keeps_majority),
+            is_lagging: stopping_voters.any(|voter| !current_voters.contains(voter)),
+            is_affected,
+        };
+        (is_affected || *is_host).then(|| (header.name.id(), verdict))
+    }
+}
+
+impl Control {
+    /// Fails unless every member that gossip reports alive answers.
+    pub async fn check_stop(
+        &self,
+        names: &[String],
+        deadline: Deadline,
+    ) -> Result<StopCheck, CellError> {
+        let stopping = names.iter().map(|name| Ok(self.find_member(name)?.profile.replica));
+        let stopping = stopping.collect::<Result<BTreeSet<_>, CellError>>()?;
+        let mut members = Vec::clone(&self.get_members());
+        members.retain(|member| member.is_alive());
+        let abilities = self.call_members(&members, &QueryVoteAbility, deadline).await?;
+        let remaining = abilities
+            .into_iter()
+            .filter(|(replica, can_vote)| *can_vote && !stopping.contains(replica))
+            .map(|(replica, _)| replica)
+            .collect();
+        let replies =
+            self.call_members(&members, &CheckStop { stopping, remaining }, deadline).await?;
+        let mut verdicts = BTreeMap::<CellId, Verdict>::new();
+        for (cell, verdict) in replies.into_iter().flat_map(|(_, verdicts)| verdicts) {
+            let greatest = verdicts.entry(cell).or_default();
+            *greatest = verdict.max(*greatest);
+        }
+        Ok(StopCheck {
+            cell_count: verdicts.values().filter(|verdict| verdict.is_affected).count(),
+            blocking_cell_count: verdicts.values().filter(|verdict| verdict.is_blocking).count(),
+            lagging_cell_count: verdicts.values().filter(|verdict| verdict.is_lagging).count(),
+        })
+    }
+
+    pub(crate) async fn handle_vote_ability_query(
+        self: Arc<Self>,
+        _caller: ReplicaId,
+        _request: QueryVoteAbility,
+    ) -> Result<bool, CellError> {
+        Ok(self.node.get_statistics().await?.runtime.disk_health == DiskHealth::Healthy)
+    }
+
+    pub(crate) async fn handle_stop_check(
+        self: Arc<Self>,
+        _caller: ReplicaId,
+        request: CheckStop,
+    ) -> Result<Vec<(CellId, Verdict)>, CellError> {
+        let replicas = self.node.list_replicas().await?;
+        Ok(replicas.iter().filter_map(|replica| request.evaluate_replica(replica)).collect())
+    }
+}

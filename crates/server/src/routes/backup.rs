@@ -1,0 +1,101 @@
+//! `/v1/restore`, `/v1/modules` and `/v1/values`: the steps of backup and restore.
+
+use axum::Json;
+use axum::extract::{FromRequest, Request};
+use bytes::Bytes;
+use cellswarm_api::{RestoreQuery, RestoreState, Scope, paths};
+use cellswarm_engine::MAX_MODULE_BYTES;
+use cellswarm_types::{Operation, codec};
+use utoipa_axum::routes;
+
+use super::ApiRouter;
+use crate::http::{ApiResult, Caller, CellPath, JsonBody, LimitedBody, PathSegment, QueryString};
+
+/// Above the sum of the limits of a value's sections, and below the size limit of a message.
+const MAX_VALUE_BYTES: usize = 7 << 20;
+
+pub fn create_router() -> ApiRouter {
+    ApiRouter::default()
+        .routes(routes!(start_restore, finish_restore))
+        .routes(routes!(export_module, import_type))
+        .routes(routes!(export_cell, import_cell))
+        .routes(routes!(resume_cell))
+}
+
+/// Starts or resumes a restore. Calls are refused until it is finished.
+#[utoipa::path(put, path = paths::RESTORE, request_body = RestoreState,
+    responses((status = OK, body = RestoreState)))]
+async fn start_restore(
+    caller: Caller,
+    JsonBody(request): JsonBody<RestoreState>,
+) -> ApiResult<Json<RestoreState>> {
+    Ok(Json(caller.authorize(Scope::Admin, None)?.start_restore(&request, caller.deadline).await?))
+}
+
+/// Finishes the restore.
+#[utoipa::path(delete, path = paths::RESTORE, responses((status = OK)))]
+async fn finish_restore(caller: Caller) -> ApiResult<Json<()>> {
+    Ok(Json(caller.authorize(Scope::Admin, None)?.finish_restore(caller.deadline).await?))
+}
+
+/// Returns the current module of a type.
+#[utoipa::path(get, path = paths::MODULE,
+    responses((status = OK, content_type = "application/octet-stream")))]
+async fn export_module(caller: Caller, PathSegment(type_name): PathSegment) -> ApiResult<Bytes> {
+    Ok(caller
+        .authorize(Scope::Admin, Some(&type_name))?
+        .export_module(&type_name, caller.deadline)
+        .await?)
+}
+
+/// Deploys a module of the backup that is being restored.
+#[utoipa::path(put, path = paths::MODULE, params(RestoreQuery),
+    request_body(content_type = "application/octet-stream", description = "The module."),
+    responses((status = OK)))]
+async fn import_type(
+    caller: Caller,
+    PathSegment(type_name): PathSegment,
+    QueryString(query): QueryString<RestoreQuery>,
+    request: Request,
+) -> ApiResult<Json<()>> {
+    let control = caller.authorize(Scope::Admin, Some(&type_name))?;
+    let body = LimitedBody::<MAX_MODULE_BYTES>::from_request(request, &caller.state).await?;
+    Ok(Json(
+        control
+            .import_type(&type_name, body.bytes, query.source_deployment, caller.deadline)
+            .await?,
+    ))
+}
+
+/// Returns the version and the whole value of a cell, in postcard encoding, from a quorum read.
+#[utoipa::path(get, path = paths::VALUE,
+    responses((status = OK, content_type = "application/octet-stream")))]
+async fn export_cell(caller: Caller, CellPath { cell, .. }: CellPath) -> ApiResult<Vec<u8>> {
+    let control = caller.authorize(Scope::Admin, Some(cell.type_name()))?;
+    let response = control.submit_operation(cell, Operation::Export, caller.deadline).await?;
+    Ok(codec::encode(&(response.version, response.body)))
+}
+
+/// Imports a cell of the backup that is being restored, with its timers and sends suspended.
+#[utoipa::path(put, path = paths::VALUE, params(RestoreQuery),
+    request_body(content_type = "application/octet-stream", description = "The value."),
+    responses((status = OK)))]
+async fn import_cell(
+    caller: Caller,
+    CellPath { cell, .. }: CellPath,
+    QueryString(query): QueryString<RestoreQuery>,
+    request: Request,
+) -> ApiResult<Json<()>> {
+    let control = caller.authorize(Scope::Admin, Some(cell.type_name()))?;
+    let body = LimitedBody::<MAX_VALUE_BYTES>::from_request(request, &caller.state).await?;
+    control.import_cell(cell, &body.bytes, query.source_deployment, caller.deadline).await?;
+    Ok(Json(()))
+}
+
+/// Resumes the timers and sends of an imported cell.
+#[utoipa::path(delete, path = paths::VALUE_SUSPENSION, responses((status = OK)))]
+async fn resume_cell(caller: Caller, CellPath { cell, .. }: CellPath) -> ApiResult<Json<()>> {
+    let control = caller.authorize(Scope::Admin, Some(cell.type_name()))?;
+    control.submit_operation(cell, Operation::Resume, caller.deadline).await?;
+    Ok(Json(()))
+}

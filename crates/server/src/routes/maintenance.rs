@@ -1,0 +1,56 @@
+//! `/v1/members/{name}`, `/v1/stop-check` and `/v1/recovery`: taking members out of service.
+
+use axum::Json;
+use cellswarm_api::{
+    MemberActivity, RecoveryPage, RecoveryRequest, Scope, StopCheck, StopCheckRequest, paths,
+};
+use utoipa_axum::routes;
+
+use super::ApiRouter;
+use crate::http::{ApiResult, Caller, JsonBody, PathSegment};
+
+pub fn create_router() -> ApiRouter {
+    ApiRouter::default()
+        .routes(routes!(get_member_activity, remove_member))
+        .routes(routes!(check_stop))
+        .routes(routes!(recover_cells))
+}
+
+/// Returns what a live member stores and hosts.
+#[utoipa::path(get, path = paths::MEMBER, responses((status = OK, body = MemberActivity)))]
+async fn get_member_activity(
+    caller: Caller,
+    PathSegment(name): PathSegment,
+) -> ApiResult<Json<MemberActivity>> {
+    Ok(Json(
+        caller.authorize(Scope::Read, None)?.get_member_activity(&name, caller.deadline).await?,
+    ))
+}
+
+/// Permanently removes a member that is down or has no replicas, unless a cell depends on it.
+#[utoipa::path(delete, path = paths::MEMBER, responses((status = OK)))]
+async fn remove_member(caller: Caller, PathSegment(name): PathSegment) -> ApiResult<Json<()>> {
+    Ok(Json(caller.authorize(Scope::Admin, None)?.remove_member(&name, caller.deadline).await?))
+}
+
+/// Counts the cells that would lose their majority if the nodes stopped now. Changes nothing.
+#[utoipa::path(post, path = paths::STOP_CHECK, request_body = StopCheckRequest,
+    responses((status = OK, body = StopCheck)))]
+async fn check_stop(
+    caller: Caller,
+    JsonBody(request): JsonBody<StopCheckRequest>,
+) -> ApiResult<Json<StopCheck>> {
+    Ok(Json(
+        caller.authorize(Scope::Admin, None)?.check_stop(&request.nodes, caller.deadline).await?,
+    ))
+}
+
+/// Lists or recovers one page of the cells that have permanently lost a majority.
+#[utoipa::path(post, path = paths::RECOVERY, request_body = RecoveryRequest,
+    responses((status = OK, body = RecoveryPage)))]
+async fn recover_cells(
+    caller: Caller,
+    JsonBody(request): JsonBody<RecoveryRequest>,
+) -> ApiResult<Json<RecoveryPage>> {
+    Ok(Json(caller.authorize(Scope::Admin, None)?.recover_cells(&request, caller.deadline).await?))
+}
