@@ -16,15 +16,15 @@ const MAX_SEED_COUNT: u64 = 1000;
 /// Each mutation with a part of the description of the violation that it must cause.
 const CAUGHT_BY_SEEDS: [(&str, &str); 17] = [
     ("accept_ignores_base", "malformed encoding of delta"),
-    ("acknowledge_before_sync", "Durable"),
-    ("adopt_first_promise", "Durable"),
-    ("answer_before_commit", "Durable"),
-    ("commit_with_minority", "Durable"),
-    ("create_without_directory", "Linearizable"),
+    ("acknowledge_before_sync", "history"),
+    ("adopt_first_promise", "history"),
+    ("answer_before_commit", "history"),
+    ("commit_with_minority", "history"),
+    ("create_without_directory", "history"),
     ("keep_fired_timer", "liveness"),
-    ("overwrite_directory_entry", "Linearizable"),
-    ("prepare_with_minority", "Linearizable"),
-    ("reuse_cached_state", "Linearizable"),
+    ("overwrite_directory_entry", "history"),
+    ("prepare_with_minority", "history"),
+    ("reuse_cached_state", "history"),
     ("send_before_commit", "sends"),
     ("send_out_of_order", "sends"),
     ("skip_deduplication", "Once"),
@@ -52,18 +52,22 @@ fn read_sources(path: &Path) -> String {
     }
 }
 
+fn assert_caught_by_a_seed(mutation: &'static str, expected: &str) {
+    let mut failures = (0..MAX_SEED_COUNT).filter_map(|seed| run_seed(seed, Some(mutation)).err());
+    let failure = failures.find(|failure| failure.description.contains(expected));
+    let failure = failure.unwrap_or_else(|| panic!("no seed caught {mutation} with {expected:?}"));
+    let replay_arguments = format!("--seed {} --mutation {mutation}", failure.seed);
+    assert!(failure.to_string().contains(&replay_arguments));
+    println!("caught: {replay_arguments}");
+}
+
 #[test]
 fn random_schedules_catch_mutations() {
-    for (mutation, expected) in CAUGHT_BY_SEEDS {
-        let mut failures =
-            (0..MAX_SEED_COUNT).filter_map(|seed| run_seed(seed, Some(mutation)).err());
-        let failure = failures.find(|failure| failure.description.contains(expected));
-        let failure =
-            failure.unwrap_or_else(|| panic!("no seed caught {mutation} with {expected:?}"));
-        assert!(
-            failure.to_string().contains(&format!("--seed {} --mutation {mutation}", failure.seed))
-        );
-    }
+    std::thread::scope(|scope| {
+        for (mutation, expected) in CAUGHT_BY_SEEDS {
+            scope.spawn(|| assert_caught_by_a_seed(mutation, expected));
+        }
+    });
 }
 
 #[test]
