@@ -15,7 +15,7 @@ need a choice per message are scripted against the protocol alone, in `directed.
 **Search for a mutation's seed instead of listing it.** Any change of a message or timeout changes what
 every seed does. The test tries the first seeds until one fails with the expected kind of violation.
 
-**What the first schedules missed.** With 40 seeds per mutation, the first version caught 19 of 32. It
+**What the first schedules missed.** With 40 seeds per mutation, the first version caught 18 of 32. It
 missed even `accept_ignores_promise` and `read_without_quorum`. The likely cause: a partition healed all
 at once, so a stale host heard of its successor before its own messages arrived. Links now heal one by
 one, faults prefer hosts, some workloads are mostly reads, and clocks may run 15 times too fast. The gain
@@ -40,6 +40,10 @@ No seed has shown a fault in the register or in reconfiguration itself.
 
 The overload scenario also showed goodput collapsing to 49 to 174 messages/s on 1 Mbit/s links. The
 congestion window of `overload.md`, developed from real links at the same time, brought it above 400.
+
+After these fixes, seeds 100000 to 103999 passed: 290,696 acknowledged writes and 28,426 reconfigurations,
+at 135 ms of CPU per seed with `--profile simulation` on an 8-core VM shared with other builds. Each fuzz
+target ran for 30 s (0.1 to 1 million inputs) and found nothing.
 
 ## False alarms
 

@@ -3,7 +3,7 @@
 
 use cellswarm_protocol::{Message, RegisterMessage};
 use cellswarm_types::mutation::set_active_mutation;
-use cellswarm_types::{Epoch, ErrorCode};
+use cellswarm_types::{Epoch, ErrorCode, PeerStatus};
 
 use crate::cluster::*;
 
@@ -235,4 +235,49 @@ fn deleted_tombstones_would_create_the_cell_again() {
         call_within(cluster, &[0, 1, 2, 3, 4], "get", "")
     });
     assert_eq!(reads, [Err(ErrorCode::Unavailable), create_reply("")]);
+}
+
+#[test]
+fn unsynced_vote_of_a_follower_would_lose_a_write() {
+    assert_only_mutation_acknowledges_a_lost_write("acknowledge_before_sync", |cluster| {
+        cluster.nodes[2].is_syncing = false;
+        let write = call_within(cluster, &[0, 1, 2], "append", "b");
+        cluster.restart_node(2);
+        (write, call_within(cluster, &[2, 3, 4], "get", ""))
+    });
+}
+
+/// The snapshot with which node 2 caught up arrives again after that node's next vote.
+#[test]
+fn late_snapshot_would_overwrite_a_write() {
+    let reads = run_both_variants("snapshot_overwrites_record", |cluster| {
+        cluster.set_status(2, PeerStatus::Down);
+        call_within(cluster, &[0, 1, 3, 4], "append", "b").unwrap();
+        cluster.run_for(3000);
+        cluster.set_status(2, PeerStatus::Stable);
+        let (sender, snapshots) = std::sync::mpsc::channel();
+        cluster.set_filter(move |_, _, message| {
+            if matches!(message, Message::Register { body: RegisterMessage::Snapshot(_), .. }) {
+                sender.send(cellswarm_types::codec::encode(message)).unwrap();
+            }
+            Action::Deliver
+        });
+        cluster.run_for(3000);
+        call_within(cluster, &[0, 1, 2], "append", "c").unwrap();
+        let TestNode { protocol, environment, .. } = &mut cluster.nodes[2];
+        protocol.handle_message(environment, get_replica(0), &snapshots.try_recv().unwrap());
+        call_within(cluster, &[2, 3, 4], "get", "")
+    });
+    assert_eq!(reads, [create_reply("abc"), create_reply("ab")]);
+}
+
+#[test]
+fn timer_that_stays_stored_would_fire_again() {
+    let [correct, mutated] = run_both_variants("keep_fired_timer", |cluster| {
+        cluster.call(0, "schedule", "").unwrap();
+        cluster.run_for(2005);
+        cluster.call(0, "get", "").unwrap()
+    });
+    assert_eq!(correct, "a!");
+    assert!(mutated.starts_with("a!!"));
 }

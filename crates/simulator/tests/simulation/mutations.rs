@@ -14,14 +14,12 @@ use crate::{disks, partitions};
 const MAX_SEED_COUNT: u64 = 1000;
 
 /// Each mutation with a part of the description of the violation that it must cause.
-const CAUGHT_BY_SEEDS: [(&str, &str); 17] = [
+const CAUGHT_BY_SEEDS: [(&str, &str); 14] = [
     ("accept_ignores_base", "malformed encoding of delta"),
-    ("acknowledge_before_sync", "history"),
     ("adopt_first_promise", "history"),
     ("answer_before_commit", "history"),
     ("commit_with_minority", "history"),
     ("create_without_directory", "history"),
-    ("keep_fired_timer", "liveness"),
     ("overwrite_directory_entry", "history"),
     ("prepare_with_minority", "history"),
     ("reuse_cached_state", "history"),
@@ -31,7 +29,6 @@ const CAUGHT_BY_SEEDS: [(&str, &str); 17] = [
     ("skip_directory_sync", "storage"),
     ("skip_fsync", "storage"),
     ("skip_write_back", "liveness"),
-    ("snapshot_overwrites_record", "liveness"),
 ];
 
 const CAUGHT_BY_SCENARIOS: [(&str, fn()); 3] = [
