@@ -15,7 +15,7 @@ need a choice per message are scripted against the protocol alone, in `directed.
 **Search for a mutation's seed instead of listing it.** Any change of a message or timeout changes what
 every seed does. The test tries the first seeds until one fails with the expected kind of violation.
 
-**What the first schedules missed.** With 40 seeds per mutation, the first version caught 18 of 32. It
+**What the first schedules missed.** With 40 seeds per mutation, the first version caught 19 of 32. It
 missed even `accept_ignores_promise` and `read_without_quorum`. The likely cause: a partition healed all
 at once, so a stale host heard of its successor before its own messages arrived. Links now heal one by
 one, faults prefer hosts, some workloads are mostly reads, and clocks may run 15 times too fast. The gain
