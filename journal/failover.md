@@ -26,5 +26,6 @@ first later message finds a host.
 
 The ingress retransmits, so a host's `overloaded` or `sequence_expired` says nothing about an earlier
 copy. Each copy therefore remembers whether a host proposed it, and the ingress counts the copies that
-it cannot account for. It passes `overloaded` on only at zero, and tells clients through
-`is_only_delivery` when renumbering a message is safe.
+it cannot account for. It passes either error on only at zero. At first `sequence_expired` carried
+that count as a flag instead. The independent check showed that a script which ignores the flag
+renumbers a message that has been applied, so the ambiguous case is now `unavailable`.

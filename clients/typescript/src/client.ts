@@ -162,8 +162,9 @@ export class Client {
     } catch (error) {
       if (!(error instanceof CellswarmError)) throw error;
       if (error.details.version !== undefined) this.#cacheVersion(cell, error.details.version);
-      const wasRepeated = request.hasUnknownOutcome || error.details.is_only_delivery === false;
-      throw wasRepeated && !isConclusive(error) ? new OutcomeUnknownError(error, message) : error;
+      throw request.hasUnknownOutcome && !isConclusive(error)
+        ? new OutcomeUnknownError(error, message)
+        : error;
     }
   }
 

@@ -8,7 +8,6 @@ export interface ErrorBody {
   message: string;
   highest_sequence?: number;
   version?: number;
-  is_only_delivery?: boolean;
 }
 
 export class CellswarmError extends Error {

@@ -15,9 +15,6 @@ pub struct ErrorBody {
     /// On a sequence error: a committed version of the cell, usable as a new `Cell-Since`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub version: Option<u64>,
-    /// On a sequence error: true if the node delivered this attempt to the cell exactly once.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub is_only_delivery: Option<bool>,
 }
 
 impl From<CellError> for ErrorBody {
@@ -27,7 +24,6 @@ impl From<CellError> for ErrorBody {
             message: error.message,
             highest_sequence: error.sequence.map(|details| details.highest_sequence),
             version: error.sequence.map(|details| details.version),
-            is_only_delivery: error.sequence.map(|details| details.is_only_delivery),
         }
     }
 }
@@ -38,7 +34,6 @@ impl ErrorBody {
         let sequence = self.highest_sequence.map(|highest_sequence| SequenceDetails {
             highest_sequence,
             version: self.version.unwrap_or_default(),
-            is_only_delivery: self.is_only_delivery.unwrap_or_default(),
         });
         CellError { code: self.error, message: self.message, is_duplicate, sequence }
     }

@@ -185,7 +185,7 @@ fn update_identity(message: &mut Message, result: &Result<Reply, ClientError>) -
         Ok(reply) => lease.observed_version = reply.version,
         Err(ClientError::Rejected(CellError { code, sequence: Some(details), .. })) => {
             lease.observed_version = details.version;
-            let is_only_attempt = details.is_only_delivery && message.history.sent_count == 1;
+            let is_only_attempt = message.history.sent_count == 1;
             if *code == ErrorCode::SequenceExpired && is_only_attempt {
                 *lease = lease.renumber_message(details.version);
                 message.history = AttemptHistory::default();

@@ -53,9 +53,7 @@ impl ClientError {
     pub(crate) fn is_ambiguous(&self) -> bool {
         match self {
             Self::InvalidArgument(_) | Self::Unreachable { .. } => false,
-            Self::Rejected(CellError { code: ErrorCode::SequenceExpired, sequence, .. }) => {
-                !sequence.is_some_and(|details| details.is_only_delivery)
-            }
+
             _ => self.get_code() == ErrorCode::Unavailable,
         }
     }

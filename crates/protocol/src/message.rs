@@ -159,6 +159,14 @@ pub struct RequestNumber {
     pub counter: u64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// A client, a timer or the node itself.
+    External,
+    /// A cell's committed send. `predecessor` is a sequence of that cell that must take effect first.
+    Outbox { predecessor: Option<u64> },
+}
+
 /// The nodes that a request passed before its last sender, the ingress first.
 pub type ReturnPath = SmallVec<[ReplicaId; 2]>;
 
@@ -169,8 +177,7 @@ pub struct ForwardedRequest {
     pub timeout_ms: u32,
     /// True if an earlier host proposed this copy of the request, with an unknown outcome.
     pub was_proposed: bool,
-    /// A sequence of the same sender that must take effect first.
-    pub predecessor: Option<u64>,
+    pub origin: Origin,
     pub request: Request,
 }
 

@@ -12,7 +12,7 @@ use crate::context::{Context, NodeState, RunOwner};
 use crate::delivery::Delivery;
 use crate::ingress::{Caller, Ingress, Submission};
 use crate::maintenance::Maintenance;
-use crate::message::Message;
+use crate::message::{Message, Origin};
 use crate::replica::Replica;
 use crate::replica_table::ReplicaTable;
 use crate::{Environment, ReplicaSummary, RequestId, Settings, Statistics};
@@ -38,7 +38,7 @@ impl Protocol {
     pub fn new(settings: Settings, stored: impl IntoIterator<Item = (CellId, StoredCell)>) -> Self {
         let replicas = ReplicaTable::new(stored);
         let components = Components {
-            ingress: Ingress::default(),
+            ingress: Ingress::new(&settings),
             replicas,
             maintenance: Maintenance::default(),
         };
@@ -68,7 +68,7 @@ impl Protocol {
         let submission = Submission {
             caller: Caller::Client(request_id),
             request,
-            predecessor: None,
+            origin: Origin::External,
             deadline: context.now + timeout,
         };
         components.ingress.submit(context, &components.replicas, submission);

@@ -28,6 +28,7 @@ struct PeerRecord {
 
 pub(crate) struct WitnessTable {
     peers: FxHashMap<ReplicaId, PeerRecord>,
+    has_new_boot: bool,
 }
 
 impl WitnessTable {
@@ -35,7 +36,7 @@ impl WitnessTable {
         let records = observations.into_iter().map(|(peer, observation)| {
             (peer, PeerRecord { observation: Some(observation), ..PeerRecord::default() })
         });
-        Self { peers: records.collect() }
+        Self { peers: records.collect(), has_new_boot: false }
     }
 
     /// Leaves the observation unchanged, because `peer` may not have checked it yet.
@@ -52,8 +53,15 @@ impl WitnessTable {
     pub fn record_packet(&mut self, peer: ReplicaId, position: LogPosition) -> Option<u64> {
         let record = self.peers.get_mut(&peer)?;
         let observation = Observation { boot_id: record.session_boot_id?, position };
+        self.has_new_boot |=
+            record.observation.is_none_or(|known| known.boot_id < observation.boot_id);
         record.observation = record.observation.max(Some(observation));
         record.swarm_id
+    }
+
+    /// Returns true if a new boot of a peer has been observed since the previous call.
+    pub fn take_new_boot(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_boot)
     }
 
     pub fn get_observation(&self, peer: ReplicaId) -> Option<Observation> {

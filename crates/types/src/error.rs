@@ -71,7 +71,4 @@ pub struct SequenceDetails {
     pub highest_sequence: u64,
     /// A committed version of the cell, usable as a new `since`.
     pub version: Version,
-    /// True if the ingress delivered the request exactly once. If this was also the client's only
-    /// attempt, the message never took effect, and the client may renumber it.
-    pub is_only_delivery: bool,
 }

@@ -145,10 +145,7 @@ class Client:
         except CellswarmError as error:
             if "version" in error.details:
                 self._cache_version(message.cell, error.details["version"])
-            was_repeated = error.details.get("is_only_delivery") is False
-            if (
-                request.has_unknown_outcome or was_repeated
-            ) and error.code not in _CONCLUSIVE_CODES:
+            if request.has_unknown_outcome and error.code not in _CONCLUSIVE_CODES:
                 raise OutcomeUnknownError(error, message) from error
             raise
         version = int(response.headers["Cell-Version"])

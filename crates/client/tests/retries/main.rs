@@ -14,9 +14,8 @@ fn respond_with_error(code: ErrorCode) -> Step {
     Step::Respond(Err(code.with_message("scripted")))
 }
 
-fn respond_with_expiry(is_only_delivery: bool) -> Step {
-    let details =
-        SequenceDetails { highest_sequence: 0, version: CURRENT_VERSION, is_only_delivery };
+fn respond_with_expiry() -> Step {
+    let details = SequenceDetails { highest_sequence: 0, version: CURRENT_VERSION };
     Step::Respond(Err(CellError {
         sequence: Some(details),
         ..ErrorCode::SequenceExpired.with_message("scripted")
@@ -53,7 +52,7 @@ async fn resends_the_same_id_through_another_node() {
 #[tokio::test]
 async fn renumbers_a_message_whose_only_delivery_expired() {
     let (result, [first, second]) =
-        run_script([respond_with_expiry(true), respond_with_version(91)]).await;
+        run_script([respond_with_expiry(), respond_with_version(91)]).await;
     assert_eq!(result.unwrap().version, 91);
     assert!(second.id.sequence > first.id.sequence);
     assert_eq!(second.id.since, Some(CURRENT_VERSION));
@@ -62,9 +61,14 @@ async fn renumbers_a_message_whose_only_delivery_expired() {
 #[tokio::test]
 async fn does_not_renumber_a_message_that_may_have_been_delivered_twice() {
     let results = [
-        run_script([respond_with_expiry(false)]).await.0,
-        run_script([Step::CloseConnection, respond_with_expiry(true)]).await.0,
-        run_script([Step::Ignore, respond_with_expiry(true)]).await.0,
+        run_script([
+            Step::Respond(Err(ErrorCode::Unavailable.with_message("scripted"))),
+            respond_with_expiry(),
+        ])
+        .await
+        .0,
+        run_script([Step::CloseConnection, respond_with_expiry()]).await.0,
+        run_script([Step::Ignore, respond_with_expiry()]).await.0,
     ];
     for result in results {
         assert!(matches!(result, Err(ClientError::OutcomeUnknown(_))), "{result:?}");
@@ -85,7 +89,7 @@ async fn reports_a_refusal_as_final_only_if_it_holds_for_every_attempt() {
 
 #[tokio::test]
 async fn keeps_the_id_and_attempt_history_of_a_message_after_a_timeout() {
-    let swarm = MockSwarm::start(1, [Step::Ignore, respond_with_expiry(true)]).await;
+    let swarm = MockSwarm::start(1, [Step::Ignore, respond_with_expiry()]).await;
     let client = Client::new(swarm.config.clone()).unwrap();
     let mut message = client.prepare_message(&"kv/a".parse().unwrap(), "add", "{}").await.unwrap();
     for client in [client.with_timeout(Duration::from_millis(50)), client] {

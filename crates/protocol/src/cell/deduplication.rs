@@ -185,7 +185,7 @@ impl Transaction<'_> {
             ),
             None if entry.is_in_applied_range(id.sequence) => (
                 ErrorCode::AlreadyApplied,
-                "took effect earlier, and its reply is no longer stored",
+                "was handled earlier, and its reply or handler error is no longer stored",
             ),
             None if Some(id.sequence) <= entry.floor => (
                 ErrorCode::SequenceExpired,
@@ -205,7 +205,6 @@ impl Transaction<'_> {
         let details = SequenceDetails {
             highest_sequence: entry.get_highest_sequence(),
             version: self.base_version,
-            is_only_delivery: false,
         };
         let error =
             code.with_message(format!("sequence {} for cell {} {reason}", id.sequence, self.name));

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use cellswarm_types::{CellError, DeploymentNumber, Invocation, RunOutcome, Section};
 
 use super::{MetadataKey, Transaction};
+use crate::message::Origin;
 
 /// Error messages are stored in replies and events, so they are truncated to this length.
 const MAX_ERROR_MESSAGE_BYTES: usize = 2048;
@@ -35,6 +36,7 @@ impl Transaction<'_> {
     pub(super) fn apply_outcome(
         &mut self,
         outcome: RunOutcome,
+        origin: Origin,
         is_read_only: bool,
     ) -> Result<Bytes, CellError> {
         // A read or a failure also shows a deployment to the client, so the cell may not go back.
@@ -49,7 +51,7 @@ impl Transaction<'_> {
         if is_read_only {
             return Ok(effects.reply);
         }
-        self.check_outbox_capacity(&effects.sends)?;
+        self.check_outbox_capacity(&effects.sends, origin)?;
         self.check_timer_capacity(&effects.timers)?;
 
         self.set_metadata(MetadataKey::StateDeployment, outcome.deployment);

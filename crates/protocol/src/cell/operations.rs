@@ -18,6 +18,7 @@ use super::directory::create_collision_error;
 use super::timers::list_timers;
 use super::validation::decode_untrusted_value;
 use super::{MetadataKey, Transaction};
+use crate::message::Origin;
 
 /// The state limit for `Transact`. The engine enforces the limit for handlers.
 const MAX_SYSTEM_STATE_BYTES: usize = (2 << 20) + (64 << 10);
@@ -64,12 +65,7 @@ fn encode_body(body: impl Serialize) -> Bytes {
 
 impl Transaction<'_> {
     /// `age` is the time since the request reached this node.
-    pub fn start_request(
-        &mut self,
-        request: &Request,
-        predecessor: Option<u64>,
-        age: Duration,
-    ) -> Step {
+    pub fn start_request(&mut self, request: &Request, origin: Origin, age: Duration) -> Step {
         if request.cell != *self.name {
             return Step::Answer(
                 self.create_answer(Err(create_collision_error(&request.cell, self.name))),
@@ -79,7 +75,9 @@ impl Transaction<'_> {
             if let Some(answer) = self.check_message(id, hash_operation(&request.operation)) {
                 return Step::Answer(answer);
             }
-            if predecessor.is_some_and(|sequence| !self.is_sequence_settled(id, sequence)) {
+            if let Origin::Outbox { predecessor: Some(sequence) } = origin
+                && !self.is_sequence_settled(id, sequence)
+            {
                 return Step::AwaitPredecessor;
             }
         }
@@ -133,9 +131,21 @@ impl Transaction<'_> {
         Step::Answer(self.record_result(request, result))
     }
 
-    pub fn finish_request(&mut self, request: &Request, outcome: RunOutcome) -> Answer {
+    pub fn finish_request(
+        &mut self,
+        request: &Request,
+        origin: Origin,
+        outcome: RunOutcome,
+    ) -> Answer {
         let is_read_only = matches!(request.operation, Operation::Call { is_read_only: true, .. });
-        let result = self.apply_outcome(outcome, is_read_only);
+        let result = self.apply_outcome(outcome, origin, is_read_only);
+        // A committed send must not be lost to backpressure, so its refusal is not recorded, and its
+        // source repeats it.
+        if origin != Origin::External
+            && result.as_ref().is_err_and(|error| error.code == ErrorCode::OutboxFull)
+        {
+            return self.create_answer(result);
+        }
         self.record_result(request, result)
     }
 

@@ -10,6 +10,7 @@ use serde_json::json;
 
 use super::restoration::is_suspended;
 use super::{MetadataKey, Transaction, decode_entry};
+use crate::message::Origin;
 
 const MAX_OUTBOX_ENTRIES: usize = 1024;
 const MAX_OUTBOX_BYTES: usize = 256 << 10;
@@ -68,19 +69,29 @@ pub(crate) fn get_outbox_entry(value: &Value, key: OutboxKey) -> Option<OutboxEn
 }
 
 impl Transaction<'_> {
-    pub(super) fn check_outbox_capacity(&self, sends: &[CellSend]) -> Result<(), CellError> {
+    /// A run for another cell's send may fill twice the limit. Cells that send to each other
+    /// therefore stop taking new work before they can block each other.
+    pub(super) fn check_outbox_capacity(
+        &self,
+        sends: &[CellSend],
+        origin: Origin,
+    ) -> Result<(), CellError> {
         let outbox = &self.value[Section::Outbox];
-        let count = outbox.len() + sends.len();
-        let byte_count =
-            outbox.byte_count() + sends.iter().map(|send| send.payload.len()).sum::<usize>();
-        if !sends.is_empty() && (count > MAX_OUTBOX_ENTRIES || byte_count > MAX_OUTBOX_BYTES) {
-            return Err(ErrorCode::OutboxFull.with_message(format!(
-                "cell {} would have {count} undelivered sends of {byte_count} bytes, above the limit \
-                 of {MAX_OUTBOX_ENTRIES} sends or {MAX_OUTBOX_BYTES} bytes; nothing was changed",
-                self.name
-            )));
+        let new_bytes: usize = sends.iter().map(|send| send.payload.len()).sum();
+        let (count, byte_count) = (outbox.len() + sends.len(), outbox.byte_count() + new_bytes);
+        let factor = if origin == Origin::External { 1 } else { 2 };
+        let (max_count, max_bytes) = (factor * MAX_OUTBOX_ENTRIES, factor * MAX_OUTBOX_BYTES);
+        if sends.is_empty() || (count <= max_count && byte_count <= max_bytes) {
+            return Ok(());
         }
-        Ok(())
+        // Waiting cannot help sends that exceed an empty outbox.
+        let code =
+            if new_bytes > max_bytes { ErrorCode::StateTooLarge } else { ErrorCode::OutboxFull };
+        Err(code.with_message(format!(
+            "cell {} would have {count} undelivered sends of {byte_count} bytes, above the limit of \
+             {max_count} sends or {max_bytes} bytes; nothing was changed",
+            self.name
+        )))
     }
 
     pub(super) fn enqueue_send(&mut self, CellSend { destination, method, payload }: CellSend) {

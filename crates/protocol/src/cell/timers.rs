@@ -9,6 +9,7 @@ use serde_json::json;
 
 use super::restoration::is_suspended;
 use super::{Transaction, decode_entry};
+use crate::message::Origin;
 
 const MAX_TIMERS: usize = 256;
 const MAX_TIMER_BYTES: usize = 128 << 10;
@@ -90,7 +91,7 @@ impl Transaction<'_> {
                 next_due_time.map(|due_time| Timer { due_time, ..timer.clone() }),
             );
         }
-        match self.apply_outcome(outcome, false) {
+        match self.apply_outcome(outcome, Origin::External, false) {
             Ok(_) => {}
             Err(error) if error.code == ErrorCode::OutboxFull => {
                 self.store_timer(

@@ -144,7 +144,7 @@ impl Host {
         let (previous_version, age) = (self.version, context.now - delivery.received_at);
         let forwarded = &delivery.forwarded;
         let step = self.transact(context, record, queue, |transaction| {
-            transaction.start_request(&forwarded.request, forwarded.predecessor, age)
+            transaction.start_request(&forwarded.request, forwarded.origin, age)
         });
         match step {
             Step::Run(invocation) => {
@@ -195,9 +195,9 @@ impl Host {
         let previous_version = self.version;
         match job {
             Job::Request(delivery) => {
-                let request = &delivery.forwarded.request;
+                let (request, origin) = (&delivery.forwarded.request, delivery.forwarded.origin);
                 let answer = self.transact(context, record, queue, |transaction| {
-                    transaction.finish_request(request, outcome)
+                    transaction.finish_request(request, origin, outcome)
                 });
                 self.withhold_answer(context, delivery, answer, self.version > previous_version);
             }

@@ -16,6 +16,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::cell::outbox::{OutboxContent, OutboxKey, get_outbox_entry, list_outbox_keys};
 use crate::context::Context;
 use crate::ingress::{Caller, Submission};
+use crate::message::Origin;
 
 const SEND_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -53,7 +54,7 @@ impl OutboxSender {
     pub fn handle_result(&mut self, now: Timestamp, key: OutboxKey, result: CellResult) {
         use ErrorCode::*;
         match result.err() {
-            Some(CellError { code: Unavailable | Overloaded, .. }) => {
+            Some(CellError { code: Unavailable | Overloaded | OutboxFull, .. }) => {
                 self.in_flight.remove(&key.sequence);
                 self.retry_at.get_or_insert(now + RETRY_DELAY);
             }
@@ -131,7 +132,9 @@ impl OutboxSender {
             context.node.submissions.push_back(Submission {
                 caller: Caller::Outbox { source, key },
                 request: Request { cell: entry.destination, message_id, operation },
-                predecessor: predecessor.filter(|_| !is_mutation_active("send_out_of_order")),
+                origin: Origin::Outbox {
+                    predecessor: predecessor.filter(|_| !is_mutation_active("send_out_of_order")),
+                },
                 deadline: context.now + SEND_TIMEOUT,
             });
         }

@@ -15,7 +15,7 @@ use cellswarm_types::{
 
 use super::{Caller, Ingress, Stage, Submission};
 use crate::context::{Context, ENGINE_RETRY_INTERVAL, RunOwner, is_engine_failure};
-use crate::message::Message;
+use crate::message::{Message, Origin};
 use crate::replica_table::ReplicaTable;
 
 const SEARCH_INTERVAL: Duration = Duration::from_millis(400);
@@ -80,7 +80,7 @@ impl Ingress {
                 message_id: None,
                 operation,
             },
-            predecessor: None,
+            origin: Origin::External,
             deadline: pending.submission.deadline,
         });
     }

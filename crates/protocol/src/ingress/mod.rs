@@ -19,15 +19,17 @@ use route_cache::RouteCache;
 use routing::LatencyEstimator;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::RequestId;
 use crate::cell::outbox::OutboxKey;
 use crate::context::{Context, Schedule};
 use crate::delivery::{
     MAX_CELL_REQUESTS, MAX_NODE_REQUEST_BYTES, MAX_NODE_REQUESTS, create_overload_error,
     get_request_bytes,
 };
+use crate::message::Origin;
 use crate::replica_table::ReplicaTable;
+use crate::{RequestId, Settings};
 
 /// The bits of an assigned sequence below the boot count.
 const COUNTER_BITS: u32 = 44;
@@ -51,7 +53,7 @@ pub(crate) enum Caller {
 pub(crate) struct Submission {
     pub caller: Caller,
     pub request: Request,
-    pub predecessor: Option<u64>,
+    pub origin: Origin,
     pub deadline: Timestamp,
 }
 
@@ -91,6 +93,8 @@ pub(crate) struct Ingress {
     counters_by_cell: FxHashMap<CellId, SmallVec<[u64; 2]>>,
     pending_bytes: usize,
     last_counter: u64,
+    /// An assigned sequence is this plus the request's counter.
+    sequence_base: u64,
     schedule: Schedule<u64>,
     routes: RouteCache,
     latency: LatencyEstimator,
@@ -100,6 +104,16 @@ pub(crate) struct Ingress {
 }
 
 impl Ingress {
+    pub fn new(settings: &Settings) -> Self {
+        // A disk that was rolled back repeats a boot count. The random offset keeps a new message from
+        // then being taken for a duplicate of an old one.
+        let random_offset = xxh3_64(&settings.seed.to_le_bytes()) >> (u64::BITS - COUNTER_BITS + 1);
+        Self {
+            sequence_base: settings.boot_count << COUNTER_BITS | random_offset,
+            ..Self::default()
+        }
+    }
+
     pub fn count_requests(&self) -> usize {
         self.pending.len()
     }
@@ -123,7 +137,7 @@ impl Ingress {
         request.message_id = request.operation.needs_message_id().then(|| {
             request.message_id.unwrap_or(MessageId {
                 sender: SenderId(context.local_replica().0),
-                sequence: context.settings.boot_count << COUNTER_BITS | counter,
+                sequence: self.sequence_base + counter,
                 since: None,
                 retry_window: Some(counter - counters[0]),
             })

@@ -202,6 +202,8 @@ impl Ingress {
     ) {
         let Some(pending) = self.pending.get_mut(&counter) else { return };
         let is_only_delivery = pending.open_copy_count == 0;
+        let sender = pending.submission.request.message_id.map(|id| id.sender.0);
+        let has_assigned_id = sender == Some(context.local_replica().0);
         match &mut result {
             Ok(response) => {
                 if response.host != context.local_replica() {
@@ -211,8 +213,7 @@ impl Ingress {
                     self.latency.record_sample(context.now - pending.started_at);
                 }
                 // A client that sent no ID cannot have retried.
-                let sender = pending.submission.request.message_id.map(|id| id.sender.0);
-                response.is_duplicate &= sender != Some(context.local_replica().0);
+                response.is_duplicate &= !has_assigned_id;
             }
             // Another copy may take effect, so `overloaded` would be untrue.
             Err(error) if error.code == ErrorCode::Overloaded && !is_only_delivery => {
@@ -220,8 +221,18 @@ impl Ingress {
                 return;
             }
             Err(error) => {
-                if let Some(details) = &mut error.sequence {
-                    details.is_only_delivery = is_only_delivery;
+                error.is_duplicate &= !has_assigned_id;
+                // The cell knows a higher sequence of this node only after a rollback of its disk.
+                if let Some(details) = error.sequence.filter(|_| has_assigned_id) {
+                    let min_base = details.highest_sequence.saturating_sub(self.last_counter);
+                    self.sequence_base = self.sequence_base.max(min_base);
+                }
+                // `sequence_expired` tells the client that this attempt had no effect.
+                if error.code == ErrorCode::SequenceExpired
+                    && (has_assigned_id || !is_only_delivery)
+                {
+                    *error = ErrorCode::Unavailable
+                        .with_message(format!("the outcome is unknown: {}", error.message));
                 }
             }
         }
@@ -249,7 +260,7 @@ fn send_copy(
         return_path: ReturnPath::new(),
         timeout_ms: u32::try_from(timeout.as_millis()).unwrap_or(u32::MAX),
         was_proposed: false,
-        predecessor: pending.submission.predecessor,
+        origin: pending.submission.origin,
         request: pending.submission.request.clone(),
     };
     context.send(destination, Message::Request(Box::new(forwarded)));

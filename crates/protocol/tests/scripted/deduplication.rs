@@ -1,5 +1,6 @@
 use std::collections::BTreeSet;
 
+use cellswarm_protocol::{Protocol, Settings};
 use cellswarm_types::{CellResult, ErrorCode, MessageId, Request, Section, SenderId};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -77,6 +78,19 @@ fn large_replies_stay_bounded_and_recent_senders_keep_theirs() {
         get_text(send_message(&mut cluster, create_id(0, 5, None), "append", "")),
         Err(ErrorCode::AlreadyApplied)
     );
+}
+
+#[test]
+fn ingress_that_repeats_a_boot_count_drops_no_message() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let mut expected_length = 1;
+    for seed in 0..8 {
+        cluster.nodes[7].protocol = Protocol::new(Settings::new(get_replica(7), 5, 1, 1, seed), []);
+        let first_result = cluster.call(7, "append", "x");
+        assert!(matches!(first_result, Ok(_) | Err(ErrorCode::Unavailable)));
+        expected_length += 1 + usize::from(first_result.is_ok());
+        assert_eq!(cluster.call(7, "append", "x").unwrap().len(), expected_length);
+    }
 }
 
 proptest! {

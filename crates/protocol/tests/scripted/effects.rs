@@ -80,3 +80,12 @@ fn reader_of_dropped_events_is_told_of_the_gap() {
     assert_eq!((page.events.len(), page.has_gap), (256, true));
     assert!(!read_events(&mut cluster, page.events[0].token).has_gap);
 }
+
+#[test]
+fn send_waits_while_the_outbox_of_its_destination_is_full() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.call(0, "fan_out", "x").unwrap();
+    cluster.run_for(10_000);
+    let text = get_text(cluster.execute_request(7, create_call("test/sink", "get", "")));
+    assert_eq!(text.unwrap().len(), 60 * 60);
+}

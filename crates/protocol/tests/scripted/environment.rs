@@ -68,6 +68,19 @@ impl Engine for TestEnvironment {
                 method: if method == "forward" { "append" } else { "fail" }.to_owned(),
                 payload,
             }),
+            "fan_out" => {
+                let (destination, method) = if invocation.cell.as_str() == "test/relay" {
+                    ("test/sink", "append_quietly")
+                } else {
+                    ("test/relay", "fan_out")
+                };
+                let send = CellSend {
+                    destination: destination.parse().unwrap(),
+                    method: method.to_owned(),
+                    payload,
+                };
+                effects.sends = vec![send; 60];
+            }
             "schedule" => {
                 let setting = TimerSetting {
                     method: "append".to_owned(),

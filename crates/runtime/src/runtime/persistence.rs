@@ -93,13 +93,17 @@ impl<E: Engine> Runtime<E> {
     /// Starts the writes that are due, and returns the time of the next one.
     pub(super) fn advance_files(&mut self) -> Option<Timestamp> {
         let now = self.context.local.now;
+        let write_time = now + MEMBERS_DELAY_PER_MEMBER * self.gossip.member_count;
         let snapshot_version = Some(self.context.membership.get_snapshot_version());
         if self.context.has_member_table
             && snapshot_version != self.files.scheduled_snapshot_version
         {
             self.files.scheduled_snapshot_version = snapshot_version;
-            let delay = MEMBERS_DELAY_PER_MEMBER * self.gossip.member_count;
-            self.files.schedule_write(StateFile::Members, now + delay);
+            self.files.schedule_write(StateFile::Members, write_time);
+        }
+        // Until a peer's boot is on disk here, a rollback to before that boot could go unnoticed.
+        if self.context.local.witnesses.take_new_boot() {
+            self.files.schedule_write(StateFile::Observations, write_time);
         }
         for file in StateFile::ALL {
             if self.files.get_due_time(file).is_some_and(|due_time| due_time <= now) {
