@@ -1,0 +1,23 @@
+//! Injects faults into real node processes under load, records what clients send and receive, and
+//! checks each promise. It needs Linux and FUSE, but not root. See `docs/testing.md`.
+
+mod clients;
+mod data_directory;
+mod load;
+mod network;
+mod node_faults;
+mod observation;
+mod random_faults;
+mod testbed;
+mod ticker;
+
+pub use cellswarm_fault_disk::DiskFault;
+pub use clients::{ATTEMPT_TIMEOUT, Clients, MessageIndex};
+pub use data_directory::{Damage, DataDirectory, DirectoryImage};
+pub use load::Load;
+pub use network::{LinkConditions, Network, NetworkFault};
+pub use node_faults::NodeFault;
+pub use observation::{retry_until_success, wait_until};
+pub use random_faults::run_random_faults;
+pub use testbed::{Testbed, TestbedOptions, create_cell_names};
+pub use ticker::Ticker;
