@@ -128,13 +128,22 @@ impl Clients {
         outcome
     }
 
-    /// Sends a new message through random `ingresses` until it has a final outcome.
+    /// Like [`Self::deliver_message`], for a new message.
     pub async fn deliver_command(
         &self,
         command: Command,
         ingresses: &[NodeIndex],
     ) -> Result<Outcome> {
-        let (index, start_time) = (self.create_message(command.clone()), Instant::now());
+        self.deliver_message(self.create_message(command), ingresses).await
+    }
+
+    /// Sends a message through random `ingresses` until it has a final outcome.
+    pub async fn deliver_message(
+        &self,
+        index: MessageIndex,
+        ingresses: &[NodeIndex],
+    ) -> Result<Outcome> {
+        let start_time = Instant::now();
         loop {
             let ingress = *ingresses.choose(&mut rand::rng()).expect("ingresses is not empty");
             let outcome = self.send_attempt(index, ingress, ATTEMPT_TIMEOUT).await;
@@ -142,7 +151,8 @@ impl Clients {
                 return Ok(outcome);
             }
             if start_time.elapsed() > DELIVERY_TIMEOUT {
-                bail!("{command} still gets {outcome:?} after {DELIVERY_TIMEOUT:?}");
+                let message = &self.lock_history().messages[index.0];
+                bail!("{message} still gets {outcome:?} after {DELIVERY_TIMEOUT:?}");
             }
             sleep(RETRY_DELAY).await;
         }

@@ -101,6 +101,13 @@ impl Testbed {
         Ok(members)
     }
 
+    /// Returns the current replica ID of `node`, in hexadecimal.
+    pub async fn get_replica_id(&self, node: NodeIndex) -> Result<String> {
+        let mut members = self.list_live_members(node).await?.into_iter();
+        let member = members.find(|member| member.name == self.get_node_name(node));
+        Ok(member.context("the node does not list itself as alive")?.replica_id)
+    }
+
     /// Returns the value of the metric `name`, which has no labels, on `node`.
     pub async fn read_metric(&self, node: NodeIndex, name: &str) -> Result<u64> {
         let metrics = self.get_client(node).get_bytes(paths::METRICS).await?;

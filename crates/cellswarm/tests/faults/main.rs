@@ -1,0 +1,16 @@
+//! Fault scenarios on real processes. Each runs under load, and its history is checked against every
+//! promise. `docs/testing.md` lists them.
+//!
+//! In these tests `a` to `e` are the five replicas of one cell, and `a` is its host.
+
+mod deduplication;
+mod disks;
+mod failover;
+mod harness;
+mod membership;
+mod overload;
+mod partitions;
+mod power_loss;
+mod replacement;
+mod stale_host;
+mod timers;
