@@ -143,7 +143,7 @@ impl Testbed {
             ensure!(domains.len() == 5, "{cell} has the voters {replicas:?}");
         }
         for &node in &nodes {
-            let pending_count = self.read_metric(node, "cellswarm_pending_repair_count").await?;
+            let pending_count = self.read_metric(node, "cellswarm_pending_repairs").await?;
             ensure!(pending_count == 0, "node index {node} has {pending_count} pending repairs");
         }
         Ok(())

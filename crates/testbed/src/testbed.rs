@@ -155,7 +155,7 @@ impl Testbed {
         self.nodes.push(NodeState { disk, fault: None, is_destroyed: false });
         self.cluster.add_nodes([options])?;
         if let Some(grace_period) = self.options.grace_period {
-            self.set_flag(node, "--grace-period", grace_period.as_secs());
+            self.set_flag(node, "--grace-period-seconds", grace_period.as_secs());
         }
         self.assign_new_address(node).await?;
         Ok(node)

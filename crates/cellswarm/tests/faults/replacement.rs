@@ -21,7 +21,7 @@ fn fault_12_write_survives_replacement_of_all_replicas_with_crashes() {
             let replacement = testbed.add_node(original).await?;
             testbed.restore_nodes(&[replacement]).await?;
             wait_until("replicas are moving", async || {
-                Ok(testbed.read_metric(replacement, "cellswarm_replica_count").await? > 0)
+                Ok(testbed.read_metric(replacement, "cellswarm_replicas").await? > 0)
             })
             .await?;
             testbed.inject_fault(&[host, replacement], NodeFault::PowerLoss)?;
