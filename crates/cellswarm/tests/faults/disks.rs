@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use cellswarm_checker::Operation::{Get, Put};
-use cellswarm_checker::{NodeIndex, Outcome, Promise};
+use cellswarm_checker::{Limits, NodeIndex, Outcome, Promise};
 use cellswarm_testbed::{
     ATTEMPT_TIMEOUT, Damage, DirectoryImage, DiskFault, NodeFault, Testbed, wait_until,
 };
@@ -151,8 +151,10 @@ fn check_failover_from_disk(fault: DiskFault, duration: Duration) {
     let report = Scenario::new(5).run_steps(async |testbed| {
         let cell = TargetCell::new(testbed).await?;
         let [a, b, c, ..] = cell.replicas;
-        let end_of_fault = tokio::time::sleep(duration);
+        let [end_of_failover, end_of_fault] =
+            [Limits::default().max_failover_time, duration].map(tokio::time::sleep);
         testbed.fail_hosts(&[a], NodeFault::Disk(fault), Duration::ZERO).await?;
+        end_of_failover.await;
         let cells = testbed.inspect_all_cells().await?;
         assert!(cells.iter().all(|cell| cell.host != testbed.get_node_name(a)));
         end_of_fault.await;

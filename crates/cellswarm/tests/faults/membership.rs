@@ -43,7 +43,7 @@ fn fault_15_duplicate_name_gets_clear_error() {
         testbed.get_process(duplicate).options.name = name.clone();
         let output = testbed.start_failing_node(duplicate).await?;
         assert!(
-            output.lines().any(|line| line.contains(&name) && line.contains("--name")),
+            output.lines().any(|line| line.contains(&name) && line.contains("already in use")),
             "{output}"
         );
         testbed.destroy_nodes(&[duplicate])?;
