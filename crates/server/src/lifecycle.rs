@@ -1,12 +1,14 @@
 //! Starts a node with its listeners, and stops both in order.
 
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use cellswarm_control::{Control, Deadline};
 use cellswarm_node::start_node;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::timeout;
 
 use crate::NodeSettings;
@@ -18,6 +20,7 @@ use crate::state::ServerState;
 
 /// A restarted node waits this long to learn of the revocations and deployments that it missed.
 const STARTUP_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
+const LISTEN_BACKLOG: u32 = 1024;
 const REQUEST_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 /// A hung disk must not keep the process alive.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
@@ -26,19 +29,21 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
 pub async fn run_node(settings: NodeSettings, stop_signal: impl Future) -> Result<()> {
     let _log_guard = start_logging(&settings);
     let (mut config, key_file) = settings.load_node_config()?;
-    let http_listener = TcpListener::bind(settings.http).await.with_context(|| {
+    let http_socket = bind_socket(settings.http).with_context(|| {
         format!("cannot listen on --http {}; choose another address", settings.http)
     })?;
-    config.http_address = Some(http_listener.local_addr()?);
+    config.http_address = Some(http_socket.local_addr()?);
     let mqtt_listener = bind_mqtt_listener(&settings).await?;
     config.mqtt_address = mqtt_listener.as_ref().map(TcpListener::local_addr).transpose()?;
     let (node, mut node_task) = start_node(config).await?;
     let state = Arc::new(ServerState::new(Control::start(node, key_file).await, &settings));
     tokio::spawn(state.clone().invalidate_host_names());
-    tokio::spawn(serve_clients(state.clone(), settings, http_listener, mqtt_listener));
+    let server_task =
+        tokio::spawn(serve_clients(state.clone(), settings, http_socket, mqtt_listener));
 
     tokio::select! {
         result = &mut node_task => return Ok(result??),
+        Ok(Err(error)) = server_task => return Err(error),
         _ = stop_signal => {}
     }
     let shutdown = async {
@@ -50,18 +55,29 @@ pub async fn run_node(settings: NodeSettings, stop_signal: impl Future) -> Resul
         .context("the node did not stop cleanly; check its disk")???)
 }
 
+/// Reserves `address` without listening. Until the node can serve, clients are then refused and try
+/// another node, instead of waiting in the accept queue beyond their deadlines.
+fn bind_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    Ok(socket)
+}
+
 async fn serve_clients(
     state: Arc<ServerState>,
     settings: NodeSettings,
-    http_listener: TcpListener,
+    http_socket: TcpSocket,
     mqtt_listener: Option<TcpListener>,
-) {
+) -> Result<()> {
     _ = state.control.refresh_catalog(Deadline::after(STARTUP_REFRESH_TIMEOUT)).await;
-    tracing::info!(address = %http_listener.local_addr().unwrap_or(settings.http), "serving HTTP");
+    let http_listener = http_socket.listen(LISTEN_BACKLOG).context("cannot listen on --http")?;
+    tracing::info!(address = %http_listener.local_addr()?, "serving HTTP");
     if let Some(listener) = mqtt_listener {
         tokio::spawn(serve_mqtt(listener, state.clone(), settings.allow_plain_mqtt));
     }
     serve_http(http_listener, create_router(state.clone()), state, settings.allow_plain_http).await;
+    Ok(())
 }
 
 async fn stop_node(state: &ServerState) {
