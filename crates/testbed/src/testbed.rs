@@ -76,7 +76,7 @@ impl Testbed {
         println!("node logs: {}", directory.display());
         let mut testbed = Self::new(options, directory.clone())?;
         let result = testbed.run_under_load(scenario).await;
-        let history = std::mem::take(&mut *testbed.clients.lock_history());
+        let history = testbed.clients.lock_history().clone();
         drop(testbed);
         let report = check_history(&history, &Limits::default());
         if result.is_ok() && report.is_valid() {

@@ -3,26 +3,38 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use cellswarm_client::{Client, Protocol};
+use cellswarm_client::{CellError, Client, ClientError, Protocol, Reply};
 use cellswarm_testbed::{Load, Testbed, retry_until_success};
 use cellswarm_types::{CellName, ErrorCode};
 use futures_util::future::join_all;
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::harness::*;
 
 const SLOW_PAYLOAD: &str = r#"{"iterations":500000}"#;
 const OVERLOAD_SECONDS: u64 = 8;
 
+/// Retries one message ID while its outcome is unknown or it is refused for overload.
+async fn call_until_final(
+    client: &Client,
+    cell: &CellName,
+    method: &str,
+) -> Result<Result<Reply, CellError>> {
+    let prepare_message = async || Ok(client.prepare_message(cell, method, "{}").await?);
+    let mut message = retry_until_success("a message ID is assigned", prepare_message).await?;
+    retry_until_success("the cell answers", async || {
+        match client.send_message(&mut message).await {
+            Err(ClientError::Rejected(error)) if error.code != ErrorCode::Overloaded => {
+                Ok(Err(error))
+            }
+            result => Ok(Ok(result?)),
+        }
+    })
+    .await
+}
+
 async fn call_until_success(client: &Client, cell: &CellName, method: &str) -> Result<u64> {
-    let mut message = retry_until_success("a message ID is assigned", async || {
-        Ok(client.prepare_message(cell, method, "{}").await?)
-    })
-    .await?;
-    let reply = retry_until_success("the cell answers", async || {
-        Ok(client.send_message(&mut message).await?)
-    })
-    .await?;
+    let reply = call_until_final(client, cell, method).await??;
     Ok(serde_json::from_value(reply.parse_json::<Value>()?["value"].take())?)
 }
 
@@ -105,8 +117,8 @@ fn fault_22_failing_handlers_change_no_state() {
         for (node, protocol) in [(0, Protocol::Http), (1, Protocol::Binary)] {
             let client = testbed.clients.get_client(node, protocol);
             for (method, expected_code) in failures {
-                let error = client.call_json::<Value>(&cell, method, &json!({})).await.unwrap_err();
-                assert_eq!(error.get_code(), expected_code, "{method}: {error}");
+                let error = call_until_final(&client, &cell, method).await?.unwrap_err();
+                assert_eq!(error.code, expected_code, "{method}: {error}");
                 expected_total += 1;
                 assert_eq!(call_until_success(&client, &cell, "increment").await?, expected_total);
             }
