@@ -1,0 +1,31 @@
+# Fault tests on real processes
+
+All runs used the dev profile on an 8-core VM shared with other builds, at a load average of 30 to 60.
+
+## Checking long histories
+
+Porcupine's memory is quadratic in a history's length, and its search is exponential in the number
+of writes that never got a reply. A partition leaves thousands of those on one counter.
+
+- First attempt: sort calls by their version, search in segments of 256, and let the model apply an
+  unanswered write only when a reply needs it. It hit the limit of 20 million steps on a valid history of
+  500 messages: the spare unanswered increments let the search skip ahead in a batch.
+- Chosen: also sort by the counter value or list length in the reply, which never decreases. Porcupine then
+  has real choices only among the register operations of one version. The checker's tests, with one
+  history of 500,000 messages to one cell (about 100 concurrent, 4% unanswered), take 7 s.
+
+## Product bugs
+
+| Found by | Bug | Fix |
+| --- | --- | --- |
+| Scenarios 7, 8 and 10 | A starting node listened on its HTTP port during recovery and the catalog refresh. Requests waited in the accept queue, and were answered more than 1 s after their deadlines. | Bind early, but listen only when ready. The five tests that had failed then passed. |
+| Scenario 13 | After a three-way partition healed, a cell with 2,000 messages/s acknowledged 0, 0, 0, 0, 0 and 49 messages in the next seconds. By the code, each waiting request searched for the cell every 400 ms, with a directory request that overload control admits. | Requests for a cell with a known config share one search. Then: 0, 856, 1,200 and 3,873. One run each, so the machine's load may explain part of the difference. |
+
+## Wrong expectations in the tests
+
+- Scenario 16 required a stalled host to have given up its cells as soon as they had answered, which
+  its followers' votes allow at once. It now checks at the 5 s failover limit.
+- Scenario 15 expected the duplicate-name error to name a flag. It names the node and its address.
+- Scenario 22 expected an endless loop's error within one 5 s deadline, and got `unavailable` twice. It now
+  retries with the same ID, as that error asks. The default limit of 2 billion fuel can therefore outlast
+  the default deadline on a slow CPU; it is unchanged.
