@@ -38,6 +38,14 @@ impl Ingress {
             return;
         };
         let cell = pending.cell;
+        // A cell that is known to exist needs no directory read per request, so they share a search.
+        if self.get_config(replicas, cell).is_some() {
+            let next_search_at = self.next_search_by_cell.entry(cell).or_default();
+            if now < *next_search_at {
+                return;
+            }
+            *next_search_at = now + SEARCH_INTERVAL;
+        }
         let target = context.environment.select_replicas(cell);
         let is_directory = pending.submission.request.cell.is_directory();
         let is_lost = self.get_config(replicas, cell).map_or(

@@ -91,6 +91,8 @@ pub(crate) struct Ingress {
     pending: FxHashMap<u64, Box<PendingRequest>>,
     /// The counters of each cell's pending requests, ascending.
     counters_by_cell: FxHashMap<CellId, SmallVec<[u64; 2]>>,
+    /// The earliest time of the next search for each cell with pending requests and a known config.
+    next_search_by_cell: FxHashMap<CellId, Timestamp>,
     pending_bytes: usize,
     last_counter: u64,
     /// An assigned sequence is this plus the request's counter.
@@ -227,6 +229,7 @@ impl Ingress {
             counters.remove(counters.partition_point(|&other| other < counter));
             if counters.is_empty() {
                 self.counters_by_cell.remove(&pending.cell);
+                self.next_search_by_cell.remove(&pending.cell);
             }
         }
         let Submission { caller, request, .. } = pending.submission;
