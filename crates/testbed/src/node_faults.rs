@@ -131,6 +131,8 @@ impl Testbed {
         }
         for &node in nodes {
             tokio::time::timeout(START_TIMEOUT, self.wait_for_listener(node)).await??;
+            // A connection from before the restart must not fail an attempt after the outage.
+            self.clients.add_node(node, &self.cluster.nodes[node].url(), self.cluster.token())?;
             let (now, outages) =
                 (self.clients.get_time(), &mut self.clients.lock_history().node_outages);
             for outage in outages.iter_mut().filter(|outage| outage.node == node) {
