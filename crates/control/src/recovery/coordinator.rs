@@ -39,19 +39,38 @@ impl Control {
         request: &RecoveryRequest,
         deadline: Deadline,
     ) -> Result<RecoveryPage, CellError> {
-        let coordinator = Coordinator::new(self, &request.destroyed, deadline)?;
         let directory_count = self.get_genesis()?.directory_count;
         let mut page = RecoveryPage {
             cells: Vec::new(),
             next: request.start.min(directory_count),
             directory_count,
         };
+        match self.process_shards(request, &mut page, deadline).await {
+            // A retry would not report the cells that this request has already recovered.
+            Err(error)
+                if error.code == ErrorCode::Unavailable
+                    && request.apply
+                    && !page.cells.is_empty() =>
+            {
+                Ok(RecoveryPage { next: page.next.min(directory_count - 1), ..page })
+            }
+            result => result.map(|()| page),
+        }
+    }
+
+    async fn process_shards(
+        &self,
+        request: &RecoveryRequest,
+        page: &mut RecoveryPage,
+        deadline: Deadline,
+    ) -> Result<(), CellError> {
+        let coordinator = Coordinator::new(self, &request.destroyed, deadline)?;
         let reserved_time = deadline.get_remaining_time() / 2;
         let mut started_run = None;
-        while page.next < directory_count {
+        while page.next < page.directory_count {
             if page.cells.len() >= PAGE_CELL_COUNT || deadline.get_remaining_time() < reserved_time
             {
-                return Ok(page);
+                return Ok(());
             }
             let mut survey = coordinator.survey_shard(page.next).await?;
             let lost_cells = coordinator.list_lost_cells(&survey);
@@ -72,7 +91,7 @@ impl Control {
         if request.apply {
             self.rewrite_system_cells(deadline).await?;
         }
-        Ok(page)
+        Ok(())
     }
 
     /// Restores what the catalog and module cells have lost from the copies that every node keeps.
