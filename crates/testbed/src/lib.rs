@@ -4,7 +4,6 @@
 mod clients;
 mod data_directory;
 mod load;
-mod network;
 mod node_faults;
 mod observation;
 mod random_faults;
@@ -12,10 +11,10 @@ mod testbed;
 mod ticker;
 
 pub use cellswarm_fault_disk::DiskFault;
+pub use cellswarm_launcher::{LinkConditions, Network, NetworkFault};
 pub use clients::{ATTEMPT_TIMEOUT, Clients, MessageIndex};
 pub use data_directory::{Damage, DataDirectory, DirectoryImage};
 pub use load::Load;
-pub use network::{LinkConditions, Network, NetworkFault};
 pub use node_faults::NodeFault;
 pub use observation::{retry_until_success, wait_until};
 pub use random_faults::run_random_faults;
