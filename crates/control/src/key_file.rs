@@ -7,7 +7,6 @@ use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
 use cellswarm_transport::SwarmKey;
-use ring::hmac;
 use tempfile::{NamedTempFile, PersistError};
 
 const MAX_KEY_FILE_BYTES: u64 = 4096;
@@ -15,18 +14,13 @@ const MAX_KEY_FILE_BYTES: u64 = 4096;
 /// Determines the private key of the swarm's certificate authority.
 pub type AuthoritySeed = [u8; 32];
 
-fn derive_secret(key: &SwarmKey, purpose: &str) -> [u8; 32] {
-    let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key.as_bytes()), purpose.as_bytes());
-    tag.as_ref().try_into().expect("HMAC-SHA-256 yields 32 bytes")
-}
-
 pub fn derive_authority_seed(key: &SwarmKey) -> AuthoritySeed {
-    derive_secret(key, "cellswarm certificate authority")
+    key.derive_secret("cellswarm certificate authority")
 }
 
 /// Returns the bearer token of `init`, which proves possession of `key`.
 pub fn derive_init_token(key: &SwarmKey) -> String {
-    hex::encode(derive_secret(key, "cellswarm init token"))
+    hex::encode(key.derive_secret("cellswarm init token"))
 }
 
 pub struct KeyFile {

@@ -13,7 +13,7 @@ pub const MAX_WEIGHT: u32 = 10_000;
 pub(crate) const MAX_RETIRED_REPLICAS: usize = 4;
 const MAX_TEXT_BYTES: usize = 64;
 
-/// A node's configuration, which is fixed while its process runs.
+/// A node's configuration. Only its addresses change while its process runs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile {
     pub name: String,
@@ -134,6 +134,10 @@ pub struct Member {
 impl Member {
     pub fn is_alive(&self) -> bool {
         self.liveness == Liveness::Alive
+    }
+
+    pub fn is_alive_at(&self, node_address: SocketAddr) -> bool {
+        self.is_alive() && self.profile.node_address == node_address
     }
 
     pub fn is_in_placement(&self) -> bool {

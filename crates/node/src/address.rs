@@ -1,6 +1,6 @@
-//! Resolves join addresses and chooses the address that the node advertises.
+//! Resolves join addresses and chooses the address that the node advertises and keeps it current.
 
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use nix::ifaddrs::getifaddrs;
@@ -11,6 +11,7 @@ use crate::{NodeConfig, NodeError, NodeHandle};
 
 const MIN_RESOLUTION_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RESOLUTION_INTERVAL: Duration = Duration::from_secs(60);
+const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub struct JoinAddresses {
@@ -72,12 +73,52 @@ pub fn choose_advertised_address(
         let candidates = destinations
             .filter_map(|&destination| find_source_ip(local_address.ip(), destination))
             .chain(list_interface_ips().filter(|ip| ip.is_ipv4() == local_address.is_ipv4()));
-        address.set_ip(candidates.min_by_key(IpAddr::is_loopback).unwrap_or(local_address.ip()));
+        let is_link_local = |ip: &IpAddr| matches!(ip, IpAddr::V4(ip) if ip.is_link_local());
+        let preferred_ip = candidates.min_by_key(|ip| (ip.is_loopback(), is_link_local(ip)));
+        address.set_ip(preferred_ip.unwrap_or(local_address.ip()));
     }
     if address.ip().is_unspecified() || address.port() == 0 {
         return Err(NodeError::InvalidAdvertisedAddress(address));
     }
     Ok(address)
+}
+
+/// Announces each change of the detected address, such as after a new DHCP lease. A node that has
+/// lost its network keeps its last address.
+pub async fn follow_address_changes(
+    config: NodeConfig,
+    local_address: SocketAddr,
+    join_addresses: JoinAddresses,
+    node: NodeHandle,
+) {
+    if config.advertised_address.is_some() || !local_address.ip().is_unspecified() {
+        return;
+    }
+    loop {
+        if let Ok(address) = choose_advertised_address(&config, local_address, &join_addresses)
+            && !address.ip().is_loopback()
+        {
+            let profile = config.create_profile(node.get_replica_id(), address);
+            node.queue_job(move |event_loop| {
+                let membership = event_loop.runtime.get_membership_mut();
+                if membership.get_local_member().profile.node_address != address {
+                    tracing::info!(%address, "the node's address has changed");
+                    membership.set_addresses(&profile);
+                }
+            });
+        }
+        tokio::time::sleep(ADDRESS_CHECK_INTERVAL).await;
+    }
+}
+
+/// Returns the broadcast address of the subnet in which an interface has `local_ip`.
+pub fn find_broadcast_ip(local_ip: IpAddr) -> Option<Ipv4Addr> {
+    getifaddrs().ok()?.find_map(|interface| {
+        let ip = interface.address?.as_sockaddr_in()?.ip();
+        let netmask = interface.netmask?.as_sockaddr_in()?.ip();
+        (local_ip == ip && interface.flags.contains(InterfaceFlags::IFF_BROADCAST))
+            .then(|| ip | !netmask)
+    })
 }
 
 /// Connecting a UDP socket looks up the route and sends nothing.

@@ -10,6 +10,8 @@ use cellswarm_storage::{OpenMode, WearBudget};
 use cellswarm_transport::SwarmKey;
 use cellswarm_types::ReplicaId;
 
+use crate::DEFAULT_DISCOVERY_PORT;
+
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
     pub name: String,
@@ -20,10 +22,12 @@ pub struct NodeConfig {
     /// The UDP address for traffic between nodes.
     pub listen_address: SocketAddr,
     /// Where peers reach `listen_address`. By default that address, with an unspecified IP address
-    /// replaced by the address of a network interface.
+    /// replaced by the current address of a network interface.
     pub advertised_address: Option<SocketAddr>,
     /// `HOST:PORT` of any members. Host names are resolved in the background, repeatedly.
     pub join_addresses: Vec<String>,
+    /// The UDP port for beacons, which are used if `listen_address` is 0.0.0.0. 0 disables them.
+    pub discovery_port: u16,
     /// Gossiped for clients, with an unspecified IP address replaced by the advertised one.
     pub http_address: Option<SocketAddr>,
     /// Gossiped like `http_address`.
@@ -53,6 +57,7 @@ impl NodeConfig {
             listen_address,
             advertised_address: None,
             join_addresses: Vec::new(),
+            discovery_port: DEFAULT_DISCOVERY_PORT,
             http_address: None,
             mqtt_address: None,
             power: None,

@@ -11,6 +11,8 @@ use cellswarm_storage::StorageError;
 pub enum NodeError {
     #[error("cannot listen on UDP address {address}: {cause}; choose another --listen address")]
     Bind { address: SocketAddr, cause: io::Error },
+    #[error("cannot listen on UDP port {port}: {cause}; choose another --discovery-port, or 0")]
+    BindDiscovery { port: u16, cause: io::Error },
     #[error("join address \"{0:.80}\" must have the form HOST:PORT, with the port of --listen")]
     InvalidJoinAddress(String),
     #[error("advertised address {0} must be an IP address and port at which peers reach this node")]

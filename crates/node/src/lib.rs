@@ -5,6 +5,7 @@
 
 mod address;
 mod config;
+mod discovery;
 mod error;
 mod event_loop;
 mod handle;
@@ -16,6 +17,7 @@ mod socket;
 pub use cellswarm_protocol::ReplicaSummary;
 pub use cellswarm_runtime::{DiskHealth, MAX_CALL_BYTES};
 pub use config::NodeConfig;
+pub use discovery::DEFAULT_DISCOVERY_PORT;
 pub use error::NodeError;
 pub use handle::{NodeHandle, NodeStatistics, TaggedResult};
 pub use lifecycle::{run_blocking, start_node};

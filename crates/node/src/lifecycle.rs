@@ -10,7 +10,8 @@ use cellswarm_storage::{
 use cellswarm_types::ReplicaId;
 use tokio::task::{JoinError, JoinHandle, JoinSet};
 
-use crate::address::{JoinAddresses, choose_advertised_address};
+use crate::address::{JoinAddresses, choose_advertised_address, follow_address_changes};
+use crate::discovery::Discovery;
 use crate::event_loop::EventLoop;
 use crate::shared::{Receivers, Shared};
 use crate::socket::DatagramPort;
@@ -23,6 +24,7 @@ struct Node {
     join_addresses: JoinAddresses,
     file_system: Arc<OsFileSystem>,
     port: DatagramPort,
+    discovery: Option<Discovery>,
     handle: NodeHandle,
     receivers: Receivers,
 }
@@ -41,6 +43,7 @@ pub async fn start_node(
     let port = DatagramPort::bind(config.listen_address).map_err(convert_error)?;
     let local_address = port.get_local_address().map_err(convert_error)?;
     let advertised_address = choose_advertised_address(&config, local_address, &join_addresses)?;
+    let discovery = Discovery::bind(&config)?;
 
     let (store, stored) = recover_store(file_system.clone(), config.open_mode).await?;
     let (shared, receivers) = Shared::new(
@@ -57,6 +60,7 @@ pub async fn start_node(
         join_addresses,
         file_system,
         port,
+        discovery,
         handle: handle.clone(),
         receivers,
     };
@@ -67,10 +71,12 @@ pub async fn start_node(
 
 impl Node {
     async fn run_boots(mut self, mut event_loop: EventLoop) -> Result<(), NodeError> {
+        let mut discovery_task = JoinSet::new();
+        if let Some(discovery) = self.discovery.take() {
+            discovery_task.spawn(discovery.run_rounds(self.handle.clone()));
+        }
         loop {
-            let mut resolver_task = JoinSet::new();
-            let (addresses, handle) = (self.join_addresses.clone(), self.handle.clone());
-            resolver_task.spawn(addresses.resolve_periodically(handle, self.local_address));
+            let _address_tasks = self.spawn_address_tasks();
             let result = event_loop.run_until_stopped(&mut self.port, &mut self.receivers).await;
             event_loop.close_store().await;
             match result {
@@ -82,6 +88,16 @@ impl Node {
             let (store, stored) = recover_store(self.file_system.clone(), OpenMode::Retire).await?;
             event_loop = self.create_event_loop(store, stored)?;
         }
+    }
+
+    /// Dropping the result ends the tasks.
+    fn spawn_address_tasks(&self) -> JoinSet<()> {
+        let (addresses, handle) = (self.join_addresses.clone(), self.handle.clone());
+        let mut tasks = JoinSet::new();
+        tasks.spawn(addresses.clone().resolve_periodically(handle.clone(), self.local_address));
+        let config = self.config.clone();
+        tasks.spawn(follow_address_changes(config, self.local_address, addresses, handle));
+        tasks
     }
 
     fn create_event_loop(&self, store: Store, stored: StoredState) -> Result<EventLoop, NodeError> {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellswarm_membership::{DEFAULT_GRACE_PERIOD, Genesis, Profile, Snapshot};
-use cellswarm_storage::{FileSystem, NamedFiles, Recovered, StorageResult, Store, StoreOptions};
+use cellswarm_storage::{
+    FileSystem, NamedFiles, OpenMode, Recovered, StorageResult, Store, StoreOptions,
+};
 use cellswarm_transport::SwarmKey;
 use cellswarm_types::{ReplicaId, SwarmTime, codec};
 use serde::de::DeserializeOwned;
@@ -80,8 +82,15 @@ pub struct StoredState {
 /// Opens the store and reads the runtime's files. Blocks on `file_system`.
 pub fn open_store(
     file_system: Arc<dyn FileSystem>,
-    options: StoreOptions,
+    mut options: StoreOptions,
 ) -> StorageResult<(Store, StoredState)> {
+    // A node votes only after it has stored the genesis record. A copy without that record, such as
+    // an image that was booted before it was duplicated, therefore loses nothing by retiring.
+    let file_names = Store::list_named_files(file_system.clone(), &options)?;
+    let has_genesis = file_names.iter().any(|name| name == StateFile::Genesis.get_name());
+    if matches!(options.mode, OpenMode::Normal) && !has_genesis {
+        options.mode = OpenMode::RetireCopy;
+    }
     let (store, recovered) = Store::open(file_system, options)?;
     let files = store.get_named_files();
     let state = StoredState {

@@ -13,6 +13,7 @@ mod pipeline;
 mod routes;
 mod settings;
 mod state;
+mod systemd;
 mod tls;
 
 pub use lifecycle::run_node;

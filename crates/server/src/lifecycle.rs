@@ -17,6 +17,7 @@ use crate::logging::start_logging;
 use crate::mqtt::{bind_mqtt_listener, serve_mqtt};
 use crate::routes::create_router;
 use crate::state::ServerState;
+use crate::systemd::{report_liveness, report_stopping};
 
 /// A restarted node waits this long to learn of the revocations and deployments that it missed.
 const STARTUP_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -40,6 +41,7 @@ pub async fn run_node(settings: NodeSettings, stop_signal: impl Future) -> Resul
     tokio::spawn(state.clone().invalidate_host_names());
     let server_task =
         tokio::spawn(serve_clients(state.clone(), settings, http_socket, mqtt_listener));
+    tokio::spawn(report_liveness(state.control.node().clone()));
 
     tokio::select! {
         result = &mut node_task => return Ok(result??),
@@ -82,6 +84,7 @@ async fn serve_clients(
 
 async fn stop_node(state: &ServerState) {
     tracing::info!("stopping: finishing requests and handing over cells");
+    tokio::spawn(report_stopping());
     state.shutdown.cancel();
     state.connection_tasks.close();
     _ = timeout(REQUEST_DRAIN_TIMEOUT, state.connection_tasks.wait()).await;

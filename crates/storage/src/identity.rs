@@ -34,12 +34,6 @@ pub enum Origin {
     Retired { reason: String },
 }
 
-/// Returns the board's serial number, if its firmware publishes one.
-pub fn read_hardware_id() -> Option<String> {
-    let text = std::fs::read_to_string("/sys/firmware/devicetree/base/serial-number").ok()?;
-    Some(text.trim_end_matches('\0').to_owned()).filter(|serial| !serial.is_empty())
-}
-
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Identity {
     pub replica: ReplicaId,

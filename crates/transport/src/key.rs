@@ -4,6 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use ring::digest::{SHA256, digest};
+use ring::hmac;
 use ring::rand::{SecureRandom, SystemRandom};
 
 /// The Noise pre-shared key. `Debug` prints only its fingerprint.
@@ -39,6 +40,12 @@ impl SwarmKey {
     /// Returns the secret in the format of a key file, without a line ending.
     pub fn to_text(&self) -> String {
         hex::encode(self.0)
+    }
+
+    /// Returns a secret for `purpose`, from which the key cannot be computed.
+    pub fn derive_secret(&self, purpose: &str) -> [u8; 32] {
+        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), purpose.as_bytes());
+        tag.as_ref().try_into().expect("HMAC-SHA-256 yields 32 bytes")
     }
 
     /// Returns an identifier of the key that is safe to log.

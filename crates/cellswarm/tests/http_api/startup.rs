@@ -35,7 +35,6 @@ async fn names_the_cause_when_a_node_cannot_start() {
     );
     let running = &swarm.cluster.nodes[0];
     for (flags, expected) in [
-        ("--rack=a".into(), "--name is required"),
         ("--name=a --key-file=absent.key".into(), "cannot read the key file absent.key"),
         ("--name=a --key-file=short.key".into(), "64 hexadecimal digits"),
         ("--name=a --weight=0".into(), "weight 0"),

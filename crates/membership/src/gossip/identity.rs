@@ -14,7 +14,7 @@ use cellswarm_types::{ReplicaId, Timestamp};
 use super::probe::{Probe, ProbeStep};
 use super::{Body, Destination, Membership};
 use crate::member::MAX_RETIRED_REPLICAS;
-use crate::{Liveness, Member, Mode};
+use crate::{Liveness, Member, Mode, Profile};
 
 /// Uptimes that differ by less than this count as equal, because messages take time to arrive.
 const UPTIME_TOLERANCE: Duration = Duration::from_millis(100);
@@ -47,6 +47,17 @@ impl Membership {
             self.remove_member(self.get_local_replica());
         } else if self.is_running() && mode != self.get_local_member().mode {
             self.update_local_member(|local| local.mode = mode);
+        }
+    }
+
+    /// Gives the local node the addresses in `profile`, and announces them.
+    pub fn set_addresses(&mut self, profile: &Profile) {
+        let Profile { node_address, http_address, mqtt_address, .. } = *profile;
+        let profile =
+            Profile { node_address, http_address, mqtt_address, ..self.settings.profile.clone() };
+        if self.is_running() {
+            self.settings.profile = profile.clone();
+            self.update_local_member(|local| local.profile = profile);
         }
     }
 

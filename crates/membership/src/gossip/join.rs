@@ -23,6 +23,13 @@ impl Membership {
         self.settings.join_addresses = addresses;
     }
 
+    /// Makes one attempt to join the node at `address`, unless a live member has that address.
+    pub fn contact_address(&mut self, address: SocketAddr) {
+        if self.is_running() {
+            self.join_address(address, None);
+        }
+    }
+
     pub(super) fn contact_unreachable_nodes(&mut self) {
         let join_count = self.settings.join_addresses.len();
         let other_count =
@@ -50,10 +57,14 @@ impl Membership {
             .map(|&address| (address, None))
             .chain(down_profiles.map(|profile| (profile.node_address, Some(profile.replica))))
             .nth(index);
-        let Some((address, replica)) = candidate else { return };
-        let is_listening =
-            |member: &Member| member.is_alive() && member.profile.node_address == address;
-        if !self.table.list_members().any(is_listening) {
+        if let Some((address, replica)) = candidate {
+            self.join_address(address, replica);
+        }
+    }
+
+    /// `replica` is the member that last had `address`.
+    fn join_address(&mut self, address: SocketAddr, replica: Option<ReplicaId>) {
+        if !self.table.list_members().any(|member| member.is_alive_at(address)) {
             // By address, because the node there may have a new replica ID and an empty table.
             self.send_join(Destination::Address(address), replica);
         }

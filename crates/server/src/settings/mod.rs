@@ -14,9 +14,9 @@ use anyhow::{Context, Result, ensure};
 use cellswarm_control::KeyFile;
 use cellswarm_engine::Limits;
 use cellswarm_membership::{DEFAULT_GRACE_PERIOD, DEFAULT_WEIGHT};
-use cellswarm_node::NodeConfig;
+use cellswarm_node::{DEFAULT_DISCOVERY_PORT, NodeConfig};
 use cellswarm_protocol::Settings as ProtocolSettings;
-use cellswarm_storage::{OpenMode, WearBudget};
+use cellswarm_storage::{OpenMode, WearBudget, read_hardware_id};
 use clap::builder::BoolishValueParser;
 use clap::{Args, Command, FromArgMatches, ValueEnum, value_parser};
 use rustls::pki_types::{InvalidDnsNameError, ServerName};
@@ -30,7 +30,7 @@ pub struct NodeSettings {
     /// TOML file whose keys are the names of these flags
     #[arg(long, env = "CELLSWARM_CONFIG", value_name = "FILE")]
     pub config: Option<PathBuf>,
-    /// Unique and stable name of this node [required]
+    /// Unique and stable name of this node [default: from the serial number or MAC address]
     #[arg(long, env = "CELLSWARM_NAME")]
     pub name: Option<String>,
     /// Directory for this node's replicas, created if absent [required]
@@ -54,6 +54,10 @@ pub struct NodeSettings {
     /// The --listen addresses of any other nodes, separated by commas
     #[arg(long, env = "CELLSWARM_JOIN", value_name = "HOST:PORT", value_delimiter = ',')]
     pub join: Vec<String>,
+    /// UDP port on which nodes of one subnet find each other if --listen is 0.0.0.0; 0 disables it
+    #[arg(long, env = "CELLSWARM_DISCOVERY_PORT", value_name = "PORT")]
+    #[arg(default_value_t = DEFAULT_DISCOVERY_PORT)]
+    pub discovery_port: u16,
     /// Power domain: nodes with the same label can lose power together
     #[arg(long, env = "CELLSWARM_POWER", value_name = "LABEL")]
     pub power: Option<String>,
@@ -101,6 +105,7 @@ pub struct NodeSettings {
     // tokens; turn it on only with tokens that are limited to the devices' types (journal/mqtt.md).
     /// Accept tokens over plain MQTT from other machines, and not only over TLS
     #[arg(long, env = "CELLSWARM_ALLOW_PLAIN_MQTT", value_parser = BoolishValueParser::new())]
+    #[arg(num_args = 0..=1, require_equals = true, value_name = "BOOL")]
     pub allow_plain_mqtt: bool,
     /// Further host names or IP addresses for this node's certificate, separated by commas
     #[arg(long, env = "CELLSWARM_TLS_NAME", value_name = "NAME", value_delimiter = ',')]
@@ -170,13 +175,17 @@ impl NodeSettings {
     }
 
     pub(crate) fn load_node_config(&self) -> Result<(NodeConfig, KeyFile)> {
-        let name = require_setting(&self.name, "name")?;
+        let name = self.name.clone().or_else(|| Some(format!("node-{}", read_hardware_id()?)));
+        let name = require_setting(&name, "name").context(
+            "this machine has no serial number or built-in Ethernet port to name the node",
+        )?;
         let data_directory = require_setting(&self.data_dir, "data_dir")?;
         let key_file = KeyFile::load(&require_setting(&self.key_file, "key_file")?)?;
         let join_addresses = self.join.iter().map(|address| address.trim().to_owned());
         let config = NodeConfig {
             advertised_address: self.advertise,
             join_addresses: join_addresses.filter(|address| !address.is_empty()).collect(),
+            discovery_port: self.discovery_port,
             power: self.power.clone().filter(|label| !label.is_empty()),
             rack: self.rack.clone().filter(|label| !label.is_empty()),
             weight: self.weight,
@@ -206,6 +215,38 @@ impl NodeSettings {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const PACKAGED_CONFIG: &str = include_str!("../../../../packaging/cellswarm.toml");
+
+    /// Returns the packaged config file's paragraphs, with every `#key = value` line enabled.
+    fn list_packaged_paragraphs() -> Vec<String> {
+        let enable_line = |line: &'static str| match line.as_bytes() {
+            [b'#', b'a'..=b'z', ..] => &line[1..],
+            _ => line,
+        };
+        let text = PACKAGED_CONFIG.lines().map(enable_line).collect::<Vec<_>>().join("\n");
+        text.split("\n\n").map(String::from).collect()
+    }
+
+    #[test]
+    fn packaged_config_names_every_setting() {
+        let text = list_packaged_paragraphs().join("\n");
+        NodeSettings::parse_with_defaults(&text, [""; 0]).unwrap();
+        let table: toml::Table = text.parse().unwrap();
+        for argument in NodeSettings::augment_args(Command::new("node")).get_arguments() {
+            let key = argument.get_id().as_str();
+            assert!(key == "config" || table.contains_key(key), "add {key} to cellswarm.toml");
+        }
+    }
+
+    #[test]
+    fn packaged_config_shows_the_actual_defaults() {
+        let mut paragraphs = list_packaged_paragraphs();
+        paragraphs.retain(|paragraph| !paragraph.contains("Example"));
+        let [shown, actual] = [&paragraphs.join("\n"), PACKAGED_CONFIG]
+            .map(|text| format!("{:?}", NodeSettings::parse_with_defaults(text, [""; 0]).unwrap()));
+        assert_eq!(shown, actual);
+    }
 
     #[test]
     fn names_an_environment_variable_after_each_flag() {
