@@ -4,12 +4,14 @@
 
 #![cfg(target_os = "linux")]
 
+mod lan;
 mod link_check;
 mod memory;
 mod namespace;
 mod network;
 mod tunnel;
 
+pub use lan::Lan;
 pub use link_check::{LinkMeasurement, verify_links};
 pub use memory::MemoryGroup;
 pub use namespace::Namespace;

@@ -1,0 +1,12 @@
+//! Installs, moves and upgrades real node processes as an operator would.
+
+#![cfg(target_os = "linux")]
+
+mod discovery;
+mod disk_format;
+mod imaged_site;
+#[expect(dead_code, reason = "the HTTP tests use the other helpers")]
+#[path = "../http_api/support.rs"]
+mod support;
+mod systemd;
+mod upgrade;
