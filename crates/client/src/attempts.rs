@@ -23,6 +23,11 @@ use crate::{ClientConfig, ClientError};
 /// An unanswered attempt is hedged after this time even if its node answers other requests: the
 /// node may be partitioned from this cell's replicas.
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// A node that is silent for longer than a TCP retransmission takes has probably failed. The first
+/// hedge then moves a request instead of duplicating it, so it needs no budget.
+const NODE_FAILURE_TIMEOUT: Duration = Duration::from_millis(250);
+/// More failed nodes than this suggest that the whole swarm is down, so retries back off.
+const MAX_IMMEDIATE_RETRIES: usize = 4;
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(320);
 
@@ -201,13 +206,16 @@ impl<'a> Schedule<'a> {
         if now < self.next_attempt_time {
             return None;
         }
-        if now >= silence_deadline {
+        let is_silent = now >= silence_deadline;
+        if is_silent {
             node.health.mark_unresponsive();
         }
+        let is_failover =
+            is_silent && self.attempts.len() == 1 && now - *start_time >= NODE_FAILURE_TIMEOUT;
         self.hedge_delay = MAX_HEDGE_DELAY.min(self.hedge_delay * 2);
         self.next_attempt_time = now + self.hedge_delay;
         let node = self.select_untried_node().or_else(|| self.select_idle_node())?;
-        self.dispatcher.hedge_budget.try_acquire_attempt().then(|| {
+        (is_failover || self.dispatcher.hedge_budget.try_acquire_attempt()).then(|| {
             self.dispatcher.hedge_count.fetch_add(1, Ordering::Relaxed);
             node
         })
@@ -253,7 +261,10 @@ impl<'a> Schedule<'a> {
         }
         self.last_error = Some(error.into());
         self.next_attempt_time = now;
-        if !has_node_failed || self.select_untried_node().is_none() {
+        if !has_node_failed
+            || self.attempts.len() > MAX_IMMEDIATE_RETRIES
+            || self.select_untried_node().is_none()
+        {
             self.next_attempt_time += self.backoff.mul_f64(rand::random_range(0.5..1.5));
             self.backoff = MAX_BACKOFF.min(self.backoff * 2);
         }

@@ -114,6 +114,20 @@ async fn limits_the_retries_to_an_overloaded_swarm() {
 }
 
 #[tokio::test]
+async fn moves_more_requests_from_a_silent_node_than_the_hedge_budget_allows() {
+    let swarm = MockSwarm::start(1, [Step::Ignore]).await;
+    let other_swarm = MockSwarm::start(1, [respond_with_version(41)]).await;
+    let urls = [&swarm, &other_swarm].map(|swarm| swarm.config.urls[0].clone()).into();
+    let client = Client::new(ClientConfig { urls, ..swarm.config.clone() }).unwrap();
+    let calls = (0..4000).map(async |_| {
+        let cell = "kv/a".parse().unwrap();
+        client.send_message(&mut client.prepare_message_for_new_cell(&cell, "add", "{}")).await
+    });
+    let results = futures_util::future::join_all(calls).await;
+    assert_eq!(results.iter().filter(|result| result.is_err()).count(), 0);
+}
+
+#[tokio::test]
 async fn refuses_an_oversized_payload_without_sending_it() {
     let swarm = MockSwarm::start(1, [Step::Ignore]).await;
     let client = Client::new(swarm.config.clone()).unwrap();
