@@ -18,6 +18,9 @@ const DRAINING_ACTIONS_PER_TICK: usize = 256;
 const OVERLOADED_ACTIONS_PER_TICK: usize = 8;
 const MAX_CONCURRENT_REPAIRS: usize = 32;
 const OVERLOADED_CONCURRENT_REPAIRS: usize = 2;
+/// Every host repairs toward a node that returns, so the hosts share this number of starts per
+/// tick. See journal/site-testbed.md.
+const SWARM_REPAIR_STARTS_PER_TICK: usize = 256;
 /// A repair that takes longer stops counting against the concurrency limit.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
 /// Cells move only after the placement has been unchanged for this long, so that several joins or
@@ -100,6 +103,12 @@ impl Maintenance {
         } else {
             MAX_CONCURRENT_REPAIRS
         };
+        if self.queued_repairs.is_empty() {
+            return;
+        }
+        let host_count = context.environment.list_live_peers().len() + 1;
+        let start_count = SWARM_REPAIR_STARTS_PER_TICK.div_ceil(host_count);
+        let limit = limit.min(self.running_repairs.len() + start_count);
         while let Some((_, cell)) =
             self.queued_repairs.pop_if(|_| self.running_repairs.len() < limit)
         {
