@@ -19,6 +19,7 @@ pub(crate) const MTU_BYTES: usize = 1500;
 /// Preamble, frame check sequence and interframe gap, which a veth device does not count.
 pub(crate) const FRAME_OVERHEAD_BYTES: usize = 24;
 const MAX_BOARD_COUNT: usize = 1000;
+const SETUP_THREAD_COUNT: usize = 8;
 const MAX_MACHINE_COUNT: usize = 250;
 /// All addresses are in 198.18.0.0/15, which is reserved for benchmarks.
 const ROUTER_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 19, 255, 254);
@@ -95,13 +96,7 @@ impl Network {
         layout.validate()?;
         let router = create_router()?;
         let client = attach_host(&router, "client", get_client_address(layout.machine_index))?;
-        let mut boards = BTreeMap::new();
-        for index in layout.list_boards(layout.machine_index) {
-            let port = format!("board{index}");
-            let board = attach_host(&router, &port, get_board_address(index))?;
-            limit_link(&router, &board, index, LINK_BITS_PER_SECOND)?;
-            boards.insert(index, board);
-        }
+        let boards = attach_boards(&router, &layout)?;
         let tunnel =
             (layout.count_machines() > 1).then(|| start_tunnel(&router, &layout)).transpose()?;
         Ok(Self { layout, boards, client, router, tunnel })
@@ -160,6 +155,25 @@ fn create_router() -> Result<Namespace> {
     );
     router.run_batch("nft", &rules)?;
     Ok(router)
+}
+
+fn attach_boards(router: &Namespace, layout: &NetworkLayout) -> Result<BTreeMap<usize, Namespace>> {
+    let attach_board = |&index: &usize| {
+        let board = attach_host(router, &format!("board{index}"), get_board_address(index))?;
+        limit_link(router, &board, index, LINK_BITS_PER_SECOND)?;
+        Ok((index, board))
+    };
+    let indices: Vec<_> = layout.list_boards(layout.machine_index).collect();
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = indices
+            .chunks(indices.len().div_ceil(SETUP_THREAD_COUNT))
+            .map(|chunk| scope.spawn(move || chunk.iter().map(attach_board).collect::<Vec<_>>()))
+            .collect();
+        threads
+            .into_iter()
+            .flat_map(|thread| thread.join().expect("setup does not panic"))
+            .collect()
+    })
 }
 
 /// Creates a namespace whose `eth0` is connected to the router's device `port`.

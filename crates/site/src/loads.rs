@@ -15,8 +15,8 @@ use crate::scenario::{Load, Scenario};
 
 /// The traffic before time 0, during which clients open their connections.
 pub const WARM_UP: Duration = Duration::from_secs(5);
-/// Keeps a generator thread at about half a core.
-const MAX_RATE_PER_THREAD: f64 = 12_000.0;
+/// A send also runs the router and wakes the node, so this rate takes about a quarter of a core.
+const MAX_RATE_PER_THREAD: f64 = 2_500.0;
 const SETUP_REQUESTS_PER_BOARD: usize = 4;
 
 /// The example type `faulty`, with a handler that uses CPU time.

@@ -117,7 +117,8 @@ impl BoardMetrics {
     fn update_metrics(&mut self, pid: u32, metrics: Metrics) {
         if std::mem::replace(&mut self.pid, pid) != pid {
             for (name, value) in std::mem::take(&mut self.latest) {
-                if is_counter(&name) {
+                // Link counters belong to the namespace, which outlives the process.
+                if is_counter(&name) && !name.starts_with("link_") {
                     merge_metric(&mut self.earlier_counters, &name, value);
                 }
             }
