@@ -88,7 +88,8 @@ impl Delivery {
             || registry.byte_count >= MAX_NODE_REQUEST_BYTES
             || (context.environment.is_overloaded() && !request.cell.is_system())
         {
-            let error = create_overload_error(request);
+            // The ingress adds the text, which would double the bytes on an overloaded link.
+            let error = ErrorCode::Overloaded.with_message("");
             self.reply(context, ReplyStatus::Completed(Err(error)));
             return None;
         }

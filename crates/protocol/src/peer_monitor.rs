@@ -14,6 +14,12 @@ const SUSPICION_TIMEOUT: Duration = Duration::from_millis(60);
 /// After this long without an answer, a host's cells are taken over.
 pub(crate) const FAILURE_TIMEOUT: Duration = Duration::from_millis(200);
 const FAILED_PROBE_INTERVAL: Duration = Duration::from_millis(150);
+/// Limits the pings to failed peers to 300 per second when a partition hides many.
+const FAILED_PROBE_INTERVAL_PER_PEER: Duration = Duration::from_millis(3);
+/// After a slow answer, the next probe waits for this multiple of its delay. Otherwise the pings of
+/// 300 nodes alone keep the link of a congested peer saturated.
+const PAUSE_PER_ANSWER_DELAY: u32 = 8;
+const MAX_PROBE_PAUSE: Duration = Duration::from_millis(800);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(300);
 /// Older observations say nothing about the present.
 const OBSERVATION_LIFETIME: Duration = Duration::from_millis(1500);
@@ -21,6 +27,8 @@ const OBSERVATION_LIFETIME: Duration = Duration::from_millis(1500);
 #[derive(Default)]
 struct PeerState {
     answered_at: Option<Timestamp>,
+    /// No new series of pings starts before this time.
+    paused_until: Timestamp,
     health_checked_at: Option<Timestamp>,
     /// The time of the last pong, and whether it reported a working disk.
     last_pong: Option<(Timestamp, bool)>,
@@ -46,12 +54,14 @@ impl PeerState {
 impl PeerMonitor {
     /// Returns true if the caller must now send a ping to `peer`.
     pub fn start_probe(&mut self, peer: ReplicaId, now: Timestamp) -> bool {
+        let failed_probe_interval = (FAILED_PROBE_INTERVAL_PER_PEER * self.peers.len() as u32)
+            .clamp(FAILED_PROBE_INTERVAL, MAX_PROBE_PAUSE);
         let state = self.peers.entry(peer).or_default();
         state.unanswered = Some(match state.get_unanswered(now) {
-            None if is_within(state.answered_at, now, PROBE_INTERVAL) => return false,
+            None if now < state.paused_until => return false,
             None => (now, now),
             Some((first, last)) if last - first >= FAILURE_TIMEOUT => {
-                if now - last < FAILED_PROBE_INTERVAL {
+                if now - last < failed_probe_interval {
                     return false;
                 }
                 (first, now)
@@ -76,6 +86,10 @@ impl PeerMonitor {
 
     pub fn record_answer(&mut self, peer: ReplicaId, now: Timestamp) {
         let state = self.peers.entry(peer).or_default();
+        let delay = state.get_unanswered(now).map_or(Duration::ZERO, |(first, _)| now - first);
+        let pause =
+            if delay < SUSPICION_TIMEOUT { PROBE_INTERVAL } else { delay * PAUSE_PER_ANSWER_DELAY };
+        state.paused_until = state.paused_until.max(now + pause.min(MAX_PROBE_PAUSE));
         (state.answered_at, state.unanswered) = (Some(now), None);
     }
 

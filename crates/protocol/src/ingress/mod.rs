@@ -6,6 +6,8 @@
 //! copies to any replicas. It reports "did not take effect" only if it can account for every copy.
 
 mod discovery;
+mod flow_control;
+mod retry_budget;
 mod route_cache;
 mod routing;
 
@@ -15,6 +17,8 @@ use cellswarm_types::{
     CellId, CellResult, ErrorCode, MessageId, Operation, ReplicaId, ReplicaSet, Request, SenderId,
     Timestamp,
 };
+use flow_control::Flow;
+use retry_budget::RetryBudget;
 use route_cache::RouteCache;
 use routing::LatencyEstimator;
 use rustc_hash::FxHashMap;
@@ -59,6 +63,8 @@ pub(crate) struct Submission {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
+    /// Not sent yet, because of flow control.
+    Queued,
     Routing,
     /// Routing continues while the directory is asked.
     AwaitingDirectory,
@@ -72,6 +78,8 @@ struct PendingRequest {
     cell: CellId,
     stage: Stage,
     started_at: Timestamp,
+    /// Set if the request counts as in flight in its cell's [`Flow`].
+    released_at: Option<Timestamp>,
     wake_at: Timestamp,
     resend_at: Timestamp,
     /// The destination is given up at this time, unless it answers.
@@ -93,6 +101,7 @@ pub(crate) struct Ingress {
     counters_by_cell: FxHashMap<CellId, SmallVec<[u64; 2]>>,
     /// The earliest time of the next search for each cell with pending requests and a known config.
     next_search_by_cell: FxHashMap<CellId, Timestamp>,
+    flows: FxHashMap<CellId, Flow>,
     pending_bytes: usize,
     last_counter: u64,
     /// An assigned sequence is this plus the request's counter.
@@ -100,6 +109,7 @@ pub(crate) struct Ingress {
     schedule: Schedule<u64>,
     routes: RouteCache,
     latency: LatencyEstimator,
+    retry_budget: RetryBudget,
     next_broadcast_at: Timestamp,
     /// Results for [`Caller::Outbox`], which the owner of the replicas must pass on.
     pub send_results: Vec<(CellId, OutboxKey, CellResult)>,
@@ -151,6 +161,7 @@ impl Ingress {
             cell,
             stage: Stage::Routing,
             started_at: now,
+            released_at: None,
             wake_at: now,
             resend_at: now,
             progress_deadline: now + PROGRESS_TIMEOUT,
@@ -160,7 +171,7 @@ impl Ingress {
             open_copy_count: 0,
         };
         self.pending.insert(counter, Box::new(pending));
-        self.route_request(context, replicas, counter);
+        self.start_request(context, replicas, counter);
     }
 
     /// Retries and expires the requests that are due.
@@ -232,6 +243,7 @@ impl Ingress {
                 self.next_search_by_cell.remove(&pending.cell);
             }
         }
+        self.advance_flow(context, replicas, &pending, &result);
         let Submission { caller, request, .. } = pending.submission;
         if let (Caller::Client(_), Operation::Call { .. }) = (caller, request.operation) {
             context

@@ -6,7 +6,7 @@ use cellswarm_types::{CellId, CellResult, Config, ErrorCode, ReplicaId, ReplicaS
 
 use super::{Ingress, PROGRESS_TIMEOUT, PendingRequest, Stage};
 use crate::context::Context;
-use crate::delivery::is_subscription;
+use crate::delivery::{create_overload_error, is_subscription};
 use crate::message::{
     ForwardedReply, ForwardedRequest, Message, ReplyStatus, RequestNumber, ReturnPath,
 };
@@ -17,6 +17,10 @@ const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(30);
 const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// The interval at which a waiting subscription checks that its host still holds it.
 const SUBSCRIPTION_CHECK_INTERVAL: Duration = Duration::from_millis(800);
+/// The retries of a request that has been in flight for this long count against the retry budget.
+const SLOW_REQUEST_AGE: Duration = Duration::from_millis(300);
+/// A search asks the target and the directory.
+const SEARCH_MESSAGE_COUNT: u32 = 8;
 /// The pause after every replica has been tried.
 const EXHAUSTION_DELAY: Duration = Duration::from_millis(50);
 
@@ -103,7 +107,7 @@ impl Ingress {
         counter: u64,
     ) {
         let Some(pending) = self.pending.get(&counter) else { return };
-        if matches!(pending.stage, Stage::AwaitingEngine | Stage::Running) {
+        if matches!(pending.stage, Stage::Queued | Stage::AwaitingEngine | Stage::Running) {
             return;
         }
         let (now, destination) = (context.now, self.choose_destination(context, replicas, pending));
@@ -137,6 +141,19 @@ impl Ingress {
         counter: u64,
     ) {
         let Some(pending) = self.pending.get_mut(&counter) else { return };
+        let now = context.now;
+        let age = now - pending.released_at.unwrap_or(pending.started_at);
+        if age >= SLOW_REQUEST_AGE && !is_subscription(&pending.submission.request) {
+            if self.retry_budget.is_exhausted(now) {
+                return self.schedule_wake(counter, now + MAX_RETRANSMISSION_TIMEOUT);
+            }
+            let may_search = pending.progress_deadline <= now
+                || pending.destination.is_none_or(|destination| !context.is_alive(destination));
+            let search_count = u32::from(may_search && pending.search_at <= now);
+            let copy_count = u32::from(pending.resend_at <= now || pending.destination.is_none());
+            self.retry_budget
+                .charge_messages(now, copy_count + search_count * SEARCH_MESSAGE_COUNT);
+        }
         if let Some(destination) = pending.destination {
             context.probe_peer(destination);
             if pending.progress_deadline <= context.now || context.has_failed(destination) {
@@ -206,6 +223,7 @@ impl Ingress {
         let has_assigned_id = sender == Some(context.local_replica().0);
         match &mut result {
             Ok(response) => {
+                self.retry_budget.record_answer(context.now);
                 if response.host != context.local_replica() {
                     self.routes.set_host(pending.cell, Some(response.host));
                 }
@@ -219,6 +237,9 @@ impl Ingress {
             Err(error) if error.code == ErrorCode::Overloaded && !is_only_delivery => {
                 pending.progress_deadline = context.now + PROGRESS_TIMEOUT;
                 return;
+            }
+            Err(error) if error.code == ErrorCode::Overloaded && error.message.is_empty() => {
+                *error = create_overload_error(&pending.submission.request);
             }
             Err(error) => {
                 error.is_duplicate &= !has_assigned_id;

@@ -306,7 +306,15 @@ fn poll_pre_vote(
         if reason == CampaignReason::HostCheck {
             record.send(context, context.local_replica(), pre_vote);
         } else {
-            record.broadcast(context, candidate.votes, &pre_vote);
+            // One ping to a failed member replaces the pre-votes of all cells.
+            let mut skipped = candidate.votes;
+            for (rank, &member) in record.config().members.iter().enumerate() {
+                if context.has_failed(member) {
+                    context.probe_peer(member);
+                    skipped.insert(rank);
+                }
+            }
+            record.broadcast(context, skipped, &pre_vote);
         }
     }
 }

@@ -16,6 +16,10 @@ const ACTION_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a follower checks a live host, if the cell has pending work or is off its target.
 const HOST_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 
+/// A cell with more messages between two visits, about 500 per second, stays with its host: the
+/// backlog of a hand-over would overload the successor.
+const MAX_HANDOVER_MESSAGES_PER_VISIT: u64 = 250;
+
 /// The number of campaigns, invitations and queries that may still start in one maintenance tick.
 pub(crate) struct MaintenanceBudget(pub usize);
 
@@ -29,6 +33,8 @@ pub(super) struct MaintenanceState {
     /// Since when a check of the host has been necessary.
     check_needed_since: Option<Timestamp>,
     next_action_at: Timestamp,
+    /// The host's message count at the last visit.
+    message_count: u64,
 }
 
 impl MaintenanceState {
@@ -67,6 +73,9 @@ impl Replica {
             Role::Candidate(_) => {}
             Role::Host(host) => {
                 host.release_memory();
+                let previous_count =
+                    std::mem::replace(&mut self.maintenance.message_count, host.message_count);
+                let is_busy = host.message_count > previous_count + MAX_HANDOVER_MESSAGES_PER_VISIT;
                 if !self.maintenance.is_on_target {
                     // The answers arrive before `start_repair` needs them.
                     let target = context.environment.select_replicas(self.record.cell);
@@ -75,7 +84,8 @@ impl Replica {
                         .chain(&self.record.config().members)
                         .for_each(|&peer| context.refresh_vote_ability(peer));
                 }
-                if let Some(successor) = self.find_preferred_host(context)
+                if (!is_busy || context.is_draining())
+                    && let Some(successor) = self.find_preferred_host(context)
                     && self.maintenance.start_action(context.now, budget)
                 {
                     self.record.send(context, successor, RegisterMessage::Invite);

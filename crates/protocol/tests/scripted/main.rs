@@ -7,5 +7,6 @@ mod deduplication;
 mod directed;
 mod effects;
 mod environment;
+mod flow_control;
 mod register;
 mod repair;

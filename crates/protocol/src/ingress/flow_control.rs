@@ -1,0 +1,121 @@
+//! Limits the requests that an ingress sends to a cell that is stalled or overloaded.
+//!
+//! Hundreds of ingresses that each retransmit a backlog saturate the links of the cell's replicas.
+//! Votes are then lost, and the cell never recovers. So further requests wait here, and answers
+//! release them as in TCP's slow start. See journal/site-testbed.md.
+//!
+//! # Invariant
+//!
+//! A flow exists only while one of its requests is in flight, so a completion always follows that
+//! releases its queue. A queued request has never been sent, so `overloaded` is true for it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cellswarm_types::{CellResult, ErrorCode, Timestamp};
+
+use super::{Caller, Ingress, PendingRequest, Stage};
+use crate::context::Context;
+use crate::delivery::{create_overload_error, is_subscription};
+use crate::replica_table::ReplicaTable;
+
+/// A cell is stalled if it has answered none of its requests for this long.
+const STALL_TIMEOUT: Duration = Duration::from_millis(300);
+/// The pause after the last request in flight was refused as overloaded.
+const OVERLOAD_DELAY: Duration = Duration::from_millis(200);
+
+/// The client requests of this ingress to one cell that is hosted elsewhere.
+pub(super) struct Flow {
+    in_flight_count: usize,
+    /// The time of the last answer, or of the first request.
+    progress_at: Timestamp,
+    is_limited: bool,
+    /// Request counters, ascending. Some may have expired.
+    queue: VecDeque<u64>,
+}
+
+impl Ingress {
+    /// Routes the new request `counter`, or queues it.
+    pub(super) fn start_request(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        counter: u64,
+    ) {
+        let Some(pending) = self.pending.get_mut(&counter) else { return };
+        let (now, submission) = (context.now, &pending.submission);
+        if matches!(submission.caller, Caller::Client(_))
+            && !is_subscription(&submission.request)
+            && replicas.get(pending.cell).is_none_or(|replica| replica.get_host().is_none())
+        {
+            let flow = self.flows.entry(pending.cell).or_insert_with(|| Flow {
+                in_flight_count: 0,
+                progress_at: now,
+                is_limited: false,
+                queue: VecDeque::new(),
+            });
+            flow.is_limited |= now - flow.progress_at >= STALL_TIMEOUT;
+            if flow.is_limited {
+                let deadline = submission.deadline;
+                pending.stage = Stage::Queued;
+                while flow.queue.pop_front_if(|other| !self.pending.contains_key(other)).is_some() {
+                }
+                flow.queue.push_back(counter);
+                return self.schedule_wake(counter, deadline);
+            }
+            flow.in_flight_count += 1;
+            pending.released_at = Some(now);
+        }
+        self.route_request(context, replicas, counter);
+    }
+
+    /// Releases or refuses queued requests after `completed` has ended with `result`.
+    pub(super) fn advance_flow(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        completed: &PendingRequest,
+        result: &CellResult,
+    ) {
+        let Some(released_at) = completed.released_at else { return };
+        let Some(mut flow) = self.flows.remove(&completed.cell) else { return };
+        let (now, code) = (context.now, result.as_ref().err().map(|error| error.code));
+        let is_overloaded = code == Some(ErrorCode::Overloaded);
+        flow.in_flight_count -= 1;
+        if !is_overloaded && code != Some(ErrorCode::Unavailable) {
+            let release_count = if now - released_at < STALL_TIMEOUT { 2 } else { 0 };
+            let window = (flow.in_flight_count + release_count).max(1);
+            while let Some(counter) = flow.queue.pop_front_if(|_| flow.in_flight_count < window) {
+                flow.in_flight_count += usize::from(self.release_request(counter, now));
+            }
+            (flow.progress_at, flow.is_limited) = (now, !flow.queue.is_empty());
+        }
+        // After a failure, the newest request has the most time to find a host.
+        let release_at = if is_overloaded { now + OVERLOAD_DELAY } else { now };
+        while let Some(counter) = flow.queue.pop_back_if(|_| flow.in_flight_count == 0) {
+            flow.in_flight_count += usize::from(self.release_request(counter, release_at));
+        }
+        flow.is_limited |= is_overloaded;
+        while let Some(counter) = flow.queue.pop_front_if(|_| is_overloaded) {
+            if let Some(pending) = self.pending.get(&counter) {
+                let error = create_overload_error(&pending.submission.request);
+                self.complete_request(context, replicas, counter, Err(error));
+            }
+        }
+        if flow.in_flight_count > 0 {
+            self.flows.insert(completed.cell, flow);
+        }
+    }
+
+    /// Schedules the first attempt at `time`. Returns false if the request has expired or is left
+    /// to expire: a backlog would otherwise send only requests with no time for their answer.
+    fn release_request(&mut self, counter: u64, time: Timestamp) -> bool {
+        let Some(pending) = self.pending.get_mut(&counter) else { return false };
+        let has_time = pending.submission.deadline - time > (time - pending.started_at) / 16;
+        if has_time {
+            (pending.stage, pending.released_at) = (Stage::Routing, Some(time));
+            self.schedule_wake(counter, time);
+        }
+        has_time
+    }
+}

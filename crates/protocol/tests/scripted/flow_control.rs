@@ -1,0 +1,68 @@
+use std::cell::Cell;
+use std::rc::Rc;
+
+use cellswarm_types::ErrorCode;
+
+use crate::cluster::*;
+
+const INGRESS: usize = 9;
+
+/// Submits one write every 10 ms.
+fn submit_writes(cluster: &mut ScriptedCluster, count: usize) -> Vec<RequestHandle> {
+    let submit_write = |_| {
+        cluster.run_for(10);
+        cluster.submit_request(INGRESS, create_call(CELL, "append_quietly", "b"))
+    };
+    (0..count).map(submit_write).collect()
+}
+
+fn set_majority_running(cluster: &mut ScriptedCluster, is_running: bool) {
+    cluster.nodes[2..5].iter_mut().for_each(|node| node.is_running = is_running);
+}
+
+#[test]
+fn backlog_of_a_stalled_cell_stays_at_the_ingress() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    set_majority_running(&mut cluster, false);
+    let handles = submit_writes(&mut cluster, 300);
+    let held_count = cluster.nodes[0].protocol.get_statistics().held_request_count;
+    assert!(held_count <= 62, "the host holds {held_count} requests and directory lookups");
+
+    set_majority_running(&mut cluster, true);
+    for handle in handles {
+        cluster.wait_for_result(handle).unwrap();
+    }
+    assert_eq!(cluster.call(INGRESS, "get", "").unwrap().len(), 301);
+}
+
+#[test]
+fn queued_requests_end_as_unavailable_and_later_ones_succeed() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    set_majority_running(&mut cluster, false);
+    let handles = submit_writes(&mut cluster, 800);
+    set_majority_running(&mut cluster, true);
+    for &handle in &handles[..290] {
+        assert_eq!(get_text(cluster.wait_for_result(handle)), Err(ErrorCode::Unavailable));
+    }
+    for &handle in &handles[500..] {
+        cluster.wait_for_result(handle).unwrap();
+    }
+}
+
+#[test]
+fn retries_do_not_grow_with_the_number_of_slow_requests() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let sent_count = Rc::new(Cell::new(0));
+    let filter_count = sent_count.clone();
+    cluster.set_filter(move |from, _, _| {
+        filter_count.update(|count| count + usize::from(from == INGRESS));
+        if from == INGRESS { Action::Drop } else { Action::Deliver }
+    });
+    for index in 0..1000 {
+        cluster.submit_request(INGRESS, create_call(&format!("test/{index}"), "append", "b"));
+    }
+    cluster.run_for(3000);
+    sent_count.set(0);
+    cluster.run_for(1000);
+    assert!((1..300).contains(&sent_count.get()), "{} messages per second", sent_count.get());
+}
