@@ -23,6 +23,8 @@ const SEARCH_INTERVAL: Duration = Duration::from_millis(400);
 const BROADCAST_DELAY: Duration = Duration::from_millis(700);
 /// Limits broadcasts to about 2% of a 10 Mbit/s link.
 const BROADCAST_INTERVAL_PER_PEER: Duration = Duration::from_millis(3);
+/// A slow directory makes every ingress broadcast, so in a larger swarm each skips its turn at random.
+const MAX_BROADCASTING_NODES: u64 = 20;
 
 impl Ingress {
     /// Asks the target and the directory for the cell of request `counter`, and last, every member.
@@ -57,8 +59,11 @@ impl Ingress {
         );
         let mut peers = target.to_vec();
         if is_lost && now - pending.started_at >= BROADCAST_DELAY && self.next_broadcast_at <= now {
-            peers = context.environment.list_live_peers();
-            self.next_broadcast_at = now + BROADCAST_INTERVAL_PER_PEER * peers.len() as u32;
+            let live_peers = context.environment.list_live_peers();
+            self.next_broadcast_at = now + BROADCAST_INTERVAL_PER_PEER * live_peers.len() as u32;
+            if context.draw_random() % (live_peers.len() as u64 + 1) < MAX_BROADCASTING_NODES {
+                peers = live_peers;
+            }
         }
         for peer in peers.into_iter().filter(|peer| !pending.excluded.contains(peer)) {
             context.send(peer, Message::Locate { cell });
