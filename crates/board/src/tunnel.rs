@@ -22,8 +22,9 @@ use crate::{Namespace, NetworkLayout, get_board_address};
 pub(crate) const TUNNEL_DEVICE: &str = "tunnel";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(120);
 const CONNECT_RETRY_DELAY: Duration = Duration::from_millis(200);
-/// Limits a machine to 10,000 batches per second.
-const BATCH_INTERVAL_PER_PEER: Duration = Duration::from_micros(100);
+/// Sending one batch takes about 100 µs on a VM, which leaves two thirds of the thread for packets.
+const BATCH_INTERVAL_PER_PEER: Duration = Duration::from_micros(300);
+const THREAD_NICE_VALUE: i32 = -10;
 const BUFFER_BYTES: usize = 64 << 10;
 const IP_HEADER_BYTES: usize = 20;
 
@@ -108,12 +109,18 @@ fn connect_to_machine(address: SocketAddr) -> Result<TcpStream> {
     Ok(stream)
 }
 
+/// Busy boards must not slow the network. If the kernel refuses, the thread keeps its priority.
+fn raise_thread_priority() {
+    let _ = rustix::process::setpriority_process(None, THREAD_NICE_VALUE);
+}
+
 /// Write errors are ignored: a machine that has exited is silent, as its boards are.
 fn send_packets(
     mut device: &File,
     routes: &HashMap<[u8; 4], usize>,
     mut streams: Vec<BufWriter<TcpStream>>,
 ) {
+    raise_thread_priority();
     let mut packet = [0; MTU_BYTES];
     for flush_index in (0..streams.len()).cycle() {
         let flush_time = Instant::now() + BATCH_INTERVAL_PER_PEER;
@@ -129,6 +136,7 @@ fn send_packets(
 
 /// The total length in each IPv4 header delimits the packets.
 fn receive_packets(stream: TcpStream, mut device: &File) -> io::Result<()> {
+    raise_thread_priority();
     let mut reader = BufReader::with_capacity(BUFFER_BYTES, stream);
     let mut packet = [0; MTU_BYTES];
     loop {

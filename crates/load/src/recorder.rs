@@ -129,10 +129,7 @@ impl Recorder {
     ) {
         self.cells[cell_index].outstanding_count -= 1;
         if error_code.is_none() {
-            self.end_outage(now, cell_index);
-            if let Some(samples) = self.get_samples(now) {
-                samples.completed_count += 1;
-            }
+            self.record_success(now, cell_index);
         }
         let latency = now - scheduled_time;
         let is_late = error_code.is_some() || latency > self.phase.latency_limit;
@@ -146,8 +143,15 @@ impl Recorder {
         }
     }
 
-    /// Records that the cell has answered successfully.
-    pub fn end_outage(&mut self, now: Instant, cell_index: usize) {
+    /// Records a successful answer, also one to a retry after the message has counted as an error.
+    pub fn record_success(&mut self, now: Instant, cell_index: usize) {
+        self.end_outage(now, cell_index);
+        if let Some(samples) = self.get_samples(now) {
+            samples.completed_count += 1;
+        }
+    }
+
+    fn end_outage(&mut self, now: Instant, cell_index: usize) {
         let cell = &mut self.cells[cell_index];
         let next_start_time = (cell.outstanding_count > 0).then_some(now);
         let start_time = std::mem::replace(&mut cell.outage_start_time, next_start_time);

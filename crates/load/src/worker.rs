@@ -195,7 +195,7 @@ impl<T: Target> Worker<T> {
             let deadline = Instant::now() + RETRY_TIMEOUT;
             result = retry_until(deadline, async || self.target.send_write(&mut write).await).await;
             if result.is_ok() {
-                message.recorder.borrow_mut().end_outage(Instant::now(), cell_index);
+                message.recorder.borrow_mut().record_success(Instant::now(), cell_index);
             }
         }
         let value = match result {

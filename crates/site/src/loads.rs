@@ -17,7 +17,6 @@ use crate::scenario::{Load, Scenario};
 pub const WARM_UP: Duration = Duration::from_secs(5);
 /// A send also runs the router and wakes the node, so this rate takes about a quarter of a core.
 const MAX_RATE_PER_THREAD: f64 = 2_500.0;
-const SETUP_REQUESTS_PER_BOARD: usize = 4;
 
 /// The example type `faulty`, with a handler that uses CPU time.
 struct SlowMethods {
@@ -103,7 +102,8 @@ impl LoadRunner {
             let share = (cells.end - cells.start) as f64 / load.cell_count as f64;
             let rate = load.rate * scenario.rate_factor * share;
             let thread_count = (rate / MAX_RATE_PER_THREAD).ceil().max(1.0) as usize;
-            let setup_concurrency = (SETUP_REQUESTS_PER_BOARD * layout.board_count)
+            let setup_concurrency = (usize::from(scenario.setup_requests_per_board)
+                * layout.board_count)
                 .div_ceil(thread_count * layout.count_machines());
             let seed = scenario.seed.wrapping_add(load_index as u64);
             let workload =

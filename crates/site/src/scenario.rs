@@ -18,6 +18,8 @@ pub struct Scenario {
     pub description: String,
     pub duration_seconds: f64,
     pub sample_interval_seconds: u64,
+    /// The concurrency with which cells are created and finally read.
+    pub setup_requests_per_board: u8,
     pub seed: u64,
     /// False on machines that are too small or too busy for the latency limit.
     pub checks_latency: bool,
@@ -39,6 +41,7 @@ impl Default for Scenario {
             description: String::new(),
             duration_seconds: 60.0,
             sample_interval_seconds: 2,
+            setup_requests_per_board: 4,
             seed: 0,
             checks_latency: true,
             rate_factor: 1.0,

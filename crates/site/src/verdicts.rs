@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::Serialize;
 
 use crate::boards::MEMORY_LIMIT_BYTES;
-use crate::results::{INTERVAL_SECONDS, Recovery, Results};
+use crate::results::{INTERVAL_SECONDS, Interval, Recovery, Results};
 use crate::scenario::{Fault, LoadRole, Scenario};
 use crate::summary::MEBIBYTE;
 
@@ -13,8 +13,8 @@ const FAILOVER_LIMIT_SECONDS: f64 = 5.0;
 const RESTART_LIMIT_SECONDS: f64 = 30.0;
 const REPAIR_LIMIT_SECONDS: f64 = 300.0;
 const MAX_LATE_PERCENT: f64 = 1.0;
-/// A load has recovered at the start of the first second with at most this share of late messages.
-const RECOVERED_LATE_PERCENT: f64 = 5.0;
+/// A load has recovered at the start of the first second with this share of its answers.
+const RECOVERED_PERCENT: f64 = 95.0;
 /// The slow disk's mean sync latency is 11.3 ms.
 const MIN_MEAN_COMMIT_MS: f64 = 10.0;
 
@@ -186,18 +186,28 @@ fn check_recovery(fault: &Fault, recovery: &Recovery) -> Verdict {
 }
 
 fn check_full_rate(results: &Results, load_index: usize, end_seconds: f64) -> Verdict {
-    let mut times = (0..)
-        .map(|index| end_seconds + f64::from(index) * INTERVAL_SECONDS)
-        .take_while(|&time| time < results.scenario.duration_seconds);
-    let recovery_time = times.find(|&time| {
-        results.sum_intervals(load_index, &(time..time + 1.0)).get_late_percent()
-            <= RECOVERED_LATE_PERCENT
-    });
-    let seconds = recovery_time.unwrap_or(f64::INFINITY) - end_seconds;
-    let name = &results.scenario.loads[load_index].name;
-    let details =
-        format!("{name}: {seconds:.2} s after the disruption that ended at {end_seconds} s");
-    Verdict { check: "full rate", has_passed: seconds <= FAILOVER_LIMIT_SECONDS, details }
+    let scenario = &results.scenario;
+    let load = &scenario.loads[load_index];
+    let find_delay = |has_recovered: &dyn Fn(Interval) -> bool| {
+        let times = (0..).map(|index| end_seconds + f64::from(index) * INTERVAL_SECONDS);
+        let mut times = times.take_while(|&time| time < scenario.duration_seconds);
+        let time = times
+            .find(|&time| has_recovered(results.sum_intervals(load_index, &(time..time + 1.0))));
+        time.unwrap_or(f64::INFINITY) - end_seconds
+    };
+    let min_count = load.rate * scenario.rate_factor * RECOVERED_PERCENT / 100.0;
+    let rate_seconds = find_delay(&|sum| sum.completed_count >= min_count);
+    let latency_seconds = find_delay(&|sum| sum.get_late_percent() <= 100.0 - RECOVERED_PERCENT);
+    let details = format!(
+        "{}, after the disruption that ended at {end_seconds} s: rate recovered in \
+         {rate_seconds:.2} s, latency in {latency_seconds:.2} s",
+        load.name
+    );
+    Verdict {
+        check: "full rate",
+        has_passed: rate_seconds.max(latency_seconds) <= FAILOVER_LIMIT_SECONDS,
+        details,
+    }
 }
 
 fn check_latency(results: &Results, load_index: usize, period: &Range<f64>) -> Verdict {
