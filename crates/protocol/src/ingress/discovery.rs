@@ -65,6 +65,9 @@ impl Ingress {
                 peers = live_peers;
             }
         }
+        if pending.is_slow(now) {
+            self.retry_budget.charge_messages(now, peers.len() as u32);
+        }
         for peer in peers.into_iter().filter(|peer| !pending.excluded.contains(peer)) {
             context.send(peer, Message::Locate { cell });
         }

@@ -7,11 +7,23 @@ use std::time::Duration;
 
 use cellswarm_types::Timestamp;
 
+use super::PendingRequest;
+use crate::delivery::is_subscription;
+
+const SLOW_REQUEST_AGE: Duration = Duration::from_millis(300);
 /// 100 messages per second.
 const MESSAGE_COST: Duration = Duration::from_millis(10);
 /// A burst of 1,000 messages.
 const MAX_DEBT: Duration = Duration::from_secs(10);
 const MESSAGES_PER_ANSWER: u32 = 2;
+
+impl PendingRequest {
+    /// True if the request's retries and searches count against the budget.
+    pub(super) fn is_slow(&self, now: Timestamp) -> bool {
+        now - self.released_at.unwrap_or(self.started_at) >= SLOW_REQUEST_AGE
+            && !is_subscription(&self.submission.request)
+    }
+}
 
 #[derive(Default)]
 pub(super) struct RetryBudget {

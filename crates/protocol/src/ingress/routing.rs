@@ -17,10 +17,6 @@ const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(30);
 const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// The interval at which a waiting subscription checks that its host still holds it.
 const SUBSCRIPTION_CHECK_INTERVAL: Duration = Duration::from_millis(800);
-/// The retries of a request that has been in flight for this long count against the retry budget.
-const SLOW_REQUEST_AGE: Duration = Duration::from_millis(300);
-/// A search asks the target and the directory.
-const SEARCH_MESSAGE_COUNT: u32 = 8;
 /// The pause after every replica has been tried.
 const EXHAUSTION_DELAY: Duration = Duration::from_millis(50);
 
@@ -142,17 +138,12 @@ impl Ingress {
     ) {
         let Some(pending) = self.pending.get_mut(&counter) else { return };
         let now = context.now;
-        let age = now - pending.released_at.unwrap_or(pending.started_at);
-        if age >= SLOW_REQUEST_AGE && !is_subscription(&pending.submission.request) {
+        if pending.is_slow(now) {
             if self.retry_budget.is_exhausted(now) {
                 return self.schedule_wake(counter, now + MAX_RETRANSMISSION_TIMEOUT);
             }
-            let may_search = pending.progress_deadline <= now
-                || pending.destination.is_none_or(|destination| !context.is_alive(destination));
-            let search_count = u32::from(may_search && pending.search_at <= now);
-            let copy_count = u32::from(pending.resend_at <= now || pending.destination.is_none());
-            self.retry_budget
-                .charge_messages(now, copy_count + search_count * SEARCH_MESSAGE_COUNT);
+            let sends_copy = pending.resend_at <= now || pending.destination.is_none();
+            self.retry_budget.charge_messages(now, sends_copy.into());
         }
         if let Some(destination) = pending.destination {
             context.probe_peer(destination);
