@@ -51,3 +51,4 @@ target ran for 30 s (0.1 to 1 million inputs) and found nothing.
   records were still queued. It now waits for idle logs.
 - A node in a crash loop did not get its cells back within 90 s. That delay is intended, and grows to 320 s.
   The check now accepts a preferred member that is still starting, and most seeds advance all clocks past that.
+  Every run [then waits](code-review.md#two-relaxed-checks) until that member hosts the cell again.

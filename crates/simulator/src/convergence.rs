@@ -1,12 +1,16 @@
 //! The state that a swarm must reach by itself once faults and load have ended.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use cellswarm_checker::NodeIndex;
 use cellswarm_protocol::ReplicaSummary;
 use cellswarm_types::{CellName, PeerStatus, ReplicaId, Section, Table, ValueStatus};
 
 use crate::Simulation;
+
+/// Exceeds the time for which a member in a crash loop gets no cells back.
+pub(crate) const MAX_STARTING_PERIOD: Duration = Duration::from_secs(400);
 
 type Replicas = BTreeMap<NodeIndex, ReplicaSummary>;
 
@@ -43,6 +47,17 @@ pub(crate) fn check_convergence(
         .iter()
         .map(|(cell, replicas)| (cell.clone(), load_state(simulation, cell, replicas)))
         .collect())
+}
+
+/// Returns a cell whose host is not its preferred member, even if that member is `Starting`.
+pub(crate) fn find_cell_on_fallback_host(simulation: &Simulation) -> Option<CellName> {
+    simulation.list_processes().find_map(|(node, process)| {
+        let mut hosted = process.runtime.list_replicas().filter(|replica| replica.is_host);
+        let host = get_replica_id(simulation, node);
+        hosted
+            .find(|replica| replica.header.config.members[0] != host)
+            .map(|replica| replica.header.name)
+    })
 }
 
 fn get_replica_id(simulation: &Simulation, node: NodeIndex) -> ReplicaId {

@@ -15,13 +15,12 @@ use cellswarm_membership::Mode;
 use cellswarm_storage::{DiskFault, MemoryFileSystem};
 use cellswarm_types::Timestamp;
 
+use crate::convergence::MAX_STARTING_PERIOD;
 use crate::engine::create_cell_name;
 use crate::random::Random;
 use crate::{Corruption, Crash, LinkState, Simulation};
 
 const MAX_NODE_COUNT: usize = 10;
-/// Exceeds the time for which a member in a crash loop gets no cells back.
-const MAX_STARTING_PERIOD: Duration = Duration::from_secs(400);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fault {

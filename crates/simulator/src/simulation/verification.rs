@@ -8,11 +8,12 @@ use cellswarm_types::{CellName, Table};
 
 use super::Simulation;
 use crate::NetworkParameters;
-use crate::convergence::check_convergence;
+use crate::convergence::{MAX_STARTING_PERIOD, check_convergence, find_cell_on_fallback_host};
 use crate::engine::{check_effects, list_emitted_ids};
 
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(90);
 const CONVERGENCE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const STARTING_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What a run without a violation did.
 #[derive(Clone, Debug)]
@@ -30,7 +31,13 @@ impl Simulation {
     /// Ends the faults and the load, requires the swarm to converge and every cell to answer, and
     /// checks the whole history. Panics on a violation.
     pub fn verify_run(mut self) -> Summary {
-        let states = self.run_liveness_phase();
+        let mut states = self.run_liveness_phase();
+        let deadline = self.now + MAX_STARTING_PERIOD;
+        while let Some(cell) = find_cell_on_fallback_host(&self) {
+            assert!(self.now < deadline, "liveness: {cell} has not returned to its preferred host");
+            self.run_for(STARTING_CHECK_INTERVAL);
+            states = self.wait_for_convergence();
+        }
         self.read_final_values();
         self.record_event_histories(&states);
         let report = check_history(&self.clients.history, &Limits::default());

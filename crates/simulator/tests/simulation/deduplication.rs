@@ -76,14 +76,14 @@ fn thousands_of_senders_with_shared_counters_keep_a_cell_bounded() {
     let cell = create_cell_name("0");
     simulation.run_for(5 * SECOND);
     simulation.crash_node(simulation.list_members(&cell)[0], Crash::PowerLoss);
-    simulation.run_for(5 * SECOND);
+    simulation.run_for(15 * SECOND);
     simulation.run_liveness_phase();
     let request =
         Request { cell, message_id: None, operation: cellswarm_types::Operation::Inspect };
     let description: CellDescription =
         simulation.execute_request(ingress, request).unwrap().decode_body().unwrap();
     assert!(
-        description.sender_count > 2000 && description.sender_bytes < 512 << 10,
+        description.sender_count > 3000 && description.sender_bytes < 512 << 10,
         "{description:?}"
     );
     simulation.verify_run();
