@@ -45,7 +45,7 @@ impl ClientError {
         match self {
             Self::OutcomeUnknown(cause) => cause.is_transient(),
             Self::InvalidReply(_) => false,
-            _ => matches!(self.get_code(), ErrorCode::Unavailable | ErrorCode::Overloaded),
+            _ => self.get_code().is_transient(),
         }
     }
 

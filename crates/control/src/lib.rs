@@ -32,10 +32,9 @@ pub use authorization::{Call, Credential};
 pub use catalog::{Catalog, CatalogEntries, Committed};
 pub use deadline::Deadline;
 pub use key_file::{AuthoritySeed, KeyFile, derive_authority_seed, derive_init_token};
-pub use members::create_unknown_member_error;
-pub use members::describe_member;
+pub use members::{create_unknown_member_error, describe_member};
 pub use message_id::build_message_id;
-pub use peer_service::{PeerService, ServiceId};
+use peer_service::{PeerService, ServiceId};
 
 pub struct Control {
     node: NodeHandle,

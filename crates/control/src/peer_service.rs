@@ -19,13 +19,13 @@ use crate::{Control, Deadline};
 const MAX_CONCURRENT_MEMBER_CALLS: usize = 32;
 
 /// The request of one service.
-pub trait PeerService: Serialize + DeserializeOwned + Send + Sync + 'static {
+pub(crate) trait PeerService: Serialize + DeserializeOwned + Send + Sync + 'static {
     const ID: ServiceId;
     type Reply: Serialize + DeserializeOwned + Send;
 }
 
 /// The numbers are part of the wire format.
-pub enum ServiceId {
+pub(crate) enum ServiceId {
     ReportStatus = 14,
     CountCells = 15,
     ProposeGenesis = 16,
@@ -48,8 +48,10 @@ pub enum ServiceId {
 
 impl Control {
     /// Serves `S` with `handler`, which also receives the caller's replica ID.
-    pub fn register_service<S, F>(self: &Arc<Self>, handler: fn(Arc<Self>, ReplicaId, S) -> F)
-    where
+    pub(crate) fn register_service<S, F>(
+        self: &Arc<Self>,
+        handler: fn(Arc<Self>, ReplicaId, S) -> F,
+    ) where
         S: PeerService,
         F: Future<Output = Result<S::Reply, CellError>> + Send + 'static,
     {
@@ -67,7 +69,7 @@ impl Control {
     }
 
     /// Calls a service on `peer`, which may be this node.
-    pub async fn call_service<S: PeerService>(
+    pub(crate) async fn call_service<S: PeerService>(
         &self,
         peer: ReplicaId,
         request: &S,

@@ -21,8 +21,3 @@ pub use description::{Language, MAX_MODULE_BYTES, Method, ModuleDescription, ins
 pub use engine::CellEngine;
 pub use registry::TypeRegistry;
 pub use run::Limits;
-
-/// Ignores poisoning, because no critical section in this crate can leave partial updates.
-fn lock_mutex<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
-}

@@ -5,16 +5,17 @@
 //! The estimated memory of all entries stays within [`MAX_REGISTRY_BYTES`]. The least recently
 //! used types are evicted, and are reported as missing when a run needs them again.
 
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cellswarm_types::{CellError, DeploymentNumber, ErrorCode};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use crate::Language;
 use crate::script::compile_script;
 use crate::wasm::WasmModule;
-use crate::{Language, lock_mutex};
 
 const MAX_REGISTRY_BYTES: usize = 12 << 20;
 const UNKNOWN_TYPE_LIFETIME: Duration = Duration::from_secs(2);
@@ -66,7 +67,7 @@ impl TypeRegistry {
     /// Makes `module` the code of `type_name`, unless that or a later deployment is installed.
     /// Does not block: the first run compiles the module on a worker thread.
     pub fn install(&self, type_name: &str, number: DeploymentNumber, module: Bytes) {
-        let mut registry = lock_mutex(&self.0);
+        let mut registry = self.0.lock();
         if registry.entries.get(type_name).is_some_and(|entry| entry.deployment.number >= number) {
             return;
         }
@@ -79,7 +80,7 @@ impl TypeRegistry {
     }
 
     pub fn get_deployment(&self, type_name: &str) -> Option<DeploymentNumber> {
-        lock_mutex(&self.0).entries.get(type_name).map(|entry| entry.deployment.number)
+        self.0.lock().entries.get(type_name).map(|entry| entry.deployment.number)
     }
 
     /// Sets the function that receives the type name and minimum deployment of each run whose code
@@ -88,13 +89,13 @@ impl TypeRegistry {
         &self,
         handler: impl Fn(&str, DeploymentNumber) + Send + Sync + 'static,
     ) {
-        lock_mutex(&self.0).missing_handler = Some(Arc::new(handler));
+        self.0.lock().missing_handler = Some(Arc::new(handler));
     }
 
     /// Records that the catalog has no type `type_name`. For the next two seconds, or until it is
     /// installed, a run that requires no particular deployment of it fails with `unknown_type`.
     pub fn mark_unknown(&self, type_name: &str) {
-        let unknown_types = &mut lock_mutex(&self.0).unknown_types;
+        let unknown_types = &mut self.0.lock().unknown_types;
         unknown_types.retain(|_, mark_time| mark_time.elapsed() < UNKNOWN_TYPE_LIFETIME);
         unknown_types.insert(type_name.to_owned(), Instant::now());
     }
@@ -107,7 +108,7 @@ impl TypeRegistry {
         min_deployment: DeploymentNumber,
     ) -> Result<Option<Arc<Deployment>>, CellError> {
         let missing_handler = {
-            let registry = &mut *lock_mutex(&self.0);
+            let registry = &mut *self.0.lock();
             if let Some(entry) = registry.entries.get_mut(type_name)
                 && entry.deployment.number >= min_deployment
             {
@@ -147,7 +148,7 @@ impl TypeRegistry {
     }
 
     fn evict_excess(&self) {
-        let entries = &mut lock_mutex(&self.0).entries;
+        let entries = &mut self.0.lock().entries;
         let get_size = |entry: &Entry| entry.deployment.estimate_memory_bytes();
         while entries.len() > 1
             && entries.values().map(get_size).sum::<usize>() > MAX_REGISTRY_BYTES

@@ -10,16 +10,17 @@
 //! type cannot use the whole capacity.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use cellswarm_types::{CellName, RunOutcome};
+use parking_lot::Mutex;
 
+use crate::Language;
 use crate::registry::TypeRegistry;
 use crate::run::{Budget, Run};
 use crate::script::ScriptProcess;
-use crate::{Language, lock_mutex};
 
 const MAX_PENDING_RUNS: usize = 256;
 /// One type may use half of it.
@@ -42,7 +43,7 @@ struct Shared {
 impl Shared {
     fn complete_run(&self, run: Run, outcome: RunOutcome) {
         let entry = create_pending_entry(&run);
-        let mut pending_runs = lock_mutex(&self.pending_runs);
+        let mut pending_runs = self.pending_runs.lock();
         if let Some(index) = pending_runs.iter().position(|candidate| *candidate == entry) {
             pending_runs.swap_remove(index);
         }
@@ -70,7 +71,7 @@ impl Workers {
 
     /// Queues `run`, or returns false if the workers are at capacity.
     pub fn try_submit_run(&self, run: Run) -> bool {
-        let mut pending_runs = lock_mutex(&self.shared.pending_runs);
+        let mut pending_runs = self.shared.pending_runs.lock();
         let type_name = run.invocation.cell.type_name();
         let type_runs = pending_runs.iter().filter(|(cell, _)| cell.type_name() == type_name);
         let max_type_runs = match Language::from_module(&run.deployment.module) {

@@ -55,14 +55,14 @@ impl UndoLog {
     }
 
     pub fn write_data(&mut self, target: &OpenFile, offset: u64, data: Vec<u8>) -> io::Result<()> {
-        let change = DataChange::capture(target, offset, data.len() as u64)?;
+        let change = DataChange::capture_range(target, offset, data.len() as u64)?;
         target.file.write_all_at(&data, offset)?;
         self.data_changes.push(DataChange { new_data: data, ..change });
         Ok(())
     }
 
     pub fn set_length(&mut self, target: &OpenFile, length: u64) -> io::Result<()> {
-        self.data_changes.push(DataChange::capture(target, length, u64::MAX)?);
+        self.data_changes.push(DataChange::capture_range(target, length, u64::MAX)?);
         target.file.set_len(length)
     }
 
@@ -143,7 +143,7 @@ impl DirectoryChange {
 }
 
 impl DataChange {
-    fn capture(target: &OpenFile, offset: u64, length: u64) -> io::Result<Self> {
+    fn capture_range(target: &OpenFile, offset: u64, length: u64) -> io::Result<Self> {
         Ok(Self {
             target: target.clone(),
             offset,

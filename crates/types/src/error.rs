@@ -50,6 +50,11 @@ define_error_codes! {
 }
 
 impl ErrorCode {
+    /// True if sending the same request again may succeed.
+    pub fn is_transient(self) -> bool {
+        matches!(self, Self::Unavailable | Self::Overloaded)
+    }
+
     pub fn with_message(self, message: impl Into<String>) -> CellError {
         CellError { code: self, message: message.into(), is_duplicate: false, sequence: None }
     }

@@ -1,3 +1,5 @@
+//! Encoding and decoding of request and response frames.
+
 use cellswarm_types::ErrorCode;
 use proptest::collection::vec;
 use proptest::option;

@@ -1,3 +1,5 @@
+//! Histories that keep and that break the availability promises.
+
 use cellswarm_checker::Operation::Get;
 use cellswarm_checker::Promise::{Failover, NoDivergence};
 use cellswarm_checker::{HostFailure, NodeOutage, Outcome, QuorumLoss};

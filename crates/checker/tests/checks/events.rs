@@ -1,3 +1,5 @@
+//! Histories that keep and that break the promises about events.
+
 use cellswarm_checker::{Delivery, EventHistory, History, Limits, Promise, check_history};
 use cellswarm_types::FencingToken;
 

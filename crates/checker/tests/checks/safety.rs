@@ -1,3 +1,5 @@
+//! Histories that keep and that break the safety promises.
+
 use cellswarm_checker::Operation::{Add, Append, CompareAndSwap, Get, Put};
 use cellswarm_checker::Promise::{Durable, Linearizable, Once};
 use cellswarm_checker::{Outcome, Reply, Success, Value};

@@ -7,16 +7,15 @@
 mod process;
 pub mod protocol;
 
-use std::sync::Mutex;
 use std::time::Duration;
 
 use cellswarm_types::CellError;
+use parking_lot::Mutex;
 
 pub(crate) use self::process::ScriptProcess;
 pub use self::process::set_worker_program;
 use self::protocol::{CompiledScript, Task};
 use crate::description::create_module_error;
-use crate::lock_mutex;
 
 const COMPILE_CPU_TIME: Duration = Duration::from_secs(3);
 
@@ -29,7 +28,7 @@ pub(crate) fn compile_script(source: &[u8]) -> Result<CompiledScript, CellError>
             "expected a Wasm binary, or JavaScript or TypeScript encoded as UTF-8 ({error})"
         ))
     })?;
-    let _guard = lock_mutex(&COMPILER_LOCK);
+    let _guard = COMPILER_LOCK.lock();
     let task = Task::Compile { source: source.to_owned() };
     let response = ScriptProcess::default().execute_task(task, COMPILE_CPU_TIME);
     response.unwrap_or_else(|failure| {

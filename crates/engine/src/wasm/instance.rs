@@ -45,7 +45,12 @@ impl WasmInstance {
                 migration_hook = Some(get_entry_point(name)?);
             }
         }
-        Ok(Self { snapshot: Snapshot::capture(&store, instance), store, methods, migration_hook })
+        Ok(Self {
+            snapshot: Snapshot::capture_instance(&store, instance),
+            store,
+            methods,
+            migration_hook,
+        })
     }
 
     /// Restores the initial memory and globals, or returns false if that is not possible.

@@ -8,16 +8,14 @@ mod instance;
 mod rewrite;
 mod snapshot;
 
-use std::sync::Mutex;
-
 use cellswarm_host::Transaction;
 use cellswarm_types::CellError;
+use parking_lot::Mutex;
 use wasmi::{CompilationMode, Config, CustomFuelCosts, EnforcedLimits, Linker, Module};
 
 use self::imports::HostState;
 use self::instance::WasmInstance;
 use crate::description::{Language, ModuleDescription, create_module_error};
-use crate::lock_mutex;
 use crate::run::{Attempt, Budget};
 
 const MEMORY_EXPORT: &str = "memory";
@@ -80,12 +78,12 @@ impl WasmModule {
         transaction: Transaction,
         budget: Budget,
     ) -> Result<Attempt, CellError> {
-        let idle_instance = lock_mutex(&self.idle_instance).take();
+        let idle_instance = self.idle_instance.lock().take();
         let create_instance = || WasmInstance::new(&self.module, &self.linker).map(Box::new);
         let mut instance = idle_instance.map_or_else(create_instance, Ok)?;
         let attempt = instance.run_method(method, transaction, budget);
         if self.is_resettable && instance.try_reset() {
-            *lock_mutex(&self.idle_instance) = Some(instance);
+            *self.idle_instance.lock() = Some(instance);
         }
         Ok(attempt)
     }

@@ -21,7 +21,7 @@ pub(super) struct Snapshot {
 }
 
 impl Snapshot {
-    pub fn capture(store: &Store<HostState>, instance: Instance) -> Self {
+    pub fn capture_instance(store: &Store<HostState>, instance: Instance) -> Self {
         let memory = store.data().memory().data(store);
         let blocks = memory.as_chunks::<BLOCK_BYTES>().0;
         let has_data = |block| block != &[0; BLOCK_BYTES];

@@ -1,3 +1,5 @@
+//! Retries, and the limits of the deduplication table.
+
 use std::collections::BTreeSet;
 
 use cellswarm_protocol::{Protocol, Settings};

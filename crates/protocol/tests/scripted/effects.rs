@@ -1,3 +1,5 @@
+//! The effects that commit with a handler's state change.
+
 use cellswarm_types::{EventPage, EventStream, FencingToken, Operation, PeerStatus, Section};
 
 use crate::cluster::*;

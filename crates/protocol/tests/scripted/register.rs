@@ -1,3 +1,5 @@
+//! Reads and writes of one register, with and without faults.
+
 use cellswarm_protocol::{Message, RegisterMessage};
 use cellswarm_types::{ErrorCode, Operation};
 

@@ -1,3 +1,5 @@
+//! The repair of a cell's replicas.
+
 use cellswarm_protocol::{Message, RegisterMessage};
 use cellswarm_types::PeerStatus;
 use xxhash_rust::xxh3::xxh3_64;

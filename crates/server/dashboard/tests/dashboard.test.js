@@ -81,13 +81,13 @@ test("a busy cell is listed as hot", { timeout: 30_000 }, async ({ signal }) => 
 });
 
 test("a prediction matches the failure that follows", async () => {
-  const victims = cluster.nodes.slice(2);
-  for (const node of victims) await page.getByLabel(node.power).check();
-  await waitForText("#prediction", victims.at(-1).power);
+  const failingNodes = cluster.nodes.slice(2);
+  for (const node of failingNodes) await page.getByLabel(node.power).check();
+  await waitForText("#prediction", failingNodes.at(-1).power);
   const [, count] = /([1-9]\d*) cells unavailable/.exec(
     await page.locator("#prediction").innerText(),
   );
-  for (const node of victims) process.kill(node.pid, "SIGKILL");
+  for (const node of failingNodes) process.kill(node.pid, "SIGKILL");
   await waitForText("#findings", `${count} cells have no live majority`);
   assert.equal(await page.locator(".node.error").count(), 3);
   await saveScreenshot("failure");
