@@ -28,7 +28,7 @@ TLS and plain HTTP share a port and differ in the first byte. Members then gossi
 | Plain | 10.7 to 10.9 KiB | 0.13 to 0.17 ms |
 | TLS | 18.4 to 18.8 KiB | 2.6 to 2.7 ms |
 
-So the default limit of 512 connections takes about 9.4 MiB when they are idle. Handshakes run on the event-loop thread; their effect on a board's latency is not measured.
+So the default limit of 512 connections takes about 9.4 MiB when they are idle. Handshakes run on the event-loop thread, [within a quarter of its time](code-review.md#tls-handshakes); their effect on a board's latency is not measured.
 
 ## Key rotation
 

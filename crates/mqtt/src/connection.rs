@@ -20,7 +20,7 @@ use rmqtt_codec::v5::{
 };
 use tokio::time::{Instant, sleep_until};
 
-use crate::inbound::{Completion, PublishQueue, is_transient};
+use crate::inbound::{Completion, PublishQueue};
 use crate::outbound::DeliveryQueue;
 use crate::session::{OPERATION_TIMEOUT, Session, create_takeover_error, retry_overloaded};
 use crate::subscriptions::Subscriptions;
@@ -49,8 +49,11 @@ impl Connection {
             publishes: PublishQueue::new(session.clone()),
             unreleased_ids: BTreeSet::new(),
             subscriptions: Subscriptions::new(session.clone()),
+            deliveries: DeliveryQueue::new(
+                connect.receive_max,
+                session.server.delivery_budget.clone(),
+            ),
             session,
-            deliveries: DeliveryQueue::new(connect.receive_max),
             will: connect.last_will,
             idle_timeout: Duration::from_secs(connect.keep_alive.into()) * 3 / 2,
         }
@@ -207,7 +210,7 @@ impl Connection {
             Ok(0) => (PublishAckReason::NoMatchingSubscribers, None),
             Ok(_) => (PublishAckReason::Success, None),
             Err(error)
-                if is_transient(&error)
+                if error.code.is_transient()
                     || (must_close_to_refuse && error.code != ErrorCode::HandlerError) =>
             {
                 return Err(error.into());

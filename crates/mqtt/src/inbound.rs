@@ -55,11 +55,6 @@ pub struct PublishQueue {
     last_calls: BTreeMap<CellId, oneshot::Receiver<()>>,
 }
 
-/// True if the client should send the publish again, and so must not see later ones succeed.
-pub fn is_transient(error: &CellError) -> bool {
-    matches!(error.code, ErrorCode::Unavailable | ErrorCode::Overloaded)
-}
-
 impl PublishQueue {
     pub fn new(session: Arc<Session>) -> Self {
         Self {
@@ -146,7 +141,8 @@ async fn run_calls(session: &Session, calls: Vec<OrderedCall>) -> Result<usize, 
             })?;
         }
         match run_call(session, &call).await {
-            Err(error) if is_transient(&error) => return Err(error),
+            // The client sends this publish again, so it must not see later ones succeed.
+            Err(error) if error.code.is_transient() => return Err(error),
             Err(error) if error.code != ErrorCode::AlreadyApplied => result = Err(error),
             _ => {}
         }

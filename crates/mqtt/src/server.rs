@@ -19,16 +19,19 @@ pub struct MqttServer {
     pub metrics: MqttMetrics,
     pub(crate) control: Arc<Control>,
     pub(crate) memory_budget: Arc<Semaphore>,
+    pub(crate) delivery_budget: Arc<Semaphore>,
     pub(crate) shutdown: CancellationToken,
     routes: Mutex<Arc<RouteTable>>,
     sessions: Mutex<HashMap<ClientKey, Weak<Session>>>,
 }
 
 impl MqttServer {
-    /// Each byte of a publish in progress takes one permit of `memory_budget`.
+    /// Each byte of a publish in progress takes one permit of `memory_budget`, and each byte of an
+    /// event that waits for a slow client takes one of `delivery_budget`.
     pub fn new(
         control: Arc<Control>,
         memory_budget: Arc<Semaphore>,
+        delivery_budget: Arc<Semaphore>,
         shutdown: CancellationToken,
     ) -> Self {
         let routes = Mutex::new(Arc::new(RouteTable::new(&control.get_catalog())));
@@ -36,6 +39,7 @@ impl MqttServer {
             metrics: MqttMetrics::default(),
             control,
             memory_budget,
+            delivery_budget,
             shutdown,
             routes,
             sessions: Mutex::default(),

@@ -31,6 +31,8 @@ const MAX_REFUSED_CONNECTIONS: usize = 64;
 const RESERVED_FILE_DESCRIPTORS: u64 = 256;
 /// The record type of a handshake (RFC 8446, section 5.1).
 const TLS_HANDSHAKE_BYTE: u8 = 22;
+/// With the default of rustls, 512 slow readers would hold 32 MiB of encrypted records.
+const MAX_UNSENT_TLS_BYTES: usize = 8 << 10;
 
 pub type ClientStream = Either<CountedStream, Box<TlsStream<CountedStream>>>;
 
@@ -132,7 +134,9 @@ async fn open_stream(stream: CountedStream, state: &ServerState) -> anyhow::Resu
     }
     let local_address = stream.socket.local_addr()?.ip().to_canonical();
     let acceptor = state.tls.get_acceptor(state.control.list_authority_seeds(), local_address)?;
-    Ok(Either::Right(Box::new(acceptor.accept(stream).await?)))
+    let mut stream = state.handshake_throttle.run_handshake(acceptor.accept(stream)).await?;
+    stream.get_mut().1.set_buffer_limit(Some(MAX_UNSENT_TLS_BYTES));
+    Ok(Either::Right(Box::new(stream)))
 }
 
 /// A socket that counts against the connection limit until it is dropped, after an upgrade too.
@@ -158,6 +162,18 @@ impl AsyncWrite for CountedStream {
         buffer: &[u8],
     ) -> Poll<io::Result<usize>> {
         Pin::new(&mut self.socket).poll_write(context, buffer)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffers: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write_vectored(context, buffers)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

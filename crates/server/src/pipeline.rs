@@ -87,7 +87,7 @@ impl Session {
                 _ = self.results.recv_many(&mut results, MAX_RESULTS_PER_BATCH) => {
                     let now = Instant::now();
                     results.drain(..).for_each(|(tag, result)| self.queue_response(now, tag, result));
-                    }
+                }
                 is_flushed = write_or_flush(&mut writer, &mut self.output), if needs_flush => {
                     needs_flush = !is_flushed?;
                 }

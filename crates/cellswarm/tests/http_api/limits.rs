@@ -3,10 +3,21 @@
 use std::io::Write;
 use std::net::TcpStream;
 
-use crate::support::{ADD_ONE, Swarm, assert_contains, wait_until};
+use serde_json::json;
 
-fn connect_to_first_node(swarm: &Swarm) -> TcpStream {
-    TcpStream::connect(swarm.cluster.nodes[0].url().trim_start_matches("http://")).unwrap()
+use crate::support::{ADD_ONE, GET_COUNT, Swarm, assert_contains, wait_until};
+
+fn connect_to_node(swarm: &Swarm, node_index: usize) -> TcpStream {
+    TcpStream::connect(swarm.cluster.nodes[node_index].url().trim_start_matches("http://")).unwrap()
+}
+
+/// `request_line` is `METHOD PATH`.
+fn format_request_head(swarm: &Swarm, request_line: &str, body_bytes: usize) -> String {
+    format!(
+        "{request_line} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {}\r\n\
+         Content-Length: {body_bytes}\r\n\r\n",
+        swarm.cluster.token()
+    )
 }
 
 #[track_caller]
@@ -33,7 +44,7 @@ async fn refuses_connections_above_the_limit() {
     let mut swarm = Swarm::start(3).await;
     swarm.cluster.nodes[0].options.extra_arguments.push("--max-connections=4".into());
     swarm.restart_node(0, "/readyz");
-    let connections = (0..8).map(|_| connect_to_first_node(&swarm)).collect();
+    let connections = (0..8).map(|_| connect_to_node(&swarm, 0)).collect();
     assert_overloaded_until_closed(&swarm, connections, "4 connections");
 }
 
@@ -41,17 +52,38 @@ async fn refuses_connections_above_the_limit() {
 async fn refuses_bodies_above_the_memory_budget() {
     let swarm = Swarm::start(3).await;
     let start_upload = |_| {
-        let mut connection = connect_to_first_node(&swarm);
-        let authorization = format!("Authorization: Bearer {}", swarm.cluster.token());
-        let lines = [
-            "PUT /v1/types/a HTTP/1.1",
-            "Host: a",
-            &authorization,
-            "Content-Length: 1048576",
-            "\r\n",
-        ];
-        connection.write_all(lines.join("\r\n").as_bytes()).unwrap();
+        let mut connection = connect_to_node(&swarm, 0);
+        let head = format_request_head(&swarm, "PUT /v1/types/a", 1 << 20);
+        connection.write_all(head.as_bytes()).unwrap();
         connection
     };
     assert_overloaded_until_closed(&swarm, (0..12).map(start_upload).collect(), "request bodies");
+}
+
+#[tokio::test]
+async fn discards_large_replies_while_unread_ones_fill_the_memory_budget() {
+    let swarm = Swarm::start(3).await;
+    let value = "x".repeat(250_000);
+    swarm.write_file("entry.json", json!({"key": "count", "value": value}).to_string());
+    let response = swarm.build_call(0, "kv/large/put", "@entry.json").send();
+    response.expect_json();
+    let host_name = response.get_header("Cell-Host").unwrap();
+    let host = swarm.cluster.nodes.iter().position(|node| node.options.name == host_name).unwrap();
+    let request =
+        format_request_head(&swarm, "POST /v1/cells/kv/large/get", GET_COUNT.len()) + GET_COUNT;
+    let start_slow_reader = |_| {
+        let mut connection = connect_to_node(&swarm, host);
+        // The kernel's socket buffers hold the first few megabytes.
+        connection.write_all(request.repeat(100).as_bytes()).unwrap();
+        connection
+    };
+    let slow_readers: Vec<_> = (0..40).map(start_slow_reader).collect();
+    let read_value = || swarm.build_call(host, "kv/large/get", GET_COUNT).send();
+    wait_until(|| {
+        let response = read_value();
+        response.status == 503 && response.body.contains("unread responses")
+    });
+    wait_until(|| swarm.build_call(host, "kv/small/add", ADD_ONE).send().status == 200);
+    drop(slow_readers);
+    wait_until(|| read_value().body.contains(&value));
 }

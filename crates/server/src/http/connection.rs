@@ -55,10 +55,11 @@ async fn serve_connection(
         let routed = check_admission(admission, request.uri().path(), state)
             .map(|()| router.clone().call(request));
         async move {
-            let response = match routed {
-                Ok(response) => response.await?,
-                Err(error) => error.into_response(),
+            let result = match routed {
+                Ok(response) => state.response_budget.reserve_response(response.await?).await,
+                Err(ApiError(error)) => Err(error),
             };
+            let response = result.map_err(ApiError).into_response();
             state.metrics.record_response(response.status(), start_time.elapsed());
             Ok::<_, Infallible>(response)
         }
@@ -67,6 +68,8 @@ async fn serve_connection(
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
         .max_buf_size(MAX_BUFFER_BYTES)
+        // Otherwise hyper copies each body into a buffer that is not charged and never shrinks.
+        .writev(true)
         .keep_alive(admission == Admission::Accepted)
         .auto_date_header(false)
         .title_case_headers(true)

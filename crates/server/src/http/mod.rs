@@ -4,6 +4,7 @@ mod body;
 mod connection;
 mod error;
 mod extractors;
+mod response_budget;
 
 pub use body::{JsonBody, LimitedBody, MAX_BUFFERED_BODY_BYTES};
 pub use connection::serve_http;
@@ -12,3 +13,4 @@ pub use extractors::{
     Caller, CellPath, PathSegment, QueryString, parse_bearer_token, parse_deadline, parse_header,
     parse_message_id,
 };
+pub use response_budget::ResponseBudget;

@@ -5,7 +5,6 @@
 //! Each chunk, heartbeats included, follows a quorum read, and event IDs are fencing tokens. A
 //! client can therefore treat silence as unavailability, and resume on any node.
 
-use std::convert::Infallible;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -56,7 +55,7 @@ async fn open_stream(
     headers: &HeaderMap,
 ) -> ApiResult<Response> {
     caller.authorize_cell(Scope::Read, &cell).await?;
-    let deadline = caller.deadline;
+    let (state, deadline) = (caller.state.clone(), caller.deadline);
     let cursor = parse_header(headers, "last-event-id")?;
     let mut subscription = Subscription { caller, cell, stream, cursor };
     let page = subscription.read_page(0, deadline).await?;
@@ -64,8 +63,11 @@ async fn open_stream(
     let first_chunk =
         if cursor.is_some() { format_page(&page) } else { format!("id: {}\n\n", page.cursor) };
     let later_chunks =
-        stream::unfold(Some(subscription), |state| async { state?.read_chunk().await });
-    let chunks = stream::iter([first_chunk]).chain(later_chunks).map(Ok::<_, Infallible>);
+        stream::unfold(Some(subscription), |next| async { next?.read_chunk().await });
+    // An error closes the connection, and the client resumes after the last event that it received.
+    let chunks = stream::iter([first_chunk])
+        .chain(later_chunks)
+        .map(move |chunk| state.response_budget.reserve_bytes(chunk.into()));
     let response_headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
     Ok((response_headers, Body::from_stream(chunks)).into_response())
 }

@@ -4,6 +4,7 @@
 //! address the board has now.
 
 mod authority;
+mod throttle;
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -15,6 +16,7 @@ use cellswarm_api::TLS_SERVER_NAME;
 use cellswarm_control::AuthoritySeed;
 use parking_lot::Mutex;
 use rustls::ServerConfig;
+pub use throttle::HandshakeThrottle;
 use tokio_rustls::TlsAcceptor;
 
 /// Every node's certificate has these names.
