@@ -5,7 +5,7 @@
 mod discovery;
 mod disk_format;
 mod imaged_site;
-#[expect(dead_code, reason = "the HTTP tests use the other helpers")]
+#[expect(dead_code, reason = "the HTTP tests use the other functions")]
 #[path = "../http_api/support.rs"]
 mod support;
 mod systemd;
