@@ -37,9 +37,9 @@ faults in it, and a test now covers each.
 
 ## Known gap
 
-The generation belongs to each cell. A cell that was created after the backup starts again in
-generation 0, below the token that its subscriber holds. Closing this needs a swarm-wide minimum
-generation that every host applies to its next version.
+The generation belongs to each cell. A cell that was created after the backup at first started again in
+generation 0, below the token that its subscriber held. A restore now raises the directory cells'
+generation too, and a directory cell creates cells in its own generation.
 
 ## Timings
 

@@ -59,7 +59,7 @@ impl Control {
             self.update_catalog(deadline, |entries| claim_restore(entries, request)).await?;
         // A call may have created a cell before its node learned of the restore.
         if is_new && let Err(error) = self.check_no_user_cells(deadline).await {
-            self.finish_restore(deadline).await?;
+            self.remove_restore_state(deadline).await?;
             return Err(error);
         }
         Ok(state.value)
@@ -112,7 +112,18 @@ impl Control {
         self.update_catalog(deadline, record_number).await.map(drop)
     }
 
+    /// Also makes the cells that are created later start in the restore's generation.
     pub async fn finish_restore(&self, deadline: Deadline) -> Result<(), CellError> {
+        let state = self.refresh_catalog(deadline).await?.entries.get(RESTORE_KEY);
+        if let Some(RestoreState { generation, .. }) = state {
+            let (operation, count) =
+                (Operation::RaiseGeneration { generation }, self.get_genesis()?.directory_count);
+            self.submit_to_directory(&operation, count, deadline).await?;
+        }
+        self.remove_restore_state(deadline).await
+    }
+
+    async fn remove_restore_state(&self, deadline: Deadline) -> Result<(), CellError> {
         let remove_state = |entries: &mut CatalogEntries| {
             for (key, _) in entries.clone().scan_prefix::<serde::de::IgnoredAny>(RESTORE_KEY) {
                 entries.remove(key);

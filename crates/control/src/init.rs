@@ -56,7 +56,7 @@ impl Control {
                  resume `init` or to get a new admin token"
             )));
         }
-        self.activate_directory(directory_count, deadline).await?;
+        self.submit_to_directory(&Operation::GetVersion, directory_count, deadline).await?;
         let grant = TokenGrant {
             name: "init".into(),
             scopes: vec![Scope::Admin],
@@ -99,18 +99,20 @@ impl Control {
         Ok(genesis)
     }
 
-    async fn activate_directory(
+    /// Runs `operation` on every directory cell.
+    pub(crate) async fn submit_to_directory(
         &self,
+        operation: &Operation,
         directory_count: u32,
         deadline: Deadline,
     ) -> Result<(), CellError> {
-        let activate_cell = |index| async move {
-            self.submit_operation(CellName::new_directory(index), Operation::GetVersion, deadline)
+        let submit_to_cell = |index| async move {
+            self.submit_operation(CellName::new_directory(index), operation.clone(), deadline)
                 .await
                 .map(drop)
         };
         let indexes = stream::iter((0..directory_count).map(Ok));
-        indexes.try_for_each_concurrent(MAX_CONCURRENT_ACTIVATIONS, activate_cell).await
+        indexes.try_for_each_concurrent(MAX_CONCURRENT_ACTIVATIONS, submit_to_cell).await
     }
 
     pub(crate) async fn handle_genesis_proposal(

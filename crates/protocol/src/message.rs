@@ -31,7 +31,7 @@ pub enum Message {
         cell: CellId,
         config: Config,
     },
-    /// Installs the empty value. `config` is the epoch-0 config that the directory stores.
+    /// Installs the empty value. `config` is the initial config that the directory stores.
     Create {
         name: CellName,
         config: Config,

@@ -212,17 +212,18 @@ impl ReplicaTable {
         }
     }
 
-    /// Installs the empty value of epoch 0.
+    /// Installs the empty value of a cell's first epoch.
     pub fn create_cell(&mut self, context: &mut Context, name: CellName, config: Config) {
         let cell = name.id();
+        let accepted = ValueId { ballot: Ballot::ZERO, version: config.epoch };
         let header = RecordHeader {
             name,
             config,
             promised: Ballot::ZERO,
-            accepted: ValueId::default(),
+            accepted,
             status: ValueStatus::Idle,
         };
-        if header.config.epoch == 0
+        if header.config.is_initial()
             && self.install_record(context, header, Value::default().encode())
         {
             self.update(context, cell, |replica, context| {

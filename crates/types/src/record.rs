@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{CellId, CellName, Epoch, ReplicaId, Version};
+use crate::{CellId, CellName, Epoch, ReplicaId, Version, get_generation, get_generation_start};
 
 /// Replica IDs in order of host preference.
 pub type ReplicaSet = SmallVec<[ReplicaId; 5]>;
@@ -17,6 +17,11 @@ pub struct Config {
 }
 
 impl Config {
+    /// True for the config with which a cell is created, whose initial value is empty.
+    pub fn is_initial(&self) -> bool {
+        self.epoch == get_generation_start(get_generation(self.epoch))
+    }
+
     pub fn quorum_size(&self) -> usize {
         self.members.len() / 2 + 1
     }

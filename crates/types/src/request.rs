@@ -53,7 +53,7 @@ pub enum Operation {
     /// The response body is the whole encoded [`crate::Value`].
     Export,
     /// Replaces the whole value and moves the version into `generation`. Does nothing if the
-    /// version is already in that generation or a later one.
+    /// cell is not empty and is already in that generation or a later one.
     Import { generation: u64, value: Bytes },
     /// On a directory cell: inserts `name` if absent, then acts as `Lookup`.
     Register { name: CellName, config: Config },
@@ -61,6 +61,8 @@ pub enum Operation {
     Lookup { name: CellName },
     /// On a directory cell: returns `Vec<CellName>`, at most `limit`, in order of ID after `after`.
     ListCells { after: Option<CellId>, limit: u32 },
+    /// Moves the version into at least `generation`. A directory cell creates cells in its own generation.
+    RaiseGeneration { generation: u64 },
     /// Starts the timers and sends that a restore has suspended.
     Resume,
 }

@@ -69,8 +69,11 @@ async fn restores_state_deduplication_and_code_into_a_swarm_of_another_size() {
             ["migrated", "outdated"].map(|name| count_migrations(&destination, name)),
             [1, 1]
         );
-        let cell = destination.run_command("cell inspect kv/identified").unwrap();
-        assert_eq!(get_generation(cell["version"].as_u64().unwrap()), 3);
+        destination.run_command(r#"call kv/later delete {"key":"count"}"#).unwrap();
+        for name in ["identified", "later"] {
+            let cell = destination.run_command(&format!("cell inspect kv/{name}")).unwrap();
+            assert_eq!(get_generation(cell["version"].as_u64().unwrap()), 3);
+        }
     }
 }
 

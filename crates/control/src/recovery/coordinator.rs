@@ -212,7 +212,8 @@ impl<'a> Coordinator<'a> {
             Ok(InstallCell {
                 run,
                 name: name.clone(),
-                config: Config { epoch: get_generation_start(run.generation), members },
+                // The first epoch of a generation is reserved for the creation of empty cells.
+                config: Config { epoch: get_generation_start(run.generation) + 1, members },
                 source: survey.get(&name.id()).and_then(|cell| Some(cell.find_latest_copy()?.0)),
                 directory_entries: entries.filter(|(listed_name, _)| listed_name != name).collect(),
             })

@@ -70,8 +70,8 @@ impl CellSurvey {
     /// True if the protocol cannot make the cell available with only `survivors`.
     pub fn is_lost(&self, survivors: &BTreeSet<ReplicaId>) -> bool {
         let Some(latest) = &self.config else { return true };
-        // The directory can repeat the installation of epoch 0 only.
-        let lacks_record = latest.epoch > 0 && self.list_live_copies(latest).next().is_none();
+        // The directory can repeat the installation of an initial config only.
+        let lacks_record = !latest.is_initial() && self.list_live_copies(latest).next().is_none();
         lacks_record
             || self.list_required_configs().any(|config| !self.has_majority(config, survivors))
     }

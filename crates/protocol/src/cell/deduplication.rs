@@ -104,7 +104,7 @@ impl SenderEntry<'_> {
         let retained_count = retained
             .take_while(|&(age, reply)| {
                 older_bytes += if age == 0 { 0 } else { reply.body.len() };
-                older_bytes <= limits.reply_bytes && reply.body.len() <= LATEST_REPLY_BUDGET_BYTES
+                older_bytes <= limits.reply_bytes
             })
             .count();
         for reply in self.replies.drain(..self.replies.len() - retained_count) {
@@ -285,7 +285,8 @@ impl Transaction<'_> {
             entry.shrink(&LATEST_REPLY_LIMITS);
             reply_bytes += entry.replies.last().map_or(0, |reply| reply.body.len())
                 + size_of_val(&entry.applied[..]);
-            if reply_bytes > LATEST_REPLY_BUDGET_BYTES {
+            // The newest reply has not left yet, so a retransmission may need it.
+            if reply_bytes > LATEST_REPLY_BUDGET_BYTES && entry.last_version != self.new_version {
                 entry.shrink(&COMPACT_LIMITS);
             }
             self.put_encoded(Section::Senders, key, &entry);

@@ -8,7 +8,10 @@ use std::ops::Bound;
 
 use cellswarm_types::codec::encode;
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{CellError, CellId, CellName, Config, ErrorCode, Section, Value};
+use cellswarm_types::{
+    CellError, CellId, CellName, Config, ErrorCode, Section, Value, get_generation,
+    get_generation_start,
+};
 
 use super::{Transaction, decode_entry};
 
@@ -22,7 +25,7 @@ fn get_key(cell: CellId) -> [u8; 8] {
 }
 
 /// Adds `name` to the `value` of a directory cell that is being recovered, unless it is present.
-/// `config` may be of any epoch: only one of epoch 0 is ever used to create the cell.
+/// `config` may be of any epoch: only an initial one is ever used to create the cell.
 pub fn insert_directory_entry(value: &mut Value, name: &CellName, config: &Config) {
     let key = get_key(name.id());
     if value[Section::State].get(&key).is_none() {
@@ -64,8 +67,12 @@ impl Transaction<'_> {
             }
             None => {
                 self.enqueue_activation(name)?;
-                self.put_encoded(Section::State, &get_key(name.id()), &(name, config));
-                Ok(config.clone())
+                // A cell of this name may have existed before a restore or recovery of the directory, and
+                // the new one's fencing tokens must be higher.
+                let epoch = get_generation_start(get_generation(self.new_version));
+                let config = Config { epoch, members: config.members.clone() };
+                self.put_encoded(Section::State, &get_key(name.id()), &(name, &config));
+                Ok(config)
             }
         }
     }

@@ -27,7 +27,7 @@ enum MetadataKey {
     Deployment = 0,
     /// The deployment that last wrote the state.
     StateDeployment = 1,
-    /// The latest swarm time that a handler has observed.
+    /// The latest swarm time that a handler has observed, or that a due time derives from.
     Time = 2,
     NextSendSequence = 3,
     EvictableSenderCount = 4,

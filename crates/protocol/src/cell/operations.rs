@@ -7,7 +7,7 @@ use bytes::Bytes;
 use cellswarm_types::codec::encode;
 use cellswarm_types::{
     CellDescription, CellError, CellResult, ErrorCode, Invocation, KeyState, Operation, ReplicaId,
-    Request, Response, RunOutcome, Section, StatePage, Version, get_generation,
+    Request, Response, RunOutcome, Section, StatePage, Value, Version, get_generation,
     get_generation_start,
 };
 use serde::Serialize;
@@ -112,6 +112,10 @@ impl Transaction<'_> {
             }
             Operation::Resume => {
                 self.resume_pending_work();
+                Ok(Bytes::new())
+            }
+            Operation::RaiseGeneration { generation } => {
+                self.raise_generation(*generation);
                 Ok(Bytes::new())
             }
             Operation::Export => Ok(self.value.encode()),
@@ -231,7 +235,7 @@ impl Transaction<'_> {
     }
 
     fn import_value(&mut self, generation: u64, encoded_value: &[u8]) -> Result<(), CellError> {
-        if get_generation(self.base_version) >= generation {
+        if get_generation(self.base_version) >= generation && *self.value != Value::default() {
             return Ok(());
         }
         let imported = decode_untrusted_value(encoded_value, get_generation_start(generation))
@@ -245,7 +249,12 @@ impl Transaction<'_> {
                 .iter()
                 .for_each(|(key, entry)| self.set(section, key, Some(entry.clone())));
         }
-        (self.new_version, self.is_changed) = (get_generation_start(generation), true);
+        self.raise_generation(generation);
         Ok(())
+    }
+
+    fn raise_generation(&mut self, generation: u64) {
+        self.new_version = self.new_version.max(get_generation_start(generation));
+        self.is_changed = true;
     }
 }

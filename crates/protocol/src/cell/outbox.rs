@@ -105,6 +105,7 @@ impl Transaction<'_> {
                 self.name
             )));
         }
+        self.set_metadata(MetadataKey::Time, self.time);
         let due_time = self.time + ACTIVATION_DELAY_MS;
         self.enqueue_entry(cell.clone(), OutboxContent::Activation { due_time });
         Ok(())

@@ -170,7 +170,7 @@ impl Ingress {
             return;
         }
         // The host is told last, so that its first proposal finds the other records.
-        for &member in config.members.iter().rev().filter(|_| config.epoch == 0) {
+        for &member in config.members.iter().rev().filter(|_| config.is_initial()) {
             context.send(
                 member,
                 Message::Create {

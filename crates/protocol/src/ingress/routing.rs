@@ -17,6 +17,8 @@ const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(30);
 const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// The interval at which a waiting subscription checks that its host still holds it.
 const SUBSCRIPTION_CHECK_INTERVAL: Duration = Duration::from_millis(800);
+/// Leaves 40 random bits.
+const SEQUENCE_JUMP_SHIFT: u32 = 24;
 /// The pause after every replica has been tried.
 const EXHAUSTION_DELAY: Duration = Duration::from_millis(50);
 
@@ -235,9 +237,12 @@ impl Ingress {
             Err(error) => {
                 error.is_duplicate &= !has_assigned_id;
                 // The cell knows a higher sequence of this node only after a rollback of its disk.
-                if let Some(details) = error.sequence.filter(|_| has_assigned_id) {
-                    let min_base = details.highest_sequence.saturating_sub(self.last_counter);
-                    self.sequence_base = self.sequence_base.max(min_base);
+                // Other cells may know still higher ones, so the sequences restart at a random distance.
+                if let Some(details) = error.sequence.filter(|_| has_assigned_id)
+                    && details.highest_sequence > self.sequence_base + self.last_counter
+                {
+                    self.sequence_base =
+                        details.highest_sequence + (context.draw_random() >> SEQUENCE_JUMP_SHIFT);
                 }
                 // `sequence_expired` tells the client that this attempt had no effect.
                 if error.code == ErrorCode::SequenceExpired

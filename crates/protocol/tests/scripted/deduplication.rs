@@ -88,11 +88,27 @@ fn ingress_that_repeats_a_boot_count_drops_no_message() {
     let mut expected_length = 1;
     for seed in 0..8 {
         cluster.nodes[7].protocol = Protocol::new(Settings::new(get_replica(7), 5, 1, 1, seed), []);
+        // This cell knows only the lowest sequences of each boot.
+        for _ in 0..2 {
+            let _ = cluster.execute_request(7, create_call("test/other", "append", "x"));
+        }
         let first_result = cluster.call(7, "append", "x");
         assert!(matches!(first_result, Ok(_) | Err(ErrorCode::Unavailable)));
         expected_length += 1 + usize::from(first_result.is_ok());
         assert_eq!(cluster.call(7, "append", "x").unwrap().len(), expected_length);
     }
+}
+
+#[test]
+fn latest_reply_is_stored_whatever_its_size() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.call(0, "append_quietly", "x".repeat(500_000)).unwrap();
+    for sender in 0..3 {
+        let first = send_message(&mut cluster, create_id(sender, 5, None), "append", "").unwrap();
+        let retry = send_message(&mut cluster, create_id(sender, 5, None), "append", "").unwrap();
+        assert!(retry.is_duplicate && retry.body == first.body);
+    }
+    assert!(cluster.get_record(0).unwrap().1[Section::Senders].byte_count() < 510_000);
 }
 
 proptest! {
