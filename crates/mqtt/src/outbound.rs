@@ -112,6 +112,8 @@ mod tests {
         let mut slow_queue = fill_queue(3).unwrap();
         assert!(fill_queue(2).is_none() && fill_queue(1).is_some());
         slow_queue.poll_publish().unwrap();
+        assert!(fill_queue(2).is_none(), "the first publish has no reservation to release");
+        slow_queue.poll_publish().unwrap();
         assert!(fill_queue(2).is_some());
     }
 }
