@@ -1,8 +1,8 @@
-//! Limits the requests in progress to what this node's link carries, with a congestion window.
+//! Limits the requests in progress to what this node's link and CPU carry, with a congestion window.
 //!
 //! A request causes most of its traffic a round trip or more after its admission, so the send queue
 //! shows an overload too late to prevent it. The window admits a request when an earlier one
-//! completes. Others wait, and are refused only if the link is the cause. See journal/overload.md.
+//! completes. Others wait, and are refused only during congestion. See journal/overload.md.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,13 +11,17 @@ use cellswarm_protocol::{RequestId, get_request_bytes};
 use cellswarm_types::{Request, Timestamp};
 use rustc_hash::FxHashSet;
 
+/// The link is congested if the delay stays above this for a whole interval, unlike in a burst.
 const TARGET_SEND_QUEUE_DELAY: Duration = Duration::from_millis(4);
+/// At about twice this lag, peers suspect the node, and their campaigns multiply its work.
+const TARGET_LAG: Duration = Duration::from_millis(25);
 const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(25);
 const MIN_WINDOW: usize = 4;
-const INITIAL_WINDOW: usize = 32;
+/// Lag does not shrink the window below this, because another process may be its cause.
+const INITIAL_WINDOW: usize = 64;
 /// For this long after congestion, the window grows slowly and waiting requests expire.
 const CONGESTION_DURATION: Duration = Duration::from_secs(1);
-const MAX_CONGESTED_WAIT: Duration = Duration::from_millis(30);
+const MAX_CONGESTED_WAIT: Duration = Duration::from_millis(100);
 /// A request stops counting after one or two of these, so unavailable cells cannot fill the window.
 const GENERATION_DURATION: Duration = Duration::from_millis(250);
 const MAX_WAITING_BYTES: usize = 4 << 20;
@@ -50,6 +54,8 @@ pub(crate) struct AdmissionQueue {
     generation_end: Timestamp,
     next_adjustment_time: Timestamp,
     congestion_end: Timestamp,
+    /// Since the last adjustment.
+    has_send_queue_drained: bool,
 }
 
 impl AdmissionQueue {
@@ -64,7 +70,9 @@ impl AdmissionQueue {
         }
     }
 
-    pub fn adjust_window(&mut self, now: Timestamp, send_queue_delay: Duration) {
+    /// `lag` is how long the current batch has waited for the CPU.
+    pub fn adjust_window(&mut self, now: Timestamp, send_queue_delay: Duration, lag: Duration) {
+        self.has_send_queue_drained |= send_queue_delay <= TARGET_SEND_QUEUE_DELAY;
         if now < self.next_adjustment_time {
             return;
         }
@@ -75,9 +83,12 @@ impl AdmissionQueue {
             self.generations[0].clear();
         }
         let used_window = self.count_in_progress().min(self.window);
-        self.window = if send_queue_delay > TARGET_SEND_QUEUE_DELAY {
+        self.window = if !std::mem::take(&mut self.has_send_queue_drained) {
             self.congestion_end = now + CONGESTION_DURATION;
             MIN_WINDOW.max(self.window * 7 / 8)
+        } else if lag > TARGET_LAG {
+            self.congestion_end = now + CONGESTION_DURATION;
+            self.window.clamp(MIN_WINDOW, INITIAL_WINDOW).max(self.window * 7 / 8)
         } else if now < self.congestion_end {
             self.window.max(used_window + used_window / 16 + 1)
         } else {
@@ -122,9 +133,12 @@ mod tests {
     use super::*;
 
     /// Queues 1,000 requests that never complete. Returns the admitted and refused counts at 200 ms.
-    fn offer_burst(send_queue_delay: Duration) -> (usize, usize) {
+    fn offer_burst(
+        get_send_queue_delay: fn(Timestamp) -> Duration,
+        lag: Duration,
+    ) -> (usize, usize) {
         let mut queue = AdmissionQueue::default();
-        queue.adjust_window(Timestamp(0), Duration::ZERO);
+        queue.adjust_window(Timestamp(0), Duration::ZERO, Duration::ZERO);
         for request_id in 0..1_000 {
             let (cell, operation) = (CellName::new_directory(0), Operation::GetVersion);
             let request = Request { cell, message_id: None, operation };
@@ -133,7 +147,7 @@ mod tests {
         }
         let (mut admitted_count, mut refused_count) = (0, 0);
         for now in (0..200_000).step_by(1_000).map(Timestamp) {
-            queue.adjust_window(now, send_queue_delay);
+            queue.adjust_window(now, get_send_queue_delay(now), lag);
             while let Some(decision) = queue.poll_decision(now) {
                 match decision {
                     Decision::Admit(_) => admitted_count += 1,
@@ -146,12 +160,19 @@ mod tests {
 
     #[test]
     fn admits_a_whole_burst_while_the_link_is_free() {
-        assert_eq!(offer_burst(Duration::ZERO), (1_000, 0));
+        assert_eq!(offer_burst(|_| Duration::ZERO, Duration::ZERO), (1_000, 0));
     }
 
     #[test]
-    fn refuses_requests_beyond_the_window_while_the_link_is_congested() {
+    fn tolerates_a_send_queue_that_drains_in_every_interval() {
+        let get_delay = |now: Timestamp| Duration::from_micros(now.0 % 20_000);
+        assert_eq!(offer_burst(get_delay, Duration::ZERO), (1_000, 0));
+    }
+
+    #[test]
+    fn refuses_requests_beyond_the_window_while_the_link_or_cpu_is_congested() {
         let expected_counts = (INITIAL_WINDOW, 1_000 - INITIAL_WINDOW);
-        assert_eq!(offer_burst(2 * TARGET_SEND_QUEUE_DELAY), expected_counts);
+        assert_eq!(offer_burst(|_| 2 * TARGET_SEND_QUEUE_DELAY, Duration::ZERO), expected_counts);
+        assert_eq!(offer_burst(|_| Duration::ZERO, 2 * TARGET_LAG), expected_counts);
     }
 }

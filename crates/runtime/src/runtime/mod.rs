@@ -124,7 +124,8 @@ impl<E: Engine> Runtime<E> {
         let unsynced_bytes = if is_disk_healthy { disk.get_unsynced_bytes() } else { 0 };
         let send_queue_delay = transport.get_live_queue_delay(now);
         overload.record_sample(now, LoadSample { send_queue_delay, input_delay, unsynced_bytes });
-        self.context.admission.adjust_window(now, send_queue_delay);
+        let lag = input_delay.max(now - self.next_timeout);
+        self.context.admission.adjust_window(now, send_queue_delay, lag);
     }
 
     /// After `Ok`, ends in one [`Event::CallCompleted`] within the call's timeout.
