@@ -11,8 +11,8 @@
 
 use cellswarm_types::codec::{DecodeError, decode_next, encode, encode_into};
 use cellswarm_types::{
-    CellResult, MAX_IDENTIFIER_BYTES, MAX_INSTANCE_NAME_BYTES, MAX_PAYLOAD_BYTES, MessageId,
-    ReplicaId, Response, SenderId,
+    CellError, CellResult, ErrorCode, MAX_IDENTIFIER_BYTES, MAX_INSTANCE_NAME_BYTES,
+    MAX_PAYLOAD_BYTES, MessageId, ReplicaId, Response, SenderId,
 };
 
 /// The value of the `Upgrade` header. It includes the format version.
@@ -36,6 +36,7 @@ const HAS_RETRY_WINDOW: u8 = 1 << 5;
 const IS_ERROR: u8 = 1;
 const IS_DUPLICATE: u8 = 1 << 1;
 const HAS_HOST: u8 = 1 << 2;
+const IS_REPEATED_OVERLOAD: u8 = 1 << 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RequestFrame<'a> {
@@ -126,13 +127,23 @@ impl RequestCodec {
 #[derive(Default)]
 pub struct ResponseCodec {
     host: ReplicaId,
+    /// Repeats omit it, or a refusal would cost a full link as much as several replies.
+    last_overload_error: Option<CellError>,
 }
 
 impl ResponseCodec {
     pub fn encode_frame(&mut self, tag: u32, result: &CellResult, output: &mut Vec<u8>) {
         let mut writer = FrameWriter::new(tag, output);
-        writer.write_field(IS_ERROR, result.as_ref().err());
-        let Ok(response) = result else { return writer.finish_frame(&[]) };
+        let response = match result {
+            Ok(response) => response,
+            Err(error) => {
+                let is_repeat = self.last_overload_error.as_ref() == Some(error);
+                writer.write_field(IS_REPEATED_OVERLOAD, is_repeat.then_some(()));
+                writer
+                    .write_field(IS_ERROR, (!is_repeat).then(|| self.record_error(error.clone())));
+                return writer.finish_frame(&[]);
+            }
+        };
         writer.write_field(IS_DUPLICATE, response.is_duplicate.then_some(()));
         writer.write_if_changed(HAS_HOST, response.host, &mut self.host);
         encode_into(&response.version, writer.output);
@@ -146,6 +157,10 @@ impl ResponseCodec {
     ) -> Result<Option<(u32, CellResult)>, DecodeError> {
         let Some(mut reader) = FrameReader::split_frame(input)? else { return Ok(None) };
         if let Some(error) = reader.read_field(IS_ERROR)? {
+            return Ok(Some((reader.tag, Err(self.record_error(error)))));
+        }
+        if reader.flags & IS_REPEATED_OVERLOAD != 0 {
+            let error = self.last_overload_error.clone().ok_or(DecodeError("repeated error"))?;
             return Ok(Some((reader.tag, Err(error))));
         }
         reader.read_if_changed(HAS_HOST, &mut self.host)?;
@@ -156,6 +171,13 @@ impl ResponseCodec {
             body: reader.content.to_vec().into(),
         };
         Ok(Some((reader.tag, Ok(response))))
+    }
+
+    fn record_error(&mut self, error: CellError) -> CellError {
+        if error.code == ErrorCode::Overloaded {
+            self.last_overload_error = Some(error.clone());
+        }
+        error
     }
 }
 

@@ -111,3 +111,15 @@ fn rejects_an_oversized_frame_before_its_content_arrives() {
     let result = ResponseCodec::default().decode_frame(&mut &input[..]);
     assert_eq!(result, Err(DecodeError("frame length")));
 }
+
+#[test]
+fn repeated_overload_errors_take_three_bytes() {
+    let results = ["a", "a", "b", "b"].map(|text| Err(ErrorCode::Overloaded.with_message(text)));
+    let (mut encoder, mut decoder) = (ResponseCodec::default(), ResponseCodec::default());
+    for (index, result) in results.into_iter().enumerate() {
+        let mut frame = Vec::new();
+        encoder.encode_frame(7, &result, &mut frame);
+        assert_eq!(frame.len() == 3, index % 2 == 1);
+        assert_eq!(decoder.decode_frame(&mut &frame[..]), Ok(Some((7, result))));
+    }
+}
