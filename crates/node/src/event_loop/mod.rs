@@ -33,6 +33,8 @@ const MAX_REQUESTS_PER_ITERATION: usize = 128;
 const MAX_RECEIVE_BATCHES_PER_ITERATION: usize = 16;
 /// After this long, an iteration stops receiving, so that its votes and replies are sent.
 const MAX_RECEIVE_DURATION: Duration = Duration::from_millis(3);
+/// The pause between iterations on a saturated link, in which more messages join each packet.
+const COALESCING_DELAY: Duration = Duration::from_millis(3);
 
 /// The outcome of work that this boot started. The runtime bounds that work.
 enum Completion {
@@ -113,7 +115,13 @@ impl EventLoop {
     ) -> Result<(), StopReason> {
         while !self.is_stopped() {
             poll_fn(|context| self.run_iteration(context, port, receivers)).await;
-            tokio::task::yield_now().await;
+            let has_backlog =
+                self.receive_backlog_start.is_some() || !receivers.submissions.is_empty();
+            if !has_backlog && port.needs_coalescing(self.to_timestamp(Instant::now())) {
+                tokio::time::sleep(COALESCING_DELAY).await;
+            } else {
+                tokio::task::yield_now().await;
+            }
         }
         let stop_reason = self.runtime.get_stop_reason().filter(|_| self.shutdown.is_none());
         stop_reason.cloned().map_or(Ok(()), Err)
@@ -160,7 +168,11 @@ impl EventLoop {
         let now = self.to_timestamp(batch_time);
         port.send_datagrams(context, now, |datagram| self.runtime.poll_transmit(datagram));
         self.dispatch_events();
-        if has_more_requests || has_more_datagrams || self.is_stopped() {
+        if has_more_requests
+            || has_more_datagrams
+            || port.needs_coalescing(now)
+            || self.is_stopped()
+        {
             return Poll::Ready(());
         }
         self.poll_timer(context)

@@ -10,6 +10,7 @@ mod reachability;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use cellswarm_types::Timestamp;
 use socket2::{Domain, Socket, Type};
@@ -25,6 +26,7 @@ const PRIMARY_SEND_BUFFER_BYTES: usize = 16 << 10;
 /// The kernel limits these to `net.core.wmem_max` and `net.core.rmem_max`.
 const SECONDARY_SEND_BUFFER_BYTES: usize = 512 << 10;
 const RECEIVE_BUFFER_BYTES: usize = 2 << 20;
+const SATURATION_DURATION: Duration = Duration::from_secs(1);
 
 pub struct DatagramPort {
     primary_socket: AsyncFd<UdpSocket>,
@@ -33,6 +35,8 @@ pub struct DatagramPort {
     /// Present only while the primary socket's send buffer is full. With a permanent registration
     /// for writability, the kernel would wake the thread after every transmitted packet.
     write_registration: Option<AsyncFd<UdpSocket>>,
+    /// When the send buffer was last full.
+    saturated_at: Option<Timestamp>,
     reachability: ReachabilityTable,
     receive_batch: ReceiveBatch,
     send_batch: SendBatch,
@@ -57,6 +61,7 @@ impl DatagramPort {
             idle_socket: idle_socket.into(),
             unresponsive_socket: unresponsive_socket.into(),
             write_registration: None,
+            saturated_at: None,
             reachability: ReachabilityTable::default(),
             receive_batch: ReceiveBatch::new(),
             send_batch: SendBatch::default(),
@@ -113,6 +118,16 @@ impl DatagramPort {
                 }
             }
         }
+        if !self.send_batch.is_empty() {
+            self.saturated_at = Some(now);
+        }
+    }
+
+    /// True if the link was recently saturated but no packet is waiting, so that packets would
+    /// leave partly filled. With a packet waiting, a pause would leave a fast link idle.
+    pub fn needs_coalescing(&self, now: Timestamp) -> bool {
+        self.send_batch.is_empty()
+            && self.saturated_at.is_some_and(|time| now - time < SATURATION_DURATION)
     }
 
     fn route_datagram(&mut self, now: Timestamp, destination: SocketAddr) {

@@ -30,7 +30,7 @@ use crate::message::RegisterMessage;
 use crate::record::Record;
 
 /// While a proposal is uncommitted, further changes are merged for this long.
-const BATCH_INTERVAL: Duration = Duration::from_millis(10);
+const BATCH_INTERVAL: Duration = Duration::from_millis(25);
 /// A host that cannot reach a majority for this long gives the cell up.
 const STALL_TIMEOUT: Duration = Duration::from_millis(1000);
 /// The longest pause for a successor that has accepted an invitation.
