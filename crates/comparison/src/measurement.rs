@@ -15,6 +15,7 @@ use crate::scenario::Scenario;
 use crate::system::{RunningSystem, System};
 use crate::usage::{Usage, read_resident_mib};
 
+const WARM_UP: Duration = Duration::from_secs(1);
 const FAULT_DELAY: Duration = Duration::from_secs(1);
 /// The phase also waits for the answers that are outstanding at its end.
 const FAILOVER_PHASE_DURATION: Duration = Duration::from_secs(3);
@@ -45,6 +46,7 @@ pub async fn measure_run(system: &System, scenario: &Scenario, options: &Options
     let machines = Machines::create(scenario, options)?;
     let system = system.start_servers(scenario, &machines, options).await?;
     system.generator.create_cells().await?;
+    system.generator.run_phase(Phase::new(scenario.get_reference_rate(), WARM_UP)).await?;
     machines.limit_links()?;
     let run = match scenario.fault_signal {
         Some(signal) => measure_failover(&system, scenario, signal).await?,
@@ -67,9 +69,7 @@ async fn search_rate(
     while let Some(rate) = search.get_next_rate().filter(|_| options.rates.is_empty()) {
         let step = measure_step(system, scenario, rate, options).await?;
         // One stall of the disk or of a TCP connection is not saturation, so it gets a second try.
-        let is_marginal =
-            !step.is_held && step.summary.late_count * 10 < step.summary.message_count;
-        if !is_marginal || steps.last().is_some_and(|previous| previous.offered_rate == rate) {
+        if step.is_held || steps.last().is_some_and(|previous| previous.offered_rate == rate) {
             search.record_result(rate, step.is_held);
         }
         steps.push(step);

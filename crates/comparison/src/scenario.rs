@@ -11,7 +11,7 @@ use cellswarm_load::Workload;
 const CELLS_PER_NODE: u64 = 1000;
 const LARGE_CELLS_PER_NODE: u64 = 400;
 const FAILOVER_CELLS_PER_NODE: u64 = 10;
-const HOT_SENDER_COUNT: usize = 16;
+const HOT_SENDER_COUNT: usize = 200;
 
 /// Parsed from `NETWORK/WORKLOAD`.
 #[derive(Clone)]

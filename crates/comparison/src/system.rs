@@ -85,7 +85,8 @@ fn select_group_count(peer: Peer, scenario: &Scenario) -> usize {
     match peer {
         _ if scenario.workload.cells.end == 1 || scenario.fault_signal.is_some() => 1,
         Peer::Etcd if !scenario.has_board_links => 1,
-        _ => scenario.node_count,
+        Peer::Etcd => scenario.node_count,
+        Peer::Nats => MAX_GROUP_COUNT,
     }
 }
 
