@@ -165,11 +165,19 @@ impl Context<'_> {
     pub fn probe_peer(&mut self, peer: ReplicaId) {
         let had_failed = self.has_failed(peer);
         if peer != self.local_replica() && self.node.peers.start_probe(peer, self.now) {
-            self.send(peer, Message::Ping);
+            self.send(peer, Message::Ping { sent_at_us: self.now.0 });
             if !had_failed && self.has_failed(peer) {
                 self.environment.report_unresponsive(peer);
             }
+        } else if !self.node.peers.is_awaiting_answer(peer, self.now) {
+            // Answers keep arriving from a congested peer, but only a pong shows how late they are.
+            self.refresh_vote_ability(peer);
         }
+    }
+
+    /// Lengthens `timeout` in proportion to the round trips that this node currently observes.
+    pub fn scale_timeout(&self, timeout: Duration) -> Duration {
+        self.node.peers.scale_timeout(timeout)
     }
 
     /// Pings `peer` if that is needed to keep [`Self::can_vote`] up to date.
@@ -178,7 +186,7 @@ impl Context<'_> {
             && self.is_alive(peer)
             && self.node.peers.start_health_check(peer, self.now)
         {
-            self.send(peer, Message::Ping);
+            self.send(peer, Message::Ping { sent_at_us: self.now.0 });
         }
     }
 

@@ -19,8 +19,11 @@ pub enum Message {
     },
     Request(Box<ForwardedRequest>),
     Reply(ForwardedReply),
-    Ping,
+    Ping {
+        sent_at_us: u64,
+    },
     Pong {
+        ping_sent_at_us: u64,
         can_vote: bool,
     },
     /// Asks for the latest config of `cell`. Only a node that knows one answers.
@@ -221,7 +224,7 @@ impl Message {
                 RegisterMessage::Snapshot(snapshot) => get_transfer_priority(snapshot.is_urgent),
                 _ => Priority::Control,
             },
-            Self::Ping | Self::Pong { .. } => Priority::Control,
+            Self::Ping { .. } | Self::Pong { .. } => Priority::Control,
             _ => Priority::Live,
         }
     }

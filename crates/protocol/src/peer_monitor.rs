@@ -2,6 +2,9 @@
 //!
 //! Only an answer counts as a sign of life, so a peer that can send but not receive is suspected.
 //! The monitor has no timers: callers probe a peer each time they retry something.
+//!
+//! Timeouts grow with the round trip to most peers. Otherwise congestion would look like failure, and
+//! the resulting campaigns and retransmissions would sustain it. See journal/overload.md.
 
 use std::time::Duration;
 
@@ -23,6 +26,10 @@ const MAX_PROBE_PAUSE: Duration = Duration::from_millis(800);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(300);
 /// Older observations say nothing about the present.
 const OBSERVATION_LIFETIME: Duration = Duration::from_millis(1500);
+/// Each multiple of this round trip adds a timeout's base value to it.
+const ROUND_TRIP_PER_BACKOFF_STEP: Duration = Duration::from_millis(40);
+/// Keeps a failover within 5 s.
+const MAX_BACKOFF_STEPS: u32 = 5;
 
 #[derive(Default)]
 struct PeerState {
@@ -32,6 +39,8 @@ struct PeerState {
     health_checked_at: Option<Timestamp>,
     /// The time of the last pong, and whether it reported a working disk.
     last_pong: Option<(Timestamp, bool)>,
+    /// Of the last pong.
+    round_trip: Duration,
     /// The times of the first and last of the pings since the last answer.
     unanswered: Option<(Timestamp, Timestamp)>,
 }
@@ -39,6 +48,7 @@ struct PeerState {
 #[derive(Default)]
 pub(crate) struct PeerMonitor {
     peers: FxHashMap<ReplicaId, PeerState>,
+    backoff_steps: u32,
 }
 
 fn is_within(time: Option<Timestamp>, now: Timestamp, duration: Duration) -> bool {
@@ -52,15 +62,20 @@ impl PeerState {
 }
 
 impl PeerMonitor {
+    pub fn scale_timeout(&self, timeout: Duration) -> Duration {
+        timeout * (1 + self.backoff_steps)
+    }
+
     /// Returns true if the caller must now send a ping to `peer`.
     pub fn start_probe(&mut self, peer: ReplicaId, now: Timestamp) -> bool {
         let failed_probe_interval = (FAILED_PROBE_INTERVAL_PER_PEER * self.peers.len() as u32)
             .clamp(FAILED_PROBE_INTERVAL, MAX_PROBE_PAUSE);
+        let failure_timeout = self.scale_timeout(FAILURE_TIMEOUT);
         let state = self.peers.entry(peer).or_default();
         state.unanswered = Some(match state.get_unanswered(now) {
             None if now < state.paused_until => return false,
             None => (now, now),
-            Some((first, last)) if last - first >= FAILURE_TIMEOUT => {
+            Some((first, last)) if last - first >= failure_timeout => {
                 if now - last < failed_probe_interval {
                     return false;
                 }
@@ -93,8 +108,30 @@ impl PeerMonitor {
         (state.answered_at, state.unanswered) = (Some(now), None);
     }
 
-    pub fn record_pong(&mut self, peer: ReplicaId, can_vote: bool, now: Timestamp) {
-        self.peers.entry(peer).or_default().last_pong = Some((now, can_vote));
+    pub fn record_pong(
+        &mut self,
+        peer: ReplicaId,
+        can_vote: bool,
+        ping_sent_at: Timestamp,
+        now: Timestamp,
+    ) {
+        let state = self.peers.entry(peer).or_default();
+        (state.last_pong, state.round_trip) = (Some((now, can_vote)), now - ping_sent_at);
+        self.update_backoff(now);
+    }
+
+    /// Uses the lower median of the recent round trips and this node's own, which is zero. So one
+    /// slow or paused peer changes nothing.
+    fn update_backoff(&mut self, now: Timestamp) {
+        let recent = self.peers.values().filter(|state| {
+            is_within(state.last_pong.map(|(time, _)| time), now, OBSERVATION_LIFETIME)
+        });
+        let mut round_trips: Vec<_> = recent.map(|state| state.round_trip).collect();
+        let median_index = round_trips.len() / 2;
+        round_trips.push(Duration::ZERO);
+        let median = *round_trips.select_nth_unstable(median_index).1;
+        self.backoff_steps =
+            MAX_BACKOFF_STEPS.min(median.div_duration_f32(ROUND_TRIP_PER_BACKOFF_STEP) as u32);
     }
 
     pub fn is_awaiting_answer(&self, peer: ReplicaId, now: Timestamp) -> bool {
@@ -102,11 +139,11 @@ impl PeerMonitor {
     }
 
     pub fn is_suspected(&self, peer: ReplicaId, now: Timestamp) -> bool {
-        self.get_silence(peer, now) >= SUSPICION_TIMEOUT
+        self.get_silence(peer, now) >= self.scale_timeout(SUSPICION_TIMEOUT)
     }
 
     pub fn has_failed(&self, peer: ReplicaId, now: Timestamp) -> bool {
-        self.get_silence(peer, now) >= FAILURE_TIMEOUT
+        self.get_silence(peer, now) >= self.scale_timeout(FAILURE_TIMEOUT)
     }
 
     /// True if `peer` recently answered a ping and reported a working disk.
@@ -120,6 +157,7 @@ impl PeerMonitor {
     }
 
     pub fn remove_expired(&mut self, now: Timestamp) {
+        self.update_backoff(now);
         self.peers.retain(|_, state| {
             state.get_unanswered(now).is_some()
                 || is_within(state.answered_at, now, OBSERVATION_LIFETIME)
@@ -133,5 +171,37 @@ impl PeerMonitor {
     fn get_silence(&self, peer: ReplicaId, now: Timestamp) -> Duration {
         let unanswered = self.peers.get(&peer).and_then(|state| state.get_unanswered(now));
         unanswered.map_or(Duration::ZERO, |(first, last)| last - first)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: Timestamp = Timestamp(10_000_000);
+
+    fn create_monitor(round_trips_ms: &[u64]) -> PeerMonitor {
+        let mut monitor = PeerMonitor::default();
+        for (peer, round_trip_ms) in (1..).map(ReplicaId).zip(round_trips_ms) {
+            monitor.record_pong(peer, true, Timestamp(NOW.0 - round_trip_ms * 1000), NOW);
+        }
+        monitor
+    }
+
+    #[test]
+    fn timeouts_follow_the_round_trip_to_most_peers() {
+        for (round_trips_ms, expected_factor) in
+            [(&[5000][..], 1), (&[1, 1, 900, 900], 1), (&[1, 90, 90, 90], 3), (&[5000, 5000], 6)]
+        {
+            let timeout = create_monitor(round_trips_ms).scale_timeout(FAILURE_TIMEOUT);
+            assert_eq!(timeout, expected_factor * FAILURE_TIMEOUT, "{round_trips_ms:?}");
+        }
+    }
+
+    #[test]
+    fn backoff_expires_with_its_observations() {
+        let mut monitor = create_monitor(&[500, 500]);
+        monitor.remove_expired(NOW + OBSERVATION_LIFETIME);
+        assert_eq!(monitor.scale_timeout(FAILURE_TIMEOUT), FAILURE_TIMEOUT);
     }
 }

@@ -228,11 +228,19 @@ impl Components {
                 Some(previous_hop) => context.send(previous_hop, Message::Reply(reply)),
                 None => ingress.handle_reply(context, replicas, from, reply),
             },
-            Message::Ping => context
-                .send(from, Message::Pong { can_vote: context.environment.is_disk_healthy() }),
-            Message::Pong { can_vote } => {
-                context.node.peers.record_pong(from, can_vote, context.now)
-            }
+            Message::Ping { sent_at_us } => context.send(
+                from,
+                Message::Pong {
+                    ping_sent_at_us: sent_at_us,
+                    can_vote: context.environment.is_disk_healthy(),
+                },
+            ),
+            Message::Pong { ping_sent_at_us, can_vote } => context.node.peers.record_pong(
+                from,
+                can_vote,
+                Timestamp(ping_sent_at_us),
+                context.now,
+            ),
             Message::Locate { cell } => {
                 if let Some(config) = replicas.get_config(cell) {
                     context.send(from, Message::Location { cell, config: config.clone() });

@@ -165,7 +165,10 @@ impl Host {
 
     pub fn is_stalled(&self, context: &Context, record: &Record) -> bool {
         let waits = [self.replication.commit_waiting_since(), self.gate.confirm_waiting_since()];
-        waits.into_iter().flatten().any(|since| context.now - since >= STALL_TIMEOUT)
+        waits
+            .into_iter()
+            .flatten()
+            .any(|since| context.now - since >= context.scale_timeout(STALL_TIMEOUT))
             && !self.replication.is_transfer_progressing(context, record)
     }
 

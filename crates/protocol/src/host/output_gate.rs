@@ -108,8 +108,9 @@ impl OutputGate {
         ballot: Ballot,
     ) -> Option<Timestamp> {
         self.reads.back().filter(|read| read.read_round > self.confirmed_round)?;
+        let retry_interval = context.scale_timeout(CONFIRM_RETRY_INTERVAL);
         let is_retry = self.confirm_waiting_since.is_some();
-        if !is_retry || context.now - self.confirm_sent_at >= CONFIRM_RETRY_INTERVAL {
+        if !is_retry || context.now - self.confirm_sent_at >= retry_interval {
             self.started_round += 1;
             self.confirm_sent_at = context.now;
             self.confirm_waiting_since.get_or_insert(context.now);
@@ -131,7 +132,7 @@ impl OutputGate {
                 record.send(context, members[rank], confirm);
             }
         }
-        Some(self.confirm_sent_at + CONFIRM_RETRY_INTERVAL)
+        Some(self.confirm_sent_at + retry_interval)
     }
 
     pub fn release_memory(&mut self) {

@@ -265,7 +265,10 @@ impl Replication {
     /// Retransmits what is due, and returns the time of the next retransmission.
     pub fn retransmit(&mut self, context: &mut Context, record: &Record) -> Option<Timestamp> {
         for rank in 0..self.followers.len() {
-            if self.get_retry_time(&self.followers[rank]).is_none_or(|time| time > context.now) {
+            if self
+                .get_retry_time(context, &self.followers[rank])
+                .is_none_or(|time| time > context.now)
+            {
                 continue;
             }
             let follower = &mut self.followers[rank];
@@ -286,19 +289,20 @@ impl Replication {
             }
             self.trim_chain();
         }
-        self.followers.iter().filter_map(|follower| self.get_retry_time(follower)).min()
+        self.followers.iter().filter_map(|follower| self.get_retry_time(context, follower)).min()
     }
 
     pub fn release_memory(&mut self) {
         self.chain.shrink_to_fit();
     }
 
-    fn get_retry_time(&self, follower: &Follower) -> Option<Timestamp> {
+    fn get_retry_time(&self, context: &Context, follower: &Follower) -> Option<Timestamp> {
         let since = follower.waiting_since.filter(|_| follower.replica != self.ballot.proposer)?;
-        let for_commit =
-            self.commit_waiting_since.map(|time| time.max(since) + COMMIT_RETRY_INTERVAL);
-        let for_catch_up =
-            (follower.retry_count < MAX_CATCH_UP_RETRIES).then(|| since + CATCH_UP_RETRY_INTERVAL);
+        let for_commit = self
+            .commit_waiting_since
+            .map(|time| time.max(since) + context.scale_timeout(COMMIT_RETRY_INTERVAL));
+        let for_catch_up = (follower.retry_count < MAX_CATCH_UP_RETRIES)
+            .then(|| since + context.scale_timeout(CATCH_UP_RETRY_INTERVAL));
         for_commit.into_iter().chain(for_catch_up).min()
     }
 

@@ -164,7 +164,7 @@ impl Ingress {
             released_at: None,
             wake_at: now,
             resend_at: now,
-            progress_deadline: now + PROGRESS_TIMEOUT,
+            progress_deadline: now + context.scale_timeout(PROGRESS_TIMEOUT),
             search_at: now,
             destination: None,
             excluded: ReplicaSet::new(),

@@ -111,7 +111,8 @@ impl Ingress {
         let (now, destination) = (context.now, self.choose_destination(context, replicas, pending));
         let Some(pending) = self.pending.get_mut(&counter) else { return };
         if std::mem::replace(&mut pending.destination, destination) != destination {
-            (pending.resend_at, pending.progress_deadline) = (now, now + PROGRESS_TIMEOUT);
+            (pending.resend_at, pending.progress_deadline) =
+                (now, now + context.scale_timeout(PROGRESS_TIMEOUT));
         }
         let Some(destination) = destination else {
             pending.excluded.clear();
@@ -119,7 +120,8 @@ impl Ingress {
             return self.search_for_cell(context, replicas, counter);
         };
         if pending.resend_at <= now {
-            pending.resend_at = now + self.latency.get_timeout(now - pending.started_at);
+            pending.resend_at =
+                now + context.scale_timeout(self.latency.get_timeout(now - pending.started_at));
             send_copy(context, pending, counter, destination);
         }
         let is_probing = context.node.peers.is_awaiting_answer(destination, now);
@@ -181,7 +183,7 @@ impl Ingress {
             }
             _ if !is_from_destination => return,
             ReplyStatus::Pending => {
-                pending.progress_deadline = context.now + PROGRESS_TIMEOUT;
+                pending.progress_deadline = context.now + context.scale_timeout(PROGRESS_TIMEOUT);
                 if is_subscription(&pending.submission.request) {
                     pending.resend_at = context.now + SUBSCRIPTION_CHECK_INTERVAL;
                 }
@@ -228,7 +230,7 @@ impl Ingress {
             }
             // Another copy may take effect, so `overloaded` would be untrue.
             Err(error) if error.code == ErrorCode::Overloaded && !is_only_delivery => {
-                pending.progress_deadline = context.now + PROGRESS_TIMEOUT;
+                pending.progress_deadline = context.now + context.scale_timeout(PROGRESS_TIMEOUT);
                 return;
             }
             Err(error) if error.code == ErrorCode::Overloaded && error.message.is_empty() => {

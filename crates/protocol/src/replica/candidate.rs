@@ -49,7 +49,7 @@ enum Phase {
 
 pub(super) struct Candidate {
     phase: Phase,
-    expires_at: Timestamp,
+    phase_started_at: Timestamp,
     retry_at: Timestamp,
     /// The grants or promises of the current phase.
     votes: VoteSet,
@@ -124,19 +124,19 @@ impl Candidate {
 
     /// True once the members that have a record have had time to answer, and were too few.
     fn is_short_of_votes(&self, now: Timestamp) -> bool {
-        self.expires_at - now < self.phase.get_timeout() - PREPARE_RETRY_INTERVAL
+        now - self.phase_started_at > PREPARE_RETRY_INTERVAL
     }
 
     fn enter_phase(&mut self, phase: Phase, now: Timestamp) {
         (self.phase, self.votes) = (phase, VoteSet::default());
-        (self.expires_at, self.retry_at) = (now + phase.get_timeout(), now);
+        (self.phase_started_at, self.retry_at) = (now, now);
     }
 
     /// Returns true, and schedules the next retry, if a transmission is due.
-    fn start_retry(&mut self, now: Timestamp, interval: Duration) -> bool {
-        let is_due = self.retry_at <= now;
+    fn start_retry(&mut self, context: &Context, interval: Duration) -> bool {
+        let is_due = self.retry_at <= context.now;
         if is_due {
-            self.retry_at = now + interval;
+            self.retry_at = context.now + context.scale_timeout(interval);
         }
         is_due
     }
@@ -174,7 +174,7 @@ impl Replica {
         let phase = Phase::PreVoting(reason);
         let mut candidate = Box::new(Candidate {
             phase,
-            expires_at: context.now + phase.get_timeout(),
+            phase_started_at: context.now,
             retry_at: context.now,
             votes: VoteSet::default(),
             highest_round: self.election.highest_round,
@@ -202,11 +202,11 @@ impl Replica {
             poll_prepare(context, &self.record, candidate, ballot);
         }
         let fetch = candidate.get_fetch();
-        let is_fetch_due =
-            fetch.is_some() && candidate.start_retry(context.now, FETCH_RETRY_INTERVAL);
+        let is_fetch_due = fetch.is_some() && candidate.start_retry(context, FETCH_RETRY_INTERVAL);
         let grace_ends_at = candidate.grace_ends_at.filter(|&time| time > context.now);
         let poll_time = grace_ends_at.unwrap_or(candidate.retry_at).min(candidate.retry_at);
-        let mut has_failed = candidate.expires_at <= context.now;
+        let mut has_failed = context.now - candidate.phase_started_at
+            >= context.scale_timeout(candidate.phase.get_timeout());
         match fetch {
             Some((ballot, value, _)) if value == self.record.header().accepted => {
                 self.become_host(context, ballot, value);
@@ -301,7 +301,7 @@ fn poll_pre_vote(
         let round =
             candidate.highest_round.max(record.header().promised.round).max(FIRST_ROUND) + 1;
         start_prepare(context, record, candidate, round);
-    } else if candidate.start_retry(context.now, PROBE_INTERVAL) {
+    } else if candidate.start_retry(context, PROBE_INTERVAL) {
         let pre_vote = RegisterMessage::PreVote { is_invited };
         if reason == CampaignReason::HostCheck {
             record.send(context, context.local_replica(), pre_vote);
@@ -345,7 +345,7 @@ fn poll_prepare(context: &mut Context, record: &Record, candidate: &mut Candidat
         && (ballot.round == FIRST_ROUND || (votes.len() >= quorum_size && !awaits_live_member))
     {
         candidate.enter_phase(Phase::Fetching(ballot), context.now);
-    } else if candidate.start_retry(context.now, PREPARE_RETRY_INTERVAL) && has_own_promise {
+    } else if candidate.start_retry(context, PREPARE_RETRY_INTERVAL) && has_own_promise {
         record.broadcast(context, votes, &RegisterMessage::Prepare { round: ballot.round });
     }
 }

@@ -64,19 +64,22 @@ impl Election {
 
     fn get_hint(&self, context: &Context) -> Option<HostHint> {
         self.hint.filter(|hint| {
-            context.now - hint.time < HINT_LIFETIME
+            context.now - hint.time < context.scale_timeout(HINT_LIFETIME)
                 && hint.next_hop != context.local_replica()
                 && !context.is_suspected(hint.next_hop)
         })
     }
 
     /// Returns false if a candidate of better rank holds the exclusive grant.
-    fn acquire_grant(&mut self, rank: u8, now: Timestamp) -> bool {
+    fn acquire_grant(&mut self, rank: u8, context: &Context) -> bool {
+        let now = context.now;
         match self.grant {
             Some((granted_rank, time))
-                if granted_rank <= rank && now - time < EXCLUSIVE_GRANT_INTERVAL =>
+                if granted_rank <= rank
+                    && now - time < context.scale_timeout(EXCLUSIVE_GRANT_INTERVAL) =>
             {
-                granted_rank == rank || now - time >= EXCLUSIVE_GRANT_DURATION
+                granted_rank == rank
+                    || now - time >= context.scale_timeout(EXCLUSIVE_GRANT_DURATION)
             }
             _ => {
                 self.grant = Some((rank, now));
@@ -111,7 +114,7 @@ impl Replica {
         let rank = self.record.config().get_rank(candidate).unwrap_or_default() as u8;
         let answer = match is_claimed {
             Some(true) => RegisterMessage::PreVoteDeclined { host: promised.proposer },
-            Some(false) if is_invited || self.election.acquire_grant(rank, context.now) => {
+            Some(false) if is_invited || self.election.acquire_grant(rank, context) => {
                 RegisterMessage::PreVoteGranted { promised_round: promised.round }
             }
             _ => return,
@@ -161,16 +164,21 @@ impl Replica {
         if context.has_failed(proposer) {
             return Some(false);
         }
-        self.election.query.take_if(|query| now - query.sent_at >= QUERY_LIFETIME);
+        self.election
+            .query
+            .take_if(|query| now - query.sent_at >= context.scale_timeout(QUERY_LIFETIME));
         let is_new = self.election.query.is_none();
         let query = self.election.query.get_or_insert_with(|| {
             Box::new(ClaimQuery { started_at: now, sent_at: now, is_released: false, candidate })
         });
         query.candidate = candidate;
-        if !query.is_released && (is_new || now - query.sent_at >= 2 * PROBE_INTERVAL) {
+        if !query.is_released
+            && (is_new || now - query.sent_at >= context.scale_timeout(2 * PROBE_INTERVAL))
+        {
             query.sent_at = now;
             self.record.send(context, proposer, RegisterMessage::QueryClaim);
         }
-        (query.is_released || now - query.started_at >= FAILURE_TIMEOUT).then_some(false)
+        (query.is_released || now - query.started_at >= context.scale_timeout(FAILURE_TIMEOUT))
+            .then_some(false)
     }
 }
