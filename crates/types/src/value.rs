@@ -17,6 +17,8 @@ use crate::codec::{DecodeError, decode_next, encode_into};
 pub struct Table {
     /// `None` when empty, because most sections of most cells are.
     entries: Option<Arc<BTreeMap<Bytes, Bytes>>>,
+    /// Kept here because reading it through `entries` is a cache miss in every memory estimate.
+    entry_count: usize,
     byte_count: usize,
 }
 
@@ -35,6 +37,7 @@ impl Table {
             (Some(value), None) => entries.insert(Bytes::copy_from_slice(key), value),
             (None, _) => entries.remove(key),
         };
+        self.entry_count = entries.len();
         if entries.is_empty() {
             self.entries = None;
         }
@@ -63,7 +66,7 @@ impl Table {
     }
 
     pub fn len(&self) -> usize {
-        self.entries.as_ref().map_or(0, |entries| entries.len())
+        self.entry_count
     }
 
     pub fn is_empty(&self) -> bool {
@@ -92,7 +95,11 @@ impl FromIterator<(Bytes, Bytes)> for Table {
     fn from_iter<I: IntoIterator<Item = (Bytes, Bytes)>>(entries: I) -> Self {
         let entries: BTreeMap<Bytes, Bytes> = entries.into_iter().collect();
         let byte_count = entries.iter().map(|(key, value)| key.len() + value.len()).sum();
-        Self { entries: (!entries.is_empty()).then(|| Arc::new(entries)), byte_count }
+        Self {
+            entry_count: entries.len(),
+            entries: (!entries.is_empty()).then(|| Arc::new(entries)),
+            byte_count,
+        }
     }
 }
 
