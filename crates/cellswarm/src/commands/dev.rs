@@ -18,6 +18,9 @@ use tokio::time::sleep;
 use crate::output::{OutputArguments, format_table};
 
 const DEFAULT_NODE_COUNT: usize = 7;
+/// `dev` sets it to unlimited. A node's default protects SD cards, and would slow a sequential client
+/// to about 10 messages per second once its burst is spent (journal/flash-wear.md).
+const WEAR_BUDGET_VARIABLE: &str = "CELLSWARM_WEAR_BUDGET_GB_PER_DAY";
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -93,6 +96,9 @@ fn build_cluster_options(arguments: &Arguments) -> Result<ClusterOptions> {
     options.types = EXAMPLE_TYPES.to_vec();
     for node in &mut options.nodes {
         node.extra_arguments.clone_from(&arguments.node_arguments);
+        if std::env::var_os(WEAR_BUDGET_VARIABLE).is_none() {
+            node.environment.push((WEAR_BUDGET_VARIABLE.to_owned(), "0".to_owned()));
+        }
     }
     Ok(options)
 }
