@@ -39,7 +39,8 @@ alternatives were rejected by reasoning, not built:
 A fixed rate of handshakes suits either a board or a server, and a client could start many within
 that rate and then complete them at once. So each step of a handshake is timed, and all steps
 together get a quarter of the event loop. The cost is that a wave of reconnections takes four times
-as long on an otherwise idle node. A separate thread was not built; it would not help on one core.
+as long on an otherwise idle node; 400 concurrent HTTPS clients all got their answer within 6.9 s.
+A separate thread was not built; it would not help on one core.
 
 ## Two relaxed checks
 
