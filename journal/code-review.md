@@ -87,3 +87,6 @@ No dependency was unused or pointed up the [code map](../docs/architecture.md#co
 - `site` and `launcher` each run `init` and wait for readiness, `site` repeats six fields of the load
   generator's workload, `testbed` and three test suites each have a `wait_until`, and two benchmarks
   each compute percentiles.
+- `test_applies_pipelined_publishes_once_and_in_order` timed out once at QoS 0, because
+  `mosquitto_pub -l` did not exit. The same command also hung in 2 of 1,780 runs against a mock broker
+  that only reads, so the race is probably in that client. The test needs another way to end it.
