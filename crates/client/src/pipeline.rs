@@ -29,6 +29,8 @@ use crate::http::{CONNECT_TIMEOUT, Endpoint, to_timeout_ms};
 use crate::message::CellRequest;
 use crate::{ClientError, HostId, Reply};
 
+/// Below [`CONNECT_TIMEOUT`], so that a node which cannot verify the token has time to say so.
+const UPGRADE_TIMEOUT: Duration = Duration::from_secs(1);
 const READ_BUFFER_BYTES: usize = 8 << 10;
 const MAX_UNSENT_BYTES: usize = 8 << 20;
 
@@ -136,10 +138,10 @@ impl SharedState {
     }
 
     async fn exchange_frames(&self) -> Result<Infallible, ClientError> {
-        // No frame is written before the upgrade completes, so its failures are never ambiguous.
+        // No frame is written before the upgrade completes, so an interruption is not ambiguous.
         let stream = match tokio::time::timeout(CONNECT_TIMEOUT, self.upgrade_connection()).await {
             Err(_) => Err(self.endpoint.describe_unreachable("the connection attempt timed out")),
-            Ok(Err(error)) if error.is_ambiguous() => {
+            Ok(Err(error @ ClientError::Interrupted { .. })) => {
                 Err(self.endpoint.describe_unreachable(error.to_string()))
             }
             Ok(result) => result,
@@ -151,7 +153,7 @@ impl SharedState {
     }
 
     async fn upgrade_connection(&self) -> Result<Upgraded, ClientError> {
-        let request = self.endpoint.build_request(Method::GET, paths::PIPELINE, CONNECT_TIMEOUT);
+        let request = self.endpoint.build_request(Method::GET, paths::PIPELINE, UPGRADE_TIMEOUT);
         let request = request.header(CONNECTION, "upgrade").header(UPGRADE, UPGRADE_PROTOCOL);
         let response = self.endpoint.open_response(request, Bytes::new()).await?;
         hyper::upgrade::on(response)
