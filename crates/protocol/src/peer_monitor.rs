@@ -138,6 +138,11 @@ impl PeerMonitor {
         self.peers.get(&peer).is_some_and(|state| state.get_unanswered(now).is_some())
     }
 
+    /// Returns the end of the pause that follows a slow answer from `peer`, while it lasts.
+    pub fn get_congestion_end(&self, peer: ReplicaId, now: Timestamp) -> Option<Timestamp> {
+        Some(self.peers.get(&peer)?.paused_until).filter(|&time| time > now + PROBE_INTERVAL)
+    }
+
     pub fn is_suspected(&self, peer: ReplicaId, now: Timestamp) -> bool {
         self.get_silence(peer, now) >= self.scale_timeout(SUSPICION_TIMEOUT)
     }

@@ -143,6 +143,12 @@ impl Ingress {
         let Some(pending) = self.pending.get_mut(&counter) else { return };
         let now = context.now;
         if pending.is_slow(now) {
+            let peers = &context.node.peers;
+            if let Some(time) = pending.destination.and_then(|peer| peers.get_congestion_end(peer, now)) {
+                // Another replica would only relay the request to the same node.
+                pending.progress_deadline = time + PROGRESS_TIMEOUT;
+                return self.schedule_wake(counter, time);
+            }
             if self.retry_budget.is_exhausted(now) {
                 return self.schedule_wake(counter, now + MAX_RETRANSMISSION_TIMEOUT);
             }
