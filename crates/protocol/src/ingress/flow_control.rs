@@ -21,8 +21,8 @@ use crate::replica_table::ReplicaTable;
 
 /// A cell is stalled if it has answered none of its requests for this long.
 const STALL_TIMEOUT: Duration = Duration::from_millis(300);
-/// The pause after the last request in flight was refused as overloaded.
-const OVERLOAD_DELAY: Duration = Duration::from_millis(200);
+/// The pause after a request was refused as overloaded. Each refusal costs the host a packet.
+pub(super) const OVERLOAD_DELAY: Duration = Duration::from_millis(300);
 
 /// The client requests of this ingress to one cell that is hosted elsewhere.
 pub(super) struct Flow {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use cellswarm_types::{CellId, CellResult, Config, ErrorCode, ReplicaId, ReplicaSet};
 
+use super::flow_control::OVERLOAD_DELAY;
 use super::{Ingress, PROGRESS_TIMEOUT, PendingRequest, Stage};
 use crate::context::Context;
 use crate::delivery::{create_overload_error, is_subscription};
@@ -122,6 +123,10 @@ impl Ingress {
         if pending.resend_at <= now {
             pending.resend_at =
                 now + context.scale_timeout(self.latency.get_timeout(now - pending.started_at));
+            if pending.released_at > Some(pending.started_at) {
+                // The cell has a backlog, so a missing reply is more likely queued than lost.
+                pending.resend_at = pending.resend_at.max(now + OVERLOAD_DELAY);
+            }
             send_copy(context, pending, counter, destination);
         }
         let is_probing = context.node.peers.is_awaiting_answer(destination, now);
@@ -144,7 +149,9 @@ impl Ingress {
         let now = context.now;
         if pending.is_slow(now) {
             let peers = &context.node.peers;
-            if let Some(time) = pending.destination.and_then(|peer| peers.get_congestion_end(peer, now)) {
+            if let Some(time) =
+                pending.destination.and_then(|peer| peers.get_congestion_end(peer, now))
+            {
                 // Another replica would only relay the request to the same node.
                 pending.progress_deadline = time + PROGRESS_TIMEOUT;
                 return self.schedule_wake(counter, time);
@@ -236,8 +243,9 @@ impl Ingress {
             }
             // Another copy may take effect, so `overloaded` would be untrue.
             Err(error) if error.code == ErrorCode::Overloaded && !is_only_delivery => {
+                pending.resend_at = context.now + OVERLOAD_DELAY;
                 pending.progress_deadline = context.now + context.scale_timeout(PROGRESS_TIMEOUT);
-                return;
+                return self.schedule_wake(counter, context.now + OVERLOAD_DELAY);
             }
             Err(error) if error.code == ErrorCode::Overloaded && error.message.is_empty() => {
                 *error = create_overload_error(&pending.submission.request);
