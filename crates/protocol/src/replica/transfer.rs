@@ -65,6 +65,10 @@ impl Replica {
         if (epoch, accepted) <= (self.record.config().epoch, self.record.header().accepted) {
             return;
         }
+        // An overloaded node lags in most of its cells, and their catch-up would keep it overloaded.
+        if !is_urgent && context.environment.is_overloaded() {
+            return;
+        }
         match self.encode_stored_value(context) {
             Some(base) => {
                 request_snapshot(context, holder, self.record.cell, epoch, &base, is_urgent)
