@@ -60,6 +60,22 @@ of 5 s.
 The same commit changed the schedule of `read_after_a_seal_would_be_stale`. Its assertion is unchanged,
 and still requires the mutation to cause the stale read.
 
+## Four corrected tests
+
+Each correction was compared with the required outcome of its fault, by a reviewer who wrote neither
+the test nor the change. The review read the tests, their harness and the code; it did not run them.
+
+| Commit | Test | Verdict |
+| --- | --- | --- |
+| b90e759 | Fault 16, failed disk | As strict as required. The old test expected the host to have no cells as soon as each had answered one write, which is not promised. It now checks at 5 s, counted from before the injection. The checker still limits each answer to 5 s, and the assertion that the node does not vote is unchanged. |
+| b90e759 | Fault 15, duplicate name | As strict as required. The node must still fail to start, with one line that has the name. The line must now state the cause, `already in use`, instead of the flag `--name`. The message also gives the other node's address and two remedies. |
+| 4b4981c | Fault 22, failing handlers | As strict as required. The exact error code, the counter after each failure and the key count are still asserted. Only a transient outcome is retried, with the same message ID, so a success or a wrong final code fails. The time limit for the error rose from one client timeout to 90 s; none is promised. |
+| 34b8a4a | MQTT delivery budget (a unit test) | Stricter. Each publish is just over half of `UNRESERVED_BYTES`, so the first reserves nothing and the old expectation was impossible. The test now asserts both that the first releases nothing and that the second releases its share. |
+
+Two gaps remain. Fault 16 checks for votes only after 5 s, so it would detect a vote in the first
+seconds only through a lost write. Fault 22 requires correct answers from other cells, but does not
+limit their latency while a handler loops.
+
 ## Other findings
 
 | Finding | Action |
@@ -74,6 +90,18 @@ and still requires the mutation to cause the stale read.
 
 No dependency was unused or pointed up the [code map](../docs/architecture.md#code-map).
 
+## A hang of `mosquitto_pub`
+
+`test_applies_pipelined_publishes_once_and_in_order` timed out once at QoS 0, because
+`mosquitto_pub -l` did not exit. The same command also hung in 2 of 1,780 runs against a mock broker
+that only reads. In that mode two threads decide when to disconnect after EOF, through unsynchronized
+variables. That is the probable cause; the exact interleaving was not established.
+
+The test now keeps stdin open, counts the acknowledgements in the client's log, and kills the client.
+Every wait has a deadline. Two new tests cover what the exit used to: `mosquitto_pub --repeat`, which
+has one thread, must exit cleanly with all publishes applied, and a paho client disconnects directly
+after 150 ordered publishes at QoS 0.
+
 ## What remains
 
 - Slow readers with a valid token can fill the 8 MiB, and so deny large replies on that node. On the
@@ -87,6 +115,3 @@ No dependency was unused or pointed up the [code map](../docs/architecture.md#co
 - `site` and `launcher` each run `init` and wait for readiness, `site` repeats six fields of the load
   generator's workload, `testbed` and three test suites each have a `wait_until`, and two benchmarks
   each compute percentiles.
-- `test_applies_pipelined_publishes_once_and_in_order` timed out once at QoS 0, because
-  `mosquitto_pub -l` did not exit. The same command also hung in 2 of 1,780 runs against a mock broker
-  that only reads, so the race is probably in that client. The test needs another way to end it.

@@ -55,16 +55,14 @@ class Swarm:
             samples = dict(line.rsplit(" ", 1) for line in response.read().decode().splitlines())
         return int(samples.get(f"cellswarm_mqtt_{name}", 0))
 
-    def run_mosquitto(self, command, input_text=None):
+    def build_mosquitto_command(self, command):
         program, *arguments = command.split()
         flags = ["-h", "127.0.0.1", "-p", str(self.get_port(0)), "-u", "device", "-P", self.token]
-        return subprocess.run(
-            [program, *flags, *arguments],
-            input=input_text,
-            capture_output=True,
-            text=True,
-            timeout=120,
-        )
+        return [program, *flags, *arguments]
+
+    def run_mosquitto(self, command):
+        arguments = self.build_mosquitto_command(command)
+        return subprocess.run(arguments, capture_output=True, text=True, timeout=120)
 
 
 class Device:

@@ -1,4 +1,5 @@
 import json
+from subprocess import PIPE, Popen
 
 import paho.mqtt.client as mqtt
 import pytest
@@ -15,13 +16,47 @@ def build_id_properties(sequence):
 
 @pytest.mark.parametrize("version", ["311", "5"])
 @pytest.mark.parametrize("qos", [0, 1, 2])
-def test_applies_pipelined_publishes_once_and_in_order(swarm, name, version, qos):
+def test_applies_pipelined_publishes_once_and_in_order(swarm, name, version, qos, tmp_path):
     expected = list(range(150))
-    command = f"mosquitto_pub -V {version} -q {qos} -l -t cells/recorder/{name}/record"
-    result = swarm.run_mosquitto(command, "".join(f"{value}\n" for value in expected))
+    command = f"mosquitto_pub -d -V {version} -q {qos} -l -t cells/recorder/{name}/record"
+    arguments = ["stdbuf", "-oL", *swarm.build_mosquitto_command(command)]
+    final_packet = ["sending PUBLISH", "received PUBACK", "received PUBCOMP"][qos]
+    log_path = tmp_path / "packets.log"
+    with log_path.open("w") as log, Popen(arguments, stdin=PIPE, stdout=log, stderr=PIPE) as client:
+        try:
+            # stdin stays open, because `mosquitto_pub -l` sometimes does not exit after EOF.
+            client.stdin.write("".join(f"{value}\n" for value in expected).encode())
+            client.stdin.flush()
+            wait_until(lambda: log_path.read_text().count(final_packet) == len(expected))
+            if qos == 0:
+                wait_until(lambda: len(swarm.list_records(name)) >= len(expected))
+            assert client.poll() is None
+        finally:
+            client.kill()
+        assert client.stderr.read() == b""
+    assert log_path.read_text().count("sending CONNECT") == 1
+    assert swarm.list_records(name) == expected
+
+
+@pytest.mark.parametrize("version", ["311", "5"])
+@pytest.mark.parametrize("qos", [0, 1, 2])
+def test_applies_every_publish_of_a_client_that_exits(swarm, name, version, qos):
+    expected = [7] * 150
+    options = f"-V {version} -q {qos} --nodelay --repeat {len(expected)} -m 7"
+    result = swarm.run_mosquitto(f"mosquitto_pub {options} -t cells/recorder/{name}/record")
     assert (result.returncode, result.stderr) == (0, "")
     if qos == 0:
         wait_until(lambda: len(swarm.list_records(name)) >= len(expected))
+    assert swarm.list_records(name) == expected
+
+
+def test_keeps_the_order_of_publishes_pending_at_disconnect(swarm, connect_device, name, protocol):
+    expected = list(range(150))
+    device = connect_device(protocol=protocol)
+    for value in expected:
+        device.client.publish(f"cells/recorder/{name}/record", str(value), qos=0)
+    device.client.disconnect()
+    wait_until(lambda: len(swarm.list_records(name)) >= len(expected))
     assert swarm.list_records(name) == expected
 
 
