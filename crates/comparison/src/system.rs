@@ -85,7 +85,8 @@ fn select_group_count(peer: Peer, scenario: &Scenario) -> usize {
     match peer {
         _ if scenario.workload.cells.end == 1 || scenario.fault_signal.is_some() => 1,
         Peer::Etcd if !scenario.has_board_links => 1,
-        Peer::Etcd => scenario.node_count,
+        Peer::Etcd if scenario.node_count == 5 => 5,
+        Peer::Etcd => 3,
         Peer::Nats => MAX_GROUP_COUNT,
     }
 }
