@@ -41,7 +41,9 @@ impl DeltaBuilder {
                 (_, None) => Change::Delete,
                 (original, Some(current)) => original
                     .map(|original| create_patch(original, current))
-                    .filter(|patch| patch.len() < current.len())
+                    .filter(|patch| {
+                        patch.len() < current.len() && crate::get_experiment!("X_NO_PATCH", 0) == 0
+                    })
                     .map_or_else(
                         || Change::Put(current.clone()),
                         |patch| Change::Patch(patch.into()),

@@ -55,7 +55,8 @@ impl WasmInstance {
 
     /// Restores the initial memory and globals, or returns false if that is not possible.
     pub fn try_reset(&mut self) -> bool {
-        self.snapshot.try_restore(&mut self.store)
+        cellswarm_types::get_experiment!("X_NO_RESET", 0) == 0
+            && self.snapshot.try_restore(&mut self.store)
     }
 
     pub fn run_method(
