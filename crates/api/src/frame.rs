@@ -137,8 +137,7 @@ impl ResponseCodec {
         let response = match result {
             Ok(response) => response,
             Err(error) => {
-                let is_repeat = self.last_overload_error.as_ref() == Some(error)
-                    && cellswarm_types::get_experiment!("X_NO_REPEAT", 0) == 0;
+                let is_repeat = self.last_overload_error.as_ref() == Some(error);
                 writer.write_field(IS_REPEATED_OVERLOAD, is_repeat.then_some(()));
                 writer
                     .write_field(IS_ERROR, (!is_repeat).then(|| self.record_error(error.clone())));

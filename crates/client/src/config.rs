@@ -43,13 +43,9 @@ impl ClientConfig {
             token: token.into(),
             tls: TlsSettings::default(),
             timeout: Duration::from_millis(DEFAULT_TIMEOUT_MS),
-            protocol: if cellswarm_types::get_experiment!("X_HTTP", 0) == 1 {
-                Protocol::Http
-            } else {
-                Protocol::Binary
-            },
-            use_direct_routing: cellswarm_types::get_experiment!("X_NO_DIRECT", 0) == 0,
-            use_hedging: cellswarm_types::get_experiment!("X_NO_HEDGE", 0) == 0,
+            protocol: Protocol::Binary,
+            use_direct_routing: true,
+            use_hedging: true,
             cell_cache_capacity: 100_000,
         }
     }

@@ -125,7 +125,6 @@ impl Context<'_> {
         }
         let buffer = &mut self.node.buffer;
         encode_into(&message, buffer);
-        buffer.resize(buffer.len() + cellswarm_types::get_experiment!("X_PAD", 0) as usize, 0);
         self.environment.send_message(
             peer,
             message.get_priority(),

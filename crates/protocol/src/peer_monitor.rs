@@ -131,8 +131,7 @@ impl PeerMonitor {
         round_trips.push(Duration::ZERO);
         let median = *round_trips.select_nth_unstable(median_index).1;
         self.backoff_steps =
-            (cellswarm_types::get_experiment!("X_BACKOFF", MAX_BACKOFF_STEPS.into()) as u32)
-                .min(median.div_duration_f32(ROUND_TRIP_PER_BACKOFF_STEP) as u32);
+            MAX_BACKOFF_STEPS.min(median.div_duration_f32(ROUND_TRIP_PER_BACKOFF_STEP) as u32);
     }
 
     pub fn is_awaiting_answer(&self, peer: ReplicaId, now: Timestamp) -> bool {

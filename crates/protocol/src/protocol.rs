@@ -81,8 +81,6 @@ impl Protocol {
         from: ReplicaId,
         message: &[u8],
     ) {
-        let message =
-            &message[..message.len() - cellswarm_types::get_experiment!("X_PAD", 0) as usize];
         let Ok(message) = decode::<Message>(message) else { return };
         let (components, context) = &mut self.split(environment);
         if message.is_answer() {

@@ -72,11 +72,7 @@ impl AdmissionQueue {
 
     /// `lag` is how long the current batch has waited for the CPU.
     pub fn adjust_window(&mut self, now: Timestamp, send_queue_delay: Duration, lag: Duration) {
-        self.has_send_queue_drained |= send_queue_delay
-            <= Duration::from_millis(cellswarm_types::get_experiment!(
-                "X_QUEUE_MS",
-                TARGET_SEND_QUEUE_DELAY.as_millis() as u64
-            ));
+        self.has_send_queue_drained |= send_queue_delay <= TARGET_SEND_QUEUE_DELAY;
         if now < self.next_adjustment_time {
             return;
         }
@@ -90,20 +86,13 @@ impl AdmissionQueue {
         self.window = if !std::mem::take(&mut self.has_send_queue_drained) {
             self.congestion_end = now + CONGESTION_DURATION;
             MIN_WINDOW.max(self.window * 7 / 8)
-        } else if lag
-            > Duration::from_millis(cellswarm_types::get_experiment!(
-                "X_LAG_MS",
-                TARGET_LAG.as_millis() as u64
-            ))
-        {
+        } else if lag > TARGET_LAG {
             self.congestion_end = now + CONGESTION_DURATION;
             self.window.clamp(MIN_WINDOW, INITIAL_WINDOW).max(self.window * 7 / 8)
         } else if now < self.congestion_end {
             self.window.max(used_window + used_window / 16 + 1)
         } else {
-            (cellswarm_types::get_experiment!("X_WINDOW", INITIAL_WINDOW as u64) as usize)
-                .max(2 * used_window)
-                .max(self.window * 15 / 16)
+            INITIAL_WINDOW.max(2 * used_window).max(self.window * 15 / 16)
         };
     }
 
@@ -113,12 +102,7 @@ impl AdmissionQueue {
         let has_capacity = self.has_capacity();
         let is_expired = now >= oldest.deadline
             || self.waiting_bytes > MAX_WAITING_BYTES
-            || (now < self.congestion_end
-                && now - oldest.arrival_time
-                    > Duration::from_millis(cellswarm_types::get_experiment!(
-                        "X_WAIT_MS",
-                        MAX_CONGESTED_WAIT.as_millis() as u64
-                    )));
+            || (now < self.congestion_end && now - oldest.arrival_time > MAX_CONGESTED_WAIT);
         let oldest = self.waiting.pop_front_if(|_| has_capacity || is_expired)?;
         self.waiting_bytes -= oldest.get_memory_bytes();
         if !has_capacity {

@@ -32,11 +32,7 @@ pub(crate) struct OverloadDetector {
 
 impl OverloadDetector {
     pub fn record_sample(&mut self, now: Timestamp, sample: LoadSample) {
-        let is_congested = sample.send_queue_delay.max(sample.input_delay)
-            > Duration::from_millis(cellswarm_types::get_experiment!(
-                "X_OVERLOAD_MS",
-                TARGET_DELAY.as_millis() as u64
-            ))
+        let is_congested = sample.send_queue_delay.max(sample.input_delay) > TARGET_DELAY
             || sample.unsynced_bytes > TARGET_UNSYNCED_BYTES;
         if is_congested {
             if now >= self.episode_end {

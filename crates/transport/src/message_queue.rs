@@ -35,7 +35,6 @@ impl Batch {
     /// The age condition makes a batch expire even if messages keep arriving.
     fn can_append(&self, now: Timestamp, message: &[u8]) -> bool {
         self.frames.len() + MAX_MESSAGE_HEADER_BYTES + message.len() <= MAX_FRAMES_BYTES
-            && cellswarm_types::get_experiment!("X_NO_SHARE", 0) == 0
             && now - self.first_queued_at < MAX_MESSAGE_AGE / 4
     }
 }

@@ -41,9 +41,7 @@ impl DeltaBuilder {
                 (_, None) => Change::Delete,
                 (original, Some(current)) => original
                     .map(|original| create_patch(original, current))
-                    .filter(|patch| {
-                        patch.len() < current.len() && crate::get_experiment!("X_NO_PATCH", 0) == 0
-                    })
+                    .filter(|patch| patch.len() < current.len())
                     .map_or_else(
                         || Change::Put(current.clone()),
                         |patch| Change::Patch(patch.into()),

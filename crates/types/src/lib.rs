@@ -29,14 +29,3 @@ pub use record::*;
 pub use request::*;
 pub use time::*;
 pub use value::*;
-
-/// Returns the integer in the environment variable `$name`, or `$default`. For ablations only.
-#[macro_export]
-macro_rules! get_experiment {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).map_or($default, |text| text.parse().expect($name))
-        });
-        *VALUE
-    }};
-}

@@ -55,8 +55,7 @@ impl WasmInstance {
 
     /// Restores the initial memory and globals, or returns false if that is not possible.
     pub fn try_reset(&mut self) -> bool {
-        cellswarm_types::get_experiment!("X_NO_RESET", 0) == 0
-            && self.snapshot.try_restore(&mut self.store)
+        self.snapshot.try_restore(&mut self.store)
     }
 
     pub fn run_method(

@@ -27,10 +27,7 @@ impl ReceiveBatch {
     /// Replaces the contents of the batch with the datagrams that are waiting in `socket`.
     pub fn receive_datagrams(&mut self, socket: &UdpSocket) -> io::Result<()> {
         self.sources_and_lengths.clear();
-        let mut headers = MultiHeaders::preallocate(
-            cellswarm_types::get_experiment!("X_MMSG", 16) as usize,
-            None,
-        );
+        let mut headers = MultiHeaders::preallocate(BATCH_CAPACITY, None);
         let mut slices = self.buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
         let messages =
             recvmmsg(socket.as_raw_fd(), &mut headers, &mut slices, MsgFlags::empty(), None)?;
@@ -41,7 +38,7 @@ impl ReceiveBatch {
     }
 
     pub fn is_full(&self) -> bool {
-        self.sources_and_lengths.len() == cellswarm_types::get_experiment!("X_MMSG", 16) as usize
+        self.sources_and_lengths.len() == BATCH_CAPACITY
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (SocketAddr, &mut [u8])> {
@@ -68,7 +65,7 @@ impl SendBatch {
     }
 
     pub fn is_full(&self) -> bool {
-        self.destinations.len() == cellswarm_types::get_experiment!("X_MMSG", 16) as usize
+        self.destinations.len() == BATCH_CAPACITY
     }
 
     /// Takes the contents of `datagram` in exchange for a spare buffer. The batch must not be full.

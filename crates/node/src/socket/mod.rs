@@ -127,11 +127,7 @@ impl DatagramPort {
     /// leave partly filled. With a packet waiting, a pause would leave a fast link idle.
     pub fn needs_coalescing(&self, now: Timestamp) -> bool {
         self.send_batch.is_empty()
-            && match cellswarm_types::get_experiment!("X_COALESCE", 1) {
-                0 => false,
-                1 => self.saturated_at.is_some_and(|time| now - time < SATURATION_DURATION),
-                _ => true,
-            }
+            && self.saturated_at.is_some_and(|time| now - time < SATURATION_DURATION)
     }
 
     fn route_datagram(&mut self, now: Timestamp, destination: SocketAddr) {

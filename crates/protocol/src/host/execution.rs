@@ -64,9 +64,6 @@ impl Host {
                     .flatten();
             }
             record.load_value(context)?;
-            if cellswarm_types::get_experiment!("X_NO_MERGE", 0) == 1 {
-                self.propose_changes(context, record);
-            }
             if let Err(Blocked(time)) = self.run_step(context, record, queue) {
                 return time;
             }

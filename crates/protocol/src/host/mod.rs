@@ -246,11 +246,7 @@ impl Host {
         context: &mut Context,
         record: &mut Record,
     ) -> Option<Timestamp> {
-        let due_at = self.proposed_at
-            + Duration::from_millis(cellswarm_types::get_experiment!(
-                "X_BATCH_MS",
-                BATCH_INTERVAL.as_millis() as u64
-            ));
+        let due_at = self.proposed_at + BATCH_INTERVAL;
         if self.replication.commit_waiting_since().is_none() || due_at <= context.now {
             self.propose_changes(context, record);
         }

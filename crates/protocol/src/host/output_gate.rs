@@ -116,7 +116,7 @@ impl OutputGate {
             self.confirm_waiting_since.get_or_insert(context.now);
             let members = &record.config().members;
             let mut ranks: SmallVec<[usize; 7]> = (0..members.len()).collect();
-            if !is_retry && cellswarm_types::get_experiment!("X_READ_ALL", 0) == 0 {
+            if !is_retry {
                 ranks.sort_by_cached_key(|&rank| {
                     let member = members[rank];
                     let is_down = !context.is_alive(member) || context.is_suspected(member);

@@ -46,9 +46,6 @@ struct Follower {
     /// The retransmissions since the follower last answered.
     retry_count: u8,
     needs_snapshot: bool,
-    /// True if it was not among the first majority of the last commit.
-    is_slow: bool,
-    deferred_until: Option<Timestamp>,
     last_gap_report: Option<(Version, Timestamp)>,
 }
 
@@ -80,8 +77,6 @@ impl Replication {
             waiting_since: None,
             retry_count: 0,
             needs_snapshot: false,
-            is_slow: false,
-            deferred_until: None,
             last_gap_report: None,
         });
         Self {
@@ -168,13 +163,6 @@ impl Replication {
         for rank in 0..self.followers.len() {
             let follower = &mut self.followers[rank];
             follower.waiting_since.get_or_insert(context.now);
-            let period_us = cellswarm_types::get_experiment!("X_THRIFTY_MS", 0) * 1000;
-            if period_us > 0 && follower.is_slow && follower.replica != self.ballot.proposer {
-                follower
-                    .deferred_until
-                    .get_or_insert(Timestamp((context.now.0 + 1).next_multiple_of(period_us)));
-                continue;
-            }
             if follower.replica != self.ballot.proposer
                 && (follower.retry_count == 0 || context.is_alive(follower.replica))
             {
@@ -197,7 +185,6 @@ impl Replication {
             return;
         }
         follower.acknowledged = Some(version);
-        follower.is_slow = Some(version) <= self.committed;
         follower.waiting_since = (version < self.proposed.version).then_some(context.now);
         follower.sent = follower.sent.max(ValueId { ballot: self.ballot, version });
         if follower.replica != self.ballot.proposer {
@@ -278,9 +265,6 @@ impl Replication {
     /// Retransmits what is due, and returns the time of the next retransmission.
     pub fn retransmit(&mut self, context: &mut Context, record: &Record) -> Option<Timestamp> {
         for rank in 0..self.followers.len() {
-            if self.followers[rank].deferred_until.take_if(|time| *time <= context.now).is_some() {
-                self.send_unsent(context, record, rank);
-            }
             if self
                 .get_retry_time(context, &self.followers[rank])
                 .is_none_or(|time| time > context.now)
@@ -305,11 +289,7 @@ impl Replication {
             }
             self.trim_chain();
         }
-        self.followers
-            .iter()
-            .flat_map(|follower| [self.get_retry_time(context, follower), follower.deferred_until])
-            .flatten()
-            .min()
+        self.followers.iter().filter_map(|follower| self.get_retry_time(context, follower)).min()
     }
 
     pub fn release_memory(&mut self) {
@@ -318,13 +298,9 @@ impl Replication {
 
     fn get_retry_time(&self, context: &Context, follower: &Follower) -> Option<Timestamp> {
         let since = follower.waiting_since.filter(|_| follower.replica != self.ballot.proposer)?;
-        let for_commit = self.commit_waiting_since.map(|time| {
-            time.max(since)
-                + context.scale_timeout(Duration::from_millis(cellswarm_types::get_experiment!(
-                    "X_RETRY_MS",
-                    COMMIT_RETRY_INTERVAL.as_millis() as u64
-                )))
-        });
+        let for_commit = self
+            .commit_waiting_since
+            .map(|time| time.max(since) + context.scale_timeout(COMMIT_RETRY_INTERVAL));
         let for_catch_up = (follower.retry_count < MAX_CATCH_UP_RETRIES)
             .then(|| since + context.scale_timeout(CATCH_UP_RETRY_INTERVAL));
         for_commit.into_iter().chain(for_catch_up).min()
