@@ -55,3 +55,10 @@ A window would hold every sequential client to 14 messages a second at all times
 
 The costs: a node at sustained site load has an empty bucket, so each synced step of a failover or of a sequential client waits up to 100 ms there.
 A site that prefers latency can set 10 GB and stay under the limit. And a commit that just exceeds a page writes two, which is the extra wear at 2,000 records/s.
+
+## Review on whole clusters
+
+The burst hides the steady state from any run shorter than 100,000 syncs, so docs/performance.md also has
+latency and failover with it spent. Both stay well inside their limits, but the median failover of
+0.5 s misses its goal of 0.4 s. The default stays. `dev` runs without a budget, because a sequential
+client on an SSD would otherwise drop from 1,000 to about 10 messages a second after two minutes.

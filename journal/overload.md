@@ -37,8 +37,30 @@ A remote `overloaded` does not shrink it, because one hot cell would then thrott
 The threshold remains for what the window cannot see: event-loop lag, the log backlog, and a host
 that many lightly loaded nodes send to. Those thresholds are reasoned, not tuned.
 
-## Open: overload of the CPU
+## Overload of the CPU
 
 On uncapped loopback (release profile, load average about 20), goodput held at 28,281/s of 40,000
-offered and 25,502/s of 200,000, with no failure. But p99 was 609 ms and 2.4 s. The window does not
+offered and 25,502/s of 200,000, with no failure. But p99 was 609 ms and 2.4 s. The window did not yet
 react to event-loop lag, and the load generator shared each node's thread.
+
+## Lag and round trips
+
+On a starved CPU, five nodes did not recover from a few seconds of load. The profile showed register
+messages and polls, and under 1% in handlers. The likely cycle: round trips exceed the fixed timeouts, every
+host looks failed, and the campaigns keep the round trips high. Two changes address it: the window also
+shrinks on event-loop lag, and the protocol's timeouts grow with the median ping round trip, up to sixfold.
+
+Five nodes and some busy loops shared one core, with 10,000 messages/s offered for 2 s. One run each, with the
+switches `X_LAG_MS` and `X_BACKOFF` of commit 587f8e6. Each entry is the goodput and the duration of the whole run.
+
+| | 8 busy loops | 20 busy loops |
+| --- | --- | --- |
+| Neither | not finished in 45 s | not finished in 45 s |
+| Window on lag | 2,000/s, 12 s | 2,000/s, 15 s |
+| Scaled timeouts | 7,100/s, 10 s | 1,300/s, 38 s |
+| Both (chosen) | 5,900/s, 10 s | 2,600/s, 16 s |
+
+The window also mistook a hot cell's batches for congestion. It now shrinks only if the send queue never
+drains within an interval, and requests wait up to 100 ms. In the simulator's overload test, that rule
+gives about 1,100/s against 860/s. Before the ingress had its retry budget, these changes together failed
+that test, at about 300/s; the cause was not isolated.

@@ -1,0 +1,46 @@
+# Comparing with etcd and NATS
+
+## Problem
+
+A key-value store does not run actors, so the comparison needs an application tier, and its design
+decides the result. The aim was the strongest tier that still acknowledges only durable writes.
+
+## The owner
+
+An owner inside the load generator would cross no link, so a hot entity would measure only the
+generator. The owner is therefore a process on each leader's node, with a 25-byte pipelined protocol.
+Everything else favours the peers: one 24-byte key per batch, no handler, no deduplication, no TLS,
+uncounted CPU, NATS reads without a quorum, and compressed NATS routes on boards. In failover runs the
+owner talks to a surviving member and retries every 120 ms. Election timeouts are the peers' defaults.
+
+## Sharding
+
+Held messages/s with uniform load; one run with 1 s steps, beside other runs.
+
+| Groups | 1 | 3 | 5 | 15 |
+| --- | --- | --- | --- | --- |
+| etcd, loopback | **18,221** | | 6,169 | |
+| etcd, 5 boards | 2,828 | | **3,830** | |
+| etcd, 15 boards | | **7,135** | | 1,708 |
+| NATS, loopback | 1,242 | | 1,354 | **2,709** |
+| NATS, 5 boards | 958 | | 2,709 | |
+
+NATS gets 15 streams everywhere. On 5 boards, that was not shown to beat 5 streams.
+
+## A mistake: several comparisons on one disk
+
+To save time, four to six comparisons ran at once, on separate cores of one VM. They shared its disk,
+and systems that sync often lost most: etcd held 60/s on `boards-5/large`, and NATS ranged from 403 to
+2,709/s on one scenario. Those runs inflate our ratio, so the documented figures come from runs alone
+wherever there was time for one. The concurrent runs, in held messages/s:
+
+| Scenario | cellswarm | etcd | NATS |
+| --- | --- | --- | --- |
+| `loopback/uniform` | 41,499; 36,441; 41,499 | 12,884; 14,672; 12,338 | 2,378; 958; 2,709 |
+| `loopback/zipf` | 45,255; 45,255; 41,499 | 17,448; 19,870; 24,675 | 403; 738; 2,709 |
+| `loopback/reads` | 86,672; 86,672; 117,377 | 28,100; 25,768; 30,643 | 10,834; 3,830; 10,834 |
+| `loopback/large` | 32,000; 32,000; 32,000 | 10,834; 10,375; 10,834 | 420; 1,477; 459 |
+| `boards-5/large` | 11,815; 11,815; 11,815 | 60; 60; 60 | 68; 185; 162 |
+| `boards-15/uniform`, 15 groups | 28,541; 27,331; 26,172 | 688; 359; 688 | not finished |
+
+The script itself runs one system at a time. roofline.md explains the ratios below 2.
