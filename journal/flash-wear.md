@@ -62,3 +62,9 @@ The burst hides the steady state from any run shorter than 100,000 syncs, so doc
 latency and failover with it spent. Both stay well inside their limits, but the median failover of
 0.5 s misses its goal of 0.4 s. The default stays. `dev` runs without a budget, because a sequential
 client on an SSD would otherwise drop from 1,000 to about 10 messages a second after two minutes.
+
+## A misleading counter
+
+The timer benchmark first read `write_bytes` in `/proc/PID/io`, and reported 220 to 250 MB/s per node. Over the same 5 s, that counter rose by 1,304 MB for one node,
+its `wchar` and `cellswarm_disk_written_bytes_total` by 37 MB each, and the device's counter by 213 MB for all processes together.
+The kernel probably charges a whole large folio for each small overwrite. The benchmark now reads `wchar`.
