@@ -19,7 +19,7 @@ const OVERLOADED_ACTIONS_PER_TICK: usize = 8;
 const MAX_CONCURRENT_REPAIRS: usize = 32;
 const OVERLOADED_CONCURRENT_REPAIRS: usize = 2;
 /// Every host repairs toward a node that returns, so the hosts share this number of starts per
-/// tick. See journal/site-testbed.md.
+/// tick, and of unfinished repairs per lagging node. See journal/site-testbed.md.
 const SWARM_REPAIR_STARTS_PER_TICK: usize = 256;
 /// A repair that takes longer stops counting against the concurrency limit.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
@@ -87,6 +87,19 @@ impl Maintenance {
         }
     }
 
+    /// Counts the running repairs of other cells that wait for the same member as `cell`.
+    fn count_competing_repairs(
+        &self,
+        context: &Context,
+        replicas: &ReplicaTable,
+        cell: CellId,
+    ) -> usize {
+        let find_member = |cell| replicas.get(cell)?.find_lagging_member(context);
+        let Some(member) = find_member(cell) else { return 0 };
+        let others = self.running_repairs.iter().filter(|&&(other, _)| other != cell);
+        others.filter(|&&(other, _)| find_member(other) == Some(member)).count()
+    }
+
     fn start_repairs(&mut self, context: &mut Context, replicas: &mut ReplicaTable) {
         let (now, version) = (context.now, context.environment.get_placement_version());
         self.placement.take_if(|(seen_version, _)| *seen_version != version);
@@ -112,6 +125,9 @@ impl Maintenance {
         while let Some((_, cell)) =
             self.queued_repairs.pop_if(|_| self.running_repairs.len() < limit)
         {
+            if self.count_competing_repairs(context, replicas, cell) >= start_count {
+                continue;
+            }
             replicas
                 .update(context, cell, |replica, context| replica.start_repair(context, may_move));
             if is_repairing(replicas, context, cell)

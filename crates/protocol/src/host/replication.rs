@@ -301,7 +301,9 @@ impl Replication {
         let for_commit = self
             .commit_waiting_since
             .map(|time| time.max(since) + context.scale_timeout(COMMIT_RETRY_INTERVAL));
-        let for_catch_up = (follower.retry_count < MAX_CATCH_UP_RETRIES)
+        // Maintenance repeats the offer of a snapshot, at a rate that is limited over all cells.
+        let for_catch_up = (!follower.needs_snapshot
+            && follower.retry_count < MAX_CATCH_UP_RETRIES)
             .then(|| since + context.scale_timeout(CATCH_UP_RETRY_INTERVAL));
         for_commit.into_iter().chain(for_catch_up).min()
     }

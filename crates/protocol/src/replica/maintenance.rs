@@ -178,17 +178,20 @@ impl Replica {
             .then_some(current_count)
     }
 
+    /// If this replica is the host, returns a live member that it must catch up.
+    pub fn find_lagging_member(&self, context: &Context) -> Option<ReplicaId> {
+        let replication = &self.get_host()?.replication;
+        let mut members = self.record.config().members.iter().copied();
+        members.find(|&member| context.is_alive(member) && !replication.is_current(member))
+    }
+
     /// True while this replica has a seal in progress or a live follower to catch up.
     pub fn is_repairing(&self, context: &Context) -> bool {
         let header = self.record.header();
-        let is_lagging = |&member: &ReplicaId| {
-            context.is_alive(member)
-                && self.get_host().is_some_and(|host| !host.replication.is_current(member))
-        };
         self.successor.is_none()
             && (self.record.get_next_config().is_some()
                 || header.accepted.ballot == Ballot::ZERO
-                || header.config.members.iter().any(is_lagging))
+                || self.find_lagging_member(context).is_some())
     }
 
     /// Catches up lagging followers and, if `may_move`, takes one step toward the target.
