@@ -150,6 +150,7 @@ fn start_generator<M: CounterMethods + Send>(
     config: &ClientConfig,
     create_methods: impl Fn() -> M,
 ) -> Result<LoadGenerator> {
+    let config = ClientConfig { use_direct_routing: load.use_direct_routing, ..config.clone() };
     LoadGenerator::start(workload, || {
         SwarmTarget::new(config.clone(), workload, &load.name, create_methods())
     })
