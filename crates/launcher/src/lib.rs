@@ -12,6 +12,6 @@ pub use cluster::{LocalCluster, run_command};
 pub use cluster_file::*;
 pub use network::{LinkConditions, Network, NetworkFault};
 pub use options::{ClusterOptions, NodeOptions};
-pub use process::NodeProcess;
+pub use process::{NodeProcess, bind_lifetime_to_launcher};
 pub use rustix::process::Signal;
 pub use signals::wait_for_termination;

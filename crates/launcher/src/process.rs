@@ -6,13 +6,25 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal};
 
 use crate::ports::PortReservation;
 use crate::{ClusterOptions, NodeEntry, NodeOptions};
 
 pub(crate) const KEY_FILE_NAME: &str = "swarm.key";
+const LAUNCHER_PID_VARIABLE: &str = "CELLSWARM_LAUNCHER_PID";
+
+/// Makes a node that a launcher started die with the launcher's thread. The node calls this itself,
+/// because a `pre_exec` hook would make the launcher fork, which stalls all of its threads.
+pub fn bind_lifetime_to_launcher() -> Result<()> {
+    if let Ok(launcher_pid) = std::env::var(LAUNCHER_PID_VARIABLE) {
+        rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+        let parent_pid = std::os::unix::process::parent_id().to_string();
+        ensure!(parent_pid == launcher_pid, "the launcher (PID {launcher_pid}) has exited");
+    }
+    Ok(())
+}
 
 /// Dropping it kills the process.
 pub struct NodeProcess {
@@ -64,7 +76,7 @@ impl NodeProcess {
         self.child.as_ref().map(Child::id)
     }
 
-    /// Starts the process, after killing a running one. On Linux, the kernel kills it when the
+    /// Starts the process, after killing a running one. The kernel kills it when the
     /// calling thread exits, so it cannot become an orphan. Do not call this in `spawn_blocking`.
     pub fn start_process(&mut self) -> Result<()> {
         self.kill_process();
@@ -75,13 +87,7 @@ impl NodeProcess {
         command.stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file);
         // Ctrl-C then reaches only the launcher.
         command.process_group(0);
-        #[cfg(target_os = "linux")]
-        // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
-        unsafe {
-            command.pre_exec(|| {
-                Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?)
-            });
-        }
+        command.env(LAUNCHER_PID_VARIABLE, std::process::id().to_string());
         let child =
             command.spawn().with_context(|| format!("cannot run {}", self.binary.display()))?;
         self.child = Some(child);
