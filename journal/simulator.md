@@ -37,6 +37,7 @@ No seed has shown a fault in the register or in reconfiguration itself.
 | 5 | An idle cell had one voter fewer than its host reported, and that replica ran pre-votes forever | 5 of 8,000 | A failed candidate kept a promise above the host's ballot | A declined candidate reports its promise to the host |
 | 6 | A host counted itself as lagging until its next write | 1 of 8,000 | Its own vote was dropped while its disk was briefly unhealthy, and nothing resends that vote | A dropped message makes the host resign |
 | 7 | A request stayed in a node's admission count forever | 1 of 8,000 | A replica became a tombstone in the batch that had queued the request | Redirect the queue first |
+| 8 | A directory cell never checked that a new cell had activated | 2 of 100,000 | Probably its due time: the swarm clock had jumped ahead and then resumed from an earlier value after a site power loss | Store the time with the due time, as timers do |
 
 The overload scenario also showed goodput collapsing to 49 to 174 messages/s on 1 Mbit/s links. The
 congestion window of `overload.md`, developed from real links at the same time, brought it above 400.

@@ -31,6 +31,17 @@ linearizability, once and failover checks held; the final reads never ran, so du
 The unconfirmed hypothesis is congestion collapse. Requests, probes and pre-votes are resent every 30 to
 200 ms, and a queue outside the node (here the starved proxy) is invisible to its overload control.
 
+## The first run of the whole suite
+
+Nine of 41 tests failed, none with a wrong answer, on a machine at load average 35.
+
+- Three showed a product bug. A node that could not yet verify a token refused the binary protocol's
+  upgrade with `unavailable`, and the client reported that node as unreachable.
+- In most others, responses from all nodes were late at the same instant. A profile showed the test
+  process copying page tables: the launcher's `pre_exec` hook made each node start a `fork` of a 660 MB
+  process, which stalled the clients and proxies of the concurrent tests. With one process per test
+  and less load, all that were rerun passed unchanged. The node now sets its own parent-death signal.
+
 ## Wrong expectations in the tests
 
 - Scenario 16 required a stalled host to have given up its cells as soon as they had answered, which
