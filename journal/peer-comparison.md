@@ -40,6 +40,11 @@ wherever there was time for one. The concurrent runs, in held messages/s:
 | `loopback/zipf` | 45,255; 45,255; 41,499 | 17,448; 19,870; 24,675 | 403; 738; 2,709 |
 | `loopback/reads` | 86,672; 86,672; 117,377 | 28,100; 25,768; 30,643 | 10,834; 3,830; 10,834 |
 | `loopback/large` | 32,000; 32,000; 32,000 | 10,834; 10,375; 10,834 | 420; 1,477; 459 |
+| `loopback/hot` | 43,336; 41,499; 45,255 | 430,539; 449,601; 449,601 | 430,539 (all three) |
+| `boards-5/uniform` | 13,454; 12,884; 12,884 | 6,442; 6,727; 6,442 | 479; 569; 2,089 |
+| `boards-5/zipf` | 13,454 (all three) | 8,000; 16,000; 8,000 | 677; 369; 677 |
+| `boards-5/reads` | 45,255; 36,441; 45,255 | 25,768; 22,627; 30,643 | 8,354; 9,110; 8,000 |
+| `boards-5/hot` | 5,657 (all three) | 47,258; 45,255; 45,255 | 49,351; 47,258; 49,351 |
 | `boards-5/large` | 11,815; 11,815; 11,815 | 60; 60; 60 | 68; 185; 162 |
 | `boards-15/uniform`, 15 groups | 28,541; 27,331; 26,172 | 688; 359; 688 | not finished |
 

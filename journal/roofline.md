@@ -20,8 +20,9 @@ So boards are at 84% to 89% of the limit of this encoding.
 
 ## Why some ratios are below 2
 
-- **Boards, uniform.** etcd sends about 690 bytes per message when five groups spread its leaders.
-  It replicates no deduplication entry. Twice its rate is about what our links carry.
+- **Boards, uniform.** etcd sends about 650 bytes per message when five groups spread its leaders.
+  It replicates no deduplication entry. Twice its 8,000/s would allow us 390 bytes, below the computed 446.
+  Small edits to large entities are the same case, at 541 against 627 bytes.
 - **Boards, Zipf and reads.** Our links are full at 441 and 133 bytes per message (93% of their
   rate). The peers' owner merges all waiting messages of an entity into one operation, and reaches
   342 to 554 and about 150 bytes.
@@ -40,5 +41,10 @@ counter was read. Four cores then allow 66,700/s, and 61,300/s are held. Ten tim
 The profile, taken on an 8-core VM shared with other builds, is flat: the allocator has about 8%,
 `memmove` 3%, and one cache miss in the memory estimate had 3% (removed; the gain is within the noise).
 
-At 2,000/s a message costs 840 µs, because little is shared: up to 5 fsyncs, 9 packets and about 20
-thread wake-ups, which are expensive in a VM. Waiting would share them; speed-candidates.md has that trade-off.
+At 2,000/s a message costs 840 µs, because little is shared: fsyncs, packets and
+thread wake-ups are expensive in a VM. Waiting would share them; speed-candidates.md has that trade-off.
+
+| Per message, all nodes | Computed, nothing shared | At 2,000/s | At 48,000/s |
+| --- | --- | --- | --- |
+| fsyncs, from one node's `cellswarm_disk_commits_total` | 5 | 3.3 | 0.14 |
+| System calls, from `strace -c` on one node, which enlarges its batches | about 50 | 23 | 0.7 |
