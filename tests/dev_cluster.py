@@ -13,9 +13,11 @@ BINARY = os.environ["CELLSWARM_BINARY"]
 
 
 @contextlib.contextmanager
-def run_dev_cluster(directory: Path, *node_flags: str) -> Iterator[dict[str, Any]]:
-    """Yields the contents of cluster.json of a running five-node cluster."""
-    command = [BINARY, "dev", "--nodes", "5", "--data-dir", str(directory), "--", *node_flags]
+def run_dev_cluster(
+    directory: Path, *node_flags: str, node_count: int = 5
+) -> Iterator[dict[str, Any]]:
+    """Yields the contents of cluster.json of a running cluster."""
+    command = [BINARY, "dev", f"--nodes={node_count}", f"--data-dir={directory}", "--", *node_flags]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
         try:
             while not (directory / "cluster.json").exists():

@@ -1,9 +1,9 @@
-"""Runs one-minute timers for two periods on a five-node `dev` cluster, and kills one node.
+"""Runs one-minute timers for two periods on a `dev` cluster, and kills one node.
 
 Each cell is stopped 2.5 periods after its start, so it must have fired exactly twice. No cell gets
 a call in between. One `probe` cell per 50 `ticker` cells records its lateness in swarm time.
 
-Usage: CELLSWARM_BINARY=BINARY PYTHONPATH=tests python tests/benchmarks/timers.py CELL_COUNT
+Usage: CELLSWARM_BINARY=BINARY PYTHONPATH=tests python tests/benchmarks/timers.py CELLS NODES
 """
 
 import asyncio
@@ -61,7 +61,7 @@ async def visit_cells(cluster, cells, visit_cell):
     pending_cells = enumerate(cells)
 
     async def run_worker(worker_index):
-        node = cluster["nodes"][1 + worker_index % 4]
+        node = cluster["nodes"][1 + worker_index % (len(cluster["nodes"]) - 1)]
         async with open_connection(node, cluster["token"]) as call_method:
             for index, cell in pending_cells:
                 await visit_cell(call_method, index, cell)
@@ -166,7 +166,10 @@ async def run_benchmark(cluster, cell_count):
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as directory, run_dev_cluster(Path(directory)) as cluster:
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        run_dev_cluster(Path(directory), node_count=int(sys.argv[2])) as cluster,
+    ):
         with Client(cluster["nodes"][0]["url"], cluster["token"], timeout=60) as client:
             for type_name, path in MODULES.items():
                 client.deploy_type(type_name, (REPOSITORY / path).read_bytes())
