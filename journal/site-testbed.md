@@ -1,5 +1,27 @@
 # The site testbed
 
+The problem: run 300 to 1,000 real nodes with a board's limits, cheaply enough that the results describe the nodes and not the machine.
+What these runs broke is in [congestion.md](congestion.md).
+
+## A slow sync
+
+CPU time per commit (a 4 KiB write and a sync), three runs of 500 on a 32-core EPYC VM. The prototypes are in commit fc1f8de.
+
+| Way | CPU per commit | Power loss |
+| --- | --- | --- |
+| The VM's real disk, no delay | 76 to 82 µs | Not simulated |
+| Preloaded library that sleeps | 114 to 135 µs | Discards unsynced overwrites |
+| seccomp notification | 256 to 262 µs | Would need a second notification for each write |
+| FUSE (`crates/fault-disk`, development build) | 450 to 490 µs | Complete, with torn writes |
+
+The library won. Its first design had an undo log, with about six more system calls per commit. Holding overwrites in the node's memory until the sync ends makes SIGKILL discard them for free.
+It needs a dynamically linked binary, and leaves appends and renames to the FUSE tests.
+
+## The network
+
+A router replaces a bridge: 1,000 boards on a bridge need a million neighbor entries, and here two permanent ones each. Clients have their own namespace, because a drop in the sender's namespace is reported to its socket.
+The machines' network passes only their own addresses and is limited in packets per second, so a tunnel batches packets over TCP. At 10,000 batches/s its thread used a whole core; it now sends 3,300.
+
 ## Questions for several machines
 
 Written before the first multi-machine run. On one 32-core VM, 300 nodes at 10,000 messages/s use 17.5 cores, and faults use the rest.
@@ -7,3 +29,32 @@ Written before the first multi-machine run. On one 32-core VM, 300 nodes at 10,0
 1. What rate do 300 boards hold through a strip loss when their links are the limit, and not the VM's cores?
 2. Do 1,000 nodes hold 33,000 messages/s? That needs about 58 cores at the measured cost, and more than the VM's 24 GB of free disk.
 3. Which delays after a heal or a boot belong to the system, and which to 300 nodes that share 32 saturated cores?
+
+The answers:
+
+1. The links were never the limit. At 120,000 messages/s they are 40% used, and the slowest VM decides.
+2. Yes. The run kept 98 cores busy; the fewest machines that suffice were not searched for.
+3. They belonged to the system. The guess that more cores would hide them was wrong: on 48 cores a site restart got worse, not better.
+
+A message costs 1.2 to 1.5 ms of CPU at 33 messages/s per node, and 0.53 ms at 400. The profile is flat (the top user symbol has 0.8%): nearly every packet wakes a process with cold caches.
+
+## Every run of `peak-rate.toml`
+
+| Offered | 8-core VMs | Code | Late before / after the loss | Worst failover |
+| --- | --- | --- | --- | --- |
+| 120,000 | 16 | Flow control only | 23% / 83% | 56 s |
+| 120,000 | 24 | With the retry budget | 4.2% / 16% | 38 s |
+| 120,000 | 30 | The same | 0.14% / 4.9% | 1.06 s |
+| 120,000 | 36 | The same | 0.98% / 1.6% | 7.6 s |
+| 70,000 | 23 | The same | 0.13% / 0.06% | 1.00 s |
+| 110,000 | 34 | The same | 0.12% / 0.15% | 0.88 s |
+| 120,000 | 34 | With scaled timeouts, and no catch-up while overloaded | 0.10% / 0.05% | 0.92 s |
+
+In each failed run from 24 VMs on, one or two VMs ran out of CPU while the others had 2 to 4 idle cores, and their nodes fell behind. Each later run left those VMs out.
+
+## Mistakes in the testbed
+
+- One generator thread saturates at 7,000 messages/s, because its sends also run the router. That made a recovered site look 100% late for 15 s.
+- `use_direct_routing` was ignored at first, so the early ballot fights reached the hot cell through other nodes only while its host failed.
+- Link counters were counted twice after a restart.
+- Throughput omitted the answers to retries. The check of a heal now requires both the rate and the latency.

@@ -19,7 +19,7 @@ const OVERLOADED_ACTIONS_PER_TICK: usize = 8;
 const MAX_CONCURRENT_REPAIRS: usize = 32;
 const OVERLOADED_CONCURRENT_REPAIRS: usize = 2;
 /// Every host repairs toward a node that returns, so the hosts share this number of starts per
-/// tick, and of unfinished repairs per lagging node. See journal/site-testbed.md.
+/// tick, and of unfinished repairs per lagging node. See journal/congestion.md.
 const SWARM_REPAIR_STARTS_PER_TICK: usize = 256;
 /// A repair that takes longer stops counting against the concurrency limit.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);

@@ -2,7 +2,7 @@
 //!
 //! Hundreds of ingresses that each retransmit a backlog saturate the links of the cell's replicas.
 //! Votes are then lost, and the cell never recovers. So further requests wait here, and answers
-//! release them as in TCP's slow start. See journal/site-testbed.md.
+//! release them as in TCP's slow start. See journal/congestion.md.
 //!
 //! # Invariant
 //!
