@@ -42,6 +42,12 @@ Nine of 41 tests failed, none with a wrong answer, on a machine at load average 
   process, which stalled the clients and proxies of the concurrent tests. With one process per test
   and less load, all that were rerun passed unchanged. The node now sets its own parent-death signal.
 
+The second run failed only scenario 7, whose last holder has a 150 ms sync: a cell stayed unavailable
+for 30 s. My first two guesses, a ballot fight and missing code, were wrong. A message trace showed a
+host that never answered `Pull`. Its disk serves one request at a time, as a card does, so back-to-back
+syncs let through one read each. The protocol then abandoned each load after 3 s and queued it again.
+Loads now have no timeout, and the commit thread leaves them up to half a sync's duration between syncs.
+
 ## Wrong expectations in the tests
 
 - Scenario 16 required a stalled host to have given up its cells as soon as they had answered, which

@@ -38,7 +38,7 @@ pub trait Environment: Engine {
     fn append_record(&mut self, record: LogRecord) -> LogPosition;
 
     /// Asks for a call of [`crate::Protocol::handle_loaded_value`] with the value that results
-    /// from exactly the records appended so far.
+    /// from exactly the records appended so far. The protocol never repeats a request.
     fn request_value(&mut self, cell: CellId, load_id: u64);
 
     /// False while the disk is failed, full or stalled. The protocol then neither votes nor hosts.

@@ -5,19 +5,15 @@
 //! The header changes only together with a log record. A resident value equals the stored one,
 //! except for a host's changes that it has not proposed yet.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use cellswarm_types::{
-    CellId, Config, Epoch, LogPosition, LogRecord, RecordHeader, RecordUpdate, ReplicaId,
-    Timestamp, Value, ValueStatus,
+    CellId, Config, Epoch, LogPosition, LogRecord, RecordHeader, RecordUpdate, ReplicaId, Value,
+    ValueStatus,
 };
 
 use crate::context::Context;
 use crate::message::{Message, RegisterMessage};
 
-/// A load that a disk failure interrupted is started again after this long.
-const LOAD_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_DEFERRED_MESSAGES: usize = 8;
 
 /// A message that needs the value, with its sender and epoch.
@@ -25,7 +21,6 @@ pub(crate) type DeferredMessage = (ReplicaId, Epoch, RegisterMessage);
 
 struct PendingLoad {
     load_id: u64,
-    started_at: Timestamp,
     /// The deltas that were appended after the load was requested.
     later_deltas: Vec<u8>,
     messages: Vec<DeferredMessage>,
@@ -98,28 +93,16 @@ impl Record {
 
     /// Returns the header and the value, or starts to load the value and returns `None`.
     pub fn load_value(&mut self, context: &mut Context) -> Option<(&RecordHeader, &mut Value)> {
-        self.cancel_expired_load(context.now);
         if matches!(self.value, ValueSlot::OnDisk) {
             let load_id = context.allocate_id();
             context.environment.request_value(self.cell, load_id);
             context.node.statistics.value_loads_total += 1;
-            let load = PendingLoad {
-                load_id,
-                started_at: context.now,
-                later_deltas: Vec::new(),
-                messages: Vec::new(),
-            };
+            let load = PendingLoad { load_id, later_deltas: Vec::new(), messages: Vec::new() };
             self.value = ValueSlot::Loading(Box::new(load));
         }
         match &mut self.value {
             ValueSlot::Resident(value) => Some((&self.header, value)),
             _ => None,
-        }
-    }
-
-    pub fn cancel_expired_load(&mut self, now: Timestamp) {
-        if matches!(&self.value, ValueSlot::Loading(load) if now - load.started_at > LOAD_TIMEOUT) {
-            self.value = ValueSlot::OnDisk;
         }
     }
 

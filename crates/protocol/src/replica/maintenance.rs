@@ -65,7 +65,6 @@ impl Replica {
             self.maintenance.is_on_target = context.environment.select_replicas(self.record.cell)
                 == self.record.config().members;
         }
-        self.record.cancel_expired_load(context.now);
         if self.queue.is_empty() {
             self.queue.shrink_to_fit();
         }

@@ -1,7 +1,7 @@
 //! Reads and writes of one register, with and without faults.
 
 use cellswarm_protocol::{Message, RegisterMessage};
-use cellswarm_types::{ErrorCode, Operation};
+use cellswarm_types::{ErrorCode, Operation, PeerStatus};
 
 use crate::cluster::*;
 
@@ -120,4 +120,45 @@ fn pipelined_writes_survive_the_loss_of_every_third_accept() {
     handles.into_iter().for_each(|handle| assert!(cluster.wait_for_result(handle).is_ok()));
     assert_eq!(cluster.call(7, "get", "").unwrap().len(), 501);
     assert_eq!(cluster.sum_statistic(|statistics| statistics.ballots_total), 2);
+}
+
+/// Runs under load, while each sync of `slow_node` takes 150 ms.
+fn run_with_slow_disk(cluster: &mut ScriptedCluster, slow_node: usize, sync_count: usize) {
+    cluster.nodes[slow_node].is_syncing = false;
+    for _ in 0..sync_count {
+        let position = cluster.nodes[slow_node].environment.log.len() as u64;
+        for ingress in [2, 3, 4] {
+            cluster.submit_request(ingress, create_call(CELL, "append_quietly", ""));
+            cluster.run_for(50);
+        }
+        let TestNode { protocol, environment, .. } = &mut cluster.nodes[slow_node];
+        protocol.handle_sync(environment, position);
+    }
+}
+
+#[test]
+fn bare_majority_with_a_slow_disk_elects_one_host() {
+    for (slow_node, lagging_nodes) in [(2, &[3, 4]), (3, &[2, 4]), (4, &[2, 3])] {
+        for offset_ms in (0..400).step_by(37) {
+            let mut cluster = ScriptedCluster::with_active_host();
+            cluster.isolate_nodes(lagging_nodes);
+            cluster.call(0, "append", "b").unwrap();
+            for node in [0, 1, slow_node] {
+                cluster.nodes[node].is_running = false;
+                cluster.set_status(node, PeerStatus::Down);
+            }
+            cluster.isolate_nodes(&[]);
+            for &ingress in lagging_nodes {
+                cluster.submit_request(ingress, create_call(CELL, "get", ""));
+                cluster.run_for(500 + offset_ms);
+            }
+            cluster.restart_node(slow_node);
+            cluster.set_status(slow_node, PeerStatus::Starting);
+            let (ingress, read) = cluster.submit_request(3, create_call(CELL, "get", ""));
+            run_with_slow_disk(&mut cluster, slow_node, 20);
+            let result = cluster.nodes[ingress].environment.results.remove(&read).map(get_text);
+            assert_eq!(result, Some(Ok("ab".to_owned())));
+            assert!(cluster.sum_statistic(|statistics| statistics.ballots_total) <= 8);
+        }
+    }
 }

@@ -15,6 +15,8 @@ use crate::sync_policy::FLASH_PAGE_BYTES;
 use crate::{StorageError, SyncPolicy, WearBudget};
 
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const LOAD_POLL_INTERVAL: Duration = Duration::from_micros(500);
+const MAX_YIELD_DURATION: Duration = Duration::from_millis(100);
 /// A checkpoint stops pausing once the next one is this close to being due.
 const URGENT_FILL_PERCENT: u64 = 25;
 /// The capacity that a batch keeps after a burst.
@@ -28,6 +30,7 @@ pub(super) struct CommitLoop {
     maintenance_thread: Thread,
     start_time: Instant,
     batch: Vec<Command>,
+    last_commit_duration: Duration,
 }
 
 impl CommitLoop {
@@ -40,7 +43,16 @@ impl CommitLoop {
     ) -> Self {
         let (policy, start_time, batch) =
             (SyncPolicy::new(wear_budget), Instant::now(), Vec::new());
-        Self { context, writer, policy, load_sender, maintenance_thread, start_time, batch }
+        Self {
+            context,
+            writer,
+            policy,
+            load_sender,
+            maintenance_thread,
+            start_time,
+            batch,
+            last_commit_duration: Duration::ZERO,
+        }
     }
 
     pub fn run(mut self) {
@@ -67,6 +79,7 @@ impl CommitLoop {
                 Command::Append(record) => drop(self.writer.append_record(&record)),
                 Command::Load { cell, load_id } => {
                     let load = Load { cell, load_id, chain: self.writer.find_chain(cell) };
+                    self.context.pending_load_count.fetch_add(1, Ordering::Relaxed);
                     self.load_sender.send(load).expect("the load thread outlives its sender");
                 }
             }
@@ -83,6 +96,7 @@ impl CommitLoop {
         let delay = self.policy.get_sync_delay(now, unsynced_bytes);
         if delay.is_zero() {
             self.policy.handle_sync(now, unsynced_bytes);
+            self.yield_to_loads();
             self.commit_records();
         } else {
             let free_bytes = (FLASH_PAGE_BYTES - unsynced_bytes) as usize;
@@ -90,11 +104,23 @@ impl CommitLoop {
         }
     }
 
+    /// A card serves one request at a time, so back-to-back syncs would let through one read each.
+    fn yield_to_loads(&self) {
+        let start_time = Instant::now();
+        while self.context.pending_load_count.load(Ordering::Relaxed) > 0
+            && start_time.elapsed() + LOAD_POLL_INTERVAL
+                <= MAX_YIELD_DURATION.min(self.last_commit_duration / 2)
+        {
+            std::thread::sleep(LOAD_POLL_INTERVAL);
+        }
+    }
+
     /// The store keeps an error as its failure, which the next iteration of `run` reports.
     fn commit_records(&mut self) {
         let start_time = Instant::now();
         if let Ok(position) = self.writer.sync_log() {
-            self.report_commit(position, start_time.elapsed());
+            self.last_commit_duration = start_time.elapsed();
+            self.report_commit(position, self.last_commit_duration);
         }
     }
 

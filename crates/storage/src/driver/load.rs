@@ -1,5 +1,6 @@
 //! The load thread: reads values from the locations that the commit thread resolved.
 
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::Receiver;
 
 use cellswarm_types::CellId;
@@ -18,7 +19,10 @@ pub(super) struct Load {
 
 /// Answers every load in order, unless the store is corrupt or closed.
 pub(super) fn run_loads(context: &Context, loads: &Receiver<Load>) {
-    loads.iter().for_each(|load| run_load(context, load));
+    for load in loads {
+        run_load(context, load);
+        context.pending_load_count.fetch_sub(1, Ordering::Relaxed);
+    }
 }
 
 fn run_load(context: &Context, Load { cell, load_id, chain }: Load) {

@@ -9,7 +9,7 @@ mod maintenance;
 mod queue;
 
 use std::io;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -94,6 +94,7 @@ struct Context {
     is_checkpoint_urgent: AtomicBool,
     /// True once the commit thread has made its last commit.
     is_log_closed: AtomicBool,
+    pending_load_count: AtomicUsize,
 }
 
 impl Context {
@@ -126,6 +127,7 @@ impl Driver {
             queue: CommandQueue::new(options.queue_bytes),
             callback: Mutex::new(Box::new(callback)),
             is_checkpoint_urgent: AtomicBool::new(false),
+            pending_load_count: AtomicUsize::new(0),
             is_log_closed: AtomicBool::new(false),
         });
         let mut driver = Self { context: context.clone(), threads: Vec::new() };
