@@ -106,7 +106,11 @@ async fn run_scenario(
     for _ in 0..options.rounds {
         scenario.workload.seed = rand::random();
         for (system, runs) in options.systems.iter().zip(&mut runs) {
-            let run = measure_run(system, &scenario, options).await;
+            let mut run = measure_run(system, &scenario, options).await;
+            if let (Err(error), true) = (&run, system.is_peer()) {
+                println!("{} failed {}, and runs again: {error:#}", system.name, scenario.name);
+                run = measure_run(system, &scenario, options).await;
+            }
             let run = run.with_context(|| format!("{} failed {}", system.name, scenario.name))?;
             println!("{:18} {:10} {run}", scenario.name, system.name);
             let line = json!({"scenario": scenario.name, "system": system.name, "run": run});
