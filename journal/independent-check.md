@@ -87,3 +87,10 @@ Partitions, packet loss, the loss of unsynced writes (SIGKILL keeps the page cac
 overload, more than 10 nodes, `too_many_senders`, `Retry-After`, TLS, token revocation, key rotation,
 MQTT routes and fencing, `drain`, `reboot`, `recover` and the dashboard's content. The Rust client's
 retry logic was only read, and the binary protocol had no check of its own.
+
+## The repeat
+
+Findings 2 and 8 were fixed in c7b880f: after `sequence_expired` the ingress jumps a random distance,
+and a cell stores its newest reply whatever its size. The unchanged check then ran against b6c748a,
+with random faults on 5 and 10 nodes: 26 faults, 30,626 messages and 605 assertions, with no
+violation. Finding 7 is still open. The only later change of the product is a smaller default cache.

@@ -21,7 +21,7 @@ of writes that never got a reply. A partition leaves thousands of those on one c
 | Scenarios 7, 8 and 10 | A starting node listened on its HTTP port during recovery and the catalog refresh. Requests waited in the accept queue, and were answered more than 1 s after their deadlines. | Bind early, but listen only when ready. The five tests that had failed then passed. |
 | Scenario 13 | After a three-way partition healed, a cell with 2,000 messages/s acknowledged 0, 0, 0, 0, 0 and 49 messages in the next seconds. By the code, each waiting request searched for the cell every 400 ms, with a directory request that overload control admits. | Requests for a cell with a known config share one search. Then: 0, 856, 1,200 and 3,873. One run each, so the machine's load may explain part of the difference. |
 
-## Open: no recovery after a site power loss on starved CPUs
+## No recovery after a site power loss on starved CPUs
 
 `soak --minutes 2 --seed 15595841272704806191` (15 nodes, 300 messages/s, load average 60) failed. After all
 nodes restarted, 1,416 attempts succeeded in one 5 s interval, and then almost every attempt got
@@ -30,6 +30,8 @@ linearizability, once and failover checks held; the final reads never ran, so du
 
 The unconfirmed hypothesis is congestion collapse. Requests, probes and pre-votes are resent every 30 to
 200 ms, and a queue outside the node (here the starved proxy) is invisible to its overload control.
+It was later reproduced on a starved core and at 300 nodes, and fixed by scaled timeouts and flow control
+([the site runs](site-testbed.md)).
 
 ## The first run of the whole suite
 

@@ -75,7 +75,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub const DEFAULT_VALUE_CACHE_BYTES: usize = 16 << 20;
+    pub const DEFAULT_VALUE_CACHE_BYTES: usize = 8 << 20;
 
     pub fn new(
         replica: ReplicaId,
