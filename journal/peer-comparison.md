@@ -49,3 +49,8 @@ wherever there was time for one. The concurrent runs, in held messages/s:
 | `boards-15/uniform`, 15 groups | 28,541; 27,331; 26,172 | 688; 359; 688 | not finished |
 
 The script itself runs one system at a time. roofline.md explains the ratios below 2.
+
+## NATS does not always start
+
+In 1 of 12 starts, stream creation kept answering "no suitable peers for placement". The driver prints a
+peer's failure and repeats that run once. A failure of cellswarm always ends the comparison.

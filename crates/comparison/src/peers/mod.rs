@@ -29,7 +29,7 @@ pub const MAX_GROUP_COUNT: usize = 15;
 /// Below the launcher's range, and enough for `MAX_GROUP_COUNT` groups.
 const FIRST_PORTS: Range<u16> = 2000..11_000;
 const PORT_COUNT: u16 = 225;
-const STARTUP_TIMEOUT: Duration = Duration::from_secs(90);
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(45);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// In a failover run, owners retry this quickly, so that they notice the new leader at once.
 const FAILOVER_ATTEMPT_TIMEOUT_MS: u64 = 100;
