@@ -49,8 +49,22 @@ A message costs 1.2 to 1.5 ms of CPU at 33 messages/s per node, and 0.53 ms at 4
 | 70,000 | 23 | The same | 0.13% / 0.06% | 1.00 s |
 | 110,000 | 34 | The same | 0.12% / 0.15% | 0.88 s |
 | 120,000 | 34 | With scaled timeouts, and no catch-up while overloaded | 0.10% / 0.05% | 0.92 s |
+| 160,000 | 43 | With limited offers too | 1.8% / 1.4% | 4.3 s |
 
 In each failed run from 24 VMs on, one or two VMs ran out of CPU while the others had 2 to 4 idle cores, and their nodes fell behind. Each later run left those VMs out.
+
+## Memory at 10,400 replicas per node
+
+One node of the 2-million-cell run exceeded its limit with 63 MiB of anonymous memory. 100 boards with the same cells per node gave these peaks of resident memory:
+
+| Setting | MiB |
+| --- | --- |
+| `--cache-mib 16` | 71.1 |
+| The same, with `MALLOC_MMAP_THRESHOLD_=131072` | 69.0 |
+| `--cache-mib 8` | 52.0 |
+| `--cache-mib 4` (5% late, on slower VMs) | 42.9 |
+
+The guess that glibc retained large buffers was mostly wrong. Each MiB of the cache's budget costs 2.35 MiB, so its size estimate is too low; the cause is not yet known.
 
 ## Mistakes in the testbed
 
