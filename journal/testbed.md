@@ -31,7 +31,7 @@ linearizability, once and failover checks held; the final reads never ran, so du
 The unconfirmed hypothesis is congestion collapse. Requests, probes and pre-votes are resent every 30 to
 200 ms, and a queue outside the node (here the starved proxy) is invisible to its overload control.
 It was later reproduced on a starved core and at 300 nodes, and fixed by scaled timeouts and flow control
-([the site runs](site-testbed.md)).
+([the site runs](congestion.md)).
 
 ## The first run of the whole suite
 
@@ -58,3 +58,17 @@ Loads now have no timeout, and the commit thread leaves them up to half a sync's
 - Scenario 22 expected an endless loop's error within one 5 s deadline, and got `unavailable` twice. It now
   retries with the same ID, as that error asks. The default limit of 2 billion fuel can therefore outlast
   the default deadline on a slow CPU; it is unchanged.
+
+## Four soaks of 30 minutes
+
+Each ran 15 release nodes on its own 8-core VM. The linearizability, once and failover checks held in all four.
+
+| Seed | Result |
+| --- | --- |
+| 1816212802564715874 | Passed: 347,159 acknowledged writes, 3,758 host failures, worst failover 1.49 s. It used earlier builds of `soak` and the node than the others. |
+| 1150545464451197799 | Failed: 25 of 717,953 attempts had no response |
+| 300168380612450926 | Failed: 26 of 725,303 attempts had no response |
+| 8038772615770158703 | Failed: 14 such attempts. After 26 minutes a restarted node found its HTTP port in use and exited, so the final reads never ran and durability is unverified. The cause is unknown. |
+
+The 15 printed attempts all went to a node that had just restarted with an empty disk. That matches the client bug that commit f8d2fd1 fixed,
+and this build of `soak` preceded that commit. No rerun has confirmed it.
