@@ -53,3 +53,8 @@ target ran for 30 s (0.1 to 1 million inputs) and found nothing.
 - A node in a crash loop did not get its cells back within 90 s. That delay is intended, and grows to 320 s.
   The check now accepts a preferred member that is still starting, and most seeds advance all clocks past that.
   Every run [then waits](code-review.md#two-relaxed-checks) until that member hosts the cell again.
+
+## Large runs
+
+At 9bc1af9, 2 of 100,000 fresh seeds failed, both with bug 8. At 5336afd, another 100,000 all passed.
+Each run used eight 8-core VMs.
