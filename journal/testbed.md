@@ -71,19 +71,6 @@ Each ran 15 release nodes on its own 8-core VM. The linearizability, once and fa
 | 8038772615770158703 | Failed: 14 such attempts. After 26 minutes a restarted node found its HTTP port in use and exited, so the final reads never ran and durability is unverified. The cause is unknown. |
 
 The 15 printed attempts all went to a node that had just restarted with an empty disk. That matches the client bug that commit f8d2fd1 fixed,
-and this build of `soak` preceded that commit. No rerun has confirmed it.
-
-## Thirty-minute runs
-
-Four runs of `soak --minutes 30` on 15 nodes, each on its own 8-core VM, all with a soak binary from
-before f8d2fd1. None had a wrong answer.
-
-| Seed | Result |
-| --- | --- |
-| 1816212802564715874 | Every promise held: 347,159 writes, 3,758 failovers, the worst 1.49 s |
-| 300168380612450926, 1150545464451197799 | 26 and 25 attempts had no response. Those printed went to a node that had just been wiped. |
-| 8038772615770158703 | 14 such attempts. A restarted node then found its HTTP port in use, for an unknown reason, and exited. The final reads never ran. |
-
-The missing responses match the refused upgrade that f8d2fd1 fixed. With b6c748a, the two middle seeds
-passed for 4 minutes each; the first of them had failed after 13 s, the second only after 15 minutes.
-No 30-minute run has been made since the fix.
+and this build of `soak` preceded that commit. With b6c748a, seeds 300168380612450926 (which had
+failed after 13 s) and 1150545464451197799 (after 15 minutes) each passed for 4 minutes. No 30-minute run
+has been made since the fix.
