@@ -6,7 +6,7 @@ use crate::directory::{DataFile, Directory};
 use crate::{StorageError, StorageResult};
 
 /// Covers every file in the data directory, and the encoding of the records in them.
-const FORMAT_VERSION: u32 = 1;
+pub(crate) const FORMAT_VERSION: u32 = 2;
 pub(crate) const TEMPORARY_SUFFIX: &str = ".cellswarm-tmp";
 
 /// Durably replaces `name` with the bytes that `create_content` returns for the new file.
@@ -26,13 +26,16 @@ pub(crate) fn write_atomically(
     directory.sync_entries()
 }
 
-/// Returns the verified content of `file`.
-pub(crate) fn read_content(directory: &Directory, file: &DataFile) -> StorageResult<Vec<u8>> {
+/// Returns the verified content of `file`, and its format version.
+pub(crate) fn read_content(
+    directory: &Directory,
+    file: &DataFile,
+) -> StorageResult<(Vec<u8>, u32)> {
     let mut bytes = vec![0; file.get_length()? as usize];
     file.read_exact_at(&mut bytes, 0)?;
     let is_intact = pop_integer(&mut bytes) == Some(crc32fast::hash(&bytes));
     match pop_integer(&mut bytes).filter(|_| is_intact) {
-        Some(FORMAT_VERSION) => Ok(bytes),
+        Some(version @ 1..=FORMAT_VERSION) => Ok((bytes, version)),
         Some(found) => Err(StorageError::UnsupportedFormat {
             path: directory.get_path(),
             found,

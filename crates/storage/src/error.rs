@@ -20,7 +20,7 @@ pub enum StorageError {
     )]
     Locked { path: PathBuf },
     #[error(
-        "{path} has storage format version {found}, but this build supports only version \
+        "{path} has storage format version {found}, but this build supports only versions 1 to \
          {supported}; nothing was changed, run the cellswarm release that wrote it"
     )]
     UnsupportedFormat { path: PathBuf, found: u32, supported: u32 },

@@ -13,7 +13,7 @@ use cellswarm_types::mutation::is_mutation_active;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::atomic_file::{TEMPORARY_SUFFIX, read_content, write_atomically};
+use crate::atomic_file::{FORMAT_VERSION, TEMPORARY_SUFFIX, read_content, write_atomically};
 use crate::directory::Directory;
 use crate::error::tolerate_corruption;
 use crate::file_name::{IDENTITY_FILE_NAME, parse_replica};
@@ -34,13 +34,17 @@ pub enum Origin {
     Retired { reason: String },
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Identity {
     pub replica: ReplicaId,
     /// Newest first.
     pub retired: Vec<ReplicaId>,
     birth_time: Option<Duration>,
     hardware_id: Option<String>,
+    /// The file is then rewritten before any record is, so that an older build refuses the directory
+    /// and does not take the new records for damage.
+    #[serde(skip)]
+    has_older_format: bool,
 }
 
 impl Identity {
@@ -50,7 +54,9 @@ impl Identity {
         options: &StoreOptions,
     ) -> StorageResult<(Self, Option<String>)> {
         let file = directory.open_file(IDENTITY_FILE_NAME)?;
-        let identity: Self = file.decode_payload(&read_content(directory, &file)?)?;
+        let (content, version) = read_content(directory, &file)?;
+        let has_older_format = version < FORMAT_VERSION;
+        let identity = Self { has_older_format, ..file.decode_payload(&content)? };
         let birth_time = file.get_birth_time();
         let difference =
             describe_change("hardware ID", &identity.hardware_id, &options.hardware_id).or(
@@ -115,7 +121,7 @@ fn open_existing(
                 recovery.start_boot(directory, options.seed as u32)?;
                 let is_hardware_id_new =
                     identity.hardware_id.is_none() && options.hardware_id.is_some();
-                if copy_evidence.is_some() || is_hardware_id_new {
+                if copy_evidence.is_some() || is_hardware_id_new || identity.has_older_format {
                     identity.write_file(directory, options)?;
                 }
                 return Ok((identity, recovery, Origin::Existing));
@@ -168,7 +174,7 @@ fn create_replica(
         let is_empty = |replica: &ReplicaId| manifests.iter().all(|kept| kept.replica != *replica);
         retired.remove(retired.iter().rposition(is_empty).unwrap_or(retired.len() - 1));
     }
-    let mut identity = Identity { replica, retired, birth_time: None, hardware_id: None };
+    let mut identity = Identity { replica, retired, ..Identity::default() };
     identity.write_file(directory, options)?;
     Ok((identity, recovery, origin))
 }

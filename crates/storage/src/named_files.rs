@@ -32,7 +32,7 @@ impl NamedFiles {
     /// Returns `None` if the file is absent, and [`StorageError::Corrupt`] if it is damaged.
     pub fn read_file(&self, name: &str) -> StorageResult<Option<Vec<u8>>> {
         let file = self.directory.open_optional_file(&get_file_name(name)?)?;
-        file.map(|file| read_content(&self.directory, &file)).transpose()
+        file.map(|file| Ok(read_content(&self.directory, &file)?.0)).transpose()
     }
 
     /// Returns `None` if the file is absent or damaged.

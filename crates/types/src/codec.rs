@@ -15,7 +15,33 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Appends the encoding of `value` to `output`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, output: &mut Vec<u8>) {
-    postcard::to_io(value, output).expect("writing to a Vec cannot fail");
+    postcard::serialize_with_flavor(value, Appender(output)).expect("writing to a Vec cannot fail");
+}
+
+/// Unlike `postcard::to_io`, appends a single byte without a call of `memcpy`.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            [byte] => self.0.push(*byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Decodes one `T` from the start of `input`, and ignores any bytes after it.
@@ -37,4 +63,30 @@ pub fn serialize_bytes<S: serde::Serializer>(
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(bytes)
+}
+
+/// A length in some bits of a header byte. From `max_value` on, a later varint holds the excess.
+pub(crate) struct LengthField {
+    pub shift: u8,
+    /// One less than a power of two.
+    pub max_value: u8,
+}
+
+impl LengthField {
+    pub fn get_bits(&self, length: usize) -> u8 {
+        (length.min(self.max_value.into()) as u8) << self.shift
+    }
+
+    pub fn encode_extension(&self, length: usize, output: &mut Vec<u8>) {
+        if let Some(excess) = length.checked_sub(self.max_value.into()) {
+            encode_into(&excess, output);
+        }
+    }
+
+    /// Advances `input` past the extension, if there is one.
+    pub fn decode_length(&self, header: u8, input: &mut &[u8]) -> Result<usize, DecodeError> {
+        let value = header >> self.shift & self.max_value;
+        let excess: usize = if value == self.max_value { decode_next(input)? } else { 0 };
+        Ok(excess.saturating_add(value.into()))
+    }
 }

@@ -58,6 +58,12 @@ impl Table {
         self.entries.as_ref().map(|entries| entries.range::<[u8], _>(bounds)).into_iter().flatten()
     }
 
+    /// Returns the highest key below `key`.
+    pub fn get_previous_key(&self, key: &[u8]) -> Option<&[u8]> {
+        let bounds = (Bound::Unbounded, Bound::Excluded(key));
+        Some(self.entries.as_ref()?.range::<[u8], _>(bounds).next_back()?.0)
+    }
+
     pub fn scan_prefix<'a>(
         &'a self,
         prefix: &'a [u8],

@@ -31,7 +31,10 @@ fn generate_edits() -> impl Strategy<Value = Vec<Edit>> {
 fn generate_writes() -> impl Strategy<Value = Vec<Write>> {
     let section = select(&[Section::State, Section::Senders, Section::Logs]);
     let entry = proptest::option::weighted(0.8, generate_bytes(100).prop_map(Bytes::from));
-    vec((section, vec(0..2u8, 0..3), entry), 0..20)
+    // The long keys have a length extension even when they are shortened.
+    let key = (select(&[0, 0, 8]), vec(0..2u8, 0..3))
+        .prop_map(|(prefix_length, suffix)| [vec![1; prefix_length], suffix].concat());
+    vec((section, key, entry), 0..20)
 }
 
 fn apply_edits(source: &[u8], edits: &[Edit]) -> Vec<u8> {
@@ -76,11 +79,24 @@ proptest! {
     }
 
     #[test]
+    fn patch_of_a_shifted_list_of_similar_records_has_only_the_new_fields(
+        hashes in vec(any::<[u8; 4]>(), 33),
+        constant_bytes in 4..200usize,
+    ) {
+        let create_record = |(number, hash): (u8, &[u8; 4])| {
+            [&[number, number][..], hash, &vec![b'x'; constant_bytes], &[number]].concat()
+        };
+        let records = Vec::from_iter((0..).zip(&hashes).map(create_record));
+        let patch = create_patch(&records[..32].concat(), &records[1..].concat());
+        prop_assert!(patch.len() <= 100, "the patch has {} bytes", patch.len());
+    }
+
+    #[test]
     fn patch_that_copies_beyond_its_source_is_refused(
-        length in prop_oneof![0..40usize, any::<usize>()],
+        length in prop_oneof![15..40usize, 15..usize::MAX],
         offset in prop_oneof![0..40usize, any::<usize>()],
     ) {
-        let patch = encode(&(&b""[..], length, offset));
+        let patch = encode(&((0u8, offset), (0xf0u8, length - 15)));
         prop_assert_eq!(apply_patch(&[0; 32], &patch).is_ok(), offset.saturating_add(length) <= 32);
     }
 
@@ -169,4 +185,32 @@ proptest! {
         let text = format!("{generation}-{counter}-{index}");
         prop_assert_eq!(text.parse::<FencingToken>().is_ok(), is_in_range);
     }
+}
+
+#[test]
+fn change_of_a_counter_costs_five_bytes_whatever_its_key() {
+    let create_write =
+        |key: &str, entry: &'static str| (Section::State, key.into(), Some(entry.into()));
+    let mut value = Value::default();
+    apply_writes(
+        &mut value,
+        vec![create_write("humidity", "70"), create_write("temperature", "2130")],
+    );
+    assert_eq!(apply_writes(&mut value, vec![create_write("temperature", "2131")]).len(), 5);
+}
+
+#[test]
+fn delta_of_format_1_applies_before_a_current_one() {
+    let put = |key: &[u8]| encode(&(Section::State, key, 1u8, &b"abcdef"[..]));
+    let patch = encode(&(Section::State, &b"a"[..], 2u8, encode(&(&b"x"[..], 3u8, 2u8))));
+    let delete = encode(&(Section::State, &b"b"[..], 0u8));
+    let stored_delta = [put(b"a"), put(b"b"), patch, delete].concat();
+    let mut expected = Value::default();
+    apply_writes(&mut expected, vec![(Section::State, "a".into(), Some("xcde".into()))]);
+    let delta =
+        apply_writes(&mut expected, vec![(Section::State, "a".into(), Some("xcdf".into()))]);
+
+    let mut value = Value::default();
+    value.apply_delta(&[&stored_delta[..], &delta].concat()).unwrap();
+    assert_eq!(value, expected);
 }
