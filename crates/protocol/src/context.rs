@@ -17,6 +17,7 @@ use cellswarm_types::{
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::batching::Batching;
 use crate::delivery::DeliveryRegistry;
 use crate::ingress::Submission;
 use crate::message::{Message, get_cell_transfer_key};
@@ -80,6 +81,7 @@ pub(crate) enum RunOwner {
 pub(crate) struct NodeState {
     pub peers: PeerMonitor,
     pub deliveries: DeliveryRegistry,
+    pub batching: Batching,
     pub statistics: Statistics,
     /// Messages from this node to itself.
     pub local_messages: VecDeque<Message>,
@@ -120,11 +122,13 @@ impl Context<'_> {
     }
 
     pub fn send(&mut self, peer: ReplicaId, message: Message) {
-        if peer == self.local_replica() {
-            return self.node.local_messages.push_back(message);
-        }
+        self.send_after_sync(0, peer, message);
+    }
+
+    /// Passes `message` to the network at once, and as it is.
+    pub fn transmit(&mut self, peer: ReplicaId, message: &Message) {
         let buffer = &mut self.node.buffer;
-        encode_into(&message, buffer);
+        encode_into(message, buffer);
         self.environment.send_message(
             peer,
             message.get_priority(),
@@ -135,11 +139,21 @@ impl Context<'_> {
         buffer.shrink_to(MAX_RETAINED_BUFFER_BYTES);
     }
 
-    pub fn send_after_sync(&mut self, position: LogPosition, peer: ReplicaId, message: Message) {
-        if position <= self.node.synced_position {
-            self.send(peer, message);
-        } else {
+    pub fn send_after_sync(
+        &mut self,
+        position: LogPosition,
+        peer: ReplicaId,
+        mut message: Message,
+    ) {
+        if self.node.batching.take_vote(position, peer, &message) {
+            return;
+        }
+        if position > self.node.synced_position {
             self.node.awaiting_sync.push_back((position, peer, message));
+        } else if peer == self.local_replica() {
+            self.node.local_messages.push_back(message);
+        } else if !self.add_to_batch(peer, &mut message) {
+            self.transmit(peer, &message);
         }
     }
 

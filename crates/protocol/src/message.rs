@@ -8,6 +8,7 @@ use cellswarm_types::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::batching::Batch;
 use crate::snapshot::SnapshotPatch;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +39,12 @@ pub enum Message {
     Create {
         name: CellName,
         config: Config,
+    },
+    Batch(Box<Batch>),
+    /// Votes for each request of the batch `id` whose bit in `missing_bits` is clear.
+    Votes {
+        id: u64,
+        missing_bits: u64,
     },
 }
 
@@ -212,6 +219,7 @@ impl Message {
             self,
             Self::Pong { .. }
                 | Self::Reply(_)
+                | Self::Votes { .. }
                 | Self::Register { body: Accepted { .. } | Confirmed { .. }, .. }
         )
     }
@@ -224,7 +232,8 @@ impl Message {
                 RegisterMessage::Snapshot(snapshot) => get_transfer_priority(snapshot.is_urgent),
                 _ => Priority::Control,
             },
-            Self::Ping { .. } | Self::Pong { .. } => Priority::Control,
+            Self::Ping { .. } | Self::Pong { .. } | Self::Votes { .. } => Priority::Control,
+            Self::Batch(batch) if !batch.is_write() => Priority::Control,
             _ => Priority::Live,
         }
     }

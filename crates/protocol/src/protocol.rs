@@ -139,6 +139,7 @@ impl Protocol {
         components.ingress.handle_timeouts(context, &components.replicas);
         let next_tick_at = components.maintenance.advance(context, &mut components.replicas);
         components.process_ready_work(context);
+        context.close_batches();
         components.replicas.evict_values(context);
         let timeouts =
             [components.ingress.get_next_timeout(), context.node.cell_schedule.get_next_time()];
@@ -250,6 +251,16 @@ impl Components {
                 ingress.handle_location(context, replicas, cell, config)
             }
             Message::Create { name, config } => replicas.create_cell(context, name, config),
+            Message::Batch(batch) => context.answer_batch(from, *batch, |context, request| {
+                self.dispatch_message(context, from, request)
+            }),
+            Message::Votes { id, missing_bits } => {
+                let votes = context.node.batching.expand_votes(from, id, missing_bits);
+                votes
+                    .into_iter()
+                    .flatten()
+                    .for_each(|vote| self.dispatch_message(context, from, vote))
+            }
         }
     }
 

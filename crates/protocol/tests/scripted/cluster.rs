@@ -8,6 +8,7 @@ use cellswarm_types::*;
 use crate::environment::TestEnvironment;
 
 pub const CELL: &str = "test/cell";
+pub const OTHER_CELL: &str = "test/other";
 pub const NODE_COUNT: usize = 10;
 
 #[derive(Clone, Copy, PartialEq)]

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 
 use crate::cluster::*;
 
-/// The messages and records of a cell's creation, failover and move.
+/// The messages and records of a cell's creation, batched write, failover and move.
 static SAMPLES: LazyLock<(Vec<Message>, Vec<LogRecord>)> = LazyLock::new(|| {
     let (sender, messages) = mpsc::channel();
     let mut cluster = ScriptedCluster::new();
@@ -24,6 +24,9 @@ static SAMPLES: LazyLock<(Vec<Message>, Vec<LogRecord>)> = LazyLock::new(|| {
         Action::Deliver
     });
     cluster.call(9, "forward", "a").unwrap();
+    cluster.execute_request(0, create_call(OTHER_CELL, "append", "a")).unwrap();
+    cluster.submit_request(0, create_call(OTHER_CELL, "append", "b"));
+    cluster.call(0, "append", "b").unwrap();
     cluster.nodes[0].is_running = false;
     cluster.call(9, "get", "").unwrap();
     cluster.set_target([2, 3, 4, 5, 6]);

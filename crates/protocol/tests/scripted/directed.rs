@@ -247,6 +247,38 @@ fn unsynced_vote_of_a_follower_would_lose_a_write() {
     });
 }
 
+/// Appends "b" in one batch with a write of another cell.
+fn append_in_a_batch(cluster: &mut ScriptedCluster) -> Reply {
+    cluster.submit_request(0, create_call(OTHER_CELL, "append", "x"));
+    cluster.call(0, "append", "b")
+}
+
+#[test]
+fn unsynced_votes_for_a_batch_would_lose_a_write() {
+    assert_only_mutation_acknowledges_a_lost_write("answer_batch_before_sync", |cluster| {
+        cluster.execute_request(0, create_call(OTHER_CELL, "append", "")).unwrap();
+        cluster.nodes[2].is_syncing = false;
+        cluster.isolate_nodes(&[0, 1, 2]);
+        let write = append_in_a_batch(cluster);
+        cluster.restart_node(2);
+        (write, call_within(cluster, &[2, 3, 4], "get", ""))
+    });
+}
+
+/// Node 2 votes for the other cell of the batch, but has promised this one to a new host.
+#[test]
+fn missing_vote_of_a_batch_would_commit_a_stale_write() {
+    let writes = run_both_variants("count_missing_votes", |cluster| {
+        cluster.execute_request(0, create_call(OTHER_CELL, "append", "")).unwrap();
+        assert_eq!(call_within(cluster, &[3, 2, 4], "append", "c"), create_reply("ac"));
+        set_register_filter(cluster, &[0, 1, 2], |[from, _], _, _| {
+            (from == 2).then_some(Action::Drop)
+        });
+        append_in_a_batch(cluster)
+    });
+    assert_eq!(writes, [Err(ErrorCode::Unavailable), create_reply("ab")]);
+}
+
 /// The snapshot with which node 2 caught up arrives again after that node's next vote.
 #[test]
 fn late_snapshot_would_overwrite_a_write() {

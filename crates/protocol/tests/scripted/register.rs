@@ -122,6 +122,34 @@ fn pipelined_writes_survive_the_loss_of_every_third_accept() {
     assert_eq!(cluster.sum_statistic(|statistics| statistics.ballots_total), 2);
 }
 
+/// Calls `method` of 200 cells at once. Returns the replies and the delivered bytes per call.
+fn call_many_cells(
+    cluster: &mut ScriptedCluster,
+    method: &str,
+    payload: &str,
+) -> (Vec<String>, usize) {
+    cluster.delivered_bytes = 0;
+    let requests = (0..200).map(|index| create_call(&format!("test/{index}"), method, payload));
+    let handles: Vec<_> = requests.map(|request| cluster.submit_request(0, request)).collect();
+    let replies =
+        handles.into_iter().map(|handle| get_text(cluster.wait_for_result(handle)).unwrap());
+    (replies.collect(), cluster.delivered_bytes / 200)
+}
+
+#[test]
+fn concurrent_calls_of_many_cells_share_their_votes() {
+    let mut cluster = ScriptedCluster::new();
+    for _ in 0..2 {
+        call_many_cells(&mut cluster, "append", "a");
+        cluster.run_for(2000);
+    }
+    let (_, write_bytes) = call_many_cells(&mut cluster, "append", "b");
+    let (replies, read_bytes) = call_many_cells(&mut cluster, "get", "");
+    assert_eq!(replies, ["aab"; 200]);
+    assert!(write_bytes <= 200, "a write took {write_bytes} bytes");
+    assert!(read_bytes <= 24, "a read took {read_bytes} bytes");
+}
+
 /// Runs under load, while each sync of `slow_node` takes 150 ms.
 fn run_with_slow_disk(cluster: &mut ScriptedCluster, slow_node: usize, sync_count: usize) {
     cluster.nodes[slow_node].is_syncing = false;
