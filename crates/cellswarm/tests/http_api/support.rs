@@ -24,7 +24,10 @@ impl Swarm {
         Self::start_with_options(node_count, |_| {}).await
     }
 
-    pub async fn start_with_options(node_count: usize, edit: fn(&mut ClusterOptions)) -> Self {
+    pub async fn start_with_options(
+        node_count: usize,
+        edit: impl FnOnce(&mut ClusterOptions),
+    ) -> Self {
         let directory = TempDir::new().unwrap();
         let mut options = ClusterOptions {
             replica_count: 3,

@@ -8,8 +8,7 @@ use serde_json::Value;
 
 use crate::support::{ADD_ONE, Swarm, check_output, wait_until};
 
-const FIXTURE_PATH: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/installation/fixtures/format-1.tar.xz");
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/installation/fixtures");
 
 fn list_replica_ids(list: &Value) -> Vec<&Value> {
     list["members"].as_array().unwrap().iter().map(|member| &member["replica_id"]).collect()
@@ -17,9 +16,21 @@ fn list_replica_ids(list: &Value) -> Vec<&Value> {
 
 #[tokio::test]
 async fn opens_a_swarm_of_format_version_1() {
+    verify_fixture(1).await;
+}
+
+#[tokio::test]
+async fn opens_a_swarm_of_format_version_2() {
+    verify_fixture(2).await;
+}
+
+async fn verify_fixture(format_version: u32) {
+    let archive_path = format!("{FIXTURE_DIRECTORY}/format-{format_version}.tar.xz");
     let swarm = Swarm::start_with_options(3, |options| {
-        check_output(Command::new("tar").args(["-xf", FIXTURE_PATH, "-C"]).arg(&options.directory))
-            .unwrap();
+        check_output(
+            Command::new("tar").args(["-xf", &archive_path, "-C"]).arg(&options.directory),
+        )
+        .unwrap();
         options.types.clear();
         for node in &mut options.nodes {
             node.extra_arguments.push("--copied-data=current".into());
