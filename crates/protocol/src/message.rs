@@ -54,6 +54,16 @@ pub enum Message {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RegisterMessage {
     Accept(Accept),
+    /// An `Accept` that the receiver also passes to the member at `target_rank`.
+    AcceptAndRelay {
+        accept: Accept,
+        target_rank: usize,
+    },
+    /// An `Accept` of the member at `proposer_rank`, which gets the answer.
+    RelayedAccept {
+        accept: Accept,
+        proposer_rank: usize,
+    },
     Accepted {
         round: u64,
         version: Version,
@@ -132,6 +142,7 @@ impl RegisterMessage {
         matches!(
             self,
             Self::Accept(_)
+                | Self::AcceptAndRelay { .. }
                 | Self::Confirm { .. }
                 | Self::Prepare { .. }
                 | Self::PreVote { .. }
@@ -227,7 +238,9 @@ impl Message {
     pub(crate) fn get_priority(&self) -> Priority {
         match self {
             Self::Register { body, .. } => match body {
-                RegisterMessage::Accept(_) => Priority::Live,
+                RegisterMessage::Accept(_)
+                | RegisterMessage::AcceptAndRelay { .. }
+                | RegisterMessage::RelayedAccept { .. } => Priority::Live,
                 RegisterMessage::Pull { is_urgent, .. } => get_transfer_priority(*is_urgent),
                 RegisterMessage::Snapshot(snapshot) => get_transfer_priority(snapshot.is_urgent),
                 _ => Priority::Control,

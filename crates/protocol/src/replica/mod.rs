@@ -160,6 +160,18 @@ impl Replica {
         let get_ballot = |round| Ballot { round, proposer: from };
         match message {
             Accept(accept) => self.handle_accept(context, get_ballot(accept.round), accept),
+            AcceptAndRelay { accept, target_rank } => {
+                if let Some(&target) = self.record.config().members.get(target_rank) {
+                    let relayed = RelayedAccept { accept: accept.clone(), proposer_rank: rank };
+                    self.record.send(context, target, relayed);
+                }
+                self.handle_accept(context, get_ballot(accept.round), accept)
+            }
+            RelayedAccept { accept, proposer_rank } => {
+                if let Some(&proposer) = self.record.config().members.get(proposer_rank) {
+                    self.handle_accept(context, Ballot { round: accept.round, proposer }, accept)
+                }
+            }
             Confirm { round, read_round } => {
                 self.handle_confirm(context, get_ballot(round), read_round)
             }

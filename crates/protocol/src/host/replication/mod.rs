@@ -5,6 +5,8 @@
 //! The proposals of one ballot form one chain, so an acknowledgement of a version covers all
 //! earlier versions, and any run of consecutive deltas may be sent as one.
 
+mod relay;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -46,6 +48,8 @@ struct Follower {
     /// The retransmissions since the follower last answered.
     retry_count: u8,
     needs_snapshot: bool,
+    /// The follower through which this one receives its `Accept`s.
+    relay_rank: Option<u8>,
     last_gap_report: Option<(Version, Timestamp)>,
 }
 
@@ -77,6 +81,7 @@ impl Replication {
             waiting_since: None,
             retry_count: 0,
             needs_snapshot: false,
+            relay_rank: None,
             last_gap_report: None,
         });
         Self {
@@ -155,6 +160,7 @@ impl Replication {
         } else {
             record.send_after_sync(context, self.ballot.proposer, own_vote);
         }
+        self.update_relays(context, record, delta.len());
         self.chain_bytes += delta.len();
         self.chain.push_back(Batch { base: self.proposed, version, delta });
         self.proposed = ValueId { ballot: self.ballot, version };
@@ -271,10 +277,13 @@ impl Replication {
             {
                 continue;
             }
+            self.remove_broken_relays(context);
+            let first_hop = self.followers[rank].relay_rank.map_or(rank, usize::from);
+            let is_transferring =
+                context.is_transferring(self.followers[first_hop].replica, record.cell, true);
             let follower = &mut self.followers[rank];
             follower.waiting_since = Some(context.now);
             context.probe_peer(follower.replica);
-            let is_transferring = context.is_transferring(follower.replica, record.cell, true);
             if !is_transferring || context.is_suspected(follower.replica) {
                 follower.retry_count = follower.retry_count.saturating_add(1);
             }
@@ -311,13 +320,24 @@ impl Replication {
     /// A small `Accept` would overtake a large one and find a gap, so it waits for the transfer.
     fn send_unsent(&mut self, context: &mut Context, record: &Record, rank: usize) {
         let Follower { replica, sent, .. } = self.followers[rank];
-        if sent != self.proposed && !context.is_transferring(replica, record.cell, true) {
-            self.send_accept(context, record, rank, sent, usize::MAX);
+        if sent == self.proposed {
+            return;
+        }
+        self.remove_broken_relays(context);
+        if self.followers[rank].relay_rank.is_none()
+            && !context.is_transferring(replica, record.cell, true)
+        {
+            let accept = self.create_accept(record, sent, usize::MAX);
+            self.followers[rank].sent = self.proposed;
+            let Some(target_rank) = self.find_relay_target(rank) else {
+                return record.send(context, replica, RegisterMessage::Accept(accept));
+            };
+            self.followers[target_rank].sent = self.proposed;
+            record.send(context, replica, RegisterMessage::AcceptAndRelay { accept, target_rank });
         }
     }
 
-    /// Sends the deltas from `base` on. If they are gone or exceed `max_bytes`, sends an empty
-    /// `Accept` instead, which the follower answers with `Accepted` or `Behind`.
+    /// Sends the deltas from `base` on to one follower, directly.
     fn send_accept(
         &mut self,
         context: &mut Context,
@@ -326,20 +346,27 @@ impl Replication {
         base: ValueId,
         max_bytes: usize,
     ) {
+        let accept = self.create_accept(record, base, max_bytes);
+        let follower = &mut self.followers[rank];
+        (follower.sent, follower.relay_rank) = (self.proposed, None);
+        record.send(context, follower.replica, RegisterMessage::Accept(accept));
+    }
+
+    /// Returns the deltas from `base` on. If they are gone or exceed `max_bytes`, returns an empty
+    /// `Accept` instead, which a follower answers with `Accepted` or `Behind`.
+    fn create_accept(&self, record: &Record, base: ValueId, max_bytes: usize) -> Accept {
         let (base, delta) = match self.concatenate_deltas(base, max_bytes) {
             Some(delta) => (base, delta),
             None => (self.proposed, Bytes::new()),
         };
-        let accept = Accept {
+        Accept {
             round: self.ballot.round,
             version: self.proposed.version,
             base_ballot: (base.ballot != self.ballot).then_some(base.ballot),
             version_step: self.proposed.version - base.version,
             status: record.header().status.clone(),
             delta,
-        };
-        self.followers[rank].sent = self.proposed;
-        record.send(context, self.followers[rank].replica, RegisterMessage::Accept(accept));
+        }
     }
 
     fn concatenate_deltas(&self, base: ValueId, max_bytes: usize) -> Option<Bytes> {
