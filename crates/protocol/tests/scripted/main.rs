@@ -9,4 +9,5 @@ mod effects;
 mod environment;
 mod flow_control;
 mod register;
+mod relay;
 mod repair;

@@ -20,9 +20,7 @@ const MIN_RELAYED_BYTES: usize = 700;
 impl Replication {
     /// Chooses the pairs for a proposal of `delta_bytes`.
     pub(super) fn update_relays(&mut self, context: &Context, record: &Record, delta_bytes: usize) {
-        static IS_OFF: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("X_NO_RELAY").is_some());
-        if delta_bytes < MIN_RELAYED_BYTES || *IS_OFF {
+        if delta_bytes < MIN_RELAYED_BYTES {
             // A direct `Accept` would overtake a relayed one that is still on its way.
             let settled =
                 self.followers.iter_mut().filter(|follower| follower.waiting_since.is_none());
