@@ -1,4 +1,6 @@
 import pytest
+from paho.mqtt.packettypes import PacketTypes
+from paho.mqtt.properties import Properties
 
 
 @pytest.mark.parametrize("qos", [0, 1, 2])
@@ -85,3 +87,12 @@ def test_applies_route_changes_to_open_connections(swarm, connect_device, name):
 def test_refuses_invalid_route_commands(swarm, command, expected):
     with pytest.raises(RuntimeError, match=expected):
         swarm.run_command(f"route {command}")
+
+
+def test_continues_after_an_event_above_the_maximum_packet_size(swarm, connect_device, name):
+    properties = Properties(PacketTypes.CONNECT)
+    properties.MaximumPacketSize, properties.ReceiveMaximum = 500, 1
+    device = connect_device(properties=properties)
+    device.add_subscription(f"cells/recorder/{name}/events/+")
+    swarm.emit_events(name, ("large", "x" * 1000), ("small", 1))
+    assert device.receive_payloads(1) == ["1"]

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use crate::digest::{Digest, compute_digest};
 use crate::rate_limit::RateLimiter;
 use crate::tokens::format_token_key;
-use crate::{Catalog, Control, Deadline};
+use crate::{Catalog, ClientMemory, Control, Deadline};
 
 /// A message as a client sent it.
 #[derive(Clone, Debug)]
@@ -37,6 +37,7 @@ pub struct Credential {
     catalog_key: String,
     grant: TokenGrant,
     rate_limiter: Option<Mutex<RateLimiter>>,
+    pub memory: ClientMemory,
 }
 
 impl Credential {
@@ -80,13 +81,16 @@ impl Credential {
     }
 }
 
-/// Shares one credential, and so one rate limit, among all uses of a token on this node.
+/// Shares one credential, with its rate limit and memory, among all uses of a token on this node.
 #[derive(Default)]
-pub(crate) struct CredentialCache(Mutex<HashMap<Digest, Arc<Credential>>>);
+pub(crate) struct CredentialCache {
+    credentials: Mutex<HashMap<Digest, Arc<Credential>>>,
+    node_memory: ClientMemory,
+}
 
 impl CredentialCache {
     fn find_credential(&self, catalog: &Catalog, token_hash: Digest) -> Option<Arc<Credential>> {
-        let mut credentials = self.0.lock();
+        let mut credentials = self.credentials.lock();
         if let Some(credential) = credentials.get(&token_hash) {
             return Some(credential.clone());
         }
@@ -95,13 +99,18 @@ impl CredentialCache {
         let max_request_rate = grant.max_request_rate.try_into().ok();
         let rate_limiter =
             max_request_rate.map(|rate| RateLimiter::new(rate, Instant::now()).into());
-        let credential = Arc::new(Credential { catalog_key, grant, rate_limiter });
+        let memory = if grant.scopes.contains(&Scope::Admin) {
+            self.node_memory.clone()
+        } else {
+            self.node_memory.create_share()
+        };
+        let credential = Arc::new(Credential { catalog_key, grant, rate_limiter, memory });
         credentials.insert(token_hash, credential.clone());
         Some(credential)
     }
 
     pub fn remove_revoked(&self, catalog: &Catalog) {
-        self.0.lock().retain(|_, credential| !credential.is_revoked(catalog));
+        self.credentials.lock().retain(|_, credential| !credential.is_revoked(catalog));
     }
 }
 
@@ -134,6 +143,11 @@ impl Catalog {
 }
 
 impl Control {
+    /// The budgets of the whole node, for requests without a token.
+    pub fn client_memory(&self) -> &ClientMemory {
+        &self.credentials.node_memory
+    }
+
     pub async fn authenticate(
         &self,
         token: &str,

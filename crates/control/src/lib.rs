@@ -15,6 +15,7 @@ mod key_file;
 mod key_ring;
 mod listing;
 mod members;
+mod memory_budget;
 mod message_id;
 mod modules;
 mod peer_service;
@@ -33,6 +34,7 @@ pub use catalog::{Catalog, CatalogEntries, Committed};
 pub use deadline::Deadline;
 pub use key_file::{AuthoritySeed, KeyFile, derive_authority_seed, derive_init_token};
 pub use members::{create_unknown_member_error, describe_member};
+pub use memory_budget::{ClientMemory, MemoryBudget, Reservation};
 pub use message_id::build_message_id;
 use peer_service::{PeerService, ServiceId};
 

@@ -51,7 +51,7 @@ impl Connection {
             subscriptions: Subscriptions::new(session.clone()),
             deliveries: DeliveryQueue::new(
                 connect.receive_max,
-                session.server.delivery_budget.clone(),
+                &session.credential.memory.responses,
             ),
             session,
             will: connect.last_will,
@@ -132,11 +132,21 @@ impl Connection {
             if !is_reading {
                 idle_since = Instant::now();
             }
-            while let Some(publish) = self.deliveries.poll_publish() {
-                self.packets.send_packet(publish).await?;
+            self.send_deliveries().await?;
+        }
+    }
+
+    async fn send_deliveries(&mut self) -> Result<(), CloseReason> {
+        while let Some(publish) = self.deliveries.poll_publish() {
+            let packet_id = publish.packet_id;
+            if self.packets.send_or_discard_packet(publish).await? {
                 self.session.server.metrics.deliveries.inc();
+            } else if let Some(packet_id) = packet_id {
+                // No acknowledgement follows, so the ID would occupy the window permanently.
+                self.deliveries.handle_acknowledgement(packet_id);
             }
         }
+        Ok(())
     }
 
     async fn handle_packet(&mut self, packet: Packet) -> Result<(), CloseReason> {

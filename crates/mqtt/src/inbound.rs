@@ -70,20 +70,19 @@ impl PublishQueue {
             || self.pending_bytes >= MAX_PENDING_BYTES
     }
 
-    /// Fails with `overloaded` if the node's memory budget is exhausted.
+    /// Fails with `overloaded` if the token's memory budget is exhausted.
     pub fn push_publish(&mut self, publish: &Publish) -> Result<(), CellError> {
         let session = self.session.clone();
         let calls = resolve_calls(&session.server.get_routes(), publish);
         let call_bytes =
             calls.iter().flatten().map(|call| call.payload.len() + CALL_OVERHEAD_BYTES);
         let byte_count = publish.topic.len() + call_bytes.sum::<usize>();
-        let Ok(permit) =
-            session.server.memory_budget.clone().try_acquire_many_owned(byte_count as u32)
-        else {
+        let mut reservation = session.credential.memory.requests.create_reservation(0);
+        if !reservation.try_resize(byte_count) {
             session.server.metrics.record_publish(ErrorCode::Overloaded.as_str());
             return Err(ErrorCode::Overloaded
-                .with_message("this node's memory for requests is in use; retry later"));
-        };
+                .with_message("this token's memory for requests is in use; retry later"));
+        }
         self.last_calls.retain(|_, completion| completion.is_empty());
         let calls =
             calls.map(|calls| calls.into_iter().map(|call| self.order_call(call)).collect());
@@ -91,7 +90,7 @@ impl PublishQueue {
         self.pending_bytes += byte_count;
         self.pending.push_back(Box::pin(async move {
             let result = async { run_calls(&session, calls?).await }.await;
-            drop(permit);
+            drop(reservation);
             session.server.metrics.record_publish(match &result {
                 Ok(0) => "unrouted",
                 Ok(_) => "committed",

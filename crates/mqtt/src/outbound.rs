@@ -2,22 +2,21 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::num::NonZeroU16;
-use std::sync::Arc;
 
+use cellswarm_control::{MemoryBudget, Reservation};
 use rmqtt_codec::types::{Publish, QoS};
 use rmqtt_codec::v5::DisconnectReasonCode;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::wire::CloseReason;
 
 const MAX_UNACKNOWLEDGED_COUNT: u16 = 64;
 const MAX_QUEUED_BYTES: usize = 512 << 10;
-/// A queue this short needs none of the node's budget, so slow readers cannot block its events.
+/// A queue this short needs none of the budget, so slow readers cannot block its events.
 const UNRESERVED_BYTES: usize = 16 << 10;
 
 pub struct DeliveryQueue {
-    budget: Arc<Semaphore>,
-    queued: VecDeque<(Publish, OwnedSemaphorePermit)>,
+    reservation: Reservation,
+    queued: VecDeque<Publish>,
     queued_bytes: usize,
     unacknowledged: BTreeSet<NonZeroU16>,
     window_size: usize,
@@ -29,9 +28,9 @@ fn count_bytes(publish: &Publish) -> usize {
 }
 
 impl DeliveryQueue {
-    pub fn new(receive_maximum: Option<NonZeroU16>, budget: Arc<Semaphore>) -> Self {
+    pub fn new(receive_maximum: Option<NonZeroU16>, budget: &MemoryBudget) -> Self {
         Self {
-            budget,
+            reservation: budget.create_reservation(UNRESERVED_BYTES),
             queued: VecDeque::new(),
             queued_bytes: 0,
             unacknowledged: BTreeSet::new(),
@@ -52,20 +51,18 @@ impl DeliveryQueue {
     }
 
     fn push_publish(&mut self, publish: Publish) -> Result<(), CloseReason> {
-        let byte_count = count_bytes(&publish);
-        self.queued_bytes += byte_count;
+        self.queued_bytes += count_bytes(&publish);
         if self.queued_bytes > MAX_QUEUED_BYTES {
             let message = format!(
                 "undelivered events exceed {MAX_QUEUED_BYTES} bytes; subscribe to fewer topics at once"
             );
             return Err(CloseReason::new(DisconnectReasonCode::QuotaExceeded, message));
         }
-        let reserved_bytes = if self.queued_bytes > UNRESERVED_BYTES { byte_count } else { 0 };
-        let Ok(permit) = self.budget.clone().try_acquire_many_owned(reserved_bytes as u32) else {
-            let message = "this node's memory for undelivered events is in use; reconnect later";
+        if !self.reservation.try_resize(self.queued_bytes) {
+            let message = "this token's memory for undelivered events is in use; reconnect later";
             return Err(CloseReason::new(DisconnectReasonCode::ServerBusy, message));
-        };
-        self.queued.push_back((publish, permit));
+        }
+        self.queued.push_back(publish);
         Ok(())
     }
 
@@ -74,8 +71,9 @@ impl DeliveryQueue {
         if self.unacknowledged.len() >= self.window_size {
             return None;
         }
-        let (mut publish, _permit) = self.queued.pop_front()?;
+        let mut publish = self.queued.pop_front()?;
         self.queued_bytes -= count_bytes(&publish);
+        self.reservation.try_resize(self.queued_bytes);
         while publish.qos != QoS::AtMostOnce && publish.packet_id.is_none() {
             self.last_packet_id = self.last_packet_id.checked_add(1).unwrap_or(NonZeroU16::MIN);
             publish.packet_id =
@@ -104,15 +102,13 @@ mod tests {
             payload: vec![0; UNRESERVED_BYTES / 2].into(),
             properties: None,
         };
-        let budget = Arc::new(Semaphore::new(2 * count_bytes(&publish)));
+        let budget = MemoryBudget::new(3 * count_bytes(&publish) - UNRESERVED_BYTES);
         let fill_queue = |publish_count| {
-            let mut queue = DeliveryQueue::new(None, budget.clone());
+            let mut queue = DeliveryQueue::new(None, &budget);
             queue.push_publishes(vec![publish.clone(); publish_count]).ok().map(|()| queue)
         };
         let mut slow_queue = fill_queue(3).unwrap();
         assert!(fill_queue(2).is_none() && fill_queue(1).is_some());
-        slow_queue.poll_publish().unwrap();
-        assert!(fill_queue(2).is_none(), "the first publish has no reservation to release");
         slow_queue.poll_publish().unwrap();
         assert!(fill_queue(2).is_some());
     }

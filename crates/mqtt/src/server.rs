@@ -5,7 +5,6 @@ use std::sync::{Arc, Weak};
 
 use cellswarm_control::Control;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::connection::Connection;
@@ -18,28 +17,17 @@ use crate::wire::{ByteStream, PacketStream};
 pub struct MqttServer {
     pub metrics: MqttMetrics,
     pub(crate) control: Arc<Control>,
-    pub(crate) memory_budget: Arc<Semaphore>,
-    pub(crate) delivery_budget: Arc<Semaphore>,
     pub(crate) shutdown: CancellationToken,
     routes: Mutex<Arc<RouteTable>>,
     sessions: Mutex<HashMap<ClientKey, Weak<Session>>>,
 }
 
 impl MqttServer {
-    /// Each byte of a publish in progress takes one permit of `memory_budget`, and each byte of an
-    /// event that waits for a slow client takes one of `delivery_budget`.
-    pub fn new(
-        control: Arc<Control>,
-        memory_budget: Arc<Semaphore>,
-        delivery_budget: Arc<Semaphore>,
-        shutdown: CancellationToken,
-    ) -> Self {
+    pub fn new(control: Arc<Control>, shutdown: CancellationToken) -> Self {
         let routes = Mutex::new(Arc::new(RouteTable::new(&control.get_catalog())));
         Self {
             metrics: MqttMetrics::default(),
             control,
-            memory_budget,
-            delivery_budget,
             shutdown,
             routes,
             sessions: Mutex::default(),

@@ -100,14 +100,23 @@ impl PacketStream {
     }
 
     pub async fn send_packet(&mut self, packet: impl Into<Packet>) -> Result<(), CloseReason> {
+        self.send_or_discard_packet(packet).await.map(drop)
+    }
+
+    /// Returns false if the client's version or maximum packet size does not permit `packet`.
+    pub async fn send_or_discard_packet(
+        &mut self,
+        packet: impl Into<Packet>,
+    ) -> Result<bool, CloseReason> {
         let packet = match self.is_version_5() {
             true => Some(MqttPacket::V5(packet.into())),
             false => downgrade_packet(packet.into()).map(MqttPacket::V3),
         };
-        let Some(packet) = packet else { return Ok(()) };
+        let Some(packet) = packet else { return Ok(false) };
         let message = match tokio::time::timeout(WRITE_TIMEOUT, self.0.send(packet)).await {
             // MQTT-3.1.2-25 requires discarding a packet above the client's maximum size.
-            Ok(Ok(()) | Err(EncodeError::OverMaxPacketSize { .. })) => return Ok(()),
+            Ok(Err(EncodeError::OverMaxPacketSize { .. })) => return Ok(false),
+            Ok(Ok(())) => return Ok(true),
             Ok(Err(error)) => error.to_string(),
             Err(_) => format!("the client read nothing for {WRITE_TIMEOUT:?}"),
         };

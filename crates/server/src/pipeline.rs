@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! The connection's buffers and the payloads of its requests count against the node's budget for
-//! request bodies. Otherwise clients that send without reading could exhaust the node's memory.
+//! Input and payloads count against the token's budget for requests, and output against that for
+//! responses. Otherwise clients that send without reading could exhaust the node's memory.
 
 use std::io;
 use std::sync::Arc;
@@ -14,21 +14,20 @@ use bytes::Bytes;
 use cellswarm_api::Scope;
 use cellswarm_api::frame::{MAX_IN_FLIGHT_REQUESTS, RequestCodec, RequestFrame, ResponseCodec};
 use cellswarm_api::headers::MAX_TIMEOUT_MS;
-use cellswarm_control::{Call, Control, Credential, Deadline};
+use cellswarm_control::{Call, Control, Credential, Deadline, Reservation};
 use cellswarm_node::TaggedResult;
 use cellswarm_types::{CellError, CellResult, ErrorCode, Operation, Request};
 use futures_util::FutureExt;
 use slab::Slab;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 
-use crate::http::{MAX_BUFFERED_BODY_BYTES, to_status_code};
+use crate::http::to_status_code;
 use crate::state::ServerState;
 
 const READ_BUFFER_BYTES: usize = 2 << 10;
-/// A connection may use this much without reserving any of the node's budget.
+/// A connection may use this much in each direction without reserving any of its budget.
 const UNRESERVED_BYTES: usize = 4 * READ_BUFFER_BYTES;
-const MAX_RESERVED_BYTES: usize = MAX_BUFFERED_BODY_BYTES / 2;
 /// Requests are not read while this many response bytes are unsent.
 const BACKPRESSURE_BYTES: usize = 64 << 10;
 const MAX_RESULTS_PER_BATCH: usize = 256;
@@ -42,7 +41,8 @@ pub struct Session {
     /// Indexed by the tag that is passed to the node.
     requests: Slab<PendingRequest>,
     payload_bytes: usize,
-    reservation: OwnedSemaphorePermit,
+    request_memory: Reservation,
+    response_memory: Reservation,
     /// Holds at most one result for each entry of `requests`.
     results: mpsc::UnboundedReceiver<TaggedResult>,
     result_sender: mpsc::UnboundedSender<TaggedResult>,
@@ -57,7 +57,7 @@ struct PendingRequest {
 impl Session {
     pub fn new(state: Arc<ServerState>, credential: Arc<Credential>) -> Self {
         let (result_sender, results) = mpsc::unbounded_channel();
-        let reservation = state.body_budget.clone().try_acquire_many_owned(0);
+        let memory = credential.memory.create_share();
         Self {
             state,
             credential,
@@ -66,7 +66,8 @@ impl Session {
             response_codec: ResponseCodec::default(),
             requests: Slab::new(),
             payload_bytes: 0,
-            reservation: reservation.expect("the budget is never closed"),
+            request_memory: memory.requests.create_reservation(UNRESERVED_BYTES),
+            response_memory: memory.responses.create_reservation(UNRESERVED_BYTES),
             results,
             result_sender,
         }
@@ -122,9 +123,8 @@ impl Session {
         remove_prefix(&mut input, decoded_bytes);
         self.input = input;
         // Error responses may exceed the reservation, but `BACKPRESSURE_BYTES` bounds them.
-        if !self.resize_reservation(0)
-            && self.input.len() > UNRESERVED_BYTES + self.reservation.num_permits()
-        {
+        self.response_memory.try_resize(self.output.len());
+        if !self.reserve_request_bytes(0) && self.input.len() > UNRESERVED_BYTES {
             return Err(io::Error::other("no memory is available for the rest of a frame"));
         }
         Ok(())
@@ -132,9 +132,9 @@ impl Session {
 
     fn start_request(&mut self, tag: usize, frame: RequestFrame) -> Result<(), CellError> {
         let cell = frame.cell.parse()?;
-        if !self.resize_reservation(frame.payload.len()) {
+        if !self.reserve_request_bytes(frame.payload.len()) {
             return Err(ErrorCode::Overloaded
-                .with_message("this node's memory for payloads is in use; retry later"));
+                .with_message("this token's memory for payloads is in use; retry later"));
         }
         self.requests[tag].payload_bytes = frame.payload.len();
         self.payload_bytes += frame.payload.len();
@@ -165,7 +165,9 @@ impl Session {
     fn queue_response(&mut self, now: Instant, tag: u64, mut result: CellResult) {
         let request = self.requests.remove(tag as usize);
         self.payload_bytes -= request.payload_bytes;
-        if result.as_ref().is_ok_and(|response| !self.resize_reservation(response.body.len())) {
+        if let Ok(response) = &result
+            && !self.response_memory.try_resize(self.output.len() + response.body.len())
+        {
             result = Err(ErrorCode::Unavailable.with_message(
                 "the reply was discarded because too many are unsent; retry with the same message ID",
             ));
@@ -177,20 +179,8 @@ impl Session {
     }
 
     /// Makes the reservation cover the current use plus `additional_bytes`, if the budget allows.
-    fn resize_reservation(&mut self, additional_bytes: usize) -> bool {
-        let used_bytes = self.input.len() + self.output.len() + self.payload_bytes;
-        let required_bytes = (used_bytes + additional_bytes).saturating_sub(UNRESERVED_BYTES);
-        let reserved_bytes = self.reservation.num_permits();
-        if required_bytes < reserved_bytes {
-            drop(self.reservation.split(reserved_bytes - required_bytes));
-        } else if (reserved_bytes + 1..=MAX_RESERVED_BYTES).contains(&required_bytes) {
-            let missing_bytes = (required_bytes - reserved_bytes) as u32;
-            if let Ok(permit) = self.state.body_budget.clone().try_acquire_many_owned(missing_bytes)
-            {
-                self.reservation.merge(permit);
-            }
-        }
-        self.reservation.num_permits() == required_bytes
+    fn reserve_request_bytes(&mut self, additional_bytes: usize) -> bool {
+        self.request_memory.try_resize(self.input.len() + self.payload_bytes + additional_bytes)
     }
 }
 

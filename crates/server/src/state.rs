@@ -9,12 +9,10 @@ use cellswarm_membership::Profile;
 use cellswarm_mqtt::MqttServer;
 use cellswarm_types::ReplicaId;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::NodeSettings;
-use crate::http::{MAX_BUFFERED_BODY_BYTES, ResponseBudget};
 use crate::listener::ConnectionLimit;
 use crate::metrics::HttpMetrics;
 use crate::tls::{HandshakeThrottle, TlsServer};
@@ -27,9 +25,6 @@ pub struct ServerState {
     pub handshake_throttle: HandshakeThrottle,
     pub connection_limit: ConnectionLimit,
     pub connection_tasks: TaskTracker,
-    /// One permit for each byte of request bodies that may be in memory.
-    pub body_budget: Arc<Semaphore>,
-    pub response_budget: ResponseBudget,
     /// Cancelled when the node starts to stop. Connections then finish their requests and close.
     pub shutdown: CancellationToken,
     host_names: Mutex<BTreeMap<ReplicaId, HeaderValue>>,
@@ -37,24 +32,15 @@ pub struct ServerState {
 
 impl ServerState {
     pub fn new(control: Arc<Control>, settings: &NodeSettings) -> Self {
-        let body_budget = Arc::new(Semaphore::new(MAX_BUFFERED_BODY_BYTES));
-        let response_budget = ResponseBudget::default();
         let shutdown = CancellationToken::new();
         Self {
-            mqtt: Arc::new(MqttServer::new(
-                control.clone(),
-                body_budget.clone(),
-                response_budget.get_semaphore(),
-                shutdown.clone(),
-            )),
+            mqtt: Arc::new(MqttServer::new(control.clone(), shutdown.clone())),
             control,
             metrics: HttpMetrics::default(),
             tls: TlsServer::new(settings.tls_name.clone()),
             handshake_throttle: HandshakeThrottle::default(),
             connection_limit: ConnectionLimit::new(settings.max_connections),
             connection_tasks: TaskTracker::new(),
-            body_budget,
-            response_budget,
             shutdown,
             host_names: Mutex::default(),
         }

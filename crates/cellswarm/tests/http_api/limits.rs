@@ -12,11 +12,10 @@ fn connect_to_node(swarm: &Swarm, node_index: usize) -> TcpStream {
 }
 
 /// `request_line` is `METHOD PATH`.
-fn format_request_head(swarm: &Swarm, request_line: &str, body_bytes: usize) -> String {
+fn format_request_head(token: &str, request_line: &str, body_bytes: usize) -> String {
     format!(
-        "{request_line} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {}\r\n\
-         Content-Length: {body_bytes}\r\n\r\n",
-        swarm.cluster.token()
+        "{request_line} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n\
+         Content-Length: {body_bytes}\r\n\r\n"
     )
 }
 
@@ -53,7 +52,7 @@ async fn refuses_bodies_above_the_memory_budget() {
     let swarm = Swarm::start(3).await;
     let start_upload = |_| {
         let mut connection = connect_to_node(&swarm, 0);
-        let head = format_request_head(&swarm, "PUT /v1/types/a", 1 << 20);
+        let head = format_request_head(swarm.cluster.token(), "PUT /v1/types/a", 1 << 20);
         connection.write_all(head.as_bytes()).unwrap();
         connection
     };
@@ -61,8 +60,10 @@ async fn refuses_bodies_above_the_memory_budget() {
 }
 
 #[tokio::test]
-async fn discards_large_replies_while_unread_ones_fill_the_memory_budget() {
+async fn slow_readers_deny_only_large_replies_to_their_own_token() {
     let swarm = Swarm::start(3).await;
+    let (_, token) = swarm.create_token("--scope call --max-request-rate 0");
+    let (_, other_token) = swarm.create_token("--scope read");
     let value = "x".repeat(250_000);
     swarm.write_file("entry.json", json!({"key": "count", "value": value}).to_string());
     let response = swarm.build_call(0, "kv/large/put", "@entry.json").send();
@@ -70,7 +71,7 @@ async fn discards_large_replies_while_unread_ones_fill_the_memory_budget() {
     let host_name = response.get_header("Cell-Host").unwrap();
     let host = swarm.cluster.nodes.iter().position(|node| node.options.name == host_name).unwrap();
     let request =
-        format_request_head(&swarm, "POST /v1/cells/kv/large/get", GET_COUNT.len()) + GET_COUNT;
+        format_request_head(&token, "POST /v1/cells/kv/large/get", GET_COUNT.len()) + GET_COUNT;
     let start_slow_reader = |_| {
         let mut connection = connect_to_node(&swarm, host);
         // The kernel's socket buffers hold the first few megabytes.
@@ -78,12 +79,19 @@ async fn discards_large_replies_while_unread_ones_fill_the_memory_budget() {
         connection
     };
     let slow_readers: Vec<_> = (0..40).map(start_slow_reader).collect();
-    let read_value = || swarm.build_call(host, "kv/large/get", GET_COUNT).send();
+    let read_value =
+        |token| swarm.build_call(host, "kv/large/get", GET_COUNT).with_token(token).send();
     wait_until(|| {
-        let response = read_value();
+        let response = read_value(&token);
         response.status == 503 && response.body.contains("unread responses")
     });
-    wait_until(|| swarm.build_call(host, "kv/small/add", ADD_ONE).send().status == 200);
+    let add_one = || swarm.build_call(host, "kv/small/add", ADD_ONE).with_token(&token).send();
+    wait_until(|| add_one().status == 200);
+    wait_until(|| {
+        let body = read_value(&other_token).body;
+        assert!(!body.contains("unread responses"));
+        body.contains(&value)
+    });
     drop(slow_readers);
-    wait_until(|| read_value().body.contains(&value));
+    wait_until(|| read_value(&token).body.contains(&value));
 }

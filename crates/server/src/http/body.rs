@@ -7,63 +7,56 @@ use std::time::Duration;
 
 use axum::extract::{FromRequest, Request};
 use bytes::Bytes;
+use cellswarm_control::Reservation;
 use cellswarm_types::ErrorCode;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use serde::de::DeserializeOwned;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
+use super::extractors::RequestOwner;
 use super::{ApiError, ApiResult};
 use crate::state::ServerState;
 
-/// The limit on the bodies of all requests in progress.
-pub const MAX_BUFFERED_BODY_BYTES: usize = 8 << 20;
 const MAX_JSON_BYTES: usize = 64 << 10;
 const READ_TIMEOUT: Duration = Duration::from_secs(20);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// A whole body of at most `MAX_BYTES`. Keep `permit` for as long as `bytes` is in use.
+/// A whole body of at most `MAX_BYTES`. Keep `reservation` for as long as `bytes` is in use.
 pub struct LimitedBody<const MAX_BYTES: usize> {
     pub bytes: Bytes,
-    pub permit: OwnedSemaphorePermit,
+    pub reservation: Reservation,
 }
 
 impl<const MAX_BYTES: usize> LimitedBody<MAX_BYTES> {
-    async fn read(mut body: axum::body::Body, budget: &Arc<Semaphore>) -> ApiResult<Self> {
+    async fn read(mut body: axum::body::Body, mut reservation: Reservation) -> ApiResult<Self> {
         let declared_length = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
-        let mut permit = Self::reserve_bytes(budget, 0, declared_length)?;
+        Self::reserve_bytes(&mut reservation, declared_length)?;
         let mut buffer = Vec::with_capacity(declared_length);
         while let Some(frame) = body.frame().await {
             let frame = frame
                 .map_err(|error| ApiError::new_invalid(format!("cannot read the body: {error}")))?;
             let Some(data) = frame.data_ref() else { continue };
-            let length = buffer.len() + data.len();
-            if length > permit.num_permits() {
-                permit.merge(Self::reserve_bytes(budget, permit.num_permits(), length)?);
-            }
+            Self::reserve_bytes(&mut reservation, declared_length.max(buffer.len() + data.len()))?;
             buffer.extend_from_slice(data);
             if body.is_end_stream() {
                 break;
             }
         }
-        Ok(Self { bytes: buffer.into(), permit })
+        Ok(Self { bytes: buffer.into(), reservation })
     }
 
-    fn reserve_bytes(
-        budget: &Arc<Semaphore>,
-        reserved_length: usize,
-        length: usize,
-    ) -> ApiResult<OwnedSemaphorePermit> {
+    fn reserve_bytes(reservation: &mut Reservation, length: usize) -> ApiResult<()> {
         if length > MAX_BYTES {
             let message =
                 format!("the body has at least {length} bytes, above the limit of {MAX_BYTES}");
             return Err(ApiError::new(ErrorCode::TooLarge, message));
         }
-        budget.clone().try_acquire_many_owned((length - reserved_length) as u32).map_err(|_| {
-            let message = format!("this node's {MAX_BUFFERED_BODY_BYTES} bytes for request bodies are in use; retry later");
-            ApiError::new(ErrorCode::Overloaded, message)
-        })
+        if !reservation.try_resize(length) {
+            let message = "this token's memory for request bodies is in use; retry later";
+            return Err(ApiError::new(ErrorCode::Overloaded, message));
+        }
+        Ok(())
     }
 }
 
@@ -71,9 +64,11 @@ impl<const MAX_BYTES: usize> FromRequest<Arc<ServerState>> for LimitedBody<MAX_B
     type Rejection = ApiError;
 
     async fn from_request(request: Request, state: &Arc<ServerState>) -> ApiResult<Self> {
-        timeout(READ_TIMEOUT, Self::read(request.into_body(), &state.body_budget)).await.map_err(
-            |_| ApiError::new_invalid(format!("the body did not arrive within {READ_TIMEOUT:?}")),
-        )?
+        let memory = RequestOwner::from_extensions(request.extensions()).get_memory(&state.control);
+        let reservation = memory.requests.create_reservation(0);
+        timeout(READ_TIMEOUT, Self::read(request.into_body(), reservation)).await.map_err(|_| {
+            ApiError::new_invalid(format!("the body did not arrive within {READ_TIMEOUT:?}"))
+        })?
     }
 }
 

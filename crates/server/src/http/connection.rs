@@ -18,6 +18,8 @@ use tokio::net::TcpListener;
 use tower_service::Service;
 
 use super::body::DrainingBody;
+use super::extractors::RequestOwner;
+use super::response_budget::reserve_response;
 use super::{ApiError, ApiResult};
 use crate::listener::{Admission, ClientStream, accept_connections};
 use crate::state::ServerState;
@@ -51,12 +53,16 @@ async fn serve_connection(
     let state = &*state;
     let service = service_fn(|request: Request<Incoming>| {
         let start_time = Instant::now();
-        let request = request.map(DrainingBody::new);
+        let (mut request, owner) = (request.map(DrainingBody::new), RequestOwner::default());
+        request.extensions_mut().insert(owner.clone());
         let routed = check_admission(admission, request.uri().path(), state)
             .map(|()| router.clone().call(request));
         async move {
             let result = match routed {
-                Ok(response) => state.response_budget.reserve_response(response.await?).await,
+                Ok(response) => {
+                    let response = response.await?;
+                    reserve_response(&owner.get_memory(&state.control).responses, response).await
+                }
                 Err(ApiError(error)) => Err(error),
             };
             let response = result.map_err(ApiError).into_response();

@@ -3,21 +3,36 @@
 use std::borrow::Cow;
 use std::fmt::Display;
 use std::str::FromStr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::extract::{FromRequestParts, Path};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, Uri};
+use axum::http::{Extensions, HeaderMap, Uri};
 use cellswarm_api::Scope;
 use cellswarm_api::headers::{self, DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS};
-use cellswarm_control::{Control, Credential, Deadline, build_message_id};
+use cellswarm_control::{ClientMemory, Control, Credential, Deadline, build_message_id};
 use cellswarm_types::{CellName, ErrorCode, MessageId};
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 
 use super::{ApiError, ApiResult};
 use crate::state::ServerState;
+
+/// An extension of every request, through which its body and response are charged to its token.
+#[derive(Clone, Default)]
+pub(super) struct RequestOwner(Arc<OnceLock<Arc<Credential>>>);
+
+impl RequestOwner {
+    /// Returns the node's budgets until a [`Caller`] is extracted, and then those of its token.
+    pub fn get_memory<'a>(&'a self, control: &'a Control) -> &'a ClientMemory {
+        self.0.get().map_or(control.client_memory(), |credential| &credential.memory)
+    }
+
+    pub fn from_extensions(extensions: &Extensions) -> &Self {
+        extensions.get().expect("the connection adds an owner to each request")
+    }
+}
 
 /// An authenticated request. Its handler must still authorize it.
 pub struct Caller {
@@ -48,6 +63,7 @@ impl FromRequestParts<Arc<ServerState>> for Caller {
         let token = parse_bearer_token(&parts.headers)?;
         let deadline = parse_deadline(&parts.headers)?;
         let credential = state.control.authenticate(token, deadline).await?;
+        RequestOwner::from_extensions(&parts.extensions).0.get_or_init(|| credential.clone());
         Ok(Self { state: state.clone(), credential, deadline })
     }
 }

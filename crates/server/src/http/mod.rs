@@ -6,11 +6,11 @@ mod error;
 mod extractors;
 mod response_budget;
 
-pub use body::{JsonBody, LimitedBody, MAX_BUFFERED_BODY_BYTES};
+pub use body::{JsonBody, LimitedBody};
 pub use connection::serve_http;
 pub use error::{ApiError, ApiResult, to_status_code};
 pub use extractors::{
     Caller, CellPath, PathSegment, QueryString, parse_bearer_token, parse_deadline, parse_header,
     parse_message_id,
 };
-pub use response_budget::ResponseBudget;
+pub use response_budget::reserve_bytes;

@@ -58,7 +58,7 @@ async fn call_cell(
 ) -> ApiResult<HttpResponse> {
     let Caller { state, credential, deadline } = caller;
     let message_id = parse_message_id(request.headers())?;
-    let LimitedBody::<MAX_PAYLOAD_BYTES> { bytes: payload, permit: _permit } =
+    let LimitedBody::<MAX_PAYLOAD_BYTES> { bytes: payload, reservation: _reservation } =
         LimitedBody::from_request(request, &state).await?;
     let call = Call { cell, method, payload, message_id };
     let request = state.control.build_call(&credential, call, deadline).await?;

@@ -22,7 +22,7 @@ use futures_util::stream::{self, StreamExt};
 use utoipa_axum::routes;
 
 use super::ApiRouter;
-use crate::http::{ApiResult, Caller, CellPath, parse_header};
+use crate::http::{ApiResult, Caller, CellPath, parse_header, reserve_bytes};
 
 /// Includes the time for a failover, so that a stream survives one.
 const POLL_TIMEOUT: Duration =
@@ -55,7 +55,7 @@ async fn open_stream(
     headers: &HeaderMap,
 ) -> ApiResult<Response> {
     caller.authorize_cell(Scope::Read, &cell).await?;
-    let (state, deadline) = (caller.state.clone(), caller.deadline);
+    let (budget, deadline) = (caller.credential.memory.responses.clone(), caller.deadline);
     let cursor = parse_header(headers, "last-event-id")?;
     let mut subscription = Subscription { caller, cell, stream, cursor };
     let page = subscription.read_page(0, deadline).await?;
@@ -67,7 +67,7 @@ async fn open_stream(
     // An error closes the connection, and the client resumes after the last event that it received.
     let chunks = stream::iter([first_chunk])
         .chain(later_chunks)
-        .map(move |chunk| state.response_budget.reserve_bytes(chunk.into()));
+        .map(move |chunk| reserve_bytes(&budget, chunk.into()));
     let response_headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
     Ok((response_headers, Body::from_stream(chunks)).into_response())
 }

@@ -1,0 +1,134 @@
+//! Limits the memory that clients' requests and unread responses occupy, for every protocol.
+//!
+//! # Invariant
+//!
+//! A token without the `admin` scope holds at most half of each of the node's budgets. Otherwise
+//! its slow senders or slow readers could deny service to every other token.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// The size of each of the node's two budgets. It exceeds the export of the largest cell.
+const NODE_BUDGET_BYTES: usize = 8 << 20;
+
+/// The budgets of the node, or of one token on it.
+#[derive(Clone)]
+pub struct ClientMemory {
+    pub requests: MemoryBudget,
+    pub responses: MemoryBudget,
+}
+
+impl Default for ClientMemory {
+    fn default() -> Self {
+        let [requests, responses] = [NODE_BUDGET_BYTES; 2].map(MemoryBudget::new);
+        Self { requests, responses }
+    }
+}
+
+impl ClientMemory {
+    /// Returns budgets of half the node's size, whose reservations also count against `self`.
+    pub fn create_share(&self) -> Self {
+        let [requests, responses] = [&self.requests, &self.responses]
+            .map(|parent| MemoryBudget::with_parent(NODE_BUDGET_BYTES / 2, Some(parent.clone())));
+        Self { requests, responses }
+    }
+}
+
+/// Clones share one budget.
+#[derive(Clone)]
+pub struct MemoryBudget(Arc<BudgetState>);
+
+struct BudgetState {
+    free_bytes: AtomicUsize,
+    parent: Option<MemoryBudget>,
+}
+
+impl MemoryBudget {
+    pub fn new(max_bytes: usize) -> Self {
+        Self::with_parent(max_bytes, None)
+    }
+
+    fn with_parent(max_bytes: usize, parent: Option<Self>) -> Self {
+        Self(Arc::new(BudgetState { free_bytes: max_bytes.into(), parent }))
+    }
+
+    /// Returns an empty reservation. Its first `exempt_bytes` need none of the budget, so the
+    /// caller must bound the number of such reservations.
+    pub fn create_reservation(&self, exempt_bytes: usize) -> Reservation {
+        Reservation { budget: self.clone(), exempt_bytes, charged_bytes: 0 }
+    }
+
+    fn try_charge(&self, byte_count: usize) -> bool {
+        let BudgetState { free_bytes, parent } = &*self.0;
+        if free_bytes.try_update(Relaxed, Relaxed, |free| free.checked_sub(byte_count)).is_err() {
+            return false;
+        }
+        let is_charged = parent.as_ref().is_none_or(|parent| parent.try_charge(byte_count));
+        if !is_charged {
+            free_bytes.fetch_add(byte_count, Relaxed);
+        }
+        is_charged
+    }
+
+    fn release_bytes(&self, byte_count: usize) {
+        self.0.free_bytes.fetch_add(byte_count, Relaxed);
+        if let Some(parent) = &self.0.parent {
+            parent.release_bytes(byte_count);
+        }
+    }
+}
+
+/// Dropping it returns its bytes to the budget.
+pub struct Reservation {
+    budget: MemoryBudget,
+    exempt_bytes: usize,
+    charged_bytes: usize,
+}
+
+impl Reservation {
+    /// Makes the reservation cover `byte_count`. Returns false, with nothing changed, if the
+    /// budget is too low.
+    pub fn try_resize(&mut self, byte_count: usize) -> bool {
+        let required_bytes = byte_count.saturating_sub(self.exempt_bytes);
+        if required_bytes < self.charged_bytes {
+            self.budget.release_bytes(self.charged_bytes - required_bytes);
+        } else if required_bytes > self.charged_bytes
+            && !self.budget.try_charge(required_bytes - self.charged_bytes)
+        {
+            return false;
+        }
+        self.charged_bytes = required_bytes;
+        true
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.try_resize(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SHARE_BYTES: usize = NODE_BUDGET_BYTES / 2;
+
+    #[test]
+    fn a_share_is_limited_by_its_size_and_by_its_parent() {
+        let node = ClientMemory::default();
+        let [mut first, mut second, mut third] =
+            [(); 3].map(|()| node.create_share().requests.create_reservation(0));
+        assert!(first.try_resize(SHARE_BYTES) && !first.try_resize(SHARE_BYTES + 1));
+        assert!(second.try_resize(SHARE_BYTES) && !third.try_resize(1));
+        drop(first);
+        assert!(third.try_resize(SHARE_BYTES), "the refused byte is not charged to the share");
+    }
+
+    #[test]
+    fn exempt_bytes_need_no_budget() {
+        let mut reservation = MemoryBudget::new(0).create_reservation(100);
+        assert!(reservation.try_resize(100) && !reservation.try_resize(101));
+    }
+}
