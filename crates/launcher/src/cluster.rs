@@ -11,16 +11,15 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use cellswarm_api::InitResponse;
+use cellswarm_api::InitRequest;
 use cellswarm_client::{Client, ClientConfig, Protocol};
 use serde::{Deserialize, Serialize};
-use tokio::process::Command;
 use tokio::time::sleep;
 
 use crate::ports::PortReservation;
 use crate::process::KEY_FILE_NAME;
 use crate::{
-    CLUSTER_FILE_NAME, ClusterFile, ClusterOptions, NodeOptions, NodeProcess, Signal,
+    CLUSTER_FILE_NAME, ClusterFile, ClusterOptions, NodeOptions, NodeProcess, Signal, SwarmSetup,
     read_json_file, write_private_json_file,
 };
 
@@ -100,7 +99,8 @@ impl LocalCluster {
     /// Starts every node, initializes a new swarm, deploys missing types and writes `cluster.json`.
     pub async fn start_swarm(&mut self) -> Result<()> {
         if !self.key_file_path().exists() {
-            run_command(Command::new(&self.options.binary).arg("keygen").arg(self.key_file_path()))
+            SwarmSetup { binary: &self.options.binary, key_file: &self.key_file_path() }
+                .create_key_file()
                 .await?;
         }
         self.nodes.iter_mut().try_for_each(NodeProcess::start_process)?;
@@ -213,25 +213,14 @@ async fn count_live_members(client: &Client) -> Result<usize> {
         .count())
 }
 
-/// Runs `cellswarm init`, and returns the admin token.
+/// Returns the admin token.
 async fn initialize_swarm(options: &ClusterOptions, urls: &[String]) -> Result<String> {
-    let mut command = Command::new(&options.binary);
-    command.args(["init", "--json", "--url", urls.first().context("the cluster has no nodes")?]);
-    command.arg("--key-file").arg(options.directory.join(KEY_FILE_NAME));
-    command.arg(format!("--nodes={}", urls.len()));
-    command.arg(format!("--timeout={}", STARTUP_TIMEOUT.as_secs() / 2));
-    command.arg(format!("--replicas={}", options.replica_count));
-    command.arg(format!("--directory-cells={}", options.directory_count));
-    Ok(serde_json::from_slice::<InitResponse>(&run_command(&mut command).await?)?.token)
-}
-
-/// Returns the stdout of `command`, or its stderr as the error.
-pub async fn run_command(command: &mut Command) -> Result<Vec<u8>> {
-    let output = command.kill_on_drop(true).output().await;
-    let output = output.with_context(|| format!("cannot run {:?}", command.as_std()))?;
-    let message = String::from_utf8_lossy(&output.stderr);
-    ensure!(output.status.success(), "{:?} failed:\n{}", command.as_std(), message.trim_end());
-    Ok(output.stdout)
+    let ClusterOptions { replica_count, directory_count, .. } = *options;
+    let request = InitRequest { replica_count, directory_count, node_count: urls.len() };
+    let url = urls.first().context("the cluster has no nodes")?;
+    let setup =
+        SwarmSetup { binary: &options.binary, key_file: &options.directory.join(KEY_FILE_NAME) };
+    setup.initialize_swarm(url, &request, STARTUP_TIMEOUT / 2).await
 }
 
 /// Waits until a node exits, and returns an error with the end of its log.

@@ -6,12 +6,14 @@ mod network;
 mod options;
 mod ports;
 mod process;
+mod setup;
 mod signals;
 
-pub use cluster::{LocalCluster, run_command};
+pub use cluster::LocalCluster;
 pub use cluster_file::*;
 pub use network::{LinkConditions, Network, NetworkFault};
 pub use options::{ClusterOptions, NodeOptions};
 pub use process::{NodeProcess, bind_lifetime_to_launcher};
 pub use rustix::process::Signal;
+pub use setup::SwarmSetup;
 pub use signals::wait_for_termination;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use cellswarm_board::{Network, NetworkLayout, verify_links};
-use cellswarm_launcher::wait_for_termination;
+use cellswarm_launcher::{SwarmSetup, wait_for_termination};
 use futures_util::future::try_join_all;
 
 use crate::boards::{Boards, NodePaths, ProcessIds};
@@ -16,7 +16,7 @@ use crate::loads::{LoadRunner, WARM_UP};
 use crate::monitor::{Monitor, to_unix_seconds};
 use crate::results::{LoadResult, Results};
 use crate::scenario::Scenario;
-use crate::swarm::{create_key_file, initialize_swarm};
+use crate::swarm::initialize_swarm;
 use crate::sweep::CellSweeper;
 use crate::verdicts::get_repair_start_seconds;
 
@@ -111,7 +111,7 @@ impl Site<'_> {
             log_directory: &output_directory.join("logs"),
         };
         if self.options.key_file.is_none() {
-            create_key_file(paths.binary, paths.key_file).await?;
+            SwarmSetup { binary: paths.binary, key_file: paths.key_file }.create_key_file().await?;
         }
         let mut boards = Boards::start(&self.scenario, &self.network, &paths)?;
         let clients = tokio::select! {

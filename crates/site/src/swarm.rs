@@ -1,48 +1,32 @@
 //! Initializes the swarm, and returns the settings with which clients reach it over TLS.
 
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use cellswarm_board::NetworkLayout;
-use cellswarm_client::api::InitResponse;
+use cellswarm_client::api::InitRequest;
 use cellswarm_client::{Client, ClientConfig, Protocol};
 use cellswarm_examples::{BLOB, FAULTY};
-use cellswarm_launcher::run_command;
+use cellswarm_launcher::SwarmSetup;
 use futures_util::future::try_join_all;
-use tokio::process::Command;
 
 use crate::boards::{NodePaths, format_board_url};
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(180);
-
-pub async fn create_key_file(binary: &Path, path: &Path) -> Result<()> {
-    run_command(Command::new(binary).arg("keygen").arg(path)).await.map(drop)
-}
 
 /// Every machine runs `init` through board 0: a repeated `init` only issues another token.
 pub async fn initialize_swarm(
     paths: &NodePaths<'_>,
     layout: &NetworkLayout,
 ) -> Result<ClientConfig> {
-    let run_with_key = async |arguments: &[&str]| {
-        run_command(
-            Command::new(paths.binary).args(arguments).arg("--key-file").arg(paths.key_file),
-        )
-        .await
-    };
+    let setup = SwarmSetup { binary: paths.binary, key_file: paths.key_file };
     let mut config = ClientConfig::new((0..layout.board_count).map(format_board_url), "");
-    config.tls.ca_certificate =
-        Some(String::from_utf8(run_with_key(&["key", "export-ca"]).await?)?);
+    config.tls.ca_certificate = Some(setup.export_ca_certificate().await?);
     if layout.machine_index > 0 {
         create_board_client(&config, 0, STARTUP_TIMEOUT)?.wait_until_ready().await?;
     }
-    let url_flag = format!("--url={}", format_board_url(0));
-    let node_count_flag = format!("--nodes={}", layout.board_count);
-    let timeout_flag = format!("--timeout={}", STARTUP_TIMEOUT.as_secs());
-    let output =
-        run_with_key(&["init", "--json", &url_flag, &node_count_flag, &timeout_flag]).await?;
-    config.token = serde_json::from_slice::<InitResponse>(&output)?.token;
+    let request = InitRequest { node_count: layout.board_count, ..InitRequest::default() };
+    config.token = setup.initialize_swarm(&format_board_url(0), &request, STARTUP_TIMEOUT).await?;
     let boards = layout.list_boards(layout.machine_index);
     try_join_all(boards.map(async |index| {
         let result = create_board_client(&config, index, STARTUP_TIMEOUT)?.wait_until_ready().await;
