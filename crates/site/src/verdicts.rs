@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use cellswarm_client::ErrorCode;
 use serde::Serialize;
 
 use crate::boards::MEMORY_LIMIT_BYTES;
@@ -13,8 +14,12 @@ const FAILOVER_LIMIT_SECONDS: f64 = 5.0;
 const RESTART_LIMIT_SECONDS: f64 = 30.0;
 const REPAIR_LIMIT_SECONDS: f64 = 300.0;
 const MAX_LATE_PERCENT: f64 = 1.0;
-/// A load has recovered at the start of the first second with this share of its answers.
+/// A second counts as recovered if it has this share of its answers.
 const RECOVERED_PERCENT: f64 = 95.0;
+/// Goodput under overload is steady if its worst second has this share of its best.
+const MIN_GOODPUT_PERCENT: f64 = 50.0;
+/// The share of the errors under overload that must be refusals instead of timeouts.
+const MIN_REFUSED_PERCENT: f64 = 95.0;
 /// The slow disk's mean sync latency is 11.3 ms.
 const MIN_MEAN_COMMIT_MS: f64 = 10.0;
 
@@ -43,6 +48,8 @@ pub fn list_verdicts(results: &Results) -> Vec<Verdict> {
             verdicts.extend(disruptions.map(|other| check_full_rate(results, index, other.end)));
             let periods = subtract_periods(period, list_exempt_periods(scenario));
             verdicts.extend(periods.iter().map(|period| check_latency(results, index, period)));
+        } else if load.role == LoadRole::Overload {
+            verdicts.push(check_overload(results, index));
         }
     }
     verdicts
@@ -185,19 +192,23 @@ fn check_recovery(fault: &Fault, recovery: &Recovery) -> Verdict {
     Verdict { check, has_passed: worst <= limit_seconds, details }
 }
 
+/// The latency must stay recovered until the next fault or until [`check_latency`] resumes. The
+/// answers to a backlog count towards the rate, so the rate alone proves no recovery.
 fn check_full_rate(results: &Results, load_index: usize, end_seconds: f64) -> Verdict {
     let scenario = &results.scenario;
     let load = &scenario.loads[load_index];
-    let find_delay = |has_recovered: &dyn Fn(Interval) -> bool| {
-        let times = (0..).map(|index| end_seconds + f64::from(index) * INTERVAL_SECONDS);
-        let mut times = times.take_while(|&time| time < scenario.duration_seconds);
-        let time = times
-            .find(|&time| has_recovered(results.sum_intervals(load_index, &(time..time + 1.0))));
-        time.unwrap_or(f64::INFINITY) - end_seconds
+    let seconds = list_undisturbed_seconds(results, load_index, end_seconds);
+    let find_delay = |min_delay: f64, has_recovered: &dyn Fn(Interval) -> bool| {
+        let second = seconds.iter().find(|&&(delay, sum)| delay >= min_delay && has_recovered(sum));
+        second.map_or(f64::INFINITY, |&(delay, _)| delay)
     };
     let min_count = load.rate * scenario.rate_factor * RECOVERED_PERCENT / 100.0;
-    let rate_seconds = find_delay(&|sum| sum.completed_count >= min_count);
-    let latency_seconds = find_delay(&|sum| sum.get_late_percent() <= 100.0 - RECOVERED_PERCENT);
+    let rate_seconds = find_delay(0.0, &|sum| sum.completed_count >= min_count);
+    let is_on_time = |sum: Interval| sum.get_late_percent() <= 100.0 - RECOVERED_PERCENT;
+    let last_late_second =
+        seconds.iter().rfind(|&&(delay, sum)| delay <= FAILOVER_LIMIT_SECONDS && !is_on_time(sum));
+    let latency_seconds =
+        find_delay(last_late_second.map_or(0.0, |&(delay, _)| delay), &is_on_time);
     let details = format!(
         "{}, after the disruption that ended at {end_seconds} s: rate recovered in \
          {rate_seconds:.2} s, latency in {latency_seconds:.2} s",
@@ -208,6 +219,45 @@ fn check_full_rate(results: &Results, load_index: usize, end_seconds: f64) -> Ve
         has_passed: rate_seconds.max(latency_seconds) <= FAILOVER_LIMIT_SECONDS,
         details,
     }
+}
+
+/// Returns the delay and the sum of each window of one second after `end_seconds`, in steps of one
+/// interval. Omits the windows that overlap a later disruption.
+fn list_undisturbed_seconds(
+    results: &Results,
+    load_index: usize,
+    end_seconds: f64,
+) -> Vec<(f64, Interval)> {
+    let scenario = &results.scenario;
+    let is_undisturbed = |&time: &f64| {
+        list_disruptions(scenario).all(|period| time + 1.0 <= period.start || period.end <= time)
+    };
+    (0..)
+        .map(|index| end_seconds + f64::from(index) * INTERVAL_SECONDS)
+        .take_while(|&time| time < scenario.duration_seconds)
+        .filter(is_undisturbed)
+        .map(|time| (time - end_seconds, results.sum_intervals(load_index, &(time..time + 1.0))))
+        .collect()
+}
+
+fn check_overload(results: &Results, load_index: usize) -> Verdict {
+    let period = results.scenario.get_load_period(&results.scenario.loads[load_index]);
+    let times =
+        (0..(period.end - period.start) as u32).map(|index| period.start + f64::from(index));
+    let goodputs = times.map(|time| results.sum_all_loads(&(time..time + 1.0)).completed_count);
+    let [worst, best] = [f64::min, f64::max].map(|select| goodputs.clone().fold(f64::NAN, select));
+    let refused_count = results.loads[load_index].statistics.get(ErrorCode::Overloaded.as_str());
+    let error_count = results.sum_intervals(load_index, &period).error_count;
+    let refused_percent = 100.0 * refused_count.unwrap_or(&0.0) / error_count as f64;
+    let total = results.sum_all_loads(&period);
+    let details = format!(
+        "offered {:.1} times the goodput, which was {worst:.0} to {best:.0} messages/s; \
+         {refused_percent:.1}% of {error_count} errors were `overloaded`",
+        total.message_count as f64 / total.completed_count
+    );
+    let has_passed =
+        100.0 * worst / best >= MIN_GOODPUT_PERCENT && refused_percent >= MIN_REFUSED_PERCENT;
+    Verdict { check: "overload", has_passed, details }
 }
 
 fn check_latency(results: &Results, load_index: usize, period: &Range<f64>) -> Verdict {

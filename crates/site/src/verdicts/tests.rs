@@ -76,6 +76,65 @@ fn permits_late_messages_only_during_recovery() {
 }
 
 #[test]
+fn reports_a_relapse_as_a_later_recovery() {
+    let mut results = build_results();
+    delay_messages(&mut results, 37..39);
+    assert!(check_full_rate(&results, 0, 35.0).details.ends_with("latency in 4.00 s"));
+}
+
+#[test]
+fn detects_a_low_rate_after_a_heal() {
+    let failed_checks = list_failed_checks(|results| {
+        let intervals = results.loads[0].intervals[35 * 4..41 * 4].iter_mut();
+        intervals.for_each(|interval| interval.completed_count = 23.0);
+    });
+    assert_eq!(failed_checks, ["full rate"]);
+}
+
+#[test]
+fn detects_a_collapse_or_timeouts_under_overload() {
+    for (last_goodput, refused_count, expected_checks) in [
+        (1000.0, 8000.0, vec![]),
+        (400.0, 8000.0, vec!["overload"]),
+        (1000.0, 7000.0, vec!["overload"]),
+    ] {
+        let failed_checks = list_failed_checks(|results| {
+            let (role, start_seconds, end_seconds) = (LoadRole::Overload, 45.0, Some(47.0));
+            results.scenario.loads.push(Load {
+                role,
+                start_seconds,
+                end_seconds,
+                ..Load::default()
+            });
+            let intervals = [1000.0, last_goodput].map(|goodput| {
+                [Interval {
+                    error_count: 1000,
+                    completed_count: goodput / 4.0,
+                    ..Interval::default()
+                }; 4]
+            });
+            let statistics = [("overloaded".to_owned(), refused_count)].into();
+            results.loads.push(LoadResult { intervals: intervals.concat(), statistics });
+        });
+        assert_eq!(failed_checks, expected_checks);
+    }
+}
+
+#[test]
+fn detects_a_slow_site_restart_and_a_slow_repair() {
+    let action = FaultAction::PowerLoss(BoardSet::All);
+    let outage = Fault { start_seconds: 1.0, end_seconds: Some(2.0), action };
+    for (time_ms, expected) in [(30_000, true), (30_001, false)] {
+        let recovery =
+            Recovery { cell_count: 1, answer_times_ms: vec![time_ms], minority_cell_count: 0 };
+        assert_eq!(check_recovery(&outage, &recovery).has_passed, expected);
+    }
+    let mut results = build_results();
+    results.samples.insert(400, [("reconfigurations_total".to_owned(), 1.0)].into());
+    assert!(check_repair(&results, 100.0).has_passed && !check_repair(&results, 99.0).has_passed);
+}
+
+#[test]
 fn detects_a_slow_or_missing_failover() {
     assert_eq!(
         list_failed_checks(|results| results.recoveries[0].answer_times_ms[0] = 5001),
