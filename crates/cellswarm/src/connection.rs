@@ -57,6 +57,11 @@ impl ConnectionArguments {
     /// Returns the URLs and token. Flags override the stored context.
     fn resolve_context(&self) -> Result<Context> {
         if let (false, Some(token)) = (self.urls.is_empty(), &self.token) {
+            if let Some(name) = &self.context {
+                eprintln!(
+                    "warning: ignoring context \"{name}\", because a URL and a token are set"
+                );
+            }
             return Ok(Context {
                 urls: self.urls.clone(),
                 token: token.clone(),

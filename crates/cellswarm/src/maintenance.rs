@@ -7,7 +7,7 @@ use cellswarm_api::paths::{self, format_path};
 use cellswarm_api::{
     MemberActivity, MemberInfo, MemberMode, ModeSetting, StopCheck, StopCheckRequest,
 };
-use cellswarm_client::{Client, ClientError, Method};
+use cellswarm_client::{Client, ClientConfig, ClientError, Method, Protocol};
 use tokio::time::{Instant, sleep};
 
 use crate::connection::ConnectionArguments;
@@ -26,11 +26,11 @@ pub struct MaintenanceArguments {
 }
 
 impl MaintenanceArguments {
+    /// Once it has listed the members, the client also uses their addresses, because the node at
+    /// `--url` may be the one that stops.
     pub fn create_client(&self) -> Result<MaintenanceClient> {
-        Ok(MaintenanceClient {
-            client: self.connection.create_client()?,
-            wait_timeout: self.wait_timeout,
-        })
+        let config = ClientConfig { protocol: Protocol::Http, ..self.connection.resolve_config()? };
+        Ok(MaintenanceClient { client: Client::new(config)?, wait_timeout: self.wait_timeout })
     }
 }
 

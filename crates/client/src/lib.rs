@@ -5,7 +5,7 @@
 //! use serde_json::{Value, json};
 //!
 //! # async fn add_usage(token: &str) -> Result<(), ClientError> {
-//! let client = Client::new(ClientConfig::new(["http://127.0.0.1:7400"], token))?;
+//! let client = Client::new(ClientConfig::new(["http://127.0.0.1:7401"], token))?;
 //! let payload = json!({"key": "acid", "amount": 5});
 //! let reply: Value = client.call_json(&"kv/usage".parse()?, "add", &payload).await?;
 //! # Ok(())

@@ -1,6 +1,7 @@
 //! `cellswarm context`: edits the named contexts.
 
 use anyhow::Result;
+use cellswarm_client::{Client, ClientConfig};
 use serde_json::json;
 
 use crate::contexts::{Context, ContextFile};
@@ -45,6 +46,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Action::List => return print_contexts(&file, arguments.output),
         Action::Set { name, urls, token, tls } => {
             let tls = tls.override_settings(Default::default())?;
+            // Refuses a URL or certificate with which no command could connect.
+            Client::new(ClientConfig { tls: tls.clone(), ..ClientConfig::new(&urls, &token) })?;
             file.contexts.insert(name, Context { urls, token, tls });
         }
         Action::Use { name } => {

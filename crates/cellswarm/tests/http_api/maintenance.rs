@@ -96,7 +96,8 @@ async fn drains_and_removes_nodes_until_too_few_would_remain() {
     wait_until(|| get_activity(&swarm, "node-5")["hosted_cell_count"] != 0);
 
     assert_contains(&swarm.run_command("decommission node-5 --dead").unwrap_err(), "is alive");
-    swarm.run_command("decommission node-5 --wait-timeout 60").unwrap();
+    let own_url = swarm.cluster.nodes[4].url();
+    swarm.run_command(&format!("decommission node-5 --wait-timeout 60 --url {own_url}")).unwrap();
     wait_until(|| swarm.cluster.nodes[4].poll_exit().is_some());
 
     swarm.cluster.nodes[3].kill_process();

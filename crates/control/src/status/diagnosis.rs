@@ -1,6 +1,7 @@
 //! The checks behind `cellswarm doctor`: each names a problem in a status, and its remedy.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cellswarm_api::Severity::{Error, Warning};
 use cellswarm_api::{Finding, NodeHealth, NodeStatus, Severity, SwarmStatus};
@@ -20,6 +21,7 @@ pub(super) fn diagnose_swarm(status: &SwarmStatus) -> Vec<Finding> {
     diagnosis.check_cells();
     diagnosis.check_nodes();
     diagnosis.check_topology();
+    diagnosis.check_labels();
     diagnosis.check_clocks();
     diagnosis.check_versions();
     diagnosis.findings.sort_by_key(|finding| finding.severity);
@@ -28,6 +30,22 @@ pub(super) fn diagnose_swarm(status: &SwarmStatus) -> Vec<Finding> {
 
 fn match_health(predicate: impl Fn(&NodeHealth) -> bool) -> impl Fn(&NodeStatus) -> bool {
     move |node| node.health.as_ref().is_some_and(&predicate)
+}
+
+/// Returns the labels that have the same words and numbers as one with more nodes.
+fn find_spelling_variants(node_counts: BTreeMap<&str, usize>) -> Vec<&str> {
+    let mut labels = Vec::from_iter(node_counts.keys().copied());
+    labels.sort_by_key(|label| Reverse(node_counts[label]));
+    let mut seen_words = BTreeSet::new();
+    labels.retain(|label| !seen_words.insert(split_words(label)));
+    labels
+}
+
+fn split_words(label: &str) -> Vec<String> {
+    let characters = Vec::from_iter(label.to_lowercase().chars());
+    let classify = |character: &char| (character.is_alphabetic(), character.is_numeric());
+    let runs = characters.chunk_by(|left, right| classify(left) == classify(right));
+    runs.filter(|run| run[0].is_alphanumeric()).map(String::from_iter).collect()
 }
 
 impl<'a> Diagnosis<'a> {
@@ -61,6 +79,12 @@ impl<'a> Diagnosis<'a> {
             "Down or not answering",
             "Check their power and network. Their replicas move by themselves after the grace period.",
         );
+        self.add_node_finding(
+(Warning, "unfinished_maintenance"),
+|node| matches!(node.member.status.as_str(), "draining" | "decommissioning"),
+"Draining or decommissioning",
+"Finish with `cellswarm decommission`, or return them to service with `cellswarm drain --undo`.",
+);
         self.add_node_finding(
             (Error, "disk_fault"),
             match_health(|health| health.disk_fault.is_some()),
@@ -96,12 +120,6 @@ impl<'a> Diagnosis<'a> {
                 );
             }
         }
-        self.add_node_finding(
-            (Warning, "missing_labels"),
-            |node| node.member.power.is_empty() || node.member.rack.is_empty(),
-            "No power or rack label",
-            "Set --power and --rack, and restart these nodes. Replicas then move by themselves.",
-        );
         let domain_sizes = self.count_nodes_by(|node| &node.member.power);
         if let (Some(smallest), Some(largest)) =
             (domain_sizes.values().min(), domain_sizes.values().max())
@@ -124,6 +142,26 @@ impl<'a> Diagnosis<'a> {
                 "Add a node.",
             );
         }
+    }
+
+    fn check_labels(&mut self) {
+        self.add_node_finding(
+            (Warning, "missing_labels"),
+            |node| node.member.power.is_empty() || node.member.rack.is_empty(),
+            "No power or rack label",
+            "Set --power and --rack, and restart these nodes. Replicas then move by themselves.",
+        );
+        let power_variants = find_spelling_variants(self.count_nodes_by(|node| &node.member.power));
+        let rack_variants = find_spelling_variants(self.count_nodes_by(|node| &node.member.rack));
+        self.add_node_finding(
+            (Warning, "similar_labels"),
+            |node| {
+                power_variants.contains(&node.member.power.as_str())
+                    || rack_variants.contains(&node.member.rack.as_str())
+            },
+            "A label differs from another only in case or punctuation",
+            "Each spelling counts as its own failure domain. Use one, and restart these nodes.",
+        );
     }
 
     fn check_clocks(&mut self) {
@@ -243,6 +281,13 @@ mod tests {
         assert_finding("power_topology", |status| status.tolerated_failures.power_domains = 0);
         assert_finding("rack_topology", |status| status.tolerated_failures.racks = 0);
         assert_finding("missing_labels", |status| status.nodes[0].member.rack.clear());
+        assert_finding("unfinished_maintenance", |status| {
+            status.nodes[0].member.status = "draining".into()
+        });
+        assert_finding("similar_labels", |status| {
+            status.nodes[0].member.rack = "rack-1".into();
+            status.nodes[6].member.rack = "Rack1".into();
+        });
         assert_finding("no_spare_node", |status| status.nodes.truncate(5));
         assert_finding("uneven_domains", |status| {
             status.nodes[..4].iter_mut().for_each(|node| node.member.power = "0".into())

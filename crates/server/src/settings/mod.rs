@@ -89,7 +89,7 @@ pub struct NodeSettings {
     #[arg(default_value_t = (WearBudget::default().burst_bytes / MEGABYTE) as u32)]
     pub wear_burst_mb: u32,
     /// What to do if the data directory is a copy [default: stop with an error]
-    #[arg(long, env = "CELLSWARM_COPIED_DATA", value_name = "ACTION")]
+    #[arg(long, env = "CELLSWARM_COPIED_DATA", value_name = "ACTION", ignore_case = true)]
     pub copied_data: Option<CopiedDataAction>,
     /// Limit on client connections
     #[arg(long, env = "CELLSWARM_MAX_CONNECTIONS", value_name = "COUNT", default_value_t = 512)]
@@ -116,6 +116,7 @@ pub struct NodeSettings {
     pub log_level: tracing::Level,
     /// Format of the log on stderr
     #[arg(long, env = "CELLSWARM_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    #[arg(ignore_case = true)]
     pub log_format: LogFormat,
 }
 
@@ -181,10 +182,9 @@ impl NodeSettings {
         )?;
         let data_directory = require_setting(&self.data_dir, "data_dir")?;
         let key_file = KeyFile::load(&require_setting(&self.key_file, "key_file")?)?;
-        let join_addresses = self.join.iter().map(|address| address.trim().to_owned());
         let config = NodeConfig {
             advertised_address: self.advertise,
-            join_addresses: join_addresses.filter(|address| !address.is_empty()).collect(),
+            join_addresses: self.join.clone(),
             discovery_port: self.discovery_port,
             power: self.power.clone().filter(|label| !label.is_empty()),
             rack: self.rack.clone().filter(|label| !label.is_empty()),
