@@ -143,8 +143,8 @@ impl Testbed {
     }
 
     async fn wait_for_listener(&mut self, node: NodeIndex) -> Result<()> {
-        let url = self.get_process(node).url();
-        while TcpStream::connect(url.trim_start_matches("http://")).await.is_err() {
+        let address = self.get_process(node).http_address();
+        while TcpStream::connect(address).await.is_err() {
             self.check_processes()?;
             tokio::time::sleep(START_POLL_INTERVAL).await;
         }

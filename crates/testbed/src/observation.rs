@@ -84,7 +84,7 @@ impl Testbed {
         nodes.try_into().map_err(|nodes| anyhow!("{cell} has the replicas {nodes:?}, not five"))
     }
 
-    pub(crate) async fn list_hosted_cells(&self, nodes: &[NodeIndex]) -> Result<Vec<CellName>> {
+    pub async fn list_hosted_cells(&self, nodes: &[NodeIndex]) -> Result<Vec<CellName>> {
         let mut cells = Vec::new();
         for info in self.inspect_all_cells().await? {
             if nodes.iter().any(|&node| self.get_node_name(node) == info.host) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use cellswarm_checker::{Delivery, EventHistory};
 use cellswarm_client::{Client, Notification};
-use cellswarm_types::{CellName, ErrorCode, FencingToken};
+use cellswarm_types::{CellName, FencingToken};
 use serde_json::{Value, json};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -51,13 +51,7 @@ impl Ticker {
                     },
                     Ok(Notification::Gap) => Delivery::Gap,
                     Err(error) => {
-                        ensure!(
-                            matches!(
-                                error.get_code(),
-                                ErrorCode::Unavailable | ErrorCode::Overloaded
-                            ),
-                            error
-                        );
+                        ensure!(error.get_code().is_transient(), error);
                         tokio::time::sleep(RETRY_DELAY).await;
                         continue;
                     }

@@ -1,8 +1,9 @@
 //! `bench`.
 
 use cellswarm_client::Client;
+use cellswarm_testbed::wait_until;
 
-use crate::project::{Project, wait_until};
+use crate::project::Project;
 
 #[tokio::test]
 async fn verifies_each_workload() {
@@ -28,7 +29,9 @@ async fn fails_if_a_counter_has_an_effect_that_it_did_not_send() {
     let client = Client::new(cluster.build_client_config()).unwrap();
     let cell = "blob/shared-0".parse().unwrap();
     let foreign_write = async {
-        wait_until("traffic starts", async || client.get_version(&cell).await.unwrap() > 3).await;
+        wait_until("traffic starts", async || Ok(client.get_version(&cell).await? > 3))
+            .await
+            .unwrap();
         client.call(&cell, "edit", "").await.unwrap();
     };
     let command_line = "bench --prefix shared --cells 1 --rate 100 --duration 3";

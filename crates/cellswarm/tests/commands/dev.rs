@@ -3,11 +3,12 @@
 use std::os::unix::fs::PermissionsExt;
 
 use cellswarm_launcher::Signal;
+use cellswarm_testbed::wait_until;
 use rustix::process::{Pid, kill_process, test_kill_process};
 use tokio::net::TcpStream;
 use tokio::process::Command;
 
-use crate::project::{ADD_PAYLOAD, BackgroundCommand, Project, wait_until};
+use crate::project::{ADD_PAYLOAD, BackgroundCommand, Project};
 
 async fn start_dev(project: &Project, flags: &str) -> BackgroundCommand {
     let mut dev = project.spawn_command(format!("dev --json {flags}").trim_end());
@@ -37,7 +38,9 @@ async fn stops_its_nodes_on_any_signal_and_resumes_with_their_data() {
         assert_eq!(project.read_cluster_file().is_none(), is_graceful);
         for node in nodes {
             let address = node.url.trim_start_matches("http://");
-            wait_until("the node exits", async || TcpStream::connect(address).await.is_err()).await;
+            wait_until("the node exits", async || Ok(TcpStream::connect(address).await.is_err()))
+                .await
+                .unwrap();
         }
     }
 }
@@ -53,7 +56,9 @@ async fn cluster_file_restarts_a_killed_node_without_its_data() {
     assert_eq!(node.command.last().unwrap(), "99");
 
     kill_process(to_pid(node.pid), Signal::KILL).unwrap();
-    wait_until("dev reaps the node", async || test_kill_process(to_pid(node.pid)).is_err()).await;
+    wait_until("dev reaps the node", async || Ok(test_kill_process(to_pid(node.pid)).is_err()))
+        .await
+        .unwrap();
     std::fs::remove_dir_all(&node.data_dir).unwrap();
     let mut command = Command::new(&node.command[0]);
     let _node = command.args(&node.command[1..]).env_clear().kill_on_drop(true).spawn().unwrap();
@@ -71,12 +76,14 @@ async fn deploys_a_watched_file_after_each_change() {
         std::fs::write(&path, format!("export default {{ greet() {{ return {revision}; }} }};"))
             .unwrap();
         wait_until("the type exists", async || {
-            project.run_command("deployment list").await.contains("greeter")
+            Ok(project.run_command("deployment list").await.contains("greeter"))
         })
-        .await;
-        let is_deployed =
-            async || project.run_json_command("call greeter/a greet").await["payload"] == revision;
-        wait_until("the new code answers", is_deployed).await;
+        .await
+        .unwrap();
+        let is_deployed = async || {
+            Ok(project.run_json_command("call greeter/a greet").await["payload"] == revision)
+        };
+        wait_until("the new code answers", is_deployed).await.unwrap();
     }
 }
 

@@ -11,7 +11,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout, Command};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_cellswarm");
 const TIMEOUT: Duration = Duration::from_secs(180);
@@ -84,13 +84,4 @@ impl BackgroundCommand {
         let line = timeout(TIMEOUT, self.lines.next_line()).await.unwrap().unwrap();
         serde_json::from_str(&line.expect("the command has exited")).unwrap()
     }
-}
-
-pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
-    let polling = async {
-        while !condition().await {
-            sleep(Duration::from_millis(50)).await;
-        }
-    };
-    assert!(timeout(TIMEOUT, polling).await.is_ok(), "timed out waiting until {description}");
 }

@@ -170,6 +170,24 @@ fn check_failover_from_disk(fault: DiskFault, duration: Duration) {
     assert_ne!(report[Promise::Failover].checked_count, 0);
 }
 
+/// The first write after each fault needs the vote of the failed disk, which is not the host's.
+#[test]
+fn fault_16_failed_disk_sends_no_vote_before_its_failure_is_detected() {
+    use DiskFault::{FailingSync, Full, ReadOnly, Stalled};
+    Scenario::new(5).run_steps(async |testbed| {
+        let cell = TargetCell::new(testbed).await?;
+        let [a, b, c, ..] = cell.replicas;
+        testbed.network.isolate_group(&[a, b, c]);
+        for (value, fault) in (0..).step_by(2).zip([Full, ReadOnly, FailingSync, Stalled]) {
+            cell.apply_operation(testbed, Put(value), &[a, b]).await?;
+            testbed.inject_fault(&[c], NodeFault::Disk(fault))?;
+            assert_unavailable(testbed, &cell, Put(value + 1), &[a, b]).await;
+            testbed.restore_nodes(&[c]).await?;
+        }
+        Ok(())
+    });
+}
+
 #[test]
 fn fault_16_full_disk_stops_voting_and_hosting() {
     check_failover_from_disk(DiskFault::Full, Duration::ZERO);

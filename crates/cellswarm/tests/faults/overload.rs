@@ -127,3 +127,40 @@ fn fault_22_failing_handlers_change_no_state() {
         testbed.write_to_cells(&testbed.list_all_cells()).await
     });
 }
+
+/// It compares counts instead of limiting a time, so the machine's speed does not matter. A loop
+/// that blocked its node would let at most one write end per loop.
+#[test]
+fn fault_22_looping_handler_does_not_block_other_cells_on_its_host() {
+    const LOOP_COUNT: usize = 4;
+    Scenario::new(5).run_steps(async |testbed| {
+        let (client, cell) = (testbed.create_library_client()?, CellName::new("faulty", "loop")?);
+        call_until_success(&client, &cell, "increment").await?;
+        let [host, ..] = testbed.list_replicas(&cell).await?;
+        let neighbors = testbed.list_hosted_cells(&[host]).await?;
+        let (mut write_count, is_looping) = (0, std::cell::Cell::new(true));
+        let write_repeatedly = async {
+            while is_looping.get() {
+                testbed.write_to_cells(&neighbors[..1]).await?;
+                write_count += 1;
+            }
+            Ok(())
+        };
+        let run_loops = async {
+            for _ in 0..LOOP_COUNT {
+                call_until_final(&client, &cell, "spin").await?.unwrap_err();
+            }
+            is_looping.set(false);
+            anyhow::Ok(())
+        };
+        tokio::try_join!(write_repeatedly, run_loops)?;
+        testbed.print_step(format!("{write_count} writes during {LOOP_COUNT} loops"));
+        assert!(write_count > 3 * LOOP_COUNT);
+        assert_eq!(
+            testbed.list_replicas(&neighbors[0]).await?[0],
+            host,
+            "the cell has failed over"
+        );
+        Ok(())
+    });
+}
