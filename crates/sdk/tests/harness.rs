@@ -1,7 +1,9 @@
 //! [`TestCell`] has the transaction semantics of a node.
 
+use std::time::Duration;
+
 use cellswarm_sdk::testing::{ErrorCode, TestCell};
-use cellswarm_sdk::{Cell, NoPayload, Raw, Result, export_cell, json};
+use cellswarm_sdk::{Cell, NoPayload, Raw, Result, Timer, export_cell, json};
 
 fn store(cell: &mut Cell, Raw(bytes): Raw<&[u8]>) -> Result<usize> {
     cell.log("storing");
@@ -9,6 +11,12 @@ fn store(cell: &mut Cell, Raw(bytes): Raw<&[u8]>) -> Result<usize> {
     cell.put("value", &Raw(bytes));
     assert!(!bytes.is_empty(), "the payload is empty");
     Ok(bytes.len())
+}
+
+fn store_later(cell: &mut Cell, value: u32) -> Result {
+    let timer = Timer::from_delay(Duration::from_secs(1));
+    cell.set_timer("later", timer.with_method("store").with_payload(&value));
+    Ok(())
 }
 
 fn get(cell: &Cell, _: NoPayload) -> Result<Option<u32>> {
@@ -20,7 +28,7 @@ fn double_value(cell: &mut Cell, _source_deployment: u32) -> Result {
     Ok(())
 }
 
-export_cell! { methods: [store], read_only: [get], migrate: double_value }
+export_cell! { methods: [store, store_later], read_only: [get], migrate: double_value }
 
 #[test]
 fn failed_calls_keep_only_their_log_lines() {
@@ -44,4 +52,13 @@ fn read_after_an_upgrade_sees_migrated_state_without_storing_it() {
     cell.upgrade_type(CELL_TYPE);
     assert_eq!(cell.call("get", &NoPayload), Ok(json!(42)));
     assert_eq!(cell.get_state("value"), Some(json!(21)));
+}
+
+#[test]
+fn timer_calls_the_method_that_it_names() {
+    let mut cell = TestCell::new(CELL_TYPE, "test/cell");
+    cell.call("store_later", &7).unwrap();
+    assert_eq!(cell.get_state("value"), None);
+    cell.advance_time(Duration::from_secs(1)).unwrap();
+    assert_eq!(cell.get_state("value"), Some(json!(7)));
 }

@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! All of `sessions`, the reassemblers and `watermark` belong to `remote_incarnation`. Otherwise
+//! All of `sessions` and the reassemblers belong to `remote_incarnation`. Otherwise
 //! a delayed packet from before the peer's restart could complete one of its newer messages.
 
 use std::net::SocketAddr;
@@ -58,7 +58,6 @@ pub struct Peer {
     pub observed_at: Timestamp,
     pub local_incarnation: u64,
     pub remote_incarnation: Option<u64>,
-    pub watermark: Option<u64>,
     /// Oldest first. The last one sends; all receive.
     pub sessions: Vec<Session>,
     /// Oldest first.
@@ -86,7 +85,6 @@ impl Peer {
             observed_at: Timestamp::default(),
             local_incarnation,
             remote_incarnation: None,
-            watermark: None,
             sessions: Vec::new(),
             unconfirmed_sessions: Vec::new(),
             is_session_reset: false,

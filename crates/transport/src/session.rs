@@ -21,7 +21,7 @@ pub struct Session {
     next_counter: u64,
     received_counters: SequenceWindow,
     local_initial_watermark: u64,
-    pub remote_initial_watermark: u64,
+    remote_initial_watermark: u64,
 }
 
 pub struct Plaintext<'a> {

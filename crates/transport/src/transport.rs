@@ -111,11 +111,6 @@ impl Transport {
         self.watermark = watermark;
     }
 
-    /// Returns the highest watermark from the process of `peer` whose payload was last accepted.
-    pub fn get_peer_watermark(&self, peer: ReplicaId) -> Option<u64> {
-        self.peers.get(&peer)?.watermark
-    }
-
     pub fn get_next_timeout(&self) -> Option<Timestamp> {
         self.scheduler.get_next_timeout()
     }

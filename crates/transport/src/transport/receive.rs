@@ -170,7 +170,6 @@ impl Transport {
         Plaintext { watermark, frames, is_newest }: Plaintext<'a>,
     ) -> Option<Received<'a>> {
         let peer = self.peers.get_mut(&id)?;
-        peer.watermark = peer.watermark.max(Some(watermark));
         if is_newest {
             peer.observe_address(now, source);
         }

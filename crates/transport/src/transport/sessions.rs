@@ -115,12 +115,10 @@ impl Transport {
         if peer.remote_incarnation.replace(incarnation) != Some(incarnation) {
             self.session_table.remove_sessions(peer, |old| old.remote_incarnation != incarnation);
             peer.restart_transfers(&mut self.statistics);
-            peer.watermark = None;
         }
         if peer.sessions.len() == MAX_SESSIONS_PER_PEER {
             self.session_table.release_index(peer.sessions.remove(0).local_index);
         }
-        peer.watermark = peer.watermark.max(Some(session.remote_initial_watermark));
         peer.sessions.reserve_exact(1);
         peer.sessions.push(session);
         peer.is_session_reset = false;

@@ -153,7 +153,7 @@ fn a_restarted_node_accepts_no_recorded_packet() {
     }
     network.run_for(20 * SECOND);
     assert_eq!(network.nodes[1].policy.verified_payloads, []);
-    assert_eq!(network.nodes[1].transport.get_peer_watermark(get_replica(0)), None);
+    assert_eq!(network.nodes[1].last_watermark, None);
 }
 
 #[test]
@@ -186,14 +186,15 @@ fn recovers_from_a_restart_and_reports_the_new_watermark() {
     let mut network = create_connected_pair();
     network.nodes[1].transport.set_watermark(u64::MAX);
     network.deliver_message(1, 0, cellswarm_transport::MAX_UNFRAGMENTED_BYTES).unwrap();
-    assert_eq!(network.nodes[0].transport.get_peer_watermark(get_replica(1)), Some(u64::MAX));
+    assert_eq!(network.nodes[0].last_watermark, Some(u64::MAX));
 
     network.nodes[1] = network.create_node(1, 2);
     network.nodes[1].transport.set_watermark(7);
     network.send_live_message(0, 1, 100);
     network.run_for(MILLISECOND);
     assert!(network.deliver_message(0, 1, 100).unwrap() < 2 * MILLISECOND);
-    assert_eq!(network.nodes[0].transport.get_peer_watermark(get_replica(1)), Some(7));
+    network.deliver_message(1, 0, 100).unwrap();
+    assert_eq!(network.nodes[0].last_watermark, Some(7));
 }
 
 #[test]

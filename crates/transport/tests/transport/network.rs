@@ -78,6 +78,8 @@ pub struct Node {
     pub policy: RecordingPolicy,
     pub events: Vec<Event>,
     pub is_receiving: bool,
+    /// Of the last authentic packet that the node received.
+    pub last_watermark: Option<u64>,
     uplink_idle_at: Timestamp,
     downlink_idle_at: Timestamp,
 }
@@ -136,6 +138,7 @@ impl Network {
             policy: RecordingPolicy::default(),
             events: Vec::new(),
             is_receiving: true,
+            last_watermark: None,
             uplink_idle_at: self.now,
             downlink_idle_at: self.now,
         }
@@ -247,13 +250,15 @@ impl Network {
 
     /// Checks that each message is intact, between the right nodes, and delivered only once.
     pub fn deliver_packet(&mut self, Packet { source, destination, mut bytes }: Packet) {
-        let Node { transport, policy, is_receiving: true, .. } = &mut self.nodes[destination]
+        let Node { transport, policy, last_watermark, is_receiving: true, .. } =
+            &mut self.nodes[destination]
         else {
             return;
         };
         let Some(received) = transport.handle_datagram(self.now, source, &mut bytes, policy) else {
             return;
         };
+        *last_watermark = Some(received.watermark);
         let peer = received.peer;
         for message in received {
             let number = u64::from_le_bytes(*message.first_chunk().unwrap());
