@@ -2,15 +2,15 @@
 //!
 //! # Invariant
 //!
-//! With workers, one call of `run_handler` spends at most [`Budget::INLINE`] on the caller's
-//! thread and never compiles a module, so no handler can stall the node's event loop.
+//! One call of `run_handler` spends at most `Budget::INLINE` on the caller's thread and
+//! never compiles a module, so no handler can stall the node's event loop.
 
 use cellswarm_types::{CellId, Engine, Invocation, RunOutcome, RunStatus};
 use rustc_hash::FxHashSet;
 
 use crate::inline_quota::InlineQuota;
 use crate::registry::{CompiledCode, TypeRegistry};
-use crate::run::{Budget, Limits, Run, create_failed_outcome};
+use crate::run::{Limits, Run, create_failed_outcome};
 use crate::script::ScriptProcess;
 use crate::workers::Workers;
 
@@ -19,8 +19,7 @@ const MAX_REFUSED_CELLS: usize = 4096;
 pub struct CellEngine {
     registry: TypeRegistry,
     limits: Limits,
-    /// `None` in deterministic mode.
-    workers: Option<Workers>,
+    workers: Workers,
     inline_quota: InlineQuota,
     /// Cells whose last run exhausted the inline budget while the workers were at capacity. Their
     /// retries skip the inline attempt, which would otherwise be repeated until a worker is free.
@@ -36,27 +35,18 @@ impl CellEngine {
         handle_outcome: impl Fn(u64, RunOutcome) + Send + Sync + 'static,
     ) -> Self {
         let workers = Workers::start(registry.clone(), Box::new(handle_outcome));
-        Self { workers: Some(workers), ..Self::new_deterministic(registry, limits) }
-    }
-
-    /// Returns an engine for the simulator. It starts no thread and never defers a run.
-    pub fn new_deterministic(registry: TypeRegistry, limits: Limits) -> Self {
         let (inline_quota, refused_cells) = Default::default();
-        Self { registry, limits, workers: None, inline_quota, refused_cells }
+        Self { registry, limits, workers, inline_quota, refused_cells }
     }
 
     /// Returns `None` if the run needs a worker.
     fn try_run_inline(&mut self, run: &Run) -> Option<RunOutcome> {
-        let execute =
-            |budget| run.execute_attempt(&self.registry, &mut ScriptProcess::default(), budget);
-        if self.workers.is_none() {
-            return Some(execute(Budget::FULL).outcome);
-        }
         let is_compiled_wasm = matches!(run.deployment.compiled.get(), Some(CompiledCode::Wasm(_)));
         if self.refused_cells.remove(&run.invocation.cell.id()) || !is_compiled_wasm {
             return None;
         }
-        let attempt = execute(self.inline_quota.grant_budget(run.invocation.time));
+        let budget = self.inline_quota.grant_budget(run.invocation.time);
+        let attempt = run.execute_attempt(&self.registry, &mut ScriptProcess::default(), budget);
         self.inline_quota.charge_fuel(attempt.consumed_fuel);
         (!attempt.is_exhausted).then_some(attempt.outcome)
     }
@@ -64,7 +54,7 @@ impl CellEngine {
     fn defer_run(&mut self, run: Run) -> RunStatus {
         let (cell, is_compiled) =
             (run.invocation.cell.id(), run.deployment.compiled.get().is_some());
-        if self.workers.as_ref().is_some_and(|workers| workers.try_submit_run(run)) {
+        if self.workers.try_submit_run(run) {
             return RunStatus::Deferred;
         }
         if self.refused_cells.len() == MAX_REFUSED_CELLS {

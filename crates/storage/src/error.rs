@@ -40,8 +40,9 @@ impl StorageError {
     }
 }
 
-/// Converts corruption to `None`, for data that has another copy or is optional.
-pub(crate) fn tolerate_corruption<T>(result: StorageResult<T>) -> StorageResult<Option<T>> {
+/// Converts corruption to `None`, for data that has another copy or is optional. An I/O error
+/// remains an error, because it may be transient and hide the latest copy.
+pub fn tolerate_corruption<T>(result: StorageResult<T>) -> StorageResult<Option<T>> {
     match result {
         Err(error) if error.is_corruption() => {
             tracing::warn!(%error, "skipping damaged data");

@@ -40,7 +40,7 @@ mod sync_policy;
 
 pub use boot::{BootHistory, BootId};
 pub use driver::{Command, Driver, DriverOptions, QueueFull, StorageEvent};
-pub use error::{StorageError, StorageResult};
+pub use error::{StorageError, StorageResult, tolerate_corruption};
 pub use file_system::{DiskFault, File, FileSystem, MemoryFileSystem, OsFileSystem};
 pub use hardware_id::read_hardware_id;
 pub use identity::Origin;

@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use cellswarm_node::{NodeHandle, run_blocking};
-use cellswarm_storage::{RetiredStore, StorageError, StorageResult};
+use cellswarm_storage::{RetiredStore, StorageError, StorageResult, tolerate_corruption};
 use cellswarm_types::{CellError, CellId, ErrorCode, RecordHeader, ReplicaId, Value};
 use tokio::sync::Mutex;
 
@@ -24,9 +24,9 @@ impl RetiredRecords {
         let successor = node.get_replica_id();
         let (mut stores, mut headers) = (Vec::new(), Vec::new());
         for store in node.open_retired_stores() {
-            let Some(store) = skip_corruption(store)? else { continue };
+            let Some(store) = tolerate_corruption(store)? else { continue };
             for cell in store.list_cells() {
-                let record = skip_corruption(store.load_record(cell))?.flatten();
+                let record = tolerate_corruption(store.load_record(cell))?.flatten();
                 headers.extend(record.map(|(header, _)| (stores.len(), header)));
             }
             stores.push(store);
@@ -70,17 +70,6 @@ impl RetiredCache {
             drop(retained);
         });
         Ok(records)
-    }
-}
-
-/// An I/O error remains an error: it may be transient, and hide the latest copy.
-fn skip_corruption<T>(result: StorageResult<T>) -> StorageResult<Option<T>> {
-    match result {
-        Err(error) if error.is_corruption() => {
-            tracing::warn!(%error, "skipping corrupt data of a retired replica ID");
-            Ok(None)
-        }
-        result => result.map(Some),
     }
 }
 

@@ -3,7 +3,6 @@
 use std::sync::mpsc::channel;
 
 use cellswarm_engine::testing::{EngineDriver, assert_error};
-use cellswarm_engine::{CellEngine, Limits};
 use cellswarm_types::{Engine, ErrorCode, Invocation, RunStatus};
 
 use crate::load_example;
@@ -25,11 +24,6 @@ fn only_runs_above_the_inline_budget_are_deferred() {
     let (run_id, outcome) = driver.wait_for_outcome();
     assert_eq!(run_id, invocation.run_id);
     assert_eq!(outcome.result.as_ref().unwrap().reply, r#"{"value":1}"#);
-
-    let mut engine = CellEngine::new_deterministic(driver.registry.clone(), Limits::default());
-    assert!(
-        matches!(engine.run_handler(invocation), RunStatus::Finished(inline) if inline == outcome)
-    );
 }
 
 #[test]
