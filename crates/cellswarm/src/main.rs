@@ -1,5 +1,6 @@
 //! The `cellswarm` binary: parses the command line and runs one command.
 
+mod allocator;
 mod backup_file;
 mod commands;
 mod connection;

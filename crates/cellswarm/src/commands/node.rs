@@ -5,7 +5,10 @@ use cellswarm_launcher::{bind_lifetime_to_launcher, wait_for_termination};
 pub use cellswarm_server::NodeSettings as Arguments;
 use cellswarm_server::run_node;
 
+use crate::allocator::configure_allocator;
+
 pub async fn run(arguments: Arguments) -> Result<()> {
+    configure_allocator();
     bind_lifetime_to_launcher()?;
     // The flags follow the names of the program and the command.
     let settings = arguments.merge_config_file(std::env::args_os().skip(2))?;
