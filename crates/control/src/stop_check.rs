@@ -115,7 +115,6 @@ impl Control {
         _caller: ReplicaId,
         request: CheckStop,
     ) -> Result<Vec<(CellId, Verdict)>, CellError> {
-        let replicas = self.node.list_replicas().await?;
-        Ok(replicas.iter().filter_map(|replica| request.evaluate_replica(replica)).collect())
+        self.node.filter_replicas(move |replica| request.evaluate_replica(&replica)).await
     }
 }

@@ -137,8 +137,13 @@ impl NodeHandle {
         self.run_job(|event_loop| event_loop.get_statistics()).await
     }
 
-    pub async fn list_replicas(&self) -> Result<Vec<ReplicaSummary>, CellError> {
-        self.run_job(|event_loop| event_loop.runtime.list_replicas().collect()).await
+    /// Returns the results of `select` for all replicas. Their summaries together can take megabytes.
+    pub async fn filter_replicas<T: Send + 'static>(
+        &self,
+        select: impl FnMut(ReplicaSummary) -> Option<T> + Send + 'static,
+    ) -> Result<Vec<T>, CellError> {
+        self.run_job(|event_loop| event_loop.runtime.list_replicas().filter_map(select).collect())
+            .await
     }
 
     pub fn get_type_registry(&self) -> &TypeRegistry {

@@ -26,15 +26,13 @@ impl Control {
         _caller: ReplicaId,
         scenario: FailureScenario,
     ) -> Result<CellCounts, CellError> {
-        let replicas = self.node.list_replicas().await?;
-        Ok(self.count_cells(replicas.iter().map(|replica| &replica.header), &scenario))
+        self.count_cells(&scenario).await
     }
 
-    pub(super) fn count_cells<'a>(
+    pub(super) async fn count_cells(
         &self,
-        headers: impl Iterator<Item = &'a RecordHeader>,
         scenario: &FailureScenario,
-    ) -> CellCounts {
+    ) -> Result<CellCounts, CellError> {
         let (members, local_replica) = (self.get_members(), self.node.get_replica_id());
         let profiles =
             members.iter().filter(|member| is_live_member(member)).map(|member| &member.profile);
@@ -44,11 +42,13 @@ impl Control {
             .map(|profile| profile.replica)
             .collect();
 
+        let counted_cells = self.node.filter_replicas(move |replica| {
+            let RecordHeader { name, config, .. } = replica.header;
+            let first_live_member = config.members.iter().find(|member| live.contains(member));
+            (first_live_member == Some(&local_replica)).then_some((name, config))
+        });
         let mut counts = CellCounts::default();
-        for RecordHeader { name, config, .. } in headers {
-            if config.members.iter().find(|member| live.contains(member)) != Some(&local_replica) {
-                continue;
-            }
+        for (name, config) in counted_cells.await? {
             let mut cell =
                 CellCounts { total: 1, system: name.is_system().into(), ..CellCounts::default() };
             match config.members.iter().filter(|member| surviving.contains(member)).count() {
@@ -62,7 +62,7 @@ impl Control {
             }
             counts = merge_counts(counts, cell);
         }
-        counts
+        Ok(counts)
     }
 }
 

@@ -66,22 +66,15 @@ impl Control {
     }
 
     async fn take_sample(&self) -> Result<Sample, CellError> {
-        let (statistics, replicas) =
-            tokio::try_join!(self.node.get_statistics(), self.node.list_replicas())?;
-        let used = replicas
-            .iter()
-            .filter(|replica| replica.message_count > 0 && !replica.header.name.is_system());
-        Ok(Sample {
-            time: Instant::now(),
-            statistics,
-            cells: self.count_cells(
-                replicas.iter().map(|replica| &replica.header),
-                &FailureScenario::default(),
-            ),
-            message_counts: used
-                .map(|replica| (replica.header.name.clone(), replica.message_count))
-                .collect(),
-        })
+        let scenario = FailureScenario::default();
+        let used_cells = self.node.filter_replicas(|replica| {
+            let is_used = replica.message_count > 0 && !replica.header.name.is_system();
+            is_used.then_some((replica.header.name, replica.message_count))
+        });
+        let (statistics, cells, used_cells) =
+            tokio::try_join!(self.node.get_statistics(), self.count_cells(&scenario), used_cells)?;
+        let message_counts = used_cells.into_iter().collect();
+        Ok(Sample { time: Instant::now(), statistics, cells, message_counts })
     }
 }
 

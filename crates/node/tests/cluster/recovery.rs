@@ -23,7 +23,7 @@ fn restore_files(directory: &Path, files: &BTreeMap<PathBuf, Vec<u8>>) {
 async fn wait_until_voter(cluster: &TestCluster, index: usize) {
     wait_until("the node stores the cell again", async || {
         let node = cluster.get_node(index);
-        node.list_replicas().await.unwrap().iter().any(|replica| {
+        node.filter_replicas(Some).await.unwrap().iter().any(|replica| {
             let header = &replica.header;
             header.name.as_str() == "kv/a" && header.config.contains(node.get_replica_id())
         })

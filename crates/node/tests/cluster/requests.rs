@@ -69,7 +69,7 @@ async fn hands_cells_over_before_shutting_down() {
     wait_until("another node hosts the cell", async || {
         let mut replicas = Vec::new();
         for node in cluster.list_nodes() {
-            replicas.extend(node.list_replicas().await.unwrap());
+            replicas.extend(node.filter_replicas(Some).await.unwrap());
         }
         replicas.iter().any(|replica| replica.is_host && replica.header.name.as_str() == "kv/a")
     })
