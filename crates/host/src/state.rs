@@ -30,7 +30,7 @@ impl StateOverlay {
     pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
         match self.writes.get(key) {
             Some(value) => value.as_deref(),
-            None => self.committed.get(key).map(|value| &value[..]),
+            None => self.committed.get(key),
         }
     }
 
@@ -66,8 +66,7 @@ impl StateOverlay {
 
     /// Returns the keys with `prefix` in order, and the number of entries that were visited.
     pub fn list_keys<'a>(&'a self, prefix: &'a [u8]) -> (Vec<&'a [u8]>, usize) {
-        let mut keys: Vec<&[u8]> =
-            self.committed.scan_prefix(prefix).map(|(key, _)| &key[..]).collect();
+        let mut keys: Vec<&[u8]> = self.committed.scan_prefix(prefix).map(|(key, _)| key).collect();
         let mut visited_count = keys.len();
         keys.retain(|key| !self.writes.contains_key(*key));
         let writes = self.writes.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
@@ -81,9 +80,7 @@ impl StateOverlay {
     }
 
     pub fn into_writes(self) -> Vec<KeyState> {
-        // Values stay in the host's cache, so spare capacity is released.
-        let freeze = |value: Vec<u8>| Bytes::from(value.into_boxed_slice());
-        self.writes.into_iter().map(|(key, value)| (key.into(), value.map(freeze))).collect()
+        self.writes.into_iter().map(|(key, value)| (key.into(), value.map(Bytes::from))).collect()
     }
 
     /// Accounts for `key` holding `value_length` bytes. A state that is already above the limit,

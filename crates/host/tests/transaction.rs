@@ -30,7 +30,7 @@ fn create_transaction(state: Table, max_state_bytes: usize) -> Transaction {
 }
 
 fn create_table(model: &Model) -> Table {
-    model.clone().into_iter().map(|(key, value)| (key.into(), value.into())).collect()
+    model.iter().map(|(key, value)| (&key[..], &value[..])).collect()
 }
 
 proptest! {

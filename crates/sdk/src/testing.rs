@@ -116,7 +116,7 @@ impl TestCell {
     }
 
     pub fn get_state(&self, key: impl AsRef<[u8]>) -> Option<Value> {
-        self.state.get(key.as_ref()).map(|value| convert_to_value(value))
+        self.state.get(key.as_ref()).map(convert_to_value)
     }
 
     /// Stores `value` as if the current deployment had written it.

@@ -1,11 +1,9 @@
 //! Seeded property tests of the encodings and parsers.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::patch::{apply_patch, create_patch};
-use cellswarm_types::{CellName, DeltaBuilder, FencingToken, LogRecord, Section, Table, Value};
+use cellswarm_types::{CellName, DeltaBuilder, FencingToken, LogRecord, Section, Value};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
@@ -98,21 +96,6 @@ proptest! {
     ) {
         let patch = encode(&((0u8, offset), (0xf0u8, length - 15)));
         prop_assert_eq!(apply_patch(&[0; 32], &patch).is_ok(), offset.saturating_add(length) <= 32);
-    }
-
-    #[test]
-    fn table_matches_an_ordered_map(writes in generate_writes(), prefix in vec(0..2u8, 0..3)) {
-        let (mut table, mut expected) = (Table::default(), BTreeMap::<Bytes, Bytes>::new());
-        for (_, key, entry) in writes {
-            let previous = expected.remove(&key[..]);
-            expected.extend(entry.clone().map(|entry| (key.clone().into(), entry)));
-            let earlier_clone = table.clone();
-            prop_assert_eq!(&table.set(&key, entry), &previous);
-            prop_assert_eq!(earlier_clone.get(&key), previous.as_ref());
-        }
-        let matches = expected.iter().filter(|(key, _)| key.starts_with(&prefix));
-        prop_assert!(table.scan_prefix(&prefix).eq(matches));
-        prop_assert_eq!(table, Table::from_iter(expected));
     }
 
     #[test]

@@ -45,7 +45,7 @@ impl Control {
                  nothing was changed, revoke unused tokens"
             )));
         }
-        let stored_revision = stored.0.get(REVISION_KEY.as_bytes()).cloned();
+        let stored_revision = stored.0.get(REVISION_KEY.as_bytes()).map(Bytes::copy_from_slice);
         let transaction = Operation::Transact {
             conditions: vec![(Bytes::from(REVISION_KEY), stored_revision)],
             writes: edited.list_writes_since(stored),

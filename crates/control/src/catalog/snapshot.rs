@@ -15,7 +15,6 @@ pub(super) const REVISION_KEY: &str = "revision";
 /// Maps keys of the form `KIND/NAME` to JSON values. JSON lets a later version add fields, and a
 /// node preserves the entries that it does not understand.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Vec<(Bytes, Bytes)>", into = "Vec<(Bytes, Bytes)>")]
 pub struct CatalogEntries(pub(super) Table);
 
 impl CatalogEntries {
@@ -55,8 +54,9 @@ impl CatalogEntries {
     pub(super) fn list_writes_since(&self, base: &Self) -> Vec<KeyState> {
         let changed = self.0.iter().filter(|&(key, value)| base.0.get(key) != Some(value));
         let removed = base.0.iter().filter(|(key, _)| self.0.get(key).is_none());
-        let insertions = changed.map(|(key, value)| (key.clone(), Some(value.clone())));
-        insertions.chain(removed.map(|(key, _)| (key.clone(), None))).collect()
+        let copy = Bytes::copy_from_slice;
+        let insertions = changed.map(|(key, value)| (copy(key), Some(copy(value))));
+        insertions.chain(removed.map(|(key, _)| (copy(key), None))).collect()
     }
 
     pub(super) fn apply_writes(&mut self, writes: Vec<KeyState>) {
@@ -68,13 +68,7 @@ impl CatalogEntries {
 
 impl From<Vec<(Bytes, Bytes)>> for CatalogEntries {
     fn from(entries: Vec<(Bytes, Bytes)>) -> Self {
-        Self(entries.into_iter().collect())
-    }
-}
-
-impl From<CatalogEntries> for Vec<(Bytes, Bytes)> {
-    fn from(entries: CatalogEntries) -> Self {
-        entries.0.iter().map(|(key, value)| (key.clone(), value.clone())).collect()
+        Self(entries.iter().map(|(key, value)| (&key[..], &value[..])).collect())
     }
 }
 

@@ -69,7 +69,7 @@ fn kv_handles_values_at_the_state_limit() {
 fn blob_edit_changes_only_its_range() {
     let mut driver = EngineDriver::new(load_example("blob"));
     driver.call_method("fill", r#"{"key_count":1,"value_bytes":65536,"seed":1}"#).unwrap();
-    let before = driver.state.get(b"v\0\0").unwrap().clone();
+    let before = driver.state.get(b"v\0\0").unwrap().to_vec();
     let reply = driver.call_method("edit", r#"{"offset":1000,"length":16}"#).unwrap();
     let after = driver.state.get(b"v\0\0").unwrap();
     assert_eq!(reply, r#"{"value":1}"#);

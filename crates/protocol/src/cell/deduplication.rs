@@ -8,6 +8,7 @@
 use std::cmp::Reverse;
 
 use bytes::Bytes;
+use cellswarm_types::codec::encode;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{CellError, ErrorCode, MessageId, Section, SequenceDetails, Version};
 use serde::{Deserialize, Serialize};
@@ -141,7 +142,7 @@ impl StoredReply<'_> {
 }
 
 impl Transaction<'_> {
-    fn get_sender_bytes(&self, id: &MessageId) -> Option<&Bytes> {
+    fn get_sender_bytes(&self, id: &MessageId) -> Option<&[u8]> {
         self.value[Section::Senders].get(&id.sender.0.to_le_bytes())
     }
 
@@ -218,8 +219,7 @@ impl Transaction<'_> {
         payload_hash: PayloadHash,
         result: &Result<Bytes, CellError>,
     ) {
-        let stored_bytes = self.get_sender_bytes(id).cloned();
-        let stored_entry = stored_bytes.as_deref().map(decode_entry::<SenderEntry>);
+        let stored_entry = self.get_sender_bytes(id).map(decode_entry::<SenderEntry>);
         let was_evictable = stored_entry.as_ref().is_some_and(|entry| entry.is_evictable);
         let mut entry = stored_entry.unwrap_or_else(|| self.create_sender_entry(id));
         let (error_code, body) = match result {
@@ -234,10 +234,12 @@ impl Transaction<'_> {
         entry.shrink(if id.retry_window.is_some() { &WINDOWED_LIMITS } else { &DEFAULT_LIMITS });
         entry.last_version = version;
         entry.is_evictable &= id.since.is_some();
-        self.put_encoded(Section::Senders, &id.sender.0.to_le_bytes(), &entry);
+        let (is_evictable, encoded_entry) = (entry.is_evictable, encode(&entry));
+        drop(entry);
+        self.set(Section::Senders, &id.sender.0.to_le_bytes(), Some(encoded_entry.into()));
 
         let mut has_too_many_senders = false;
-        if entry.is_evictable != was_evictable {
+        if is_evictable != was_evictable {
             let count: usize = self.get_metadata(MetadataKey::EvictableSenderCount);
             let count = if was_evictable { count.saturating_sub(1) } else { count + 1 };
             self.set_metadata(MetadataKey::EvictableSenderCount, count);
@@ -266,7 +268,7 @@ impl Transaction<'_> {
     /// Evicts or shrinks the entries of the least recent senders.
     fn compact_senders(&mut self) {
         let senders = self.value[Section::Senders].clone();
-        let mut entries: Vec<(&Bytes, usize, SenderEntry)> =
+        let mut entries: Vec<(&[u8], usize, SenderEntry)> =
             senders.iter().map(|(key, bytes)| (key, bytes.len(), decode_entry(bytes))).collect();
         entries.sort_by_key(|(_, _, entry)| Reverse(entry.last_version));
         let mut evicted_through: Version = self.get_metadata(MetadataKey::EvictedThrough);

@@ -40,7 +40,7 @@ pub fn list_directory_entries(value: &Value) -> impl Iterator<Item = (CellName, 
 
 impl Transaction<'_> {
     fn get_directory_entry(&self, name: &CellName) -> Option<DirectoryEntry> {
-        self.value[Section::State].get(&get_key(name.id())).map(|entry| decode_entry(entry))
+        self.value[Section::State].get(&get_key(name.id())).map(decode_entry)
     }
 
     pub(super) fn look_up_cell(&self, name: &CellName) -> Option<Config> {

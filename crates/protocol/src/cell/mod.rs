@@ -101,7 +101,7 @@ impl<'a> Transaction<'a> {
     }
 
     fn put_encoded(&mut self, section: Section, key: &[u8], entry: &impl Serialize) {
-        self.set(section, key, Some(encode(entry).into_boxed_slice().into()));
+        self.set(section, key, Some(encode(entry).into()));
     }
 
     fn clear_section(&mut self, section: Section) {
@@ -111,9 +111,7 @@ impl<'a> Transaction<'a> {
     }
 
     fn get_metadata<T: DeserializeOwned + Default>(&self, key: MetadataKey) -> T {
-        self.value[Section::Metadata]
-            .get(&[key as u8])
-            .map_or_else(T::default, |entry| decode_entry(entry))
+        self.value[Section::Metadata].get(&[key as u8]).map_or_else(T::default, decode_entry)
     }
 
     fn set_metadata<T: DeserializeOwned + Serialize + Default + PartialEq>(

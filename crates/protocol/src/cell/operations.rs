@@ -193,7 +193,7 @@ impl Transaction<'_> {
                 break;
             }
             byte_count += key.len() + entry.len();
-            page.entries.push((key.clone(), entry.clone()));
+            page.entries.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(entry)));
         }
         page
     }
@@ -205,7 +205,7 @@ impl Transaction<'_> {
     ) -> Result<(), CellError> {
         let mut state = self.value[Section::State].clone();
         if let Some((key, _)) =
-            conditions.iter().find(|(key, expected)| state.get(key) != expected.as_ref())
+            conditions.iter().find(|(key, expected)| state.get(key) != expected.as_deref())
         {
             return Err(ErrorCode::Conflict.with_message(format!(
                 "key \"{}\" of cell {} does not have the expected value",
@@ -245,9 +245,9 @@ impl Transaction<'_> {
             })?;
         for section in Section::ALL {
             self.clear_section(section);
-            imported[section]
-                .iter()
-                .for_each(|(key, entry)| self.set(section, key, Some(entry.clone())));
+            imported[section].iter().for_each(|(key, entry)| {
+                self.set(section, key, Some(Bytes::copy_from_slice(entry)))
+            });
         }
         self.raise_generation(generation);
         Ok(())

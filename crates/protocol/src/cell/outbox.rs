@@ -65,7 +65,7 @@ pub(crate) fn list_outbox_keys(value: &Value) -> impl Iterator<Item = OutboxKey>
 }
 
 pub(crate) fn get_outbox_entry(value: &Value, key: OutboxKey) -> Option<OutboxEntry> {
-    value[Section::Outbox].get(&key.encode()).map(|entry| decode_entry(entry))
+    value[Section::Outbox].get(&key.encode()).map(decode_entry)
 }
 
 impl Transaction<'_> {

@@ -22,7 +22,7 @@ fn timer_fires_once_after_its_host_dies() {
     cluster.nodes[0].is_running = false;
     cluster.set_status(0, PeerStatus::Down);
     cluster.run_for(5000);
-    assert_eq!(cluster.get_record(2).unwrap().1[Section::State].get(b"text").unwrap(), "a!");
+    assert_eq!(cluster.get_record(2).unwrap().1[Section::State].get(b"text").unwrap(), b"a!");
 }
 
 #[test]

@@ -64,7 +64,8 @@ impl Workload {
     pub fn verify_values(&self, store: &Store) -> anyhow::Result<()> {
         for &(cell, count) in &self.cells {
             let value = store.load_value(cell)?.unwrap_or_default();
-            let is_correct = value[Section::State].get(COUNTER_KEY) == Some(&encode_counter(count));
+            let is_correct =
+                value[Section::State].get(COUNTER_KEY) == Some(&encode_counter(count)[..]);
             anyhow::ensure!(is_correct, "cell {cell} does not have the count {count}");
         }
         Ok(())

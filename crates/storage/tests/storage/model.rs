@@ -106,8 +106,8 @@ impl Model {
         };
         // Extending an entry yields a patch, whose result depends on every earlier delta.
         let key = [self.random.random_range(0..4)];
-        let previous = value[Section::State].get(&key).cloned().unwrap_or_default();
-        let entry = (previous.len() < 60).then(|| [previous, self.generate_bytes(12)].concat());
+        let previous = value[Section::State].get(&key).unwrap_or_default();
+        let entry = (previous.len() < 60).then(|| [previous, &self.generate_bytes(12)].concat());
         let mut builder = DeltaBuilder::default();
         builder.set(&mut value, Section::State, &key, entry.map(Bytes::from));
         RecordUpdate::Accept {

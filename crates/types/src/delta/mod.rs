@@ -58,7 +58,7 @@ impl DeltaBuilder {
                     output.extend_from_slice(operand);
                 }
             };
-            match (original.as_ref(), table.get(&key)) {
+            match (original.as_deref(), table.get(&key)) {
                 (original, current) if original == current => {}
                 (_, None) => write_change(DELETE_KIND, shorten_key(table, &key), None),
                 (None, Some(current)) => write_change(PUT_KIND, &key, Some(current)),

@@ -1,0 +1,127 @@
+//! A run of consecutive entries of a [`crate::Table`], packed into three buffers.
+//!
+//! # Invariant
+//!
+//! A buffer has no spare capacity and is not shared, so the entries determine the memory use.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+pub(crate) type Entry<'a> = (&'a [u8], &'a [u8]);
+
+/// The offsets at which an entry's key and value end.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct EndOffsets {
+    key: u32,
+    value: u32,
+}
+
+#[derive(Clone)]
+pub(crate) struct Page {
+    offsets: Box<[EndOffsets]>,
+    keys: Box<[u8]>,
+    values: Box<[u8]>,
+}
+
+impl Page {
+    pub const ALLOCATION_COUNT: usize = 3;
+
+    /// `entries` must be in key order.
+    pub fn new(entries: &[Entry]) -> Self {
+        let mut end = EndOffsets::default();
+        let offsets = entries.iter().map(|(key, value)| {
+            end.key += key.len() as u32;
+            end.value += value.len() as u32;
+            end
+        });
+        let offsets = offsets.collect();
+        let mut keys = Vec::with_capacity(end.key as usize);
+        let mut values = Vec::with_capacity(end.value as usize);
+        for (key, value) in entries {
+            keys.extend_from_slice(key);
+            values.extend_from_slice(value);
+        }
+        Self { offsets, keys: keys.into(), values: values.into() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.offsets.len()
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        size_of_val(&*self.offsets) + self.keys.len() + self.values.len()
+    }
+
+    pub fn get_entry(&self, index: usize) -> Entry<'_> {
+        let (keys, values) = self.get_byte_ranges(index..index + 1);
+        (&self.keys[keys], &self.values[values])
+    }
+
+    pub fn iter_from(&self, index: usize) -> impl DoubleEndedIterator<Item = Entry<'_>> {
+        (index..self.len()).map(|index| self.get_entry(index))
+    }
+
+    /// Returns the index of `key`, or as an error the index at which to insert it.
+    pub fn find_key(&self, key: &[u8]) -> Result<usize, usize> {
+        let (mut start, mut end) = (0, self.len());
+        while start < end {
+            let middle = start.midpoint(end);
+            match self.get_entry(middle).0.cmp(key) {
+                std::cmp::Ordering::Less => start = middle + 1,
+                std::cmp::Ordering::Equal => return Ok(middle),
+                std::cmp::Ordering::Greater => end = middle,
+            }
+        }
+        Err(start)
+    }
+
+    pub fn insert_entry(&mut self, index: usize, key: &[u8], value: Bytes) {
+        let (keys, values) = self.get_byte_ranges(index..index);
+        let start = EndOffsets { key: keys.start as u32, value: values.start as u32 };
+        splice_buffer(&mut self.offsets, index..index, &[start]);
+        splice_buffer(&mut self.keys, keys, key);
+        self.offsets[index..].iter_mut().for_each(|end| end.key += key.len() as u32);
+        self.replace_value(index, value);
+    }
+
+    pub fn remove_entry(&mut self, index: usize) -> Bytes {
+        let previous = self.replace_value(index, Bytes::new());
+        let (keys, _) = self.get_byte_ranges(index..index + 1);
+        self.offsets[index..].iter_mut().for_each(|end| end.key -= keys.len() as u32);
+        splice_buffer(&mut self.keys, keys, &[]);
+        splice_buffer(&mut self.offsets, index..index + 1, &[]);
+        previous
+    }
+
+    /// The value of a page's only entry, which every large value is, moves without a copy.
+    pub fn replace_value(&mut self, index: usize, value: Bytes) -> Bytes {
+        let (_, range) = self.get_byte_ranges(index..index + 1);
+        for end in &mut self.offsets[index..] {
+            end.value = end.value - range.len() as u32 + value.len() as u32;
+        }
+        if range.len() == self.values.len() {
+            return std::mem::replace(&mut self.values, Vec::from(value).into()).into();
+        }
+        let previous = Bytes::copy_from_slice(&self.values[range.clone()]);
+        splice_buffer(&mut self.values, range, &value);
+        previous
+    }
+
+    /// Returns the ranges of `keys` and `values` that hold the entries at `indexes`.
+    fn get_byte_ranges(&self, indexes: Range<usize>) -> (Range<usize>, Range<usize>) {
+        let get_start = |index: usize| {
+            index.checked_sub(1).map(|previous| self.offsets[previous]).unwrap_or_default()
+        };
+        let (start, end) = (get_start(indexes.start), get_start(indexes.end));
+        (start.key as usize..end.key as usize, start.value as usize..end.value as usize)
+    }
+}
+
+fn splice_buffer<T: Copy>(buffer: &mut Box<[T]>, range: Range<usize>, replacement: &[T]) {
+    if range.len() == replacement.len() {
+        buffer[range].copy_from_slice(replacement);
+    } else {
+        *buffer = [&buffer[..range.start], replacement, &buffer[range.end..]].concat().into();
+    }
+}
