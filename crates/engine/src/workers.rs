@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::Duration;
 
-use cellswarm_types::{CellName, RunOutcome};
+use cellswarm_types::{CellName, Invocation, RunOutcome};
 use parking_lot::Mutex;
 
 use crate::Language;
@@ -23,8 +23,8 @@ use crate::run::{Budget, Run};
 use crate::script::ScriptProcess;
 
 const MAX_PENDING_RUNS: usize = 256;
-/// One type may use half of it.
-const MAX_PENDING_PAYLOAD_BYTES: usize = 4 << 20;
+/// Limits the payloads and states that pending runs keep in memory. One type may use half of it.
+const MAX_PENDING_INPUT_BYTES: usize = 4 << 20;
 const MAX_PENDING_RUNS_PER_WASM_TYPE: usize = 8;
 /// Higher than for Wasm, because even the shortest script run is deferred.
 const MAX_PENDING_RUNS_PER_SCRIPT_TYPE: usize = 64;
@@ -35,7 +35,7 @@ type OutcomeHandler = Box<dyn Fn(u64, RunOutcome) + Send + Sync>;
 
 struct Shared {
     registry: TypeRegistry,
-    /// The cell and payload length of each run that is queued or executing.
+    /// The cell and input size of each run that is queued or executing.
     pending_runs: Mutex<Vec<(CellName, usize)>>,
     handle_outcome: OutcomeHandler,
 }
@@ -78,8 +78,8 @@ impl Workers {
             Language::Wasm => MAX_PENDING_RUNS_PER_WASM_TYPE,
             Language::JavaScript => MAX_PENDING_RUNS_PER_SCRIPT_TYPE,
         };
-        if is_at_capacity(pending_runs.iter(), MAX_PENDING_RUNS, MAX_PENDING_PAYLOAD_BYTES)
-            || is_at_capacity(type_runs, max_type_runs, MAX_PENDING_PAYLOAD_BYTES / 2)
+        if is_at_capacity(pending_runs.iter(), MAX_PENDING_RUNS, MAX_PENDING_INPUT_BYTES)
+            || is_at_capacity(type_runs, max_type_runs, MAX_PENDING_INPUT_BYTES / 2)
         {
             return false;
         }
@@ -91,7 +91,8 @@ impl Workers {
 }
 
 fn create_pending_entry(run: &Run) -> (CellName, usize) {
-    (run.invocation.cell.clone(), run.invocation.payload.len())
+    let Invocation { cell, payload, state, .. } = &run.invocation;
+    (cell.clone(), payload.len() + state.estimate_memory_bytes())
 }
 
 fn is_at_capacity<'a>(

@@ -21,6 +21,9 @@ use crate::replica::{Replica, request_snapshot, unpack_snapshot};
 
 /// Bounds the work of one eviction pass, in which every value may be in use.
 const MAX_EVICTION_STEPS: usize = 512;
+/// Values that queued requests wait for may exceed the cache budget by this much. Beyond it they are
+/// evicted and loaded again, because a backlog can cover thousands of cells.
+const MAX_BACKLOG_VALUE_BYTES: usize = 2 << 20;
 
 struct Entry {
     replica: Replica,
@@ -264,15 +267,17 @@ impl ReplicaTable {
     /// Evicts values, least recently requested first, until they fit the cache budget.
     pub fn evict_values(&mut self, context: &mut Context) {
         for _ in 0..MAX_EVICTION_STEPS.min(2 * context.node.resident_cells.len()) {
-            if context.node.statistics.resident_value_bytes
-                <= context.settings.value_cache_bytes as u64
-            {
+            let excess_bytes = (context.node.statistics.resident_value_bytes as usize)
+                .saturating_sub(context.settings.value_cache_bytes);
+            if excess_bytes == 0 {
                 return;
             }
             let Some(cell) = context.node.resident_cells.pop_front() else { return };
             let Some(entry) = self.entries.get_mut(&cell) else { continue };
             entry.is_in_eviction_queue = false;
-            if !std::mem::take(&mut entry.is_recently_used) && entry.replica.can_evict_value() {
+            if !std::mem::take(&mut entry.is_recently_used)
+                && entry.replica.can_evict_value(excess_bytes > MAX_BACKLOG_VALUE_BYTES)
+            {
                 entry.replica.record.evict_value();
             }
             entry.account_for_value(context);

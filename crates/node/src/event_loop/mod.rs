@@ -19,7 +19,8 @@ use cellswarm_runtime::{CallId, Runtime, Settings, StopReason, StoredState};
 use cellswarm_storage::{Driver, DriverOptions, StorageEvent, Store};
 use cellswarm_types::{CellError, Timestamp};
 use rustc_hash::FxHashMap;
-use tokio::sync::{mpsc, oneshot};
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::Sleep;
 
 use crate::lifecycle::run_blocking;
@@ -35,19 +36,23 @@ const MAX_RECEIVE_BATCHES_PER_ITERATION: usize = 16;
 const MAX_RECEIVE_DURATION: Duration = Duration::from_millis(3);
 /// The pause between iterations on a saturated link, in which more messages join each packet.
 const COALESCING_DELAY: Duration = Duration::from_millis(3);
+/// The load thread waits while this much of its output is queued for the event loop.
+const MAX_QUEUED_VALUE_BYTES: usize = 1 << 20;
 
 /// The outcome of work that this boot started. The runtime bounds that work.
 enum Completion {
-    Storage(StorageEvent),
+    /// With the share of [`MAX_QUEUED_VALUE_BYTES`] that a loaded value occupies.
+    Storage(Box<StorageEvent>, Option<OwnedSemaphorePermit>),
     Job(Job),
 }
 
 pub struct EventLoop {
     pub runtime: Runtime<CellEngine>,
     shared: Arc<Shared>,
-    storage: Driver,
     completion_sender: mpsc::UnboundedSender<Completion>,
     completions: mpsc::UnboundedReceiver<Completion>,
+    /// Dropped after `completions`, whose permits its load thread may be waiting for.
+    storage: Driver,
     /// The instant of `Timestamp(0)`.
     start_time: Instant,
     timer: Pin<Box<Sleep>>,
@@ -74,9 +79,8 @@ impl EventLoop {
         let engine = CellEngine::new(registry, config.engine_limits, move |run_id, outcome| {
             send_job(&sender, move |runtime| runtime.handle_run_outcome(run_id, outcome));
         });
-        let sender = completion_sender.clone();
         let options = DriverOptions { wear_budget: config.wear_budget, ..DriverOptions::default() };
-        let send_event = move |event| drop(sender.send(Completion::Storage(event)));
+        let send_event = create_storage_callback(completion_sender.clone());
         let storage = Driver::start(store, options, send_event).map_err(NodeError::SpawnThread)?;
 
         let replica = stored.recovered.replica;
@@ -151,7 +155,7 @@ impl EventLoop {
         let batch_time = self.start_batch();
         while let Poll::Ready(Some(completion)) = self.completions.poll_recv(context) {
             match completion {
-                Completion::Storage(event) => self.runtime.handle_storage_event(event),
+                Completion::Storage(event, _permit) => self.runtime.handle_storage_event(*event),
                 Completion::Job(job) => job(self),
             }
         }
@@ -251,6 +255,18 @@ impl EventLoop {
 
     fn to_timestamp(&self, time: Instant) -> Timestamp {
         Timestamp(0) + (time - self.start_time)
+    }
+}
+
+fn create_storage_callback(sender: mpsc::UnboundedSender<Completion>) -> impl Fn(StorageEvent) {
+    let (budget, executor) = (Arc::new(Semaphore::new(MAX_QUEUED_VALUE_BYTES)), Handle::current());
+    move |event| {
+        let mut permit = None;
+        if let StorageEvent::Loaded { value: Some(value), .. } = &event {
+            let byte_count = value.estimate_memory_bytes().min(MAX_QUEUED_VALUE_BYTES) as u32;
+            permit = executor.block_on(budget.clone().acquire_many_owned(byte_count)).ok();
+        }
+        let _ = sender.send(Completion::Storage(Box::new(event), permit));
     }
 }
 

@@ -159,6 +159,11 @@ impl Host {
         self.version > self.replication.proposed_version()
     }
 
+    /// True if the value has unproposed changes, or a running handler shares it.
+    pub fn is_using_value(&self) -> bool {
+        self.has_unproposed_changes() || self.deferred_job.is_some()
+    }
+
     pub fn count_requests(&self) -> usize {
         self.gate.len() + self.subscribers.len()
     }

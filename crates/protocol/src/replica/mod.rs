@@ -78,8 +78,10 @@ impl Replica {
         !matches!(self.role, Role::Follower) || !self.queue.is_empty()
     }
 
-    pub fn can_evict_value(&self) -> bool {
-        self.get_host().is_none_or(|host| !host.has_unproposed_changes() && self.queue.is_empty())
+    /// A value that queued requests wait for is evicted only if `is_forced`.
+    pub fn can_evict_value(&self, is_forced: bool) -> bool {
+        self.get_host()
+            .is_none_or(|host| !host.is_using_value() && (is_forced || self.queue.is_empty()))
     }
 
     pub fn create_summary(&self) -> ReplicaSummary {

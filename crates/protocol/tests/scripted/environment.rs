@@ -13,6 +13,7 @@ pub struct TestEnvironment {
     pub placement_version: u64,
     pub statuses: BTreeMap<ReplicaId, PeerStatus>,
     pub has_disk_failure: bool,
+    pub is_engine_busy: bool,
     pub log: Vec<LogRecord>,
     pub synced_count: usize,
     pub sent: Vec<(ReplicaId, Vec<u8>)>,
@@ -22,6 +23,14 @@ pub struct TestEnvironment {
 
 impl TestEnvironment {
     pub fn replay_log(&self) -> BTreeMap<CellId, (StoredCell, Value)> {
+        self.replay_cells(|_| true)
+    }
+
+    /// Skips the updates of the cells for which `is_selected` is false.
+    fn replay_cells(
+        &self,
+        is_selected: impl Fn(CellId) -> bool,
+    ) -> BTreeMap<CellId, (StoredCell, Value)> {
         let mut cells = BTreeMap::new();
         for record in &self.log {
             match record {
@@ -34,6 +43,7 @@ impl TestEnvironment {
                 LogRecord::Tombstone { cell, config } => {
                     cells.insert(*cell, (StoredCell::Tombstone(config.clone()), Value::default()));
                 }
+                LogRecord::Update { cell, .. } if !is_selected(*cell) => {}
                 LogRecord::Update { cell, update } => {
                     let Some((StoredCell::Record(header), value)) = cells.get_mut(cell) else {
                         panic!("update of cell {cell}, which has no record");
@@ -53,6 +63,9 @@ impl TestEnvironment {
 /// method replies with it. Some methods have a further effect.
 impl Engine for TestEnvironment {
     fn run_handler(&mut self, invocation: Invocation) -> RunStatus {
+        if self.is_engine_busy {
+            return RunStatus::NotReady;
+        }
         let Invocation { method, payload, state, is_read_only, .. } = invocation;
         let text =
             Bytes::from([state.get(b"text").map_or(&[][..], |text| text), &payload].concat());
@@ -130,7 +143,8 @@ impl Environment for TestEnvironment {
     }
 
     fn request_value(&mut self, cell: CellId, load_id: u64) {
-        self.loads.push((cell, load_id, self.replay_log().remove(&cell).unwrap().1));
+        let (_, value) = self.replay_cells(|other| other == cell).remove(&cell).unwrap();
+        self.loads.push((cell, load_id, value));
     }
 
     fn is_disk_healthy(&self) -> bool {
