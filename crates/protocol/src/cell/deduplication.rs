@@ -8,12 +8,12 @@
 use std::cmp::Reverse;
 
 use bytes::Bytes;
-use cellswarm_types::codec::encode;
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{CellError, ErrorCode, MessageId, Section, SequenceDetails, Version};
-use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
+use cellswarm_types::{
+    CellError, ErrorCode, MessageId, Section, SenderId, SequenceDetails, Version,
+};
 
+use super::sender_entry::{COMPACT_LIMITS, LATEST_REPLY_LIMITS, PayloadHash, SenderEntry};
 use super::{Answer, MetadataKey, Transaction, decode_entry};
 
 const MAX_PLAIN_SENDERS: usize = 16_384;
@@ -28,128 +28,43 @@ const COMPACTION_THRESHOLD_BYTES: usize = 288 << 10;
 /// The upper bound of the size of an entry that has no replies and one range.
 const MAX_COMPACT_ENTRY_BYTES: usize = 64;
 
-/// What one sender's entry may hold.
-struct EntryLimits {
-    range_count: usize,
-    reply_count: usize,
-    /// Does not apply to the latest reply.
-    reply_bytes: usize,
+/// A longer reply is stored at once, so that compaction keeps the section's size bounded.
+const MAX_CACHED_REPLY_BYTES: usize = 1024;
+
+/// The decoded entries of one run of requests. Decoding and encoding for each request would cost
+/// time in proportion to its sender's requests in flight, and so turn a backlog into a collapse.
+///
+/// [`Transaction::store_sender_entries`] must empty it before the value is proposed.
+#[derive(Default)]
+pub(crate) struct SenderCache(Vec<CachedEntry>);
+
+struct CachedEntry {
+    sender: SenderId,
+    entry: SenderEntry,
+    is_changed: bool,
 }
 
-const DEFAULT_LIMITS: EntryLimits =
-    EntryLimits { range_count: 256, reply_count: 32, reply_bytes: 2 << 10 };
-/// A sender with a retry window releases its replies itself, so it may keep more of them.
-const WINDOWED_LIMITS: EntryLimits =
-    EntryLimits { range_count: 4096, reply_count: 2048, reply_bytes: 48 << 10 };
-const LATEST_REPLY_LIMITS: EntryLimits =
-    EntryLimits { range_count: 64, reply_count: 1, reply_bytes: 0 };
-const COMPACT_LIMITS: EntryLimits = EntryLimits { range_count: 1, reply_count: 0, reply_bytes: 0 };
-
-pub(super) type PayloadHash = [u8; 4];
-
-#[derive(Serialize, Deserialize)]
-struct StoredReply<'a> {
-    sequence: u64,
-    version: Version,
-    payload_hash: PayloadHash,
-    /// If set, `body` is the error message.
-    error_code: Option<ErrorCode>,
-    #[serde(serialize_with = "cellswarm_types::codec::serialize_bytes")]
-    body: &'a [u8],
-}
-
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct SenderEntry<'a> {
-    is_evictable: bool,
-    /// Messages with a lower `since` may belong to an evicted entry of the same sender.
-    horizon: Version,
-    /// Inclusive, ascending ranges of the applied sequences whose replies are gone.
-    applied: Vec<(u64, u64)>,
-    /// Nothing is known about the sequences at or below this one.
-    floor: Option<u64>,
-    last_version: Version,
-    /// In order of application.
-    #[serde(borrow)]
-    replies: SmallVec<[StoredReply<'a>; 2]>,
-}
-
-impl SenderEntry<'_> {
-    fn find_reply(&self, sequence: u64) -> Option<&StoredReply<'_>> {
-        self.replies.iter().find(|reply| reply.sequence == sequence)
-    }
-
-    fn is_in_applied_range(&self, sequence: u64) -> bool {
-        let index = self.applied.partition_point(|&(_, end)| end < sequence);
-        self.applied.get(index).is_some_and(|&(start, _)| start <= sequence)
-    }
-
-    fn get_highest_sequence(&self) -> u64 {
-        let sequences = self.replies.iter().map(|reply| reply.sequence);
-        sequences
-            .chain(self.applied.last().map(|range| range.1))
-            .chain(self.floor)
-            .max()
-            .unwrap_or(0)
-    }
-
-    fn raise_floor(&mut self, floor: Option<u64>) {
-        self.floor = self.floor.max(floor);
-        self.applied.retain(|&(_, end)| Some(end) > floor);
-        self.replies.retain(|reply| Some(reply.sequence) > floor);
-    }
-
-    /// Turns the oldest replies into ranges, and the lowest ranges into the floor.
-    fn shrink(&mut self, limits: &EntryLimits) {
-        let mut older_bytes = 0;
-        let retained = self.replies.iter().rev().take(limits.reply_count).enumerate();
-        let retained_count = retained
-            .take_while(|&(age, reply)| {
-                older_bytes += if age == 0 { 0 } else { reply.body.len() };
-                older_bytes <= limits.reply_bytes
-            })
-            .count();
-        for reply in self.replies.drain(..self.replies.len() - retained_count) {
-            insert_sequence(&mut self.applied, reply.sequence);
-        }
-        let excess_count = self.applied.len().saturating_sub(limits.range_count);
-        self.floor =
-            self.floor.max(self.applied.drain(..excess_count).next_back().map(|range| range.1));
-    }
-}
-
-/// Adds `sequence`, which no range contains, to `ranges`.
-fn insert_sequence(ranges: &mut Vec<(u64, u64)>, sequence: u64) {
-    let index = ranges.partition_point(|&(_, end)| end < sequence);
-    let joins_previous = index > 0 && ranges[index - 1].1 + 1 == sequence;
-    let joins_next =
-        ranges.get(index).is_some_and(|&(start, _)| start.checked_sub(1) == Some(sequence));
-    match (joins_previous, joins_next) {
-        (true, true) => ranges[index - 1].1 = ranges.remove(index).1,
-        (true, false) => ranges[index - 1].1 = sequence,
-        (false, true) => ranges[index].0 = sequence,
-        (false, false) => ranges.insert(index, (sequence, sequence)),
-    }
-}
-
-impl StoredReply<'_> {
-    fn to_answer(&self) -> Answer {
-        let result = match self.error_code {
-            None => Ok(Bytes::copy_from_slice(self.body)),
-            Some(code) => Err(code.with_message(String::from_utf8_lossy(self.body))),
-        };
-        Answer { version: self.version, is_duplicate: true, result }
+impl SenderCache {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 }
 
 impl Transaction<'_> {
-    fn get_sender_bytes(&self, id: &MessageId) -> Option<&[u8]> {
-        self.value[Section::Senders].get(&id.sender.0.to_le_bytes())
+    /// Returns the cache index of the entry of `sender`, if it has an entry.
+    fn load_sender_entry(&mut self, sender: SenderId) -> Option<usize> {
+        let entries = &mut self.senders.0;
+        entries.iter().rposition(|cached| cached.sender == sender).or_else(|| {
+            let entry = decode_entry(self.value[Section::Senders].get(&sender.0.to_le_bytes())?);
+            entries.push(CachedEntry { sender, entry, is_changed: false });
+            Some(entries.len() - 1)
+        })
     }
 
     /// True if the message `sequence` of the sender of `id` can no longer take effect.
-    pub(super) fn is_sequence_settled(&self, id: &MessageId, sequence: u64) -> bool {
-        self.get_sender_bytes(id).is_some_and(|bytes| {
-            let entry: SenderEntry = decode_entry(bytes);
+    pub(super) fn is_sequence_settled(&mut self, id: &MessageId, sequence: u64) -> bool {
+        self.load_sender_entry(id.sender).is_some_and(|index| {
+            let entry = &self.senders.0[index].entry;
             Some(sequence) <= entry.floor
                 || entry.is_in_applied_range(sequence)
                 || entry.find_reply(sequence).is_some()
@@ -158,15 +73,15 @@ impl Transaction<'_> {
 
     /// Returns the answer for a message that must not run, or `None` for a new message.
     pub(super) fn check_message(
-        &self,
+        &mut self,
         id: &MessageId,
         payload_hash: PayloadHash,
     ) -> Option<Answer> {
         if is_mutation_active("skip_deduplication") {
             return None;
         }
-        let entry = match self.get_sender_bytes(id) {
-            Some(bytes) => decode_entry(bytes),
+        let entry = match self.load_sender_entry(id.sender) {
+            Some(index) => &self.senders.0[index].entry,
             None if id.since.is_none() && self.count_plain_senders() >= MAX_PLAIN_SENDERS => {
                 return Some(self.create_answer(Err(ErrorCode::TooManySenders.with_message(
                     format!(
@@ -176,7 +91,7 @@ impl Transaction<'_> {
                     ),
                 ))));
             }
-            None => self.create_sender_entry(id),
+            None => &self.create_sender_entry(id),
         };
         let (code, reason) = match entry.find_reply(id.sequence) {
             Some(reply) if reply.payload_hash == payload_hash => return Some(reply.to_answer()),
@@ -219,44 +134,55 @@ impl Transaction<'_> {
         payload_hash: PayloadHash,
         result: &Result<Bytes, CellError>,
     ) {
-        let stored_entry = self.get_sender_bytes(id).map(decode_entry::<SenderEntry>);
-        let was_evictable = stored_entry.as_ref().is_some_and(|entry| entry.is_evictable);
-        let mut entry = stored_entry.unwrap_or_else(|| self.create_sender_entry(id));
-        let (error_code, body) = match result {
-            Ok(body) => (None, &body[..]),
-            Err(error) => (Some(error.code), error.message.as_bytes()),
-        };
-        if let Some(window) = id.retry_window {
-            entry.raise_floor(id.sequence.saturating_sub(window).checked_sub(1));
-        }
-        let (sequence, version) = (id.sequence, self.new_version);
-        entry.replies.push(StoredReply { sequence, version, payload_hash, error_code, body });
-        entry.shrink(if id.retry_window.is_some() { &WINDOWED_LIMITS } else { &DEFAULT_LIMITS });
-        entry.last_version = version;
-        entry.is_evictable &= id.since.is_some();
-        let (is_evictable, encoded_entry) = (entry.is_evictable, encode(&entry));
-        drop(entry);
-        self.set(Section::Senders, &id.sender.0.to_le_bytes(), Some(encoded_entry.into()));
+        let stored_index = self.load_sender_entry(id.sender);
+        let index = stored_index.unwrap_or_else(|| {
+            let entry = self.create_sender_entry(id);
+            self.senders.0.push(CachedEntry { sender: id.sender, entry, is_changed: true });
+            self.senders.0.len() - 1
+        });
+        let CachedEntry { entry, is_changed, .. } = &mut self.senders.0[index];
+        let was_evictable = stored_index.is_some() && entry.is_evictable;
+        entry.add_reply(id, self.new_version, payload_hash, result);
+        (*is_changed, self.is_changed) = (true, true);
 
-        let mut has_too_many_senders = false;
-        if is_evictable != was_evictable {
+        if entry.is_evictable != was_evictable {
             let count: usize = self.get_metadata(MetadataKey::EvictableSenderCount);
             let count = if was_evictable { count.saturating_sub(1) } else { count + 1 };
             self.set_metadata(MetadataKey::EvictableSenderCount, count);
-            has_too_many_senders = count > MAX_EVICTABLE_SENDERS;
         }
-        let senders = &self.value[Section::Senders];
-        if has_too_many_senders
-            || senders.byte_count()
-                > COMPACTION_THRESHOLD_BYTES + MAX_COMPACT_ENTRY_BYTES * senders.len()
+        // The limits on senders count the stored entries.
+        if stored_index.is_none()
+            || result.as_ref().is_ok_and(|body| body.len() > MAX_CACHED_REPLY_BYTES)
         {
-            self.compact_senders();
+            self.store_sender_entries();
         }
     }
 
-    fn create_sender_entry<'entry>(&self, id: &MessageId) -> SenderEntry<'entry> {
-        let horizon = self.get_metadata(MetadataKey::EvictedThrough);
-        SenderEntry { is_evictable: id.since.is_some(), horizon, ..SenderEntry::default() }
+    /// Moves the cached entries into the value. Their messages have created versions that are not
+    /// proposed yet, so this creates no further one.
+    pub fn store_sender_entries(&mut self) {
+        let was_changed = std::mem::take(&mut self.is_changed);
+        for CachedEntry { sender, entry, is_changed } in std::mem::take(&mut self.senders.0) {
+            if is_changed {
+                self.put_encoded(Section::Senders, &sender.0.to_le_bytes(), &entry);
+            }
+        }
+        if self.is_changed && self.needs_compaction() {
+            self.compact_senders();
+        }
+        self.is_changed = was_changed;
+    }
+
+    fn needs_compaction(&self) -> bool {
+        let senders = &self.value[Section::Senders];
+        senders.byte_count() > COMPACTION_THRESHOLD_BYTES + MAX_COMPACT_ENTRY_BYTES * senders.len()
+            || (senders.len() > MAX_EVICTABLE_SENDERS
+                && self.get_metadata::<usize>(MetadataKey::EvictableSenderCount)
+                    > MAX_EVICTABLE_SENDERS)
+    }
+
+    fn create_sender_entry(&self, id: &MessageId) -> SenderEntry {
+        SenderEntry::new(id.since.is_some(), self.get_metadata(MetadataKey::EvictedThrough))
     }
 
     fn count_plain_senders(&self) -> usize {
@@ -285,10 +211,9 @@ impl Transaction<'_> {
                 continue;
             }
             entry.shrink(&LATEST_REPLY_LIMITS);
-            reply_bytes += entry.replies.last().map_or(0, |reply| reply.body.len())
-                + size_of_val(&entry.applied[..]);
+            reply_bytes += entry.count_latest_bytes();
             // The newest reply has not left yet, so a retransmission may need it.
-            if reply_bytes > LATEST_REPLY_BUDGET_BYTES && entry.last_version != self.new_version {
+            if reply_bytes > LATEST_REPLY_BUDGET_BYTES && entry.last_version != self.version() {
                 entry.shrink(&COMPACT_LIMITS);
             }
             self.put_encoded(Section::Senders, key, &entry);

@@ -10,12 +10,14 @@ mod handler;
 mod operations;
 pub(crate) mod outbox;
 pub(crate) mod restoration;
+mod sender_entry;
 pub(crate) mod timers;
 mod validation;
 
 use bytes::Bytes;
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::{CellName, DeltaBuilder, RecordHeader, Section, SwarmTime, Value, Version};
+pub(crate) use deduplication::SenderCache;
 pub(crate) use operations::{Answer, Step};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -50,6 +52,7 @@ pub(crate) struct Transaction<'a> {
     name: &'a CellName,
     value: &'a mut Value,
     changes: &'a mut DeltaBuilder,
+    senders: &'a mut SenderCache,
     base_version: Version,
     new_version: Version,
     time: SwarmTime,
@@ -62,6 +65,7 @@ impl<'a> Transaction<'a> {
         header: &'a RecordHeader,
         value: &'a mut Value,
         changes: &'a mut DeltaBuilder,
+        senders: &'a mut SenderCache,
         version: Version,
         time: SwarmTime,
     ) -> Self {
@@ -70,6 +74,7 @@ impl<'a> Transaction<'a> {
             name: &header.name,
             value,
             changes,
+            senders,
             base_version: version,
             new_version: version + 1,
             time,

@@ -13,8 +13,8 @@ use cellswarm_types::{
 use serde::Serialize;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::deduplication::PayloadHash;
 use super::directory::create_collision_error;
+use super::sender_entry::PayloadHash;
 use super::timers::list_timers;
 use super::validation::decode_untrusted_value;
 use super::{MetadataKey, Transaction};
@@ -80,6 +80,10 @@ impl Transaction<'_> {
             {
                 return Step::AwaitPredecessor;
             }
+        }
+        // Some other operations read or replace the whole value.
+        if !matches!(request.operation, Operation::Call { .. }) {
+            self.store_sender_entries();
         }
         let result = match &request.operation {
             Operation::Call { method, payload, is_read_only, min_deployment } => {

@@ -4,8 +4,8 @@ use cellswarm_types::codec::{DecodeError, decode};
 use cellswarm_types::{Event, FencingToken, Section, Timer, Value, Version};
 
 use super::MetadataKey;
-use super::deduplication::SenderEntry;
 use super::outbox::OutboxEntry;
+use super::sender_entry::SenderEntry;
 
 /// `version` is the version that the value will have.
 pub(super) fn decode_untrusted_value(

@@ -55,6 +55,19 @@ impl Host {
         if self.replication.count_uncommitted_bytes() > MAX_UNCOMMITTED_BYTES {
             return None;
         }
+        let continue_at = self.run_steps(context, record, queue);
+        if !self.senders.is_empty() {
+            self.transact(context, record, queue, |transaction| transaction.store_sender_entries());
+        }
+        continue_at
+    }
+
+    fn run_steps(
+        &mut self,
+        context: &mut Context,
+        record: &mut Record,
+        queue: &mut VecDeque<Delivery>,
+    ) -> Option<Timestamp> {
         for _ in 0..MAX_STEPS_PER_POLL {
             if !self.has_runnable_step(context, queue) {
                 return self
@@ -242,8 +255,14 @@ impl Host {
     ) -> T {
         let (header, value) = record.load_value(context).expect("`execute` has loaded the value");
         let swarm_time = context.environment.get_swarm_time();
-        let mut transaction =
-            Transaction::new(header, value, &mut self.changes, self.version, swarm_time);
+        let mut transaction = Transaction::new(
+            header,
+            value,
+            &mut self.changes,
+            &mut self.senders,
+            self.version,
+            swarm_time,
+        );
         let output = body(&mut transaction);
         if transaction.time() > swarm_time {
             context.environment.raise_swarm_time(transaction.time());

@@ -23,6 +23,7 @@ use outbox_sender::OutboxSender;
 use output_gate::OutputGate;
 use replication::Replication;
 
+use crate::cell::SenderCache;
 use crate::cell::outbox::OutboxKey;
 use crate::context::Context;
 use crate::delivery::Delivery;
@@ -56,6 +57,8 @@ pub(crate) struct Host {
     /// The version of the value in memory, which includes `changes`.
     version: Version,
     changes: DeltaBuilder,
+    /// Empty except during `execute`.
+    senders: SenderCache,
     proposed_at: Timestamp,
     /// `None` until the adopted value has been examined.
     pending_work: Option<PendingWork>,
@@ -76,6 +79,7 @@ impl Host {
             gate: OutputGate::new(record.config().members.len()),
             version: adopted.version,
             changes: DeltaBuilder::default(),
+            senders: SenderCache::default(),
             proposed_at: Timestamp::default(),
             pending_work: (record.header().status == ValueStatus::Idle).then(PendingWork::default),
             outbox: None,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cellswarm_protocol::{Protocol, Settings};
-use cellswarm_types::{CellResult, ErrorCode, MessageId, Request, Section, SenderId};
+use cellswarm_types::{CellResult, ErrorCode, MessageId, Operation, Request, Section, SenderId};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -21,6 +21,20 @@ fn send_message(
 ) -> CellResult {
     cluster
         .execute_request(7, Request { message_id: Some(id), ..create_call(CELL, method, payload) })
+}
+
+#[test]
+fn retry_and_export_see_a_write_of_the_same_batch() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    send_message(&mut cluster, create_id(1, 1, None), "append", "b").unwrap();
+    let write =
+        Request { message_id: Some(create_id(1, 2, None)), ..create_call(CELL, "append", "c") };
+    let handles = [write.clone(), write, create_request(CELL, Operation::Export)]
+        .map(|request| cluster.submit_request(0, request));
+    let [first, retry, export] = handles.map(|handle| cluster.wait_for_result(handle).unwrap());
+    assert_eq!((retry.body, retry.version, retry.is_duplicate), (first.body, first.version, true));
+    let (header, value) = cluster.get_record(1).unwrap();
+    assert_eq!((header.accepted.version, value.encode()), (first.version, export.body));
 }
 
 #[test]
