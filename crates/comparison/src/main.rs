@@ -1,6 +1,7 @@
 //! Runs the same open-loop load against cellswarm, etcd and NATS JetStream, alternately, and
 //! verifies every answer. `scripts/compare-peers` installs the peers and runs this program.
 
+mod comparison;
 mod machines;
 mod measurement;
 mod owner;
@@ -11,15 +12,13 @@ mod system;
 mod usage;
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::Write;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 use serde_json::json;
 
-use measurement::{Run, measure_run};
+use comparison::Comparison;
 use scenario::Scenario;
 use system::System;
 
@@ -57,6 +56,9 @@ struct Options {
     /// Duration of each rate
     #[arg(long, default_value_t = 5.0)]
     step_seconds: f64,
+    /// Reduce the precision of the searches as far as needed to end after about this time
+    #[arg(long)]
+    time_limit_seconds: Option<u32>,
     /// Rates to measure instead of searching for the highest held one, separated by commas
     #[arg(long, value_delimiter = ',')]
     rates: Vec<f64>,
@@ -83,40 +85,17 @@ async fn main() -> Result<()> {
     if let Some(Command::Owner(arguments)) = command {
         return owner::run_owner(arguments).await;
     }
-    let output = File::create(&options.output);
-    let output = output.with_context(|| format!("cannot create {}", options.output.display()))?;
+    let mut comparison = Comparison::new(&options)?;
     let mut ratios = BTreeMap::new();
     for scenario in &options.scenarios {
-        let runs = run_scenario(scenario.clone(), &options, &output).await?;
+        let runs = comparison.run_scenario(scenario.clone()).await?;
         let is_time = scenario.fault_signal.is_some();
         ratios.insert(&scenario.name, report::compare_systems(&options.systems, &runs, is_time));
     }
-    println!("{}", json!({"ratios": ratios}));
-    Ok(())
-}
-
-/// Returns the runs of each system. In one round, all systems get the same arrivals.
-async fn run_scenario(
-    mut scenario: Scenario,
-    options: &Options,
-    mut output: &File,
-) -> Result<Vec<Vec<Run>>> {
-    let mut runs: Vec<_> = options.systems.iter().map(|_| Vec::new()).collect();
-    scenario.workload.thread_count = options.threads;
-    for _ in 0..options.rounds {
-        scenario.workload.seed = rand::random();
-        for (system, runs) in options.systems.iter().zip(&mut runs) {
-            let mut run = measure_run(system, &scenario, options).await;
-            if let (Err(error), true) = (&run, system.is_peer()) {
-                println!("{} failed {}, and runs again: {error:#}", system.name, scenario.name);
-                run = measure_run(system, &scenario, options).await;
-            }
-            let run = run.with_context(|| format!("{} failed {}", system.name, scenario.name))?;
-            println!("{:18} {:10} {run}", scenario.name, system.name);
-            let line = json!({"scenario": scenario.name, "system": system.name, "run": run});
-            writeln!(output, "{line}")?;
-            runs.push(run);
-        }
+    let mut result = json!({"ratios": ratios});
+    if !comparison.failed_runs.is_empty() {
+        result["failed_runs"] = comparison.failed_runs.into();
     }
-    Ok(runs)
+    println!("{result}");
+    Ok(())
 }

@@ -1,6 +1,6 @@
 //! One run: starts a system on empty disks, loads it, and verifies every counter.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use cellswarm_launcher::Signal;
@@ -13,7 +13,7 @@ use crate::machines::Machines;
 use crate::report::compute_median;
 use crate::scenario::Scenario;
 use crate::system::{RunningSystem, System};
-use crate::usage::{Usage, read_resident_mib};
+use crate::usage::{Cost, Counters, read_resident_mib};
 
 const WARM_UP: Duration = Duration::from_secs(1);
 const FAULT_DELAY: Duration = Duration::from_secs(1);
@@ -37,12 +37,18 @@ pub struct Step {
     pub is_held: bool,
     #[serde(flatten)]
     pub summary: Summary,
-    pub cost_per_message: Usage,
+    pub cost_per_message: Cost,
     pub resident_mib: f64,
     pub max_send_lag_ms: f64,
 }
 
-pub async fn measure_run(system: &System, scenario: &Scenario, options: &Options) -> Result<Run> {
+/// After `deadline`, the search for the highest held rate ends as soon as it has both bounds.
+pub async fn measure_run(
+    system: &System,
+    scenario: &Scenario,
+    options: &Options,
+    deadline: Option<Instant>,
+) -> Result<Run> {
     let machines = Machines::create(scenario, options)?;
     let system = system.start_servers(scenario, &machines, options).await?;
     system.generator.create_cells().await?;
@@ -50,7 +56,7 @@ pub async fn measure_run(system: &System, scenario: &Scenario, options: &Options
     machines.limit_links()?;
     let run = match scenario.fault_signal {
         Some(signal) => measure_failover(&system, scenario, signal).await?,
-        None => search_rate(&system, scenario, options).await?,
+        None => search_rate(&system, scenario, options, deadline).await?,
     };
     system.generator.verify_counters().await?.ensure_passed()?;
     Ok(run)
@@ -60,6 +66,7 @@ async fn search_rate(
     system: &RunningSystem,
     scenario: &Scenario,
     options: &Options,
+    deadline: Option<Instant>,
 ) -> Result<Run> {
     let mut search = RateSearch::new(scenario.get_reference_rate());
     let mut steps: Vec<Step> = Vec::new();
@@ -73,6 +80,9 @@ async fn search_rate(
             search.record_result(rate, step.is_held);
         }
         steps.push(step);
+        if search.has_both_bounds() && deadline.is_some_and(|deadline| Instant::now() > deadline) {
+            break;
+        }
     }
     let held_rates = steps.iter().filter(|step| step.is_held).map(|step| step.offered_rate);
     Ok(Run { result: held_rates.fold(0.0, f64::max), worst_failover_ms: None, steps })
@@ -86,14 +96,14 @@ async fn measure_step(
 ) -> Result<Step> {
     let duration = Duration::try_from_secs_f64(options.step_seconds)?;
     let phase = Phase { latency_limit: scenario.get_latency_limit(), ..Phase::new(rate, duration) };
-    let read_usage = || Usage::read_counters(&system.server_pids, scenario.has_board_links);
+    let read_usage = || Counters::read(&system.server_pids, scenario.has_board_links);
     let initial_usage = read_usage()?;
     let report = system.generator.run_phase(phase).await?;
     let success_count = report.summary.message_count - report.summary.error_count;
     let step = Step {
         offered_rate: rate,
         is_held: report.is_held,
-        cost_per_message: read_usage()?.compute_cost(initial_usage, success_count),
+        cost_per_message: read_usage()?.compute_cost(&initial_usage, success_count),
         resident_mib: read_resident_mib(&system.server_pids)?,
         summary: report.summary,
         max_send_lag_ms: report.max_send_lag_ms,

@@ -4,7 +4,7 @@ use std::fmt::{self, Display};
 
 use crate::measurement::{Run, Step};
 use crate::system::System;
-use crate::usage::Usage;
+use crate::usage::Cost;
 
 /// Of an even number of values, it returns the mean of the middle two.
 pub fn compute_median(values: impl Iterator<Item = f64>) -> Option<f64> {
@@ -46,11 +46,13 @@ impl Display for Run {
 
 impl Display for Step {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let Usage { cpu_us, wire_bytes, packets } = self.cost_per_message;
+        let Cost { cpu_us, wire_bytes, packets, max_sent_bytes, max_received_bytes, .. } =
+            self.cost_per_message;
         write!(
             formatter,
             "{:7.0}/s {}, {:7.0}/s answered, p50 {:5.1} ms, p99 {:5.1} ms, {:3.0} MiB; per message \
-             {cpu_us:.1} us, {wire_bytes:.0} wire bytes, {packets:.2} packets",
+             {cpu_us:.1} us, {wire_bytes:.0} wire bytes, {packets:.2} packets; \
+             busiest link {max_sent_bytes:.0} out, {max_received_bytes:.0} in",
             self.offered_rate,
             if self.is_held { "held" } else { "late" },
             self.summary.throughput,

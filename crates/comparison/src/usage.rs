@@ -1,48 +1,79 @@
-//! Reads the resource use of server processes from `/proc`.
+//! Reads the resource use of the servers, their links and the load generator from `/proc`.
 
 use std::fs::read_to_string;
+use std::iter::zip;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 
 /// Preamble, frame check sequence and interframe gap, which the device counters omit.
 const FRAME_OVERHEAD_BYTES: f64 = 24.0;
+/// Indexes in a line of `/proc/PID/net/dev`. The packet count follows each byte count.
+const RECEIVED_BYTES_INDEX: usize = 0;
+const SENT_BYTES_INDEX: usize = 8;
 
-/// Cumulative counters, summed over all servers.
-#[derive(Clone, Copy, Default, Serialize)]
-pub struct Usage {
-    pub cpu_us: f64,
-    /// What the nodes have sent. It is measured only on board links, as is `packets`.
-    pub wire_bytes: f64,
-    pub packets: f64,
+/// Cumulative counters. The lists have one entry per node, or none without board links.
+#[derive(Default)]
+pub struct Counters {
+    server_cpu_us: f64,
+    generator_cpu_us: f64,
+    sent_packets: f64,
+    sent_bytes: Vec<f64>,
+    received_bytes: Vec<f64>,
 }
 
-impl Usage {
-    pub fn read_counters(server_pids: &[Vec<u32>], has_board_links: bool) -> Result<Self> {
-        let mut usage = Self::default();
-        let tick_us = 1e6 / rustix::param::clock_ticks_per_second() as f64;
-        for &pid in server_pids.iter().flatten() {
-            let ticks = read_field(pid, "stat", ") ", 11)? + read_field(pid, "stat", ") ", 12)?;
-            usage.cpu_us += ticks * tick_us;
-        }
+/// The resource use per answered message. Bytes and packets are measured only on board links.
+#[derive(Clone, Copy, Serialize)]
+pub struct Cost {
+    /// Summed over all servers.
+    pub cpu_us: f64,
+    pub generator_cpu_us: f64,
+    /// What all nodes have sent, as is `packets`.
+    pub wire_bytes: f64,
+    pub packets: f64,
+    /// Of the node that sent the most. The link's rate divided by this limits the message rate.
+    pub max_sent_bytes: f64,
+    pub max_received_bytes: f64,
+}
+
+impl Counters {
+    pub fn read(server_pids: &[Vec<u32>], has_board_links: bool) -> Result<Self> {
+        let cpu_times_us = server_pids.iter().flatten().map(|&pid| read_cpu_us(pid));
+        let mut counters = Self {
+            server_cpu_us: cpu_times_us.sum::<Result<_>>()?,
+            generator_cpu_us: read_cpu_us(std::process::id())?,
+            ..Self::default()
+        };
         for &pid in server_pids.iter().filter_map(|pids| pids.first()).filter(|_| has_board_links) {
-            let packets = read_field(pid, "net/dev", "eth0:", 9)?;
-            usage.packets += packets;
-            usage.wire_bytes +=
-                read_field(pid, "net/dev", "eth0:", 8)? + packets * FRAME_OVERHEAD_BYTES;
+            let read_counter = |index| read_field(pid, "net/dev", "eth0:", index);
+            let read_wire_bytes = |index| -> Result<f64> {
+                Ok(read_counter(index)? + read_counter(index + 1)? * FRAME_OVERHEAD_BYTES)
+            };
+            counters.sent_packets += read_counter(SENT_BYTES_INDEX + 1)?;
+            counters.sent_bytes.push(read_wire_bytes(SENT_BYTES_INDEX)?);
+            counters.received_bytes.push(read_wire_bytes(RECEIVED_BYTES_INDEX)?);
         }
-        Ok(usage)
+        Ok(counters)
     }
 
-    /// Returns the use per message since `earlier`.
-    pub fn compute_cost(self, earlier: Self, message_count: u64) -> Self {
-        let divide = |end: f64, start: f64| (end - start) / message_count as f64;
-        Self {
-            cpu_us: divide(self.cpu_us, earlier.cpu_us),
-            wire_bytes: divide(self.wire_bytes, earlier.wire_bytes),
-            packets: divide(self.packets, earlier.packets),
+    pub fn compute_cost(&self, earlier: &Self, message_count: u64) -> Cost {
+        let divide = |(end, start): (&f64, &f64)| (end - start) / message_count as f64;
+        let sent_bytes = zip(&self.sent_bytes, &earlier.sent_bytes).map(divide);
+        let received_bytes = zip(&self.received_bytes, &earlier.received_bytes).map(divide);
+        Cost {
+            cpu_us: divide((&self.server_cpu_us, &earlier.server_cpu_us)),
+            generator_cpu_us: divide((&self.generator_cpu_us, &earlier.generator_cpu_us)),
+            wire_bytes: sent_bytes.clone().fold(0.0, |total, bytes| total + bytes),
+            packets: divide((&self.sent_packets, &earlier.sent_packets)),
+            max_sent_bytes: sent_bytes.fold(0.0, f64::max),
+            max_received_bytes: received_bytes.fold(0.0, f64::max),
         }
     }
+}
+
+fn read_cpu_us(pid: u32) -> Result<f64> {
+    let ticks = read_field(pid, "stat", ") ", 11)? + read_field(pid, "stat", ") ", 12)?;
+    Ok(ticks * 1e6 / rustix::param::clock_ticks_per_second() as f64)
 }
 
 /// Returns the resident memory of the node that has the most.

@@ -34,6 +34,10 @@ impl RateSearch {
             Some(rate);
     }
 
+    pub fn has_both_bounds(&self) -> bool {
+        self.highest_held_rate.is_some() && self.lowest_failed_rate.is_some()
+    }
+
     pub fn highest_held_rate(&self) -> Option<f64> {
         self.highest_held_rate
     }

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use cellswarm_load::LoadGenerator;
+use futures_util::future::try_join_all;
 use tokio::net::TcpStream;
 
 use crate::Options;
@@ -30,6 +31,8 @@ pub const MAX_GROUP_COUNT: usize = 15;
 const FIRST_PORTS: Range<u16> = 2000..11_000;
 const PORT_COUNT: u16 = 225;
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(45);
+const NATS_JOIN_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_NATS_RESTARTS: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// In a failover run, owners retry this quickly, so that they notice the new leader at once.
 const FAILOVER_ATTEMPT_TIMEOUT_MS: u64 = 100;
@@ -61,21 +64,41 @@ impl PeerLauncher<'_> {
     pub async fn start_system(&self, group_count: usize) -> Result<RunningSystem> {
         let addresses = &self.machines.addresses;
         let groups = assign_groups(self.peer, group_count, addresses, find_free_ports()?);
-        let (mut processes, mut names) = (Vec::new(), std::collections::HashSet::new());
-        let mut server_pids = vec![Vec::new(); addresses.len()];
-        for group in &groups {
-            for member in group.members.iter().filter(|member| names.insert(&member.name)) {
-                let process = self.start_server(&groups, group, member)?;
-                server_pids[member.node_index].push(process.0.id());
-                processes.push(process);
+        let mut servers = self.start_servers(&groups)?;
+        // About one NATS 2.10 process in 100 never sends a Raft message, and so joins no cluster
+        // until it is restarted (journal/peer-comparison.md).
+        for _ in 0..MAX_NATS_RESTARTS {
+            let create_streams =
+                async || try_join_all(groups.iter().map(nats::create_stream)).await;
+            if matches!(self.peer, Peer::Etcd)
+                || self.retry_until_ready(NATS_JOIN_TIMEOUT, create_streams).await.is_ok()
+            {
+                break;
             }
+            eprintln!("  a NATS server has not joined within {NATS_JOIN_TIMEOUT:?}; restarting");
+            servers.clear();
+            servers = self.start_servers(&groups)?;
         }
-        let owners = groups.iter().map(|group| self.start_owner(group));
-        processes.extend(futures_util::future::try_join_all(owners).await?);
+        let mut server_pids = vec![Vec::new(); addresses.len()];
+        for (node_index, process) in &servers {
+            server_pids[*node_index].push(process.0.id());
+        }
+        let owners = try_join_all(groups.iter().map(|group| self.start_owner(group))).await?;
         let generator = LoadGenerator::start(&self.scenario.workload, || {
             Ok(OwnerTarget::new(groups.iter().map(|group| group.owner_address)))
         })?;
-        Ok(RunningSystem { generator, server_pids, _processes: Box::new(processes) })
+        Ok(RunningSystem { generator, server_pids, _processes: Box::new((servers, owners)) })
+    }
+
+    /// Returns each process with the index of its node.
+    fn start_servers(&self, groups: &[Group]) -> Result<Vec<(usize, Process)>> {
+        let (mut servers, mut names) = (Vec::new(), std::collections::HashSet::new());
+        for group in groups {
+            for member in group.members.iter().filter(|member| names.insert(&member.name)) {
+                servers.push((member.node_index, self.start_server(groups, group, member)?));
+            }
+        }
+        Ok(servers)
     }
 
     fn start_server(&self, groups: &[Group], group: &Group, member: &Member) -> Result<Process> {
@@ -98,7 +121,7 @@ impl PeerLauncher<'_> {
 
     /// Waits for the leader of `group`, then starts the owner and waits until it listens.
     async fn start_owner(&self, group: &Group) -> Result<Process> {
-        self.retry_until_ready(async || match self.peer {
+        self.retry_until_ready(STARTUP_TIMEOUT, async || match self.peer {
             Peer::Etcd => etcd::prepare_group(group).await,
             Peer::Nats => nats::prepare_group(group).await,
         })
@@ -118,7 +141,8 @@ impl PeerLauncher<'_> {
             attempt_timeout_ms.to_string(),
         ]);
         let process = Process(command.spawn()?);
-        self.retry_until_ready(async || Ok(TcpStream::connect(group.owner_address).await?)).await?;
+        let connect_to_owner = async || Ok(TcpStream::connect(group.owner_address).await?);
+        self.retry_until_ready(STARTUP_TIMEOUT, connect_to_owner).await?;
         Ok(process)
     }
 
@@ -134,8 +158,12 @@ impl PeerLauncher<'_> {
         self.machines.directory.path().join("peers.log")
     }
 
-    async fn retry_until_ready<T>(&self, operation: impl AsyncFn() -> Result<T>) -> Result<()> {
-        let deadline = Instant::now() + STARTUP_TIMEOUT;
+    async fn retry_until_ready<T>(
+        &self,
+        timeout: Duration,
+        operation: impl AsyncFn() -> Result<T>,
+    ) -> Result<()> {
+        let deadline = Instant::now() + timeout;
         loop {
             let attempt = tokio::time::timeout(10 * POLL_INTERVAL, operation()).await;
             let Err(error) = attempt.unwrap_or_else(|error| Err(error.into())) else {

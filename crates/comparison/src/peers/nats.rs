@@ -45,9 +45,8 @@ pub fn build_config(
     format!("{config:#}")
 }
 
-/// Creates the stream, and makes the first member its leader. Fails until that has happened, so
-/// the caller retries.
-pub async fn prepare_group(group: &Group) -> Result<()> {
+/// Fails until every member has joined the cluster, so the caller retries.
+pub async fn create_stream(group: &Group) -> Result<Nats> {
     let store = Nats::connect(group.members[0].client_address, group.index).await?;
     let name = &store.stream_name;
     let config = json!({
@@ -59,6 +58,13 @@ pub async fn prepare_group(group: &Group) -> Result<()> {
         "placement": {"tags": [name]},
     });
     ensure_success(&store.call_api("CREATE", config).await?)?;
+    Ok(store)
+}
+
+/// Makes the first member the stream's leader. Fails until that has happened.
+pub async fn prepare_group(group: &Group) -> Result<()> {
+    let store = create_stream(group).await?;
+    let name = &store.stream_name;
     let leader = store.call_api("INFO", json!({})).await?["cluster"]["leader"].take();
     if leader == group.members[0].name {
         return Ok(());
