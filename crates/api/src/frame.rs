@@ -9,6 +9,8 @@
 //! Each direction of a connection has one codec at each end, and every encoded frame is decoded in
 //! order. After a [`DecodeError`] the two states differ, so the connection must be closed.
 
+use std::time::Duration;
+
 use cellswarm_types::codec::{DecodeError, decode_next, encode, encode_into};
 use cellswarm_types::{
     CellError, CellResult, ErrorCode, MAX_IDENTIFIER_BYTES, MAX_INSTANCE_NAME_BYTES,
@@ -37,6 +39,22 @@ const IS_ERROR: u8 = 1;
 const IS_DUPLICATE: u8 = 1 << 1;
 const HAS_HOST: u8 = 1 << 2;
 const IS_REPEATED_OVERLOAD: u8 = 1 << 3;
+
+/// A pause between two writes adds at most one part in this many to a call's latency.
+const LATENCY_PER_WRITE_PAUSE: u32 = 8;
+/// The resolution of timers.
+const MIN_WRITE_PAUSE: Duration = Duration::from_millis(1);
+const MAX_WRITE_PAUSE: Duration = Duration::from_millis(12);
+
+/// Returns how long either end collects frames after a write, if the last call took `latency`.
+/// A packet's headers cost as much as five small frames (journal/client-protocol.md).
+pub fn compute_write_pause(latency: Duration) -> Option<Duration> {
+    static X: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
+        std::env::var("X_PAUSE").map_or(LATENCY_PER_WRITE_PAUSE, |v| v.parse().unwrap())
+    });
+    let pause = latency / *X;
+    (pause >= MIN_WRITE_PAUSE).then(|| pause.min(MAX_WRITE_PAUSE) - MIN_WRITE_PAUSE / 2)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RequestFrame<'a> {

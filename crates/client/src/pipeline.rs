@@ -6,11 +6,12 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cellswarm_api::frame::{
     MAX_IN_FLIGHT_REQUESTS, RequestCodec, RequestFrame, ResponseCodec, UPGRADE_PROTOCOL,
+    compute_write_pause,
 };
 use cellswarm_api::paths;
 use cellswarm_types::{CellResult, ErrorCode, Response};
@@ -54,8 +55,14 @@ struct Queue {
     codec: RequestCodec,
     output: Vec<u8>,
     /// Indexed by tag. An entry stays until its response arrives, also if the caller has left.
-    reply_senders: Slab<oneshot::Sender<ReplyResult>>,
+    requests: Slab<PendingRequest>,
+    last_latency: Duration,
     is_closed: bool,
+}
+
+struct PendingRequest {
+    reply_sender: oneshot::Sender<ReplyResult>,
+    start_time: Instant,
 }
 
 impl Pipeline {
@@ -95,7 +102,7 @@ impl Pipeline {
         if queue.is_closed {
             return Err(endpoint.describe_unreachable("the connection was closed"));
         }
-        let (request_count, unsent_bytes) = (queue.reply_senders.len(), queue.output.len());
+        let (request_count, unsent_bytes) = (queue.requests.len(), queue.output.len());
         if request_count >= MAX_IN_FLIGHT_REQUESTS || unsent_bytes >= MAX_UNSENT_BYTES {
             let message = format!(
                 "the connection to {} has {request_count} unanswered requests and {unsent_bytes} \
@@ -104,9 +111,10 @@ impl Pipeline {
             );
             return Err(ErrorCode::Overloaded.with_message(message).into());
         }
-        let (sender, receiver) = oneshot::channel();
+        let (reply_sender, receiver) = oneshot::channel();
+        let request = PendingRequest { reply_sender, start_time: Instant::now() };
         let frame = RequestFrame {
-            tag: queue.reply_senders.insert(sender) as u32,
+            tag: queue.requests.insert(request) as u32,
             cell: cell.as_str(),
             method: call.map_or("", |call| call.method),
             timeout_ms: to_timeout_ms(timeout),
@@ -132,8 +140,8 @@ impl SharedState {
         let Err(error) = self.exchange_frames().await;
         let mut queue = self.queue.lock();
         queue.is_closed = true;
-        for sender in queue.reply_senders.drain() {
-            let _ = sender.send(Err(error.clone()));
+        for request in queue.requests.drain() {
+            let _ = request.reply_sender.send(Err(error.clone()));
         }
     }
 
@@ -169,6 +177,10 @@ impl SharedState {
             writer.write_all(&batch).await?;
             writer.flush().await?;
             batch.clear();
+            let latency = self.queue.lock().last_latency;
+            if let Some(pause) = compute_write_pause(latency) {
+                tokio::time::sleep(pause).await;
+            }
         }
     }
 
@@ -191,9 +203,12 @@ impl SharedState {
     }
 
     fn complete_request(&self, tag: u32, result: CellResult) -> io::Result<()> {
-        let sender = self.queue.lock().reply_senders.try_remove(tag as usize);
-        let sender =
-            sender.ok_or_else(|| io::Error::other(format!("unknown response tag {tag}")))?;
+        let mut queue = self.queue.lock();
+        let Some(request) = queue.requests.try_remove(tag as usize) else {
+            return Err(io::Error::other(format!("unknown response tag {tag}")));
+        };
+        queue.last_latency = request.start_time.elapsed();
+        drop(queue);
         self.health.record_response(result.as_ref().err().map(|error| error.code));
         let result = result.map(|Response { version, host, is_duplicate, body }| Reply {
             body,
@@ -201,7 +216,7 @@ impl SharedState {
             host: Some(HostId::Replica(host)),
             is_duplicate,
         });
-        let _ = sender.send(result.map_err(ClientError::from));
+        let _ = request.reply_sender.send(result.map_err(ClientError::from));
         Ok(())
     }
 }

@@ -12,12 +12,14 @@ use std::time::{Duration, Instant};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use cellswarm_api::Scope;
-use cellswarm_api::frame::{MAX_IN_FLIGHT_REQUESTS, RequestCodec, RequestFrame, ResponseCodec};
+use cellswarm_api::frame::{
+    MAX_IN_FLIGHT_REQUESTS, RequestCodec, RequestFrame, ResponseCodec, compute_write_pause,
+};
 use cellswarm_api::headers::MAX_TIMEOUT_MS;
 use cellswarm_control::{Call, Control, Credential, Deadline, Reservation};
 use cellswarm_node::TaggedResult;
 use cellswarm_types::{CellError, CellResult, ErrorCode, Operation, Request};
-use futures_util::FutureExt;
+use futures_util::future::{Fuse, FusedFuture, FutureExt};
 use slab::Slab;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
@@ -30,6 +32,8 @@ const READ_BUFFER_BYTES: usize = 2 << 10;
 const UNRESERVED_BYTES: usize = 4 * READ_BUFFER_BYTES;
 /// Requests are not read while this many response bytes are unsent.
 const BACKPRESSURE_BYTES: usize = 64 << 10;
+/// This many response bytes fill a packet, so they do not wait for the end of a pause.
+const FULL_PACKET_BYTES: usize = 1300;
 const MAX_RESULTS_PER_BATCH: usize = 256;
 
 pub struct Session {
@@ -43,6 +47,7 @@ pub struct Session {
     payload_bytes: usize,
     request_memory: Reservation,
     response_memory: Reservation,
+    last_latency: Duration,
     /// Holds at most one result for each entry of `requests`.
     results: mpsc::UnboundedReceiver<TaggedResult>,
     result_sender: mpsc::UnboundedSender<TaggedResult>,
@@ -68,6 +73,7 @@ impl Session {
             payload_bytes: 0,
             request_memory: memory.requests.create_reservation(UNRESERVED_BYTES),
             response_memory: memory.responses.create_reservation(UNRESERVED_BYTES),
+            last_latency: Duration::ZERO,
             results,
             result_sender,
         }
@@ -80,8 +86,10 @@ impl Session {
         let mut request_codec = RequestCodec::default();
         let mut results = Vec::new();
         let (mut is_open, mut needs_flush) = (true, false);
+        let mut write_pause = std::pin::pin!(Fuse::terminated());
         while is_open || needs_flush || !self.requests.is_empty() {
             let can_read = is_open && self.can_accept_request();
+            let can_write = write_pause.is_terminated() || self.output.len() >= FULL_PACKET_BYTES;
             self.input.reserve(READ_BUFFER_BYTES);
             tokio::select! {
                 biased;
@@ -89,9 +97,13 @@ impl Session {
                     let now = Instant::now();
                     results.drain(..).for_each(|(tag, result)| self.queue_response(now, tag, result));
                 }
-                is_flushed = write_or_flush(&mut writer, &mut self.output), if needs_flush => {
+                is_flushed = write_or_flush(&mut writer, &mut self.output), if needs_flush && can_write => {
                     needs_flush = !is_flushed?;
+                    if !needs_flush && let Some(pause) = compute_write_pause(self.last_latency) {
+                        write_pause.set(tokio::time::sleep(pause).fuse());
+                    }
                 }
+                () = &mut write_pause => {}
                 () = &mut shutdown, if is_open => is_open = false,
                 length = reader.read_buf(&mut self.input), if can_read => is_open = length? > 0,
             }
@@ -174,7 +186,8 @@ impl Session {
         }
         let status =
             result.as_ref().map_or_else(|error| to_status_code(error.code), |_| StatusCode::OK);
-        self.state.metrics.record_response(status, now - request.start_time);
+        self.last_latency = now - request.start_time;
+        self.state.metrics.record_response(status, self.last_latency);
         self.response_codec.encode_frame(request.client_tag, &result, &mut self.output);
     }
 

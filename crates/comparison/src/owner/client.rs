@@ -3,17 +3,19 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cellswarm_load::{Failure, Target};
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
-use tokio::sync::{OnceCell, mpsc, oneshot};
+use tokio::sync::{OnceCell, oneshot};
 use tokio::time::timeout;
 
-use super::frame::{Operation, Reply, ReplyFrame, Request, RequestFrame, split_stream};
+use super::frame::{
+    FrameSender, Operation, Reply, ReplyFrame, Request, RequestFrame, split_stream,
+};
 
 /// The default of the cellswarm client.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -21,21 +23,30 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 type PendingReply = oneshot::Receiver<u64>;
 
 struct Connection {
-    frames: mpsc::UnboundedSender<RequestFrame>,
-    /// Indexed by tag.
-    reply_senders: Arc<Mutex<Slab<oneshot::Sender<u64>>>>,
+    frames: FrameSender<RequestFrame>,
+    requests: Arc<Mutex<PendingRequests>>,
+}
+
+#[derive(Default)]
+struct PendingRequests {
+    /// The reply channel and start time of each request, indexed by tag.
+    entries: Slab<(oneshot::Sender<u64>, Instant)>,
+    last_latency: Duration,
 }
 
 impl Connection {
     async fn open(address: SocketAddr) -> io::Result<Self> {
         let (mut reader, frames) = split_stream(TcpStream::connect(address).await?)?;
-        let connection = Self { frames, reply_senders: Arc::default() };
-        let reply_senders = connection.reply_senders.clone();
+        let connection = Self { frames, requests: Arc::default() };
+        let requests = connection.requests.clone();
         tokio::spawn(async move {
             let mut frame = ReplyFrame::default();
             while reader.read_exact(&mut frame).await.is_ok() {
                 let Reply { tag, counter } = Reply::decode(&frame);
-                let _ = reply_senders.lock().remove(tag as usize).send(counter);
+                let mut requests = requests.lock();
+                let (sender, start_time) = requests.entries.remove(tag as usize);
+                requests.last_latency = start_time.elapsed();
+                let _ = sender.send(counter);
             }
         });
         Ok(connection)
@@ -60,10 +71,14 @@ impl OwnerTarget {
         let connection = connection.get_or_try_init(|| Connection::open(*address)).await;
         let connection = connection.map_err(create_failure)?;
         let (sender, receiver) = oneshot::channel();
-        let tag = connection.reply_senders.lock().insert(sender) as u32;
+        let mut requests = connection.requests.lock();
+        let tag = requests.entries.insert((sender, Instant::now())) as u32;
         let request =
             Request { tag, operation, entity_number: cell_number as u32, edit: rand::random() };
-        connection.frames.send(request.encode()).map_err(create_failure)?;
+        connection
+            .frames
+            .send((request.encode(), requests.last_latency))
+            .map_err(create_failure)?;
         Ok(receiver)
     }
 }

@@ -11,20 +11,19 @@
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use tokio::sync::mpsc::UnboundedSender;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
 use super::Arguments;
-use super::frame::{Operation, Reply, ReplyFrame, Request};
+use super::frame::{FrameSender, Operation, Reply, ReplyFrame, Request};
 use crate::peers::Store;
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
-type Batch = Vec<(Request, UnboundedSender<ReplyFrame>)>;
+type Batch = Vec<(Request, FrameSender<ReplyFrame>)>;
 
 #[derive(Default)]
 struct Entity {
@@ -51,11 +50,7 @@ impl<S: Store> Entities<S> {
         })
     }
 
-    pub fn enqueue_request(
-        self: &Rc<Self>,
-        request: Request,
-        replies: UnboundedSender<ReplyFrame>,
-    ) {
+    pub fn enqueue_request(self: &Rc<Self>, request: Request, replies: FrameSender<ReplyFrame>) {
         let entity = self.entities.borrow_mut().entry(request.entity_number).or_default().clone();
         entity.queue.borrow_mut().push((request, replies));
         if !entity.is_busy.replace(true) {
@@ -67,10 +62,12 @@ impl<S: Store> Entities<S> {
         while let batch = entity.queue.take()
             && !batch.is_empty()
         {
+            let start_time = Instant::now();
             let mut counter = self.commit_batch(&entity, &batch).await;
+            let latency = start_time.elapsed();
             for (Request { tag, operation, .. }, replies) in batch {
                 counter += u64::from(operation == Operation::Write);
-                let _ = replies.send(Reply { tag, counter }.encode());
+                let _ = replies.send((Reply { tag, counter }.encode(), latency));
             }
         }
         entity.is_busy.set(false);

@@ -1,17 +1,19 @@
 //! The fixed-size frames between the load generator and an owner, pipelined over TCP.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut};
+use cellswarm_api::frame::compute_write_pause;
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
 use tokio::sync::mpsc;
 
-const MAX_FRAMES_PER_WRITE: usize = 4096;
-
 pub type RequestFrame = [u8; 25];
 pub type ReplyFrame = [u8; 12];
+/// Carries each frame with the latency of the last operation.
+pub type FrameSender<Frame> = mpsc::UnboundedSender<(Frame, Duration)>;
 /// The bytes that a write changes.
 pub type Edit = [u8; 16];
 
@@ -73,21 +75,26 @@ impl Reply {
     }
 }
 
-/// Starts a task that writes all waiting frames in one system call. The load generator's limit on
-/// outstanding messages bounds the channel.
+/// Starts a task that writes all waiting frames in one system call, with the pauses of cellswarm's
+/// client protocol. The load generator's limit on outstanding messages bounds the channel.
 pub fn split_stream<const N: usize>(
     stream: TcpStream,
-) -> io::Result<(BufReader<OwnedReadHalf>, mpsc::UnboundedSender<[u8; N]>)> {
+) -> io::Result<(BufReader<OwnedReadHalf>, FrameSender<[u8; N]>)> {
     stream.set_nodelay(true)?;
     let (reader, mut writer) = stream.into_split();
-    let (sender, mut receiver) = mpsc::unbounded_channel::<[u8; N]>();
+    let (sender, mut receiver) = mpsc::unbounded_channel::<([u8; N], Duration)>();
     tokio::spawn(async move {
         let mut frames = Vec::new();
-        while receiver.recv_many(&mut frames, MAX_FRAMES_PER_WRITE).await > 0
-            && writer.write_all(frames.as_flattened()).await.is_ok()
-        {
+        while let Some((frame, latency)) = receiver.recv().await {
+            frames.push(frame);
+            frames.extend(std::iter::from_fn(|| Some(receiver.try_recv().ok()?.0)));
+            writer.write_all(frames.as_flattened()).await?;
             frames.clear();
+            if let Some(pause) = compute_write_pause(latency) {
+                tokio::time::sleep(pause).await;
+            }
         }
+        io::Result::Ok(())
     });
     Ok((BufReader::new(reader), sender))
 }
