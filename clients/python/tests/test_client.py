@@ -1,12 +1,13 @@
 import os
 import signal
+import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import islice
+from urllib.request import Request, urlopen
 
-import httpx
 import pytest
 
 import cellswarm
@@ -53,15 +54,41 @@ def test_unsafe_arguments_are_refused(client):
         Client("http://board.invalid:7480", "token")
     with pytest.raises(ValueError, match="TYPE/NAME"):
         client.call("counter/..", "add", 1)
+    for sender in ["a\r\n b", "a "]:
+        with pytest.raises(ValueError, match="header value"):
+            client.send_message(Message("counter/a", "add", b"1", MessageId(sender, 1)))
+
+
+def test_connection_is_reused_until_the_node_closes_it():
+    client_ports, is_closed = [], threading.Event()
+
+    def refuse_call(handler):
+        handler.rfile.read(int(handler.headers["Content-Length"]))
+        client_ports.append(handler.client_address[1])
+        body = b'{"error": "unknown_type", "message": ""}'
+        handler.wfile.write(b"HTTP/1.1 404\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+        handler.close_connection = len(client_ports) == 2
+        if handler.close_connection:
+            handler.connection.shutdown(socket.SHUT_WR)
+            is_closed.set()
+
+    with serve_mock(refuse_call) as url, Client(url, "token") as client:
+        for sequence in range(3):
+            assert sequence < 2 or is_closed.wait(30)
+            # An attempt on the closed connection would make this an `OutcomeUnknownError`.
+            with pytest.raises(cellswarm.NotFoundError):
+                client.send_message(Message("a/b", "add", b"1", MessageId("sensor", sequence)))
+    assert client_ports[0] == client_ports[1] != client_ports[2]
 
 
 def test_message_with_lost_replies_takes_effect_once(client, cluster):
     def drop_replies_to_calls(handler):
         body = handler.rfile.read(int(handler.headers.get("Content-Length", 0)))
         url = cluster["nodes"][0]["url"] + handler.path
-        response = httpx.request(handler.command, url, headers=dict(handler.headers), content=body)
-        if handler.command == "GET":
-            send_body(handler, response.content)
+        request = Request(url, body, dict(handler.headers), method=handler.command)
+        with urlopen(request) as response:
+            if handler.command == "GET":
+                send_body(handler, response.read())
 
     with (
         serve_mock(drop_replies_to_calls) as url,

@@ -1,15 +1,17 @@
 """Sends a request through one node after another, until it is answered or its deadline passes."""
 
-import ipaddress
+import json
 import random
+import re
 import ssl
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from http.client import HTTPConnection, HTTPException, HTTPResponse
+from string import punctuation
 from urllib.parse import quote
 
-import httpx
-
+from ._connections import ConnectionPool
 from .errors import CellswarmError, OverloadedError, UnavailableError, create_error
 
 _FIRST_ATTEMPT_TIMEOUT = 1.0
@@ -20,6 +22,8 @@ _FIRST_RETRY_DELAY = 0.02
 _MAX_RETRY_DELAY = 0.5
 # The server sends a heartbeat every 2 s.
 _HEARTBEAT_TIMEOUT = 3.0
+# A node would strip the outer whitespace, and so confuse two senders.
+_INVALID_HEADER_VALUE = re.compile(r"^[ \t]|[ \t]$|[\x00-\x08\x0a-\x1f\x7f]")
 
 
 @dataclass
@@ -35,6 +39,19 @@ class Request:
     """Set by the dispatcher once an attempt may have taken effect."""
 
 
+@dataclass
+class Response:
+    node_url: str
+    connection: HTTPConnection
+    reader: HTTPResponse
+    body: bytes
+    """Empty for a stream, whose caller uses `reader` and then `close_stream`."""
+
+    def close_stream(self) -> None:
+        self.reader.close()
+        self.connection.close()
+
+
 def format_cell_path(cell: str, *suffixes: str) -> str:
     type_name, _, name = cell.partition("/")
     segments = [type_name, name, *suffixes]
@@ -46,49 +63,27 @@ def format_cell_path(cell: str, *suffixes: str) -> str:
     return "/v1/cells/" + "/".join(quote(segment, safe="") for segment in segments)
 
 
-def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
-
-
-def _parse_url(text: str, allow_plain_http: bool) -> httpx.URL:
-    url = httpx.URL(text.strip())
-    if url.scheme not in ("http", "https"):
-        raise ValueError(f"URL {text!r} must start with https:// or http://")
-    if url.scheme == "http" and not (allow_plain_http or _is_loopback(url.host)):
-        raise ValueError(
-            f"URL {text!r} would send the token in clear text; use https or set allow_plain_http"
-        )
-    return url
-
-
 class Dispatcher:
     def __init__(
         self, urls: Sequence[str], token: str, ca_file: str | None, allow_plain_http: bool
     ) -> None:
         if not urls:
             raise ValueError("urls must name at least one node")
-        self._urls = [_parse_url(url, allow_plain_http) for url in urls]
+        tls_context = ssl.create_default_context(cafile=ca_file)
+        self._pools = [ConnectionPool(url.strip(), tls_context, allow_plain_http) for url in urls]
         self._url_index = 0
-        self._http = httpx.Client(
-            headers={"Authorization": f"Bearer {token.strip()}"},
-            verify=ssl.create_default_context(cafile=ca_file),
-            limits=httpx.Limits(max_connections=None),
-            # A proxy from the environment would receive the token of a plain loopback request.
-            trust_env=False,
-        )
+        self._token = token.strip()
 
     def close(self) -> None:
-        self._http.close()
+        for pool in self._pools:
+            pool.close()
 
-    def avoid_node(self, url: httpx.URL) -> None:
+    def avoid_node(self, url: str) -> None:
         """Makes the next request start at another node than that of `url`."""
-        if self._urls[self._url_index].netloc == url.netloc:
-            self._url_index = (self._url_index + 1) % len(self._urls)
+        if self._pools[self._url_index].url == url:
+            self._url_index = (self._url_index + 1) % len(self._pools)
 
-    def send_request(self, request: Request) -> httpx.Response:
+    def send_request(self, request: Request) -> Response:
         """Returns a successful response, or raises the last error."""
         url_index, max_delay, start_time = self._url_index, _FIRST_RETRY_DELAY, time.monotonic()
         while True:
@@ -97,37 +92,62 @@ class Dispatcher:
             timeout = min(max(_FIRST_ATTEMPT_TIMEOUT, now - start_time), _MAX_ATTEMPT_TIMEOUT)
             timeout = max(min(timeout, request.deadline - now), 0.001)
             try:
-                return self._send_attempt(self._urls[url_index], request, timeout)
+                return self._send_attempt(self._pools[url_index], request, timeout)
             except (OverloadedError, UnavailableError):
-                self._url_index = url_index = (url_index + 1) % len(self._urls)
+                self._url_index = url_index = (url_index + 1) % len(self._pools)
                 delay = random.uniform(0, max_delay)
                 if time.monotonic() + delay >= request.deadline:
                     raise
             time.sleep(delay)
             max_delay = min(2 * max_delay, _MAX_RETRY_DELAY)
 
-    def _send_attempt(self, url: httpx.URL, request: Request, timeout: float) -> httpx.Response:
-        read_timeout = _HEARTBEAT_TIMEOUT if request.is_stream else timeout + _RESPONSE_MARGIN
-        headers = {**request.headers, "Cell-Timeout-Ms": str(round(timeout * 1000))}
-        http_request = self._http.build_request(
-            request.method,
-            url.copy_with(raw_path=request.path.encode()),
-            headers=httpx.Headers(headers, encoding="utf-8"),
-            content=request.body,
-            timeout=httpx.Timeout(timeout, read=read_timeout),
-        )
+    def _send_attempt(self, pool: ConnectionPool, request: Request, timeout: float) -> Response:
+        headers = self._encode_headers(request, timeout)
+        try:
+            connection = pool.acquire_connection(timeout)
+        except OSError as cause:
+            message = f"cannot connect to {pool.url}: {cause}"
+            raise UnavailableError("unavailable", message) from cause
         error: CellswarmError
         try:
-            response = self._http.send(http_request, stream=request.is_stream)
-            if response.is_success:
-                return response
-            response.read()
-            error = create_error(response.json())
-        except (httpx.ConnectError, httpx.ConnectTimeout) as cause:
-            raise UnavailableError("unavailable", f"cannot connect to {url}: {cause}") from cause
-        except httpx.LocalProtocolError:
-            raise ValueError("the token or sender is not a valid HTTP header value") from None
-        except (httpx.TransportError, ValueError, KeyError, TypeError) as cause:
-            error = UnavailableError("unavailable", f"no valid answer from {url}: {cause!r}")
+            read_timeout = _HEARTBEAT_TIMEOUT if request.is_stream else timeout + _RESPONSE_MARGIN
+            connection.sock.settimeout(read_timeout)
+            connection.request(
+                request.method, quote(request.path, safe=punctuation), request.body, headers
+            )
+            reader = connection.getresponse()
+            is_success = 200 <= reader.status < 300
+            body = b""
+            if not (is_success and request.is_stream):
+                body = reader.read()
+                pool.release_connection(connection)
+        except (OSError, HTTPException) as cause:
+            connection.close()
+            error = _describe_invalid_answer(pool, cause)
+        else:
+            if is_success:
+                return Response(pool.url, connection, reader, body)
+            error = _parse_error(pool, body)
         request.has_unknown_outcome |= isinstance(error, UnavailableError)
         raise error
+
+    def _encode_headers(self, request: Request, timeout: float) -> dict[str, bytes]:
+        headers = {
+            **request.headers,
+            "Authorization": f"Bearer {self._token}",
+            "Cell-Timeout-Ms": str(round(timeout * 1000)),
+        }
+        if any(map(_INVALID_HEADER_VALUE.search, headers.values())):
+            raise ValueError("the token or sender is not a valid HTTP header value")
+        return {name: value.encode() for name, value in headers.items()}
+
+
+def _parse_error(pool: ConnectionPool, body: bytes) -> CellswarmError:
+    try:
+        return create_error(json.loads(body))
+    except (ValueError, KeyError, TypeError) as cause:
+        return _describe_invalid_answer(pool, cause)
+
+
+def _describe_invalid_answer(pool: ConnectionPool, cause: Exception) -> CellswarmError:
+    return UnavailableError("unavailable", f"no valid answer from {pool.url}: {cause!r}")

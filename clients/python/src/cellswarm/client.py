@@ -84,7 +84,7 @@ class Client:
         since = self._versions.get(cell)
         if since is None:
             request = Request("GET", format_cell_path(cell, "version"), deadline)
-            since = self._dispatcher.send_request(request).json()["version"]
+            since = json.loads(self._dispatcher.send_request(request).body)["version"]
         try:
             return self._send_new_message(cell, method, payload, since, deadline)
         except SequenceError as error:
@@ -115,7 +115,7 @@ class Client:
 
     def _request_json(self, method: str, path: str, body: bytes | None) -> Any:
         request = Request(method, path, self._create_deadline(), body=body)
-        return self._dispatcher.send_request(request).json()
+        return json.loads(self._dispatcher.send_request(request).body)
 
     def _create_deadline(self) -> float:
         return time.monotonic() + self._timeout
@@ -148,10 +148,11 @@ class Client:
             if request.has_unknown_outcome and error.code not in _CONCLUSIVE_CODES:
                 raise OutcomeUnknownError(error, message) from error
             raise
-        version = int(response.headers["Cell-Version"])
+        headers = response.reader.headers
+        version = int(headers["Cell-Version"])
         self._cache_version(message.cell, version)
-        is_duplicate = response.headers.get("Cell-Duplicate") == "true"
-        return Reply(response.content, version, response.headers["Cell-Host"], is_duplicate)
+        is_duplicate = headers.get("Cell-Duplicate") == "true"
+        return Reply(response.body, version, headers["Cell-Host"], is_duplicate)
 
     def _cache_version(self, cell: str, version: int) -> None:
         with self._lock:

@@ -4,13 +4,12 @@ import base64
 import json
 import time
 from collections.abc import Generator
-from contextlib import closing, suppress
+from contextlib import suppress
 from dataclasses import dataclass
+from http.client import HTTPException
 from typing import Any
 
-import httpx
-
-from ._dispatcher import Dispatcher, Request
+from ._dispatcher import Dispatcher, Request, Response
 from .errors import OverloadedError, UnavailableError, create_error
 
 _BASE64_SUFFIX = ";base64"
@@ -36,18 +35,18 @@ def _parse_token(token: str) -> list[int]:
     return [int(part) for part in token.split("-")]
 
 
-def _read_messages(response: httpx.Response) -> Generator[dict[str, str], None, None]:
+def _read_messages(response: Response) -> Generator[dict[str, str], None, None]:
     """Yields the fields of each complete server-sent message, until the stream ends or fails."""
-    remainder = ""
-    with closing(response), suppress(httpx.TransportError):
-        for text in response.iter_text():
-            *messages, remainder = (remainder + text).split("\n\n")
-            for message in messages:
-                fields: dict[str, str] = {}
-                for line in message.split("\n"):
-                    name, _, value = line.partition(": ")
-                    fields[name] = f"{fields[name]}\n{value}" if name in fields else value
+    fields: dict[str, str] = {}
+    with suppress(OSError, HTTPException):
+        for line in response.reader:
+            if line == b"\n":
                 yield fields
+                fields = {}
+            elif line.endswith(b"\n"):
+                name, _, value = line[:-1].decode().partition(": ")
+                fields[name] = f"{fields[name]}\n{value}" if name in fields else value
+    response.close_stream()
 
 
 class Subscription:
@@ -86,7 +85,7 @@ class Subscription:
 
     def close(self) -> None:
         self._messages.close()
-        self._response.close()
+        self._response.close_stream()
 
     def _open_stream(self) -> None:
         headers = {} if self.cursor is None else {"Last-Event-ID": self.cursor}
@@ -99,7 +98,7 @@ class Subscription:
         fields = next(self._messages, None)
         if fields is None:
             time.sleep(_RECONNECT_DELAY)
-            self._dispatcher.avoid_node(self._response.url)
+            self._dispatcher.avoid_node(self._response.node_url)
             self._open_stream()
             return None
         name, token, data = fields.get("event"), fields.get("id"), fields.get("data", "")
