@@ -42,17 +42,14 @@ const IS_REPEATED_OVERLOAD: u8 = 1 << 3;
 
 /// A pause between two writes adds at most one part in this many to a call's latency.
 const LATENCY_PER_WRITE_PAUSE: u32 = 8;
-/// The resolution of timers.
+/// The resolution of timers, which on average expire half of it late.
 const MIN_WRITE_PAUSE: Duration = Duration::from_millis(1);
 const MAX_WRITE_PAUSE: Duration = Duration::from_millis(12);
 
 /// Returns how long either end collects frames after a write, if the last call took `latency`.
 /// A packet's headers cost as much as five small frames (journal/client-protocol.md).
 pub fn compute_write_pause(latency: Duration) -> Option<Duration> {
-    static X: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
-        std::env::var("X_PAUSE").map_or(LATENCY_PER_WRITE_PAUSE, |v| v.parse().unwrap())
-    });
-    let pause = latency / *X;
+    let pause = latency / LATENCY_PER_WRITE_PAUSE;
     (pause >= MIN_WRITE_PAUSE).then(|| pause.min(MAX_WRITE_PAUSE) - MIN_WRITE_PAUSE / 2)
 }
 

@@ -11,8 +11,6 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 /// A new connection goes to the threads if more than this many are open.
 const MAX_EVENT_LOOP_CONNECTIONS: usize = 16;
-/// More threads would wait for the event loop.
-const MAX_DEFAULT_THREAD_COUNT: usize = 2;
 
 pub struct ConnectionThreads {
     thread_count: usize,
@@ -21,20 +19,18 @@ pub struct ConnectionThreads {
 }
 
 impl ConnectionThreads {
-    /// Without a `thread_count`, it uses the cores that the event loop leaves free.
+    /// Without a `thread_count`, a machine with several cores gets one thread. A second one would
+    /// mostly wait for the event loop.
     pub fn new(thread_count: Option<u8>) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let default_count = MAX_DEFAULT_THREAD_COUNT.min(core_count - 1);
-        let thread_count = thread_count.map_or(default_count, usize::from);
+        let thread_count = thread_count.map_or(usize::from(core_count > 1), usize::from);
         Self { thread_count, runtime: OnceLock::new() }
     }
 
     /// Returns the runtime for a new connection. `connection_count` includes that connection.
     pub fn select_runtime(&self, connection_count: usize) -> Handle {
         if self.thread_count > 0
-            && connection_count
-                > std::env::var("X_INLINE")
-                    .map_or(MAX_EVENT_LOOP_CONNECTIONS, |v| v.parse().unwrap())
+            && connection_count > MAX_EVENT_LOOP_CONNECTIONS
             && let Some(runtime) = self.runtime.get_or_init(|| self.start_runtime())
         {
             return runtime.handle().clone();

@@ -123,3 +123,10 @@ fn repeated_overload_errors_take_three_bytes() {
         assert_eq!(decoder.decode_frame(&mut &frame[..]), Ok(Some((7, result))));
     }
 }
+
+#[test]
+fn pauses_only_after_slow_calls_and_within_a_limit() {
+    assert_eq!(compute_write_pause(Duration::from_millis(7)), None);
+    assert!(compute_write_pause(Duration::from_millis(40)).unwrap() <= Duration::from_millis(5));
+    assert!(compute_write_pause(Duration::MAX).unwrap() <= MAX_WRITE_PAUSE);
+}
