@@ -5,13 +5,17 @@
 //! Any two members accept a common key, because the old key is retired only when every member has
 //! the new one on disk. Only a forced rotation breaks this, and it reports the excluded members.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use cellswarm_api::KeyRotationStatus;
+use cellswarm_node::{NodeConfig, run_blocking};
+use cellswarm_storage::{NamedFiles, OsFileSystem};
 use cellswarm_transport::SwarmKey;
-use cellswarm_types::{CellError, ErrorCode};
+use cellswarm_types::{CellError, ErrorCode, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::CATALOG_FILE_NAME;
 use crate::digest::compute_digest;
 use crate::{
     AuthoritySeed, Catalog, CatalogEntries, Control, Deadline, KeyFile, derive_authority_seed,
@@ -78,6 +82,22 @@ impl KeyRing {
             self.secondaries.push(std::mem::replace(&mut self.primary, *key.as_bytes()));
         }
     }
+}
+
+/// Replaces the keys of `config` with the stored ring. Call it before starting the node, whose key
+/// file may be read-only and hold a retired key.
+pub async fn load_stored_keys(config: &mut NodeConfig) {
+    let data_directory = config.data_directory.clone();
+    let entries = run_blocking(move || read_stored_entries(&data_directory)).await;
+    config.other_keys = KeyRing::resolve(&entries.unwrap_or_default(), &config.key).list_keys();
+    config.key = config.other_keys.remove(0);
+}
+
+/// Ignores errors, because the start of the node reports them.
+fn read_stored_entries(data_directory: &Path) -> Option<CatalogEntries> {
+    let file_system = data_directory.is_dir().then(|| OsFileSystem::open(data_directory))?.ok()?;
+    let files = NamedFiles::from_file_system(Arc::new(file_system));
+    codec::decode(&files.read_file(CATALOG_FILE_NAME).ok()??).ok()
 }
 
 impl Control {

@@ -33,6 +33,7 @@ pub use authorization::{Call, Credential};
 pub use catalog::{Catalog, CatalogEntries, Committed};
 pub use deadline::Deadline;
 pub use key_file::{AuthoritySeed, KeyFile, derive_authority_seed, derive_init_token};
+pub use key_ring::load_stored_keys;
 pub use members::{create_unknown_member_error, describe_member};
 pub use memory_budget::{ClientMemory, MemoryBudget, Reservation};
 pub use message_id::build_message_id;

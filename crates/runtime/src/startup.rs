@@ -86,7 +86,7 @@ pub fn open_store(
 ) -> StorageResult<(Store, StoredState)> {
     // A node votes only after it has stored the genesis record. A copy without that record, such as
     // an image that was booted before it was duplicated, therefore loses nothing by retiring.
-    let file_names = Store::list_named_files(file_system.clone(), &options)?;
+    let file_names = NamedFiles::from_file_system(file_system.clone()).list_files()?;
     let has_genesis = file_names.iter().any(|name| name == StateFile::Genesis.get_name());
     if matches!(options.mode, OpenMode::Normal) && !has_genesis {
         options.mode = OpenMode::RetireCopy;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use cellswarm_control::{Control, Deadline};
+use cellswarm_control::{Control, Deadline, load_stored_keys};
 use cellswarm_node::start_node;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::timeout;
@@ -36,6 +36,7 @@ pub async fn run_node(settings: NodeSettings, stop_signal: impl Future) -> Resul
     config.http_address = Some(http_socket.local_addr()?);
     let mqtt_listener = bind_mqtt_listener(&settings).await?;
     config.mqtt_address = mqtt_listener.as_ref().map(TcpListener::local_addr).transpose()?;
+    load_stored_keys(&mut config).await;
     let (node, mut node_task) = start_node(config).await?;
     let state = Arc::new(ServerState::new(Control::start(node, key_file).await, &settings));
     tokio::spawn(state.clone().invalidate_host_names());

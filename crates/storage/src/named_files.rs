@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use crate::atomic_file::{read_content, write_atomically};
 use crate::directory::Directory;
 use crate::error::tolerate_corruption;
-use crate::{StorageError, StorageResult, lock_mutex};
+use crate::{FileSystem, StorageError, StorageResult, lock_mutex};
 
 const SUFFIX: &str = ".dat";
 const MAX_NAME_BYTES: usize = 128;
@@ -21,6 +21,11 @@ pub struct NamedFiles {
 impl NamedFiles {
     pub(crate) fn new(directory: Directory) -> Self {
         Self { directory, write_lock: Arc::default() }
+    }
+
+    /// Returns the files of a directory whose store is not open. No statistic counts their writes.
+    pub fn from_file_system(file_system: Arc<dyn FileSystem>) -> Self {
+        Self::new(Directory::new(file_system, 1))
     }
 
     /// Replaces the file atomically. `content` is durable when this returns `Ok`.

@@ -126,14 +126,6 @@ impl Store {
         self.writer.resume()
     }
 
-    /// Lists the named files of a directory without opening its store.
-    pub fn list_named_files(
-        file_system: Arc<dyn FileSystem>,
-        options: &StoreOptions,
-    ) -> StorageResult<Vec<String>> {
-        NamedFiles::new(Directory::new(file_system, options.page_bytes)).list_files()
-    }
-
     pub fn get_named_files(&self) -> NamedFiles {
         self.named_files.clone()
     }

@@ -57,6 +57,9 @@ async fn rotates_the_key_without_a_failed_call_or_a_new_client_certificate() {
         }
     });
     restart_with_old_key(&mut swarm, 1, &old_key, "/readyz");
+    let log = fs::read_to_string(swarm.cluster.nodes[1].log_path()).unwrap();
+    let (_, last_boot_log) = log.rsplit_once("node started").unwrap();
+    assert!(!last_boot_log.contains("different swarm key"), "the node used the retired key");
     export_certificate(&swarm, "third.key", "third.pem");
     assert_eq!([verify_node(&swarm, "old.pem"), verify_node(&swarm, "third.pem")], [[true; 2]; 2]);
 

@@ -10,7 +10,7 @@ use super::refresh::RefreshState;
 use super::{Catalog, CatalogEntries};
 use crate::Control;
 
-const CATALOG_FILE_NAME: &str = "catalog";
+pub(crate) const CATALOG_FILE_NAME: &str = "catalog";
 const PERSIST_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]

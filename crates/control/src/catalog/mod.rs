@@ -17,7 +17,7 @@ mod update;
 
 use std::sync::Arc;
 
-pub(crate) use cache::CatalogCache;
+pub(crate) use cache::{CATALOG_FILE_NAME, CatalogCache};
 pub use snapshot::{Catalog, CatalogEntries};
 pub use update::Committed;
 
