@@ -15,7 +15,11 @@ mod transfer;
 
 use std::process::ExitCode;
 
+use cellswarm_server::NodeError;
 use clap::Parser;
+
+/// Equals `RestartPreventExitStatus` in `packaging/cellswarm.service`.
+const REMOVED_NODE_EXIT_STATUS: u8 = 3;
 
 /// Durable actors on a swarm of small boards, with no central server.
 #[derive(Parser)]
@@ -39,7 +43,8 @@ fn main() -> ExitCode {
         Err(error) if error.is::<output::StdoutClosed>() => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            let is_removal = error.downcast_ref().is_some_and(NodeError::is_removal);
+            if is_removal { REMOVED_NODE_EXIT_STATUS.into() } else { ExitCode::FAILURE }
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use cellswarm_membership::ProfileError;
+use cellswarm_membership::{MembershipError, ProfileError};
 use cellswarm_runtime::StopReason;
 use cellswarm_storage::StorageError;
 
@@ -25,4 +25,11 @@ pub enum NodeError {
     SpawnThread(io::Error),
     #[error(transparent)]
     Stopped(StopReason),
+}
+
+impl NodeError {
+    /// True if the node was removed from the swarm, so that no restart can succeed.
+    pub fn is_removal(&self) -> bool {
+        matches!(self, Self::Stopped(StopReason::Membership(MembershipError::Removed { .. })))
+    }
 }

@@ -18,6 +18,7 @@ mod state;
 mod systemd;
 mod tls;
 
+pub use cellswarm_node::NodeError;
 pub use lifecycle::run_node;
 pub use settings::NodeSettings;
 pub use tls::export_authority_certificate;

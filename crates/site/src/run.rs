@@ -102,7 +102,8 @@ impl Site<'_> {
 
     async fn run_nodes(&self, output_directory: &Path) -> Result<Results> {
         let data_directory =
-            tempfile::TempDir::with_prefix_in("cellswarm-site-", &self.options.disk_dir)?;
+            tempfile::TempDir::with_prefix_in("cellswarm-site-", &self.options.disk_dir)
+                .context("--disk-dir must be a writable directory")?;
         let new_key_file = data_directory.path().join("swarm.key");
         let paths = NodePaths {
             binary: &std::env::current_exe()?.with_file_name("cellswarm"),

@@ -122,7 +122,7 @@ async fn requires_a_declaration_for_nodes_that_are_down_and_reports_total_losses
         assert_eq!(reply["value"], if is_empty { 1 } else { 2 }, "{name}");
     }
     swarm.cluster.nodes[3].start_process().unwrap();
-    wait_until(|| swarm.cluster.nodes[3].poll_exit().is_some());
+    wait_until(|| swarm.cluster.nodes[3].poll_exit().is_some_and(|exit| exit.code() == Some(3)));
     assert_contains(
         &std::fs::read_to_string(swarm.cluster.nodes[3].log_path()).unwrap(),
         "was removed",
