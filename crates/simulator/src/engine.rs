@@ -63,6 +63,12 @@ impl Engine for NativeEngine {
 }
 
 impl NativeEngine {
+    fn generate_bytes(&mut self, byte_count: usize) -> Bytes {
+        let mut bytes = vec![0; byte_count];
+        self.random.fill_bytes(&mut bytes);
+        bytes.into()
+    }
+
     fn compute_effects(&mut self, invocation: &Invocation) -> Effects {
         let Invocation { cell, method, payload, state, is_read_only, .. } = invocation;
         let arguments: Arguments = serde_json::from_slice(payload).expect("payloads arrive intact");
@@ -78,9 +84,10 @@ impl NativeEngine {
         }
         effects.writes.push((arguments.key.into(), Some(encode(&numbers).into())));
         if state.is_empty() || self.random.draw_bool(PADDING_PROBABILITY) {
-            let mut padding = vec![0; padding_bytes];
-            self.random.fill_bytes(&mut padding);
-            effects.writes.push(("padding".into(), Some(padding.into())));
+            effects.writes.push(("padding".into(), Some(self.generate_bytes(padding_bytes))));
+        }
+        if let (true, byte_count @ 1..) = (state.is_empty(), self.parameters.initial_state_bytes) {
+            effects.writes.push(("initial".into(), Some(self.generate_bytes(byte_count))));
         }
         if let ("append", Some(id), Some(delay)) =
             (method.as_str(), arguments.value, self.parameters.timer_delay)

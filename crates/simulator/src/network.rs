@@ -15,6 +15,8 @@ const MIN_LATENCY: Duration = Duration::from_micros(50);
 const MAX_LONG_DELAY: Duration = Duration::from_secs(3);
 /// The Ethernet, IP and UDP overhead of a datagram.
 const HEADER_BYTES: u64 = 66;
+/// The switch drops a datagram that would wait longer for its receiver's link.
+const MAX_SWITCH_QUEUE_DELAY: Duration = Duration::from_millis(100);
 const FIRST_PORT: u16 = 7000;
 
 /// The state of one direction between two nodes.
@@ -53,6 +55,8 @@ pub(crate) struct Network {
     random: Random,
     links: BTreeMap<(NodeIndex, NodeIndex), LinkState>,
     buffered: Vec<Datagram>,
+    /// When the switch has delivered everything that it holds for each node.
+    receiver_free_times: BTreeMap<NodeIndex, Timestamp>,
 }
 
 impl Network {
@@ -65,6 +69,7 @@ impl Network {
             random,
             links: BTreeMap::new(),
             buffered: Vec::new(),
+            receiver_free_times: BTreeMap::new(),
         }
     }
 
@@ -72,9 +77,7 @@ impl Network {
     pub fn send_datagram(&mut self, start_time: Timestamp, datagram: Datagram) -> Timestamp {
         self.datagram_count += 1;
         self.digest = xxh3_64_with_seed(&datagram.bytes, self.digest ^ start_time.0);
-        let bit_count = 8 * (datagram.bytes.len() as u64 + HEADER_BYTES);
-        let end_time = start_time
-            + Duration::from_micros(bit_count * 1_000_000 / self.parameters.link_bits_per_second);
+        let end_time = start_time + self.get_transmission_time(&datagram);
         if self.random.draw_bool(self.parameters.duplication_probability) {
             self.route_datagram(end_time, datagram.clone());
         }
@@ -100,12 +103,31 @@ impl Network {
         }
     }
 
+    fn get_transmission_time(&self, datagram: &Datagram) -> Duration {
+        let bit_count = 8 * (datagram.bytes.len() as u64 + HEADER_BYTES);
+        Duration::from_micros(bit_count * 1_000_000 / self.parameters.link_bits_per_second)
+    }
+
+    /// Returns when `datagram`, which reaches the switch at `time`, leaves it, or `None` if the
+    /// queue is full. An idle link adds no delay.
+    fn reserve_receiver_link(&mut self, time: Timestamp, datagram: &Datagram) -> Option<Timestamp> {
+        let transmission_time = self.get_transmission_time(datagram);
+        let receiver = get_node_index(datagram.destination);
+        let free_time = self.receiver_free_times.entry(receiver).or_default();
+        let end_time = time.max(*free_time + transmission_time);
+        (end_time - time <= MAX_SWITCH_QUEUE_DELAY).then(|| {
+            *free_time = end_time;
+            end_time
+        })
+    }
+
     fn route_datagram(&mut self, time: Timestamp, datagram: Datagram) {
         let link = (get_node_index(datagram.source), get_node_index(datagram.destination));
         match self.links.get(&link) {
             Some(LinkState::Dropping) => {}
             Some(LinkState::Buffering) => self.buffered.push(datagram),
             Some(LinkState::Open) | None => {
+                let Some(time) = self.reserve_receiver_link(time, &datagram) else { return };
                 let is_delayed = self.random.draw_bool(self.parameters.long_delay_probability);
                 let max_latency =
                     if is_delayed { MAX_LONG_DELAY } else { self.parameters.max_latency };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cellswarm_membership::DEFAULT_GRACE_PERIOD;
+use cellswarm_membership::{DEFAULT_GRACE_PERIOD, DEFAULT_WEIGHT};
 use cellswarm_protocol::Settings;
 
 use crate::random::Random;
@@ -16,6 +16,7 @@ pub struct Parameters {
     pub directory_count: u32,
     /// Node `index` is in power domain `index % power_domain_count`.
     pub power_domain_count: usize,
+    pub first_node_weight: u32,
     pub grace_period: Duration,
     pub value_cache_bytes: usize,
     pub log_bytes: u64,
@@ -41,6 +42,8 @@ pub struct EngineParameters {
     pub refusal_probability: f64,
     /// The size of an incompressible state entry, and of the padding of some requests and replies.
     pub padding_bytes: usize,
+    /// The size of a further incompressible entry, which only the first write of a cell stores.
+    pub initial_state_bytes: usize,
     /// If set, an `append` also emits an event, sends to a cell and sets a timer with this delay.
     pub timer_delay: Option<Duration>,
 }
@@ -69,6 +72,7 @@ impl Default for Parameters {
             replica_count: 5,
             directory_count: 1,
             power_domain_count: usize::MAX,
+            first_node_weight: DEFAULT_WEIGHT,
             grace_period: DEFAULT_GRACE_PERIOD,
             value_cache_bytes: Settings::DEFAULT_VALUE_CACHE_BYTES,
             log_bytes: 32 << 10,
@@ -129,6 +133,7 @@ impl Parameters {
             replica_count,
             directory_count: random.draw_element(&[1, 1, 2]),
             power_domain_count: random.draw_element(&[3, 5, usize::MAX]),
+            first_node_weight: DEFAULT_WEIGHT,
             grace_period: random.draw_milliseconds(&[500, 2000, 8000]),
             value_cache_bytes: random.draw_element(&[0, 8 << 10, 16 << 20, 16 << 20]),
             log_bytes: random.draw_element(&[2 << 10, 16 << 10, 64 << 10]),
@@ -144,6 +149,7 @@ impl Parameters {
                 deferral_probability: random.draw_element(&[0.0, 0.05, 0.9]),
                 refusal_probability: random.draw_element(&[0.0, 0.0, 0.2]),
                 padding_bytes: random.draw_element(&[0, 0, 0, 600, 3000, 12_000]),
+                initial_state_bytes: 0,
                 timer_delay: random
                     .draw_bool(0.7)
                     .then(|| random.draw_milliseconds(&[0, 50, 1500])),

@@ -47,6 +47,9 @@ impl Node {
         let mut profile =
             Profile::new(format!("node-{index}"), ReplicaId::default(), create_address(index, 0));
         profile.power = Some(format!("power-{}", index % parameters.power_domain_count));
+        if index == 0 {
+            profile.weight = parameters.first_node_weight;
+        }
         Self {
             profile,
             file_system: MemoryFileSystem::default(),

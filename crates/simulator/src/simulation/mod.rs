@@ -193,6 +193,10 @@ impl Simulation {
         self.nodes[node].process.as_ref().expect("the node is running").runtime.get_membership()
     }
 
+    pub fn get_statistics(&self, node: NodeIndex) -> cellswarm_runtime::Statistics {
+        self.nodes[node].process.as_ref().expect("the node is running").runtime.get_statistics()
+    }
+
     /// Sums one statistic over the running processes.
     pub fn sum_statistic(&self, get_field: impl Fn(Statistics) -> u64) -> u64 {
         self.list_processes()
