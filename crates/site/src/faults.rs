@@ -101,12 +101,12 @@ impl Resolver<'_> {
     }
 
     fn list_boards(&mut self, set: &BoardSet) -> Result<Vec<usize>> {
-        let Scenario { board_count, strip_size, .. } = *self.scenario;
+        let (scenario, board_count) = (self.scenario, self.scenario.board_count);
         let boards: Vec<_> = match set {
             BoardSet::All => (0..board_count).collect(),
-            BoardSet::Strips(strips) => {
-                (0..board_count).filter(|index| strips.contains(&(index / strip_size))).collect()
-            }
+            BoardSet::Strips(strips) => (0..board_count)
+                .filter(|&index| strips.contains(&scenario.get_strip(index)))
+                .collect(),
             BoardSet::RandomFraction(fraction) => {
                 ensure!(*fraction <= 1.0, "random_fraction is {fraction}, but must be at most 1");
                 let count = (board_count as f64 * fraction).round() as usize;
@@ -124,7 +124,7 @@ impl Resolver<'_> {
             BoardSet::ReplicaStrips(ranks) => {
                 let boards = self.list_boards(&BoardSet::Replicas(ranks.clone()))?;
                 self.list_boards(&BoardSet::Strips(
-                    boards.iter().map(|index| index / strip_size).collect(),
+                    boards.iter().map(|&index| scenario.get_strip(index)).collect(),
                 ))?
             }
         };

@@ -40,7 +40,16 @@ pub struct Results {
     pub verification: Verification,
     /// The cells without five live voters at the end. They are counted only if a repair is due.
     pub degraded_cell_count: usize,
+    pub strip_tolerance: StripTolerance,
     pub crashes: Vec<String>,
+}
+
+/// How many power strips, whichever they are, can fail with every cell keeping its majority.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct StripTolerance {
+    /// According to `status`.
+    pub reported_count: usize,
+    pub actual_count: usize,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -176,6 +185,9 @@ impl Results {
         self.creation_seconds = self.creation_seconds.max(other.creation_seconds);
         self.verification = std::mem::take(&mut self.verification).merge(other.verification);
         self.degraded_cell_count += other.degraded_cell_count;
+        let (tolerance, other_tolerance) = (&mut self.strip_tolerance, other.strip_tolerance);
+        tolerance.reported_count = tolerance.reported_count.max(other_tolerance.reported_count);
+        tolerance.actual_count = tolerance.actual_count.min(other_tolerance.actual_count);
         self.crashes.extend(other.crashes);
     }
 

@@ -191,6 +191,7 @@ impl Site<'_> {
             creation_seconds: clients.creation_seconds,
             loads: vec![LoadResult::default(); scenario.loads.len()],
             recoveries,
+            strip_tolerance: clients.sweeper.measure_strip_tolerance(scenario).await?,
             ..Results::default()
         };
         for (runner, result) in clients.runners.iter().zip(load_results) {

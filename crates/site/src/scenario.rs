@@ -27,6 +27,10 @@ pub struct Scenario {
     pub rate_factor: f64,
     pub board_count: usize,
     pub strip_size: usize,
+    /// The sizes of the first strips. The remaining ones have `strip_size` boards.
+    pub first_strip_sizes: Vec<usize>,
+    /// The boards of these strips have no power or rack label.
+    pub unlabeled_strips: Vec<usize>,
     pub rack_size: usize,
     pub first_board_weight: u32,
     pub grace_period_seconds: u64,
@@ -47,6 +51,8 @@ impl Default for Scenario {
             rate_factor: 1.0,
             board_count: 300,
             strip_size: 25,
+            first_strip_sizes: Vec::new(),
+            unlabeled_strips: Vec::new(),
             rack_size: 15,
             first_board_weight: DEFAULT_WEIGHT,
             grace_period_seconds: DEFAULT_GRACE_PERIOD.as_secs(),
@@ -170,13 +176,25 @@ impl Scenario {
 
     /// Returns the board's labels. The replica ID is the board index: placement hashes only names.
     pub fn describe_board(&self, index: usize) -> PlacementMember {
+        let strip = self.get_strip(index);
+        let has_labels = !self.unlabeled_strips.contains(&strip);
         PlacementMember {
             name: format_board_name(index),
             replica: ReplicaId(index as u64),
-            power: Some(format!("strip-{}", index / self.strip_size)),
-            rack: Some(format!("rack-{}", index / self.rack_size)),
+            power: has_labels.then(|| format!("strip-{strip}")),
+            rack: has_labels.then(|| format!("rack-{}", index / self.rack_size)),
             weight: if index == 0 { self.first_board_weight } else { DEFAULT_WEIGHT },
         }
+    }
+
+    /// Returns the number of the strip that powers a board, whatever its label says.
+    pub fn get_strip(&self, board_index: usize) -> usize {
+        let mut offset = board_index;
+        for (strip, &size) in self.first_strip_sizes.iter().enumerate() {
+            let Some(remainder) = offset.checked_sub(size) else { return strip };
+            offset = remainder;
+        }
+        self.first_strip_sizes.len() + offset / self.strip_size
     }
 
     pub fn get_load_period(&self, load: &Load) -> Range<f64> {

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use cellswarm_board::NetworkLayout;
-use cellswarm_client::api::DEFAULT_REPLICA_COUNT;
+use cellswarm_client::api::{DEFAULT_REPLICA_COUNT, SwarmStatus, paths};
 use cellswarm_client::{CellName, Client, ClientConfig, ClientError};
 use cellswarm_load::{BlobMethods, CounterMethods};
 use futures_util::{StreamExt, stream};
 
 use crate::faults::{build_placement, list_replica_boards};
-use crate::results::Recovery;
+use crate::results::{Recovery, StripTolerance};
 use crate::scenario::{Scenario, parse_board_name};
 
 /// A cell without an answer by this time counts as unavailable.
@@ -21,11 +21,21 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Above the 14 affected cells per board of a strip loss, so those requests all start at once.
 const RECOVERY_REQUESTS_PER_BOARD: usize = 16;
 const INSPECTION_REQUESTS_PER_BOARD: usize = 2;
+const MAX_LOST_REPLICAS: usize = DEFAULT_REPLICA_COUNT / 2;
 
 struct PlacedCell {
     name: CellName,
     host_board: usize,
     replica_boards: Vec<usize>,
+}
+
+impl PlacedCell {
+    /// Assumes that each lost strip holds as many replicas as the fullest, which is exact for five.
+    fn count_tolerated_strips(&self, scenario: &Scenario) -> usize {
+        let strips = self.replica_boards.iter().map(|&board| scenario.get_strip(board));
+        let count_replicas = |strip| strips.clone().filter(|&other| other == strip).count();
+        MAX_LOST_REPLICAS / strips.clone().map(count_replicas).fold(1, usize::max)
+    }
 }
 
 pub struct CellSweeper {
@@ -85,13 +95,23 @@ impl CellSweeper {
         let has_majority = |cell: &&PlacedCell| {
             let down_count =
                 cell.replica_boards.iter().filter(|board| down_boards.contains(board)).count();
-            down_count <= DEFAULT_REPLICA_COUNT / 2
+            down_count <= MAX_LOST_REPLICAS
         };
         let cells = self.cells.iter().filter(|cell| lost_boards.contains(&cell.host_board));
         let names = cells.filter(has_majority).map(|cell| cell.name.clone()).collect();
         let recovery = self.time_answers(start_time, names).await;
         let minority_cell_count = self.cells.len() - self.cells.iter().filter(has_majority).count();
         Recovery { minority_cell_count, ..recovery }
+    }
+
+    pub async fn measure_strip_tolerance(&self, scenario: &Scenario) -> Result<StripTolerance> {
+        let status: SwarmStatus =
+            self.client.with_timeout(SWEEP_TIMEOUT).get_json(paths::STATUS).await?;
+        let counts = self.cells.iter().map(|cell| cell.count_tolerated_strips(scenario));
+        Ok(StripTolerance {
+            reported_count: status.tolerated_failures.power_domains,
+            actual_count: counts.min().unwrap_or(MAX_LOST_REPLICAS),
+        })
     }
 
     /// Times the first answer of every cell.

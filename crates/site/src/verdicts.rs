@@ -6,7 +6,7 @@ use cellswarm_client::ErrorCode;
 use serde::Serialize;
 
 use crate::boards::MEMORY_LIMIT_BYTES;
-use crate::results::{INTERVAL_SECONDS, Interval, Recovery, Results};
+use crate::results::{INTERVAL_SECONDS, Interval, Recovery, Results, StripTolerance};
 use crate::scenario::{Fault, LoadRole, Scenario};
 use crate::summary::MEBIBYTE;
 
@@ -37,6 +37,7 @@ pub fn list_verdicts(results: &Results) -> Vec<Verdict> {
         Some(start_seconds) => check_repair(results, start_seconds),
         None => check_placement(results),
     });
+    verdicts.push(check_status(results.strip_tolerance));
     for (fault, recovery) in scenario.faults.iter().zip(&results.recoveries) {
         verdicts.extend(fault.stops_nodes().then(|| check_recovery(fault, recovery)));
     }
@@ -151,6 +152,14 @@ fn check_placement(results: &Results) -> Verdict {
         has_passed: count == 0.0,
         details: format!("{count} reconfigurations"),
     }
+}
+
+fn check_status(StripTolerance { reported_count, actual_count }: StripTolerance) -> Verdict {
+    let details = format!(
+        "it reports that any {reported_count} power domains may fail; every cell keeps its majority \
+         through any {actual_count}"
+    );
+    Verdict { check: "status", has_passed: reported_count <= actual_count, details }
 }
 
 fn check_repair(results: &Results, start_seconds: f64) -> Verdict {

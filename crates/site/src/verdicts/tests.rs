@@ -144,6 +144,12 @@ fn detects_a_slow_or_missing_failover() {
 }
 
 #[test]
+fn detects_a_status_that_overstates_the_tolerance() {
+    let failed_checks = list_failed_checks(|results| results.strip_tolerance.reported_count = 1);
+    assert_eq!(failed_checks, ["status"]);
+}
+
+#[test]
 fn detects_a_wrong_answer() {
     let failed_checks = list_failed_checks(|results| results.verification.violation_count = 1);
     assert_eq!(failed_checks, ["durable, linearizable, once, no divergence"]);
