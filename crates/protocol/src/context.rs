@@ -175,6 +175,14 @@ impl Context<'_> {
         is_pending(Priority::Live) || (!is_urgent && is_pending(Priority::Background))
     }
 
+    /// Returns true if it cancelled a live message about `cell` for which `peer` has no capacity.
+    pub fn cancel_deferred_transfer(&mut self, peer: ReplicaId, cell: CellId) -> bool {
+        !cellswarm_types::mutation::is_off('d')
+            && self
+                .environment
+                .cancel_deferred_transfer(peer, get_cell_transfer_key(cell, Priority::Live))
+    }
+
     /// Pings `peer`, unless it has just answered or just been pinged.
     pub fn probe_peer(&mut self, peer: ReplicaId) {
         let had_failed = self.has_failed(peer);
@@ -192,6 +200,11 @@ impl Context<'_> {
     /// Lengthens `timeout` in proportion to the round trips that this node currently observes.
     pub fn scale_timeout(&self, timeout: Duration) -> Duration {
         self.node.peers.scale_timeout(timeout)
+    }
+
+    /// Lengthens `timeout` for an answer from `peer`, also in proportion to the round trip to it.
+    pub fn scale_peer_timeout(&self, peer: ReplicaId, timeout: Duration) -> Duration {
+        self.node.peers.scale_peer_timeout(peer, timeout, self.now)
     }
 
     /// Pings `peer` if that is needed to keep [`Self::can_vote`] up to date.

@@ -30,6 +30,9 @@ pub trait Environment: Engine {
     /// True while a multi-packet message with `transfer_key` is queued or unacknowledged.
     fn is_transfer_pending(&self, peer: ReplicaId, transfer_key: u64) -> bool;
 
+    /// Cancels such a message if `peer` has had no capacity for it, and then returns true.
+    fn cancel_deferred_transfer(&mut self, peer: ReplicaId, transfer_key: u64) -> bool;
+
     /// True while new requests should be refused.
     fn is_overloaded(&self) -> bool;
 

@@ -55,7 +55,16 @@ fn is_within(time: Option<Timestamp>, now: Timestamp, duration: Duration) -> boo
     time.is_some_and(|time| now - time < duration)
 }
 
+fn count_backoff_steps(round_trip: Duration) -> u32 {
+    MAX_BACKOFF_STEPS.min(round_trip.div_duration_f32(ROUND_TRIP_PER_BACKOFF_STEP) as u32)
+}
+
 impl PeerState {
+    fn get_recent_round_trip(&self, now: Timestamp) -> Option<Duration> {
+        let pong_time = self.last_pong.map(|(time, _)| time);
+        is_within(pong_time, now, OBSERVATION_LIFETIME).then_some(self.round_trip)
+    }
+
     fn get_unanswered(&self, now: Timestamp) -> Option<(Timestamp, Timestamp)> {
         self.unanswered.filter(|&(_, last)| now - last < OBSERVATION_LIFETIME)
     }
@@ -66,11 +75,23 @@ impl PeerMonitor {
         timeout * (1 + self.backoff_steps)
     }
 
+    /// Like `scale_timeout`, but also follows the round trip to `peer`, whose link alone may be full.
+    pub fn scale_peer_timeout(
+        &self,
+        peer: ReplicaId,
+        timeout: Duration,
+        now: Timestamp,
+    ) -> Duration {
+        let round_trip = self.peers.get(&peer).and_then(|state| state.get_recent_round_trip(now));
+        let round_trip = round_trip.filter(|_| !cellswarm_types::mutation::is_off('a'));
+        timeout * (1 + self.backoff_steps.max(round_trip.map_or(0, count_backoff_steps)))
+    }
+
     /// Returns true if the caller must now send a ping to `peer`.
     pub fn start_probe(&mut self, peer: ReplicaId, now: Timestamp) -> bool {
         let failed_probe_interval = (FAILED_PROBE_INTERVAL_PER_PEER * self.peers.len() as u32)
             .clamp(FAILED_PROBE_INTERVAL, MAX_PROBE_PAUSE);
-        let failure_timeout = self.scale_timeout(FAILURE_TIMEOUT);
+        let failure_timeout = self.scale_peer_timeout(peer, FAILURE_TIMEOUT, now);
         let state = self.peers.entry(peer).or_default();
         state.unanswered = Some(match state.get_unanswered(now) {
             None if now < state.paused_until => return false,
@@ -123,15 +144,20 @@ impl PeerMonitor {
     /// Uses the lower median of the recent round trips and this node's own, which is zero. So one
     /// slow or paused peer changes nothing.
     fn update_backoff(&mut self, now: Timestamp) {
-        let recent = self.peers.values().filter(|state| {
-            is_within(state.last_pong.map(|(time, _)| time), now, OBSERVATION_LIFETIME)
-        });
-        let mut round_trips: Vec<_> = recent.map(|state| state.round_trip).collect();
+        let mut round_trips: Vec<_> =
+            self.peers.values().filter_map(|state| state.get_recent_round_trip(now)).collect();
         let median_index = round_trips.len() / 2;
         round_trips.push(Duration::ZERO);
         let median = *round_trips.select_nth_unstable(median_index).1;
-        self.backoff_steps =
-            MAX_BACKOFF_STEPS.min(median.div_duration_f32(ROUND_TRIP_PER_BACKOFF_STEP) as u32);
+        self.backoff_steps = count_backoff_steps(median);
+    }
+
+    pub fn has_answered_recently(&self, peer: ReplicaId, now: Timestamp) -> bool {
+        is_within(
+            self.peers.get(&peer).and_then(|state| state.answered_at),
+            now,
+            OBSERVATION_LIFETIME,
+        )
     }
 
     pub fn is_awaiting_answer(&self, peer: ReplicaId, now: Timestamp) -> bool {
@@ -144,11 +170,11 @@ impl PeerMonitor {
     }
 
     pub fn is_suspected(&self, peer: ReplicaId, now: Timestamp) -> bool {
-        self.get_silence(peer, now) >= self.scale_timeout(SUSPICION_TIMEOUT)
+        self.get_silence(peer, now) >= self.scale_peer_timeout(peer, SUSPICION_TIMEOUT, now)
     }
 
     pub fn has_failed(&self, peer: ReplicaId, now: Timestamp) -> bool {
-        self.get_silence(peer, now) >= self.scale_timeout(FAILURE_TIMEOUT)
+        self.get_silence(peer, now) >= self.scale_peer_timeout(peer, FAILURE_TIMEOUT, now)
     }
 
     /// True if `peer` recently answered a ping and reported a working disk.

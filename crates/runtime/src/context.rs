@@ -87,6 +87,10 @@ impl<E: Engine> Environment for Context<E> {
         self.transport.is_transfer_pending(peer, transfer_key)
     }
 
+    fn cancel_deferred_transfer(&mut self, peer: ReplicaId, transfer_key: u64) -> bool {
+        self.transport.cancel_deferred_transfer(self.local.now, peer, transfer_key)
+    }
+
     fn is_overloaded(&self) -> bool {
         self.overload.is_overloaded()
     }

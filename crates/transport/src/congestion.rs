@@ -57,6 +57,11 @@ impl CongestionController {
         MAX_PROBE_TIMEOUT.min(timeout * (1 << timeout_count.min(8)))
     }
 
+    /// True if the latest ack showed so few senders that the receiver will admit another message.
+    pub fn is_receiver_idle(&self) -> bool {
+        self.sender_count.is_some_and(|count| count <= INITIAL_SENDER_COUNT)
+    }
+
     pub fn get_max_in_flight(&self, priority: Priority) -> usize {
         (self.get_window(priority) as usize).max(1)
     }

@@ -4,8 +4,8 @@
 //!
 //! The memory of a whole message is reserved before its first fragment is stored, so incomplete
 //! messages cannot deadlock. Without memory, the ack defers the transfer and the sender retries.
-//! Only a few background messages are admitted at a time, over all peers, so that any number of
-//! senders cannot fill the queue in front of this node's link.
+//! Only a few long or background messages are admitted at a time, over all peers, so that any number
+//! of senders cannot fill the queue in front of this node's link.
 
 use std::time::Duration;
 
@@ -14,14 +14,16 @@ use cellswarm_types::{Priority, Timestamp};
 use crate::quota::{Quota, Reservation, TransferMemory};
 use crate::sequence_window::SequenceWindow;
 use crate::transfer::SILENCE_TIMEOUT;
-use crate::wire::{Ack, Deferral, FRAGMENT_BYTES, FragmentHeader};
+use crate::wire::{Ack, Deferral, FRAGMENT_BYTES, FragmentHeader, needs_admission};
 
 /// Longer than the sender's timeout, so that no active transfer loses acknowledged fragments.
 const REASSEMBLY_TIMEOUT: Duration = SILENCE_TIMEOUT.saturating_add(Duration::from_secs(1));
-const MAX_BACKGROUND_MESSAGES: usize = 4;
-/// Deferred senders retry in turn at these intervals, by priority. A background retry is an empty
-/// fragment and any other is a full one, so each uses at most 3% of a 10 Mbit/s link.
-const RETRY_INTERVALS_MS: [u64; 3] = [40, 40, 2];
+/// By priority.
+const MAX_ADMITTED_MESSAGES: [usize; 3] = [8, 8, 4];
+/// The messages of a sender that is silent for this long stop counting as admitted.
+const ADMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+/// Deferred senders retry in turn, with an empty fragment. That uses 4% of a 10 Mbit/s link.
+const RETRY_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// The state that the reassemblers of all peers share.
@@ -30,16 +32,15 @@ pub struct ReassemblyResources {
     pub memory: TransferMemory,
     /// The number of peers with an incomplete message, by priority.
     sender_counts: [Quota; 3],
-    background_messages: Quota,
+    admitted_messages: [Quota; 3],
     /// The latest retry time given to a deferred sender, by priority.
     last_retry_times: [Timestamp; 3],
 }
 
 impl ReassemblyResources {
     fn schedule_retry(&mut self, now: Timestamp, priority: Priority) -> Timestamp {
-        let interval = Duration::from_millis(RETRY_INTERVALS_MS[priority as usize]);
         let retry_time = &mut self.last_retry_times[priority as usize];
-        *retry_time = (now.max(*retry_time) + interval).min(now + MAX_RETRY_DELAY);
+        *retry_time = (now.max(*retry_time) + RETRY_INTERVAL).min(now + MAX_RETRY_DELAY);
         *retry_time
     }
 }
@@ -50,7 +51,7 @@ struct PartialMessage {
     is_received: Vec<bool>,
     missing_count: usize,
     _memory: Reservation,
-    _background_slot: Option<Reservation>,
+    admission: Option<Reservation>,
 }
 
 #[derive(Default)]
@@ -146,16 +147,16 @@ impl Reassembler {
     ) -> Option<usize> {
         let message_bytes = header.message_bytes as usize;
         let fragment_count = message_bytes.div_ceil(FRAGMENT_BYTES);
+        let priority_index = header.priority as usize;
+        let admission = if needs_admission(header.priority, message_bytes) {
+            let limit = MAX_ADMITTED_MESSAGES[priority_index];
+            Some(resources.admitted_messages[priority_index].try_reserve(1, 0, limit)?)
+        } else {
+            None
+        };
         self.partial_messages.push(PartialMessage {
             _memory: resources.memory.try_reserve(message_bytes, 0, header.priority)?,
-            _background_slot: match header.priority {
-                Priority::Background => Some(resources.background_messages.try_reserve(
-                    1,
-                    0,
-                    MAX_BACKGROUND_MESSAGES,
-                )?),
-                Priority::Control | Priority::Live => None,
-            },
+            admission,
             transfer_id: header.transfer_id,
             message: vec![0; message_bytes],
             is_received: vec![false; fragment_count],
@@ -165,12 +166,16 @@ impl Reassembler {
     }
 
     pub fn get_next_timeout(&self) -> Option<Timestamp> {
-        (!self.partial_messages.is_empty()).then(|| self.last_received_at + REASSEMBLY_TIMEOUT)
+        let has_admission = self.partial_messages.iter().any(|partial| partial.admission.is_some());
+        let timeout = if has_admission { ADMISSION_TIMEOUT } else { REASSEMBLY_TIMEOUT };
+        (!self.partial_messages.is_empty()).then(|| self.last_received_at + timeout)
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp) {
-        if self.get_next_timeout().is_some_and(|time| time <= now) {
+        if now - self.last_received_at >= REASSEMBLY_TIMEOUT {
             self.release_resources();
+        } else if now - self.last_received_at >= ADMISSION_TIMEOUT {
+            self.partial_messages.iter_mut().for_each(|partial| partial.admission = None);
         }
     }
 

@@ -14,10 +14,12 @@ use crate::Statistics;
 use crate::congestion::CongestionController;
 use crate::quota::{Reservation, TransferMemory};
 use crate::sequence_window::SequenceWindow;
-use crate::wire::{Ack, Deferral, FRAGMENT_BYTES, FragmentHeader, Frame};
+use crate::wire::{Ack, Deferral, FRAGMENT_BYTES, FragmentHeader, Frame, needs_admission};
 
 /// All transfers are abandoned after this time without an ack.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+/// For this long, an ack counts as evidence that its sender is idle.
+const ACK_LIFETIME: Duration = Duration::from_millis(250);
 /// A fragment is lost once a fragment this many sequences later is acknowledged.
 const REORDERING_THRESHOLD: u64 = 3;
 /// An ack covers no more transmissions than this.
@@ -40,19 +42,33 @@ struct Transfer {
 
 impl Transfer {
     fn get_next_index(&self) -> Option<u16> {
-        let is_awaiting_admission = self.first_unsent_index == 1 && !self.is_acknowledged[0];
-        let has_unsent = !is_awaiting_admission
-            && usize::from(self.first_unsent_index) < self.is_acknowledged.len();
+        if !self.is_acknowledged[0] {
+            return (self.first_unsent_index == 0 || self.lost_indexes.contains(&0)).then_some(0);
+        }
+        let has_unsent = usize::from(self.first_unsent_index) < self.is_acknowledged.len();
         self.lost_indexes.last().copied().or(has_unsent.then_some(self.first_unsent_index))
     }
 
-    /// Marks all fragments as unsent. Only a background transfer waits for admission.
-    fn reset_progress(&mut self, priority: Priority) {
+    fn is_requesting_admission(&self) -> bool {
+        !self.is_acknowledged[0] && self.get_next_index().is_none()
+    }
+
+    /// Pauses the transfer. It resumes with a request for admission, unless it has been admitted.
+    fn defer_until(&mut self, time: Timestamp) {
+        self.deferred_until = time;
+        if !self.is_admitted && std::mem::take(&mut self.is_acknowledged[0]) {
+            self.unacknowledged_count += 1;
+            self.lost_indexes.push(0);
+        }
+    }
+
+    /// Marks all fragments as unsent.
+    fn reset_progress(&mut self, awaits_admission: bool) {
         self.unacknowledged_count = 1 + self.message.len().div_ceil(FRAGMENT_BYTES);
         self.is_acknowledged = vec![false; self.unacknowledged_count];
         self.first_unsent_index = 0;
         self.lost_indexes.clear();
-        if priority != Priority::Background {
+        if !awaits_admission {
             self.acknowledge_fragment(0);
             self.first_unsent_index = 1;
         }
@@ -105,6 +121,8 @@ pub struct TransferSender {
     last_sent_at: Timestamp,
     /// The time of the latest ack, or at which `transfers` became non-empty.
     silent_since: Timestamp,
+    /// Until when the receiver is assumed to admit a message at once.
+    idle_until: Timestamp,
     last_timeout_at: Timestamp,
     timeout_count: u32,
     /// Allows one fragment beyond the window after a probe timeout.
@@ -122,6 +140,7 @@ impl TransferSender {
             next_sequence: 0,
             last_sent_at: Timestamp::default(),
             silent_since: Timestamp::default(),
+            idle_until: Timestamp::default(),
             last_timeout_at: Timestamp::default(),
             timeout_count: 0,
             is_probe_due: false,
@@ -134,6 +153,15 @@ impl TransferSender {
 
     pub fn contains_key(&self, key: u64) -> bool {
         self.transfers.iter().any(|transfer| transfer.key == key)
+    }
+
+    /// Removes the transfers with `key` that the receiver has deferred, and returns their number.
+    pub fn cancel_deferred(&mut self, key: u64) -> u64 {
+        self.remove_transfers(|transfer| {
+            transfer.key == key
+                && !transfer.is_admitted
+                && transfer.deferred_until > transfer.queued_at
+        })
     }
 
     /// Returns `None` if this queue or `memory` is full.
@@ -152,6 +180,8 @@ impl TransferSender {
         if self.is_empty() {
             self.silent_since = now;
         }
+        // A stream of messages to an idle receiver saves the round trip of each request.
+        let expects_admission = self.priority != Priority::Background && now < self.idle_until;
         let mut transfer = Transfer {
             id: self.next_transfer_id,
             key,
@@ -165,7 +195,8 @@ impl TransferSender {
             deferred_until: now,
             _reservation: reservation,
         };
-        transfer.reset_progress(self.priority);
+        transfer
+            .reset_progress(needs_admission(self.priority, message.len()) && !expects_admission);
         self.transfers.push_back(transfer);
         self.next_transfer_id += 1;
         Some(())
@@ -181,10 +212,19 @@ impl TransferSender {
         self.list_sendable().map(|transfer| transfer.deferred_until).min()
     }
 
+    /// While a transfer requests admission, longer ones do not: a deferral applies to them too.
     fn list_sendable(&self) -> impl Iterator<Item = &Transfer> {
+        let requesting =
+            self.transfers.iter().filter(|transfer| transfer.is_requesting_admission());
+        let requested_bytes =
+            requesting.map(|transfer| transfer.message.len()).min().unwrap_or(usize::MAX);
         (self.transfers.iter())
             .take_while(|transfer| transfer.id - self.transfers[0].id < SequenceWindow::CAPACITY)
-            .filter(|transfer| transfer.get_next_index().is_some())
+            .filter(move |transfer| {
+                transfer
+                    .get_next_index()
+                    .is_some_and(|index| index > 0 || transfer.message.len() < requested_bytes)
+            })
     }
 
     /// Selects from the transfer that is nearest to completion, so short messages pass long ones.
@@ -217,7 +257,8 @@ impl TransferSender {
         self.record_transmission(now, &header);
         let transfer = find_transfer(&mut self.transfers, header.transfer_id)?;
         Frame::Fragment(header, &transfer.message[header.get_range()]).encode_into(packet);
-        if transfer.lost_indexes.pop().is_some() {
+        if header.index < transfer.first_unsent_index {
+            transfer.lost_indexes.retain(|&lost_index| lost_index != header.index);
             statistics.retransmitted_fragments += 1;
             return None;
         }
@@ -243,6 +284,8 @@ impl TransferSender {
         self.silent_since = now;
         self.timeout_count = 0;
         self.congestion.sender_count = Some(ack.sender_count);
+        let is_idle = self.congestion.is_receiver_idle() && ack.deferral.is_none();
+        self.idle_until = if is_idle { now + ACK_LIFETIME } else { now };
         // No further ack follows that of the last transmission, so each gap is then a loss.
         let is_last_ack = ack.next_sequence == self.next_sequence;
         self.transmissions.retain_mut(|sent| {
@@ -280,8 +323,7 @@ impl TransferSender {
             if transfer.id == deferral.transfer_id
                 || !transfer.is_admitted && transfer.message.len() >= refused_bytes
             {
-                transfer.deferred_until =
-                    now + Duration::from_millis(deferral.retry_after_ms.into());
+                transfer.defer_until(now + Duration::from_millis(deferral.retry_after_ms.into()));
             }
         }
     }
@@ -325,7 +367,7 @@ impl TransferSender {
             usize::from(transfer.first_unsent_index) == transfer.is_acknowledged.len()
         });
         for transfer in &mut self.transfers {
-            transfer.reset_progress(self.priority);
+            transfer.reset_progress(needs_admission(self.priority, transfer.message.len()));
         }
         abandoned_count
     }

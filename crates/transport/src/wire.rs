@@ -35,6 +35,8 @@ pub(crate) const MAX_MESSAGE_HEADER_BYTES: usize = 2;
 pub(crate) const MAX_FRAMES_BYTES: usize =
     MAX_DATAGRAM_BYTES - DATA_HEADER_BYTES - MAX_WATERMARK_BYTES - TAG_BYTES;
 pub(crate) const FRAGMENT_BYTES: usize = MAX_FRAMES_BYTES - MAX_FRAGMENT_HEADER_BYTES;
+/// A foreground message up to this length is never deferred for the sake of the receiver's link.
+const MAX_UNSCHEDULED_BYTES: usize = 3 * FRAGMENT_BYTES;
 
 /// Session indexes have 15 bits, so that no data packet starts with `SETUP_PREFIX`.
 pub(crate) const MAX_SESSION_INDEX: SessionIndex = 0x7fff;
@@ -143,6 +145,12 @@ pub struct FragmentHeader {
     pub message_bytes: u32,
     /// Data starts at index 1. Fragment 0 is empty and requests admission of the message.
     pub index: u16,
+}
+
+/// True if the receiver admits only a few such messages at a time.
+pub(crate) fn needs_admission(priority: Priority, message_bytes: usize) -> bool {
+    priority == Priority::Background
+        || !cellswarm_types::mutation::is_off('b') && message_bytes > MAX_UNSCHEDULED_BYTES
 }
 
 impl FragmentHeader {

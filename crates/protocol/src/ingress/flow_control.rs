@@ -1,8 +1,9 @@
 //! Limits the requests that an ingress sends to a cell that is stalled or overloaded.
 //!
 //! Hundreds of ingresses that each retransmit a backlog saturate the links of the cell's replicas.
-//! Votes are then lost, and the cell never recovers. So further requests wait here, and answers
-//! release them as in TCP's slow start. See journal/congestion.md.
+//! Votes are then lost, and the cell never recovers. So further requests wait here. Once the cell
+//! answers again, new requests pass the backlog, which is late anyway and gets only the spare
+//! capacity: its share grows while answers are prompt. See journal/congestion.md.
 //!
 //! # Invariant
 //!
@@ -21,6 +22,13 @@ use crate::replica_table::ReplicaTable;
 
 /// A cell is stalled if it has answered none of its requests for this long.
 const STALL_TIMEOUT: Duration = Duration::from_millis(300);
+/// An answer is prompt within this time, or within 1.5 times the lowest latency of its flow.
+const PROMPT_LATENCY: Duration = Duration::from_millis(120);
+/// This many answers add a request of the backlog to those in flight. Only a prompt answer to such
+/// a request replaces it with the next.
+const ANSWERS_PER_INCREASE: usize = 4;
+/// Older requests stay queued during overload: their retries would pass the backlog as new ones.
+const MAX_REFUSAL_AGE: Duration = Duration::from_secs(1);
 /// The pause after a request was refused as overloaded. Each refusal costs the host a packet.
 pub(super) const OVERLOAD_DELAY: Duration = Duration::from_millis(300);
 
@@ -29,9 +37,25 @@ pub(super) struct Flow {
     in_flight_count: usize,
     /// The time of the last answer, or of the first request.
     progress_at: Timestamp,
+    /// True while new requests are queued.
     is_limited: bool,
+    min_latency: Duration,
+    answer_count: usize,
     /// Request counters, ascending. Some may have expired.
     queue: VecDeque<u64>,
+}
+
+impl Flow {
+    /// Returns the number in flight up to which an answer after `latency` releases queued requests.
+    fn record_answer(&mut self, now: Timestamp, latency: Duration, was_queued: bool) -> usize {
+        self.progress_at = now;
+        self.is_limited = latency >= STALL_TIMEOUT && !self.queue.is_empty();
+        self.min_latency = self.min_latency.min(latency);
+        self.answer_count += 1;
+        let is_prompt = latency < (self.min_latency * 3 / 2).clamp(PROMPT_LATENCY, STALL_TIMEOUT);
+        let increase = usize::from(self.answer_count.is_multiple_of(ANSWERS_PER_INCREASE));
+        (self.in_flight_count + usize::from(was_queued && is_prompt) + increase).max(1)
+    }
 }
 
 impl Ingress {
@@ -52,6 +76,8 @@ impl Ingress {
                 in_flight_count: 0,
                 progress_at: now,
                 is_limited: false,
+                min_latency: STALL_TIMEOUT,
+                answer_count: 0,
                 queue: VecDeque::new(),
             });
             flow.is_limited |= now - flow.progress_at >= STALL_TIMEOUT;
@@ -82,7 +108,16 @@ impl Ingress {
         let (now, code) = (context.now, result.as_ref().err().map(|error| error.code));
         let is_overloaded = code == Some(ErrorCode::Overloaded);
         flow.in_flight_count -= 1;
-        if !is_overloaded && code != Some(ErrorCode::Unavailable) {
+        if !cellswarm_types::mutation::is_off('f')
+            && !is_overloaded
+            && code != Some(ErrorCode::Unavailable)
+        {
+            let was_queued = released_at > completed.started_at;
+            let window = flow.record_answer(now, now - released_at, was_queued);
+            while let Some(counter) = flow.queue.pop_front_if(|_| flow.in_flight_count < window) {
+                flow.in_flight_count += usize::from(self.release_request(counter, now));
+            }
+        } else if !is_overloaded && code != Some(ErrorCode::Unavailable) {
             let release_count = if now - released_at < STALL_TIMEOUT { 2 } else { 0 };
             let window = (flow.in_flight_count + release_count).max(1);
             while let Some(counter) = flow.queue.pop_front_if(|_| flow.in_flight_count < window) {
@@ -96,7 +131,13 @@ impl Ingress {
             flow.in_flight_count += usize::from(self.release_request(counter, release_at));
         }
         flow.is_limited |= is_overloaded;
-        while let Some(counter) = flow.queue.pop_front_if(|_| is_overloaded) {
+        while let Some(counter) = flow.queue.pop_back_if(|counter| {
+            is_overloaded
+                && self
+                    .pending
+                    .get(counter)
+                    .is_none_or(|pending| now - pending.started_at < MAX_REFUSAL_AGE)
+        }) {
             if let Some(pending) = self.pending.get(&counter) {
                 let error = create_overload_error(&pending.submission.request);
                 self.complete_request(context, replicas, counter, Err(error));

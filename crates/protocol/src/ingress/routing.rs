@@ -5,7 +5,7 @@ use std::time::Duration;
 use cellswarm_types::{CellId, CellResult, Config, ErrorCode, ReplicaId, ReplicaSet};
 
 use super::flow_control::OVERLOAD_DELAY;
-use super::{Ingress, PROGRESS_TIMEOUT, PendingRequest, Stage};
+use super::{Caller, Ingress, PROGRESS_TIMEOUT, PendingRequest, Stage};
 use crate::context::Context;
 use crate::delivery::{create_overload_error, is_subscription};
 use crate::message::{
@@ -16,6 +16,8 @@ use crate::replica_table::ReplicaTable;
 
 const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(30);
 const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+/// The longest interval between two copies of a request that its destination already holds.
+const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(400);
 /// The interval at which a waiting subscription checks that its host still holds it.
 const SUBSCRIPTION_CHECK_INTERVAL: Duration = Duration::from_millis(800);
 /// Leaves 40 random bits.
@@ -121,11 +123,19 @@ impl Ingress {
             return self.search_for_cell(context, replicas, counter);
         };
         if pending.resend_at <= now {
-            pending.resend_at =
-                now + context.scale_timeout(self.latency.get_timeout(now - pending.started_at));
+            let timeout = self.latency.get_timeout(now - pending.started_at);
+            pending.resend_at = now + context.scale_peer_timeout(destination, timeout);
             if pending.released_at > Some(pending.started_at) {
                 // The cell has a backlog, so a missing reply is more likely queued than lost.
                 pending.resend_at = pending.resend_at.max(now + OVERLOAD_DELAY);
+            }
+            // A client turns to another node when the host is silent, so the host may be down already.
+            // The ping shares the packet of the request.
+            if !cellswarm_types::mutation::is_off('p')
+                && matches!(pending.submission.caller, Caller::Client(_))
+                && !context.node.peers.has_answered_recently(destination, now)
+            {
+                context.probe_peer(destination);
             }
             send_copy(context, pending, counter, destination);
         }
@@ -163,7 +173,9 @@ impl Ingress {
             self.retry_budget.charge_messages(now, sends_copy.into());
         }
         if let Some(destination) = pending.destination {
-            context.probe_peer(destination);
+            if pending.resend_at <= now || context.node.peers.is_awaiting_answer(destination, now) {
+                context.probe_peer(destination);
+            }
             if pending.progress_deadline <= context.now || context.has_failed(destination) {
                 pending.excluded.push(destination);
             }
@@ -196,10 +208,21 @@ impl Ingress {
             }
             _ if !is_from_destination => return,
             ReplyStatus::Pending => {
-                pending.progress_deadline = context.now + context.scale_timeout(PROGRESS_TIMEOUT);
-                if is_subscription(&pending.submission.request) {
-                    pending.resend_at = context.now + SUBSCRIPTION_CHECK_INTERVAL;
-                }
+                let now = context.now;
+                pending.progress_deadline =
+                    now + context.scale_peer_timeout(from, PROGRESS_TIMEOUT);
+                let check_delay = if is_subscription(&pending.submission.request) {
+                    SUBSCRIPTION_CHECK_INTERVAL
+                } else if cellswarm_types::mutation::is_off('a') {
+                    Duration::ZERO
+                } else {
+                    context.scale_peer_timeout(
+                        from,
+                        MAX_CHECK_INTERVAL
+                            .min((now - pending.released_at.unwrap_or(pending.started_at)) / 4),
+                    )
+                };
+                pending.resend_at = pending.resend_at.max(now + check_delay);
                 return;
             }
             ReplyStatus::Refused => None,

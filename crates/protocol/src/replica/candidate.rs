@@ -162,9 +162,18 @@ fn is_preferred(value: ValueId, other: ValueId) -> bool {
 impl Replica {
     /// Campaigns if this replica is the first member of an epoch that has never had a host.
     pub fn activate_if_first(&mut self, context: &mut Context) {
-        if self.owns_first_round(context) {
+        if self.owns_first_round(context) && !self.declines_new_cell(context) {
             self.start_campaign(context, CampaignReason::Request);
         }
+    }
+
+    /// True if this node leaves a new cell to the next member. A host sends the first state four
+    /// times and a follower receives it once, and the later hand-over transfers nothing.
+    pub(super) fn declines_new_cell(&self, context: &Context) -> bool {
+        !cellswarm_types::mutation::is_off('c')
+            && context.environment.is_overloaded()
+            && self.owns_first_round(context)
+            && self.record.config().is_initial()
     }
 
     pub(super) fn start_campaign(&mut self, context: &mut Context, reason: CampaignReason) {

@@ -118,7 +118,12 @@ impl Replica {
                 && self.record.get_next_config().is_none()
                 && host != local_replica
                 && context.is_alive(host);
-        if is_host_trusted {
+        // The first state of a new cell can take minutes to reach a follower whose link is full.
+        let awaits_first_state = header.promised == Ballot::ZERO
+            && header.config.is_initial()
+            && self.maintenance.host_seen_at.is_some()
+            && !needs_periodic_check;
+        if is_host_trusted || awaits_first_state {
             self.maintenance.check_needed_since = None;
             return false;
         }
@@ -161,9 +166,17 @@ impl Replica {
                 } else {
                     context.get_status(member) == PeerStatus::Stable
                 };
-                is_willing && host.replication.is_current(member) && !context.is_suspected(member)
+                is_willing
+                    && host.replication.is_current(member)
+                    && !context.is_suspected(member)
+                    && !self.is_awaiting_transfer(context, member)
             },
         )
+    }
+
+    /// True if `member` would have to fetch a large change after it has deposed this host.
+    fn is_awaiting_transfer(&self, context: &Context, member: ReplicaId) -> bool {
+        !context.is_draining() && context.is_transferring(member, self.record.cell, true)
     }
 
     /// If this host has a repair to make, returns the number of live members that are up to date.

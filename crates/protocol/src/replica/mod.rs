@@ -98,6 +98,9 @@ impl Replica {
     }
 
     pub fn handle_request(&mut self, context: &mut Context, delivery: Delivery) {
+        if self.declines_new_cell(context) {
+            return delivery.reply(context, ReplyStatus::Refused);
+        }
         let host = self.get_host();
         let queue_delay = self.queue.front().map(|oldest| context.now - oldest.received_at);
         let is_full = self.queue.len() + host.map_or(0, Host::count_requests) >= MAX_CELL_REQUESTS

@@ -64,7 +64,7 @@ impl Election {
 
     fn get_hint(&self, context: &Context) -> Option<HostHint> {
         self.hint.filter(|hint| {
-            context.now - hint.time < context.scale_timeout(HINT_LIFETIME)
+            context.now - hint.time < context.scale_peer_timeout(hint.next_hop, HINT_LIFETIME)
                 && hint.next_hop != context.local_replica()
                 && !context.is_suspected(hint.next_hop)
         })
@@ -164,21 +164,23 @@ impl Replica {
         if context.has_failed(proposer) {
             return Some(false);
         }
-        self.election
-            .query
-            .take_if(|query| now - query.sent_at >= context.scale_timeout(QUERY_LIFETIME));
+        self.election.query.take_if(|query| {
+            now - query.sent_at >= context.scale_peer_timeout(proposer, QUERY_LIFETIME)
+        });
         let is_new = self.election.query.is_none();
         let query = self.election.query.get_or_insert_with(|| {
             Box::new(ClaimQuery { started_at: now, sent_at: now, is_released: false, candidate })
         });
         query.candidate = candidate;
         if !query.is_released
-            && (is_new || now - query.sent_at >= context.scale_timeout(2 * PROBE_INTERVAL))
+            && (is_new
+                || now - query.sent_at >= context.scale_peer_timeout(proposer, 2 * PROBE_INTERVAL))
         {
             query.sent_at = now;
             self.record.send(context, proposer, RegisterMessage::QueryClaim);
         }
-        (query.is_released || now - query.started_at >= context.scale_timeout(FAILURE_TIMEOUT))
-            .then_some(false)
+        (query.is_released
+            || now - query.started_at >= context.scale_peer_timeout(proposer, FAILURE_TIMEOUT))
+        .then_some(false)
     }
 }

@@ -133,6 +133,10 @@ impl Environment for TestEnvironment {
         false
     }
 
+    fn cancel_deferred_transfer(&mut self, _: ReplicaId, _: u64) -> bool {
+        false
+    }
+
     fn is_overloaded(&self) -> bool {
         false
     }

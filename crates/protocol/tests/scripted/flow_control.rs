@@ -36,6 +36,19 @@ fn backlog_of_a_stalled_cell_stays_at_the_ingress() {
 }
 
 #[test]
+fn new_request_passes_the_backlog_of_a_recovered_cell() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    set_majority_running(&mut cluster, false);
+    let handles = submit_writes(&mut cluster, 300);
+    set_majority_running(&mut cluster, true);
+    cluster.wait_for_result(handles[50]).unwrap();
+
+    let new_handle = cluster.submit_request(INGRESS, create_call(CELL, "append_quietly", "c"));
+    let new_version = cluster.wait_for_result(new_handle).unwrap().version;
+    assert!(new_version < cluster.wait_for_result(handles[200]).unwrap().version);
+}
+
+#[test]
 fn queued_requests_end_as_unavailable_and_later_ones_succeed() {
     let mut cluster = ScriptedCluster::with_active_host();
     set_majority_running(&mut cluster, false);

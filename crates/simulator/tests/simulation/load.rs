@@ -1,31 +1,12 @@
 //! Latency and throughput, in simulated time, through reboots and overload.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use cellswarm_checker::Outcome;
-use cellswarm_simulator::{Crash, Parameters, Simulation};
-use cellswarm_types::{ErrorCode, Timestamp};
+use cellswarm_simulator::{Crash, Parameters};
+use cellswarm_types::ErrorCode;
 
 use crate::script::*;
-
-const MAX_P99_LATENCY: Duration = Duration::from_millis(250);
-
-/// An error counts as late. An attempt whose own ingress crashed does not count.
-#[track_caller]
-fn assert_p99_latency(simulation: &Simulation, interval: &Range<Timestamp>) {
-    let mut attempts = list_attempts(simulation, interval);
-    attempts.retain(|attempt| attempt.outcome != Outcome::NoResponse);
-    let attempt_count = attempts.len();
-    attempts.retain(|attempt| {
-        attempt.outcome.is_retryable() || attempt.end_time - attempt.start_time > MAX_P99_LATENCY
-    });
-    assert!(
-        attempts.len() * 100 < attempt_count,
-        "{} of {attempt_count} attempts were late",
-        attempts.len()
-    );
-}
 
 #[test]
 fn reboot_and_crash_loop_move_no_replica_and_keep_p99_latency() {

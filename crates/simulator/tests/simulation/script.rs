@@ -10,6 +10,7 @@ use cellswarm_simulator::{LinkState, Parameters, Simulation};
 use cellswarm_types::{CellName, ErrorCode, MessageId, Request, SenderId, Timestamp};
 
 pub const SECOND: Duration = Duration::from_secs(1);
+pub const MAX_P99_LATENCY: Duration = Duration::from_millis(250);
 pub const UNAVAILABLE: Outcome = Outcome::Error(ErrorCode::Unavailable);
 
 pub fn create_cell_name(instance: &str) -> CellName {
@@ -150,4 +151,20 @@ pub fn count_acknowledgements(simulation: &Simulation, interval: &Range<Timestam
         .iter()
         .filter_map(|message| message.get_acknowledgement_time());
     times.filter(|time| interval.contains(time)).count()
+}
+
+/// An error counts as late. An attempt whose own ingress crashed does not count.
+#[track_caller]
+pub fn assert_p99_latency(simulation: &Simulation, interval: &Range<Timestamp>) {
+    let mut attempts = list_attempts(simulation, interval);
+    attempts.retain(|attempt| attempt.outcome != Outcome::NoResponse);
+    let attempt_count = attempts.len();
+    attempts.retain(|attempt| {
+        attempt.outcome.is_retryable() || attempt.end_time - attempt.start_time > MAX_P99_LATENCY
+    });
+    assert!(
+        attempts.len() * 100 < attempt_count,
+        "{} of {attempt_count} attempts were late",
+        attempts.len()
+    );
 }

@@ -58,6 +58,23 @@ impl Transport {
         channels.flat_map(|channel| &channel.sender).any(|sender| sender.contains_key(transfer_key))
     }
 
+    /// Cancels a message with `transfer_key` for which `peer` has had no capacity so far. Returns
+    /// false if there is none.
+    pub fn cancel_deferred_transfer(
+        &mut self,
+        now: Timestamp,
+        id: ReplicaId,
+        transfer_key: u64,
+    ) -> bool {
+        let mut count = 0;
+        self.update_peer(now, id, |peer| {
+            let senders = peer.channels.iter_mut().flat_map(|channel| &mut channel.sender);
+            count = senders.map(|sender| sender.cancel_deferred(transfer_key)).sum();
+        });
+        self.statistics.abandoned_transfers += count;
+        count > 0
+    }
+
     /// Returns how long `Live` messages currently wait for this node's link. Messages that wait
     /// for a handshake or an ack do not count, so a dead peer does not indicate overload.
     pub fn get_live_queue_delay(&self, now: Timestamp) -> Duration {

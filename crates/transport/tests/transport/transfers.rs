@@ -1,5 +1,7 @@
 //! Fragmented messages: retransmission, memory limits and congestion control.
 
+use std::time::Duration;
+
 use cellswarm_transport::{MAX_MESSAGE_BYTES, MAX_UNFRAGMENTED_BYTES};
 use cellswarm_types::Priority;
 use rand::rngs::StdRng;
@@ -114,12 +116,12 @@ fn holds_one_message_of_the_maximum_length_at_a_time() {
     assert!(numbers.iter().all(|&number| network.get_latency(number).is_some()));
 }
 
-#[test]
-fn background_traffic_from_many_senders_yields_to_live_traffic() {
+/// Returns the highest latency of short messages to a node while 40 others send it long ones.
+fn measure_latency_beside_transfers(priority: Priority) -> Duration {
     let mut network = Network::new(42, LOSSLESS_LINK, 0);
     for source in 2..42 {
         for _ in 0..20 {
-            network.try_send_message(source, 0, Priority::Background, 16_000).unwrap();
+            network.try_send_message(source, 0, priority, 16_000).unwrap();
         }
     }
     network.deliver_message(1, 0, 8).unwrap();
@@ -131,6 +133,32 @@ fn background_traffic_from_many_senders_yields_to_live_traffic() {
     }));
     let received_bytes = network.get_statistics(0).received_bytes - initial_bytes;
     assert!(received_bytes > 3_000_000, "the link carried {received_bytes} of 3,750,000 bytes");
-    let latency = numbers.iter().map(|&number| network.wait_for_delivery(number).unwrap()).max();
-    assert!(latency < Some(40 * MILLISECOND), "{latency:?}");
+    numbers.iter().map(|&number| network.wait_for_delivery(number).unwrap()).max().unwrap()
+}
+
+#[test]
+fn background_traffic_from_many_senders_yields_to_live_traffic() {
+    let latency = measure_latency_beside_transfers(Priority::Background);
+    assert!(latency < 40 * MILLISECOND, "{latency:?}");
+}
+
+#[test]
+fn live_transfers_from_many_senders_do_not_overflow_the_switch_queue() {
+    let latency = measure_latency_beside_transfers(Priority::Live);
+    assert!(latency < 100 * MILLISECOND, "{latency:?}");
+}
+
+#[test]
+fn senders_that_fail_during_a_transfer_delay_others_only_briefly() {
+    let mut network = Network::new(22, LOSSLESS_LINK, 0);
+    for source in 2..22 {
+        network.send_live_message(source, 0, 200_000);
+    }
+    network.run_for(100 * MILLISECOND);
+    for node in &mut network.nodes[2..] {
+        node.transport.remove_peer(get_replica(0));
+        node.is_receiving = false;
+    }
+    let latency = network.deliver_message(1, 0, 16_000).unwrap();
+    assert!(latency < 400 * MILLISECOND, "{latency:?}");
 }

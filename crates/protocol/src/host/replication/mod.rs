@@ -283,6 +283,14 @@ impl Replication {
                 context.is_transferring(self.followers[first_hop].replica, record.cell, true);
             let follower = &mut self.followers[rank];
             follower.waiting_since = Some(context.now);
+            // A follower with a full link catches up in the background, unless a commit needs it.
+            if self.commit_waiting_since.is_none()
+                && context.cancel_deferred_transfer(follower.replica, record.cell)
+            {
+                follower.retry_count = MAX_CATCH_UP_RETRIES;
+                self.trim_chain();
+                continue;
+            }
             context.probe_peer(follower.replica);
             if !is_transferring || context.is_suspected(follower.replica) {
                 follower.retry_count = follower.retry_count.saturating_add(1);
