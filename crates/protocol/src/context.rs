@@ -177,10 +177,7 @@ impl Context<'_> {
 
     /// Returns true if it cancelled a live message about `cell` for which `peer` has no capacity.
     pub fn cancel_deferred_transfer(&mut self, peer: ReplicaId, cell: CellId) -> bool {
-        !cellswarm_types::mutation::is_off('d')
-            && self
-                .environment
-                .cancel_deferred_transfer(peer, get_cell_transfer_key(cell, Priority::Live))
+        self.environment.cancel_deferred_transfer(peer, get_cell_transfer_key(cell, Priority::Live))
     }
 
     /// Pings `peer`, unless it has just answered or just been pinged.

@@ -83,7 +83,6 @@ impl PeerMonitor {
         now: Timestamp,
     ) -> Duration {
         let round_trip = self.peers.get(&peer).and_then(|state| state.get_recent_round_trip(now));
-        let round_trip = round_trip.filter(|_| !cellswarm_types::mutation::is_off('a'));
         timeout * (1 + self.backoff_steps.max(round_trip.map_or(0, count_backoff_steps)))
     }
 
@@ -227,6 +226,13 @@ mod tests {
             let timeout = create_monitor(round_trips_ms).scale_timeout(FAILURE_TIMEOUT);
             assert_eq!(timeout, expected_factor * FAILURE_TIMEOUT, "{round_trips_ms:?}");
         }
+    }
+
+    #[test]
+    fn timeouts_for_one_congested_peer_follow_its_own_round_trip() {
+        let monitor = create_monitor(&[1, 1, 1, 130]);
+        let get_timeout = |peer| monitor.scale_peer_timeout(ReplicaId(peer), FAILURE_TIMEOUT, NOW);
+        assert_eq!([1, 4].map(get_timeout), [FAILURE_TIMEOUT, 4 * FAILURE_TIMEOUT]);
     }
 
     #[test]

@@ -7,7 +7,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use cellswarm_types::{LogRecord, RecordUpdate, Timestamp};
+use cellswarm_types::Timestamp;
 
 pub(crate) const FLASH_PAGE_BYTES: u64 = 4096;
 const MICROSECONDS_PER_DAY: u128 = 86_400_000_000;
@@ -37,26 +37,16 @@ pub struct SyncPolicy {
     budget: WearBudget,
     /// The time at which the bucket is full again.
     refill_time: Timestamp,
-    has_unsynced_takeover: bool,
 }
 
 impl SyncPolicy {
     pub fn new(budget: WearBudget) -> Self {
-        Self { budget, refill_time: Timestamp::default(), has_unsynced_takeover: false }
-    }
-
-    /// A failover waits for two promises in sequence. They are rare, so the budget does not apply to
-    /// them. Round 1 is the first activation of an epoch.
-    pub fn handle_append(&mut self, record: &LogRecord) {
-        if let LogRecord::Update { update: RecordUpdate::Promise(ballot), .. } = record {
-            self.has_unsynced_takeover |=
-                !cellswarm_types::mutation::is_off('s') && ballot.round > 1;
-        }
+        Self { budget, refill_time: Timestamp::default() }
     }
 
     /// Returns how long a commit of `unsynced_bytes` must wait. Ask again after each append.
     pub fn get_sync_delay(&self, now: Timestamp, unsynced_bytes: u64) -> Duration {
-        if unsynced_bytes >= FLASH_PAGE_BYTES || self.has_unsynced_takeover {
+        if unsynced_bytes >= FLASH_PAGE_BYTES {
             return Duration::ZERO;
         }
         (self.refill_time - now).saturating_sub(self.get_refill_duration(self.budget.burst_bytes))
@@ -64,9 +54,6 @@ impl SyncPolicy {
 
     /// Charges the padding of a commit of `unsynced_bytes` that starts at `now`.
     pub fn handle_sync(&mut self, now: Timestamp, unsynced_bytes: u64) {
-        if std::mem::take(&mut self.has_unsynced_takeover) {
-            return;
-        }
         let cost = self.get_refill_duration(FLASH_PAGE_BYTES.saturating_sub(unsynced_bytes));
         self.refill_time = self.refill_time.max(now) + cost.min(WearBudget::MAX_DELAY);
     }

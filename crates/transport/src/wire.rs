@@ -149,8 +149,7 @@ pub struct FragmentHeader {
 
 /// True if the receiver admits only a few such messages at a time.
 pub(crate) fn needs_admission(priority: Priority, message_bytes: usize) -> bool {
-    priority == Priority::Background
-        || !cellswarm_types::mutation::is_off('b') && message_bytes > MAX_UNSCHEDULED_BYTES
+    priority == Priority::Background || message_bytes > MAX_UNSCHEDULED_BYTES
 }
 
 impl FragmentHeader {

@@ -25,10 +25,3 @@ pub fn is_mutation_active(name: &str) -> bool {
 pub const fn is_mutation_active(_name: &str) -> bool {
     false
 }
-
-/// True if the environment variable `X_OFF` contains `letter`. For measuring each change by itself.
-pub fn is_off(letter: char) -> bool {
-    static LETTERS: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("X_OFF").unwrap_or_default());
-    LETTERS.contains(letter)
-}

@@ -108,22 +108,12 @@ impl Ingress {
         let (now, code) = (context.now, result.as_ref().err().map(|error| error.code));
         let is_overloaded = code == Some(ErrorCode::Overloaded);
         flow.in_flight_count -= 1;
-        if !cellswarm_types::mutation::is_off('f')
-            && !is_overloaded
-            && code != Some(ErrorCode::Unavailable)
-        {
+        if !is_overloaded && code != Some(ErrorCode::Unavailable) {
             let was_queued = released_at > completed.started_at;
             let window = flow.record_answer(now, now - released_at, was_queued);
             while let Some(counter) = flow.queue.pop_front_if(|_| flow.in_flight_count < window) {
                 flow.in_flight_count += usize::from(self.release_request(counter, now));
             }
-        } else if !is_overloaded && code != Some(ErrorCode::Unavailable) {
-            let release_count = if now - released_at < STALL_TIMEOUT { 2 } else { 0 };
-            let window = (flow.in_flight_count + release_count).max(1);
-            while let Some(counter) = flow.queue.pop_front_if(|_| flow.in_flight_count < window) {
-                flow.in_flight_count += usize::from(self.release_request(counter, now));
-            }
-            (flow.progress_at, flow.is_limited) = (now, !flow.queue.is_empty());
         }
         // After a failure, the newest request has the most time to find a host.
         let release_at = if is_overloaded { now + OVERLOAD_DELAY } else { now };

@@ -131,8 +131,7 @@ impl Ingress {
             }
             // A client turns to another node when the host is silent, so the host may be down already.
             // The ping shares the packet of the request.
-            if !cellswarm_types::mutation::is_off('p')
-                && matches!(pending.submission.caller, Caller::Client(_))
+            if matches!(pending.submission.caller, Caller::Client(_))
                 && !context.node.peers.has_answered_recently(destination, now)
             {
                 context.probe_peer(destination);
@@ -213,8 +212,6 @@ impl Ingress {
                     now + context.scale_peer_timeout(from, PROGRESS_TIMEOUT);
                 let check_delay = if is_subscription(&pending.submission.request) {
                     SUBSCRIPTION_CHECK_INTERVAL
-                } else if cellswarm_types::mutation::is_off('a') {
-                    Duration::ZERO
                 } else {
                     context.scale_peer_timeout(
                         from,

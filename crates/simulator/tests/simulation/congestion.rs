@@ -23,7 +23,7 @@ fn cells_stay_available_after_bulk_creation_on_a_heavy_node() {
         let start_time = simulation.now();
         for index in 0..CELL_COUNT {
             let cell = create_cell_name(&format!("new-{index}"));
-            let command = Command::new(&cell, "counter", operation.clone());
+            let command = Command::new(&cell, "counter", operation);
             let message_index = simulation.add_message(command, false);
             simulation.send_message(1 + index % (NODE_COUNT - 1), message_index);
             simulation.run_for(SECOND / 300);

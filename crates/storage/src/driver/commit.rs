@@ -76,10 +76,7 @@ impl CommitLoop {
         self.context.queue.take_commands(&mut self.batch);
         for command in self.batch.drain(..) {
             match command {
-                Command::Append(record) => {
-                    self.policy.handle_append(&record);
-                    self.writer.append_record(&record);
-                }
+                Command::Append(record) => drop(self.writer.append_record(&record)),
                 Command::Load { cell, load_id } => {
                     let load = Load { cell, load_id, chain: self.writer.find_chain(cell) };
                     self.context.pending_load_count.fetch_add(1, Ordering::Relaxed);
