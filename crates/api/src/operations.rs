@@ -30,7 +30,7 @@ pub struct StopCheck {
     pub cell_count: usize,
     /// Those whose host does not confirm a live, current majority without the nodes.
     pub blocking_cell_count: usize,
-    /// Those whose host does not confirm that the nodes are up to date.
+    /// Those in which one of the nodes cannot vote, or is not confirmed as up to date.
     pub lagging_cell_count: usize,
 }
 

@@ -26,9 +26,13 @@ pub struct MaintenanceArguments {
 }
 
 impl MaintenanceArguments {
-    /// Once it has listed the members, the client also uses their addresses, because the node at
-    /// `--url` may be the one that stops.
     pub fn create_client(&self) -> Result<MaintenanceClient> {
+        let client = self.connection.create_client()?;
+        Ok(MaintenanceClient { client, wait_timeout: self.wait_timeout })
+    }
+
+    /// Once it has listed the members, this client falls back to their addresses if `--url` fails.
+    pub fn create_client_with_fallback(&self) -> Result<MaintenanceClient> {
         let config = ClientConfig { protocol: Protocol::Http, ..self.connection.resolve_config()? };
         Ok(MaintenanceClient { client: Client::new(config)?, wait_timeout: self.wait_timeout })
     }

@@ -26,8 +26,8 @@ impl PeerService for QueryVoteAbility {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CheckStop {
     stopping: BTreeSet<ReplicaId>,
-    /// The other members that have just confirmed that they can vote.
-    remaining: BTreeSet<ReplicaId>,
+    /// The members, stopping or not, that have just confirmed that they can vote.
+    voting: BTreeSet<ReplicaId>,
 }
 
 impl PeerService for CheckStop {
@@ -52,10 +52,12 @@ impl CheckStop {
         if let ValueStatus::Sealed { next, .. } = &header.status {
             configs.push(next);
         }
+        // The host of an idle cell lists a voter as current even while that voter is down.
+        let is_current = |voter| self.voting.contains(voter) && current_voters.contains(voter);
         let keeps_majority = |config: &&Config| {
-            let is_counted =
-                |voter: &&ReplicaId| self.remaining.contains(voter) && config.contains(**voter);
-            current_voters.iter().filter(is_counted).count() >= config.quorum_size()
+            let remaining = current_voters.iter().filter(|voter| !self.stopping.contains(voter));
+            remaining.filter(|voter| is_current(voter) && config.contains(**voter)).count()
+                >= config.quorum_size()
         };
         let voters = configs.iter().flat_map(|config| &config.members);
         let mut stopping_voters = voters.filter(|voter| self.stopping.contains(voter)).peekable();
@@ -64,7 +66,7 @@ impl CheckStop {
             epoch: header.config.epoch,
             is_from_host: *is_host,
             is_blocking: is_affected && !configs.iter().all(keeps_majority),
-            is_lagging: stopping_voters.any(|voter| !current_voters.contains(voter)),
+            is_lagging: stopping_voters.any(|voter| !is_current(voter)),
             is_affected,
         };
         (is_affected || *is_host).then(|| (header.name.id(), verdict))
@@ -83,13 +85,12 @@ impl Control {
         let mut members = Vec::clone(&self.get_members());
         members.retain(|member| member.is_alive());
         let abilities = self.call_members(&members, &QueryVoteAbility, deadline).await?;
-        let remaining = abilities
+        let voting = abilities
             .into_iter()
-            .filter(|(replica, can_vote)| *can_vote && !stopping.contains(replica))
-            .map(|(replica, _)| replica)
+            .filter_map(|(replica, can_vote)| can_vote.then_some(replica))
             .collect();
         let replies =
-            self.call_members(&members, &CheckStop { stopping, remaining }, deadline).await?;
+            self.call_members(&members, &CheckStop { stopping, voting }, deadline).await?;
         let mut verdicts = BTreeMap::<CellId, Verdict>::new();
         for (cell, verdict) in replies.into_iter().flat_map(|(_, verdicts)| verdicts) {
             let greatest = verdicts.entry(cell).or_default();

@@ -24,7 +24,7 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { node, dead, maintenance, output }: Arguments) -> Result<()> {
-    let swarm = maintenance.create_client()?;
+    let swarm = maintenance.create_client_with_fallback()?;
     let member = find_member(&swarm.client.list_members().await?.members, &node)?;
     if !dead {
         move_replicas(&swarm, &member).await?;

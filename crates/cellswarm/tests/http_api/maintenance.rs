@@ -107,3 +107,14 @@ async fn drains_and_removes_nodes_until_too_few_would_remain() {
     assert_contains(&swarm.run_command("decommission node-3").unwrap_err(), "2 nodes would remain");
     swarm.assert_counters(40, 1);
 }
+
+#[tokio::test]
+async fn a_node_that_is_down_lags_even_in_idle_cells() {
+    let mut swarm = Swarm::start(3).await;
+    swarm.cluster.nodes[2].kill_process();
+    swarm.wait_for_status(2, "down");
+    let request = swarm.build_request(0, "POST /v1/stop-check");
+    let check = request.with_body(r#"{"nodes": ["node-3"]}"#).send().expect_json();
+    assert_ne!(check["cell_count"], 0);
+    assert_eq!(check["lagging_cell_count"], check["cell_count"]);
+}
