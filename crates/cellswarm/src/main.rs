@@ -30,7 +30,10 @@ struct CommandLine {
 }
 
 fn run_command(command: commands::Command) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .on_thread_park(cellswarm_node::wait_for_pause_end)
+        .enable_all()
+        .build()?;
     let result = runtime.block_on(command.run());
     // Dropping the runtime would wait for threads that are blocked on a hung disk.
     runtime.shutdown_background();

@@ -19,5 +19,6 @@ pub use cellswarm_runtime::{DiskHealth, MAX_CALL_BYTES};
 pub use config::NodeConfig;
 pub use discovery::DEFAULT_DISCOVERY_PORT;
 pub use error::NodeError;
+pub use event_loop::pause::wait_for_pause_end;
 pub use handle::{NodeHandle, NodeStatistics, TaggedResult};
 pub use lifecycle::{run_blocking, start_node};

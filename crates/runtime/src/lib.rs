@@ -20,7 +20,7 @@ mod startup;
 mod witness;
 
 pub use calls::{CallId, IncomingCall, MAX_CALL_BYTES, PeerCall};
-pub use disk::DiskHealth;
+pub use disk::{CommitSample, DiskHealth};
 pub use event::{Event, Statistics, StopReason};
 pub use runtime::Runtime;
 pub use startup::{Settings, StateFile, StoredState, open_store};

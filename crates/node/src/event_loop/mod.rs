@@ -5,6 +5,7 @@
 //! idle, nothing waits for a batch to fill. See journal/event-loop.md.
 
 mod output;
+pub mod pause;
 mod shutdown;
 
 use std::future::poll_fn;
@@ -34,8 +35,6 @@ const MAX_REQUESTS_PER_ITERATION: usize = 128;
 const MAX_RECEIVE_BATCHES_PER_ITERATION: usize = 16;
 /// After this long, an iteration stops receiving, so that its votes and replies are sent.
 const MAX_RECEIVE_DURATION: Duration = Duration::from_millis(3);
-/// The pause between iterations on a saturated link, in which more messages join each packet.
-const COALESCING_DELAY: Duration = Duration::from_millis(3);
 /// The load thread waits while this much of its output is queued for the event loop.
 const MAX_QUEUED_VALUE_BYTES: usize = 1 << 20;
 
@@ -119,13 +118,7 @@ impl EventLoop {
     ) -> Result<(), StopReason> {
         while !self.is_stopped() {
             poll_fn(|context| self.run_iteration(context, port, receivers)).await;
-            let has_backlog =
-                self.receive_backlog_start.is_some() || !receivers.submissions.is_empty();
-            if !has_backlog && port.needs_coalescing(self.to_timestamp(Instant::now())) {
-                tokio::time::sleep(COALESCING_DELAY).await;
-            } else {
-                tokio::task::yield_now().await;
-            }
+            tokio::task::yield_now().await;
         }
         let stop_reason = self.runtime.get_stop_reason().filter(|_| self.shutdown.is_none());
         stop_reason.cloned().map_or(Ok(()), Err)
@@ -172,11 +165,8 @@ impl EventLoop {
         let now = self.to_timestamp(batch_time);
         port.send_datagrams(context, now, |datagram| self.runtime.poll_transmit(datagram));
         self.dispatch_events();
-        if has_more_requests
-            || has_more_datagrams
-            || port.needs_coalescing(now)
-            || self.is_stopped()
-        {
+        pause::schedule_pause(batch_time, now, port, self.runtime.get_last_commit());
+        if has_more_requests || has_more_datagrams || self.is_stopped() {
             return Poll::Ready(());
         }
         self.poll_timer(context)

@@ -123,11 +123,13 @@ impl DatagramPort {
         }
     }
 
-    /// True if the link was recently saturated but no packet is waiting, so that packets would
-    /// leave partly filled. With a packet waiting, a pause would leave a fast link idle.
-    pub fn needs_coalescing(&self, now: Timestamp) -> bool {
-        self.send_batch.is_empty()
-            && self.saturated_at.is_some_and(|time| now - time < SATURATION_DURATION)
+    /// True while packets wait for space in the send buffer.
+    pub fn has_unsent_datagrams(&self) -> bool {
+        !self.send_batch.is_empty()
+    }
+
+    pub fn was_recently_saturated(&self, now: Timestamp) -> bool {
+        self.saturated_at.is_some_and(|time| now - time < SATURATION_DURATION)
     }
 
     fn route_datagram(&mut self, now: Timestamp, destination: SocketAddr) {
