@@ -32,6 +32,29 @@ builds (load average about 20). CPU time covers all nodes and the load generator
 Idle after that load, each node with its 1,000 replicas used 4 to 5 ms of CPU and 35 thread wake-ups
 per second. That is 4 to 5 cores for 1,000 nodes on one machine, and has not been profiled.
 
+## Pausing an idle thread
+
+At 400 messages/s a board gets about 4,000 packets a second, and nearly each one wakes it with cold
+caches. Yet every write then waits 30 ms for a commit. So a node that runs out of work now sleeps for an
+eighth of its last commit's duration, at most 3 ms, if that is at least 1 ms and should collect two records.
+
+One run each of `cellswarm-site` with 15 boards, 1,500 cells and 6,000 messages/s, on an 8-core VM shared with
+builds of a lower priority:
+
+| Design | CPU per message | Sent bytes | p50 |
+| --- | --- | --- | --- |
+| No pause | 479 µs | 738 | 29 ms |
+| Always 3 ms, prototyped by a preloaded wrapper of `epoll_wait` | 343 µs | 672 | 34 ms |
+| In proportion to the commit (chosen; this build also has the packed tables) | 379 µs | 693 | 32 ms |
+
+Pausing always would slow a sequential client on an SSD sixfold, and add a timer wake-up to nearly every
+packet at a site's usual load.
+
+An earlier pause, for saturated links only, made the task wait on a timer. The kernel still woke the thread for
+each datagram, and replies to clients were not merged. Both cases now sleep in tokio's `on_thread_park` hook.
+With 3 ms, five saturated boards sent 0.71 packets per message, against 0.53 with the timer, which tokio rounds
+up. That pause is therefore 5 ms.
+
 ## One socket is not enough
 
 The first plan was one socket with a small `SO_SNDBUF`. But a packet that waits for an ARP reply

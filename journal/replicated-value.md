@@ -45,6 +45,21 @@ the chunks that differ. The same exchange serves installs and a candidate's fetc
 | 16 KiB | 2,108 |
 | 64 KiB | 2,902 |
 
+## One sender with many messages in flight
+
+A sender's entry holds a reply for each message that it may still retry. Each message decoded that entry
+twice and encoded it once, so its cost grew with the sender's backlog, and a backlog grew further. The hot
+benchmark hid this, because it has 200 senders. The host now keeps the decoded entries for one run of up to 64
+requests. `cellswarm bench --cells 1 --duration 2` on five local nodes, one run each:
+
+| Offered per second | 10,000 | 20,000 | 30,000 | 40,000 | 60,000 |
+| --- | --- | --- | --- | --- | --- |
+| Answered before (9281188) | all | 16,660 | 8,138 | 4,300 | not run |
+| After (a0c6855) | all | all | all | all | 32,088 |
+
+Scanning the encoded entry without decoding it was estimated to halve the cost only. Keeping entries decoded
+until the proposal would amortize more, but leaves the value incomplete between polls. Neither was built.
+
 ## Smaller decisions
 
 - A client may declare a retry window, which lets the cell drop its older replies at once. An entry
