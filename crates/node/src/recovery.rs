@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use crate::NodeHandle;
 use crate::event_loop::EventLoop;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const DISK_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl NodeHandle {
@@ -94,12 +94,12 @@ impl NodeHandle {
         &self,
         job: impl Fn(&mut EventLoop) -> Option<T> + Clone + Send + 'static,
     ) -> Result<T, CellError> {
-        let deadline = Instant::now() + DISK_TIMEOUT;
-        while Instant::now() < deadline {
+        let start_time = Instant::now();
+        while start_time.elapsed() < DISK_TIMEOUT {
             if let Some(result) = self.run_job(job.clone()).await? {
                 return Ok(result);
             }
-            sleep(POLL_INTERVAL).await;
+            sleep(MAX_POLL_INTERVAL.min(start_time.elapsed() / 4)).await;
         }
         Err(ErrorCode::Unavailable.with_message(format!(
             "a disk operation of replica {} did not complete within {DISK_TIMEOUT:?}",
