@@ -158,7 +158,7 @@ impl Record {
         }
     }
 
-    fn wrap_message(&self, body: RegisterMessage) -> Message {
+    pub fn wrap_message(&self, body: RegisterMessage) -> Message {
         Message::Register { cell: self.cell, epoch: self.config().epoch, body }
     }
 }
