@@ -97,12 +97,6 @@ impl Batch {
     }
 }
 
-struct OpenBatch {
-    batch: Batch,
-    encoded_bytes: usize,
-    send_time: Timestamp,
-}
-
 struct SentBatch {
     peer: ReplicaId,
     is_write: bool,
@@ -112,8 +106,8 @@ struct SentBatch {
 
 #[derive(Default)]
 pub(crate) struct Batching {
-    /// The unsent batches, by peer and [`Batch::is_write`].
-    open_batches: BTreeMap<(ReplicaId, bool), OpenBatch>,
+    /// The unsent batches and their encoded lengths, by peer and [`Batch::is_write`].
+    open_batches: BTreeMap<(ReplicaId, bool), (Batch, usize)>,
     sent_batches: BTreeMap<u64, SentBatch>,
     unanswered_count: usize,
     last_id: Option<u64>,
@@ -150,20 +144,8 @@ impl Batching {
 }
 
 impl Context<'_> {
-    /// Sends `message` to the remote `peer`. It waits up to `max_delay` for others to join its batch.
-    pub fn send_within(&mut self, max_delay: Duration, peer: ReplicaId, mut message: Message) {
-        if !self.add_to_batch(self.now + max_delay, peer, &mut message) {
-            self.transmit(peer, &message);
-        }
-    }
-
-    /// Returns false if `message` must be sent singly.
-    fn add_to_batch(
-        &mut self,
-        send_time: Timestamp,
-        peer: ReplicaId,
-        message: &mut Message,
-    ) -> bool {
+    /// Adds `message` to a batch for `peer`, or returns false if it must be sent singly.
+    pub fn add_to_batch(&mut self, peer: ReplicaId, message: &mut Message) -> bool {
         let &mut Message::Register { cell, epoch, ref mut body } = message else { return false };
         let (round, number, change, has_pending_work) = match body {
             RegisterMessage::Confirm { round, read_round } => (*round, *read_round, None, false),
@@ -188,41 +170,30 @@ impl Context<'_> {
         let (subject, key) = (Subject { cell, epoch, round, number }, (peer, change.is_some()));
         let byte_count = subject.count_encoded_bytes()
             + change.as_ref().map_or(0, |(_, delta)| DELTA_HEADER_BYTES + delta.len());
-        if self.node.batching.open_batches.get(&key).is_some_and(
-            |OpenBatch { batch, encoded_bytes, .. }| {
-                batch.subjects.len() == MAX_BATCH_REQUESTS
-                    || encoded_bytes + byte_count > MAX_BATCH_BYTES
-            },
-        ) {
+        if self.node.batching.open_batches.get(&key).is_some_and(|(batch, batch_bytes)| {
+            batch.subjects.len() == MAX_BATCH_REQUESTS || batch_bytes + byte_count > MAX_BATCH_BYTES
+        }) {
             self.close_batch(peer, change.is_some());
         }
-        let create_batch = || OpenBatch { batch: Batch::default(), encoded_bytes: 0, send_time };
-        let open = self.node.batching.open_batches.entry(key).or_insert_with(create_batch);
-        open.encoded_bytes += byte_count;
-        open.send_time = open.send_time.min(send_time);
-        let batch = &mut open.batch;
+        let (batch, batch_bytes) = self.node.batching.open_batches.entry(key).or_default();
+        *batch_bytes += byte_count;
         batch.pending_work_bits |= u64::from(has_pending_work) << batch.subjects.len();
         batch.subjects.push(subject);
         batch.deltas.extend(change);
         true
     }
 
-    /// Sends the open batches that are due, and forgets the batches whose mask is overdue. Returns
-    /// the time at which the next batch is due.
-    pub fn close_batches(&mut self) -> Option<Timestamp> {
+    /// Sends every open batch, and forgets the batches whose mask is overdue.
+    pub fn close_batches(&mut self) {
         let Batching { sent_batches, unanswered_count, .. } = &mut self.node.batching;
         while let Some(oldest) = sent_batches.first_entry()
             && self.now - oldest.get().sent_at > ANSWER_TIMEOUT
         {
             *unanswered_count -= oldest.remove().subjects.len();
         }
-        let (now, mut open_batches) =
-            (self.now, std::mem::take(&mut self.node.batching.open_batches));
-        for ((peer, _), open) in open_batches.extract_if(.., |_, open| open.send_time <= now) {
-            self.send_batch(peer, open.batch);
+        while let Some(((peer, _), (batch, _))) = self.node.batching.open_batches.pop_first() {
+            self.send_batch(peer, batch);
         }
-        self.node.batching.open_batches = open_batches;
-        self.node.batching.open_batches.values().map(|open| open.send_time).min()
     }
 
     /// Passes each request of `batch` to `handle_request`, and answers `peer` with the mask.
@@ -250,8 +221,8 @@ impl Context<'_> {
     }
 
     fn close_batch(&mut self, peer: ReplicaId, is_write: bool) {
-        if let Some(open) = self.node.batching.open_batches.remove(&(peer, is_write)) {
-            self.send_batch(peer, open.batch);
+        if let Some((batch, _)) = self.node.batching.open_batches.remove(&(peer, is_write)) {
+            self.send_batch(peer, batch);
         }
     }
 

@@ -139,7 +139,12 @@ impl Context<'_> {
         buffer.shrink_to(MAX_RETAINED_BUFFER_BYTES);
     }
 
-    pub fn send_after_sync(&mut self, position: LogPosition, peer: ReplicaId, message: Message) {
+    pub fn send_after_sync(
+        &mut self,
+        position: LogPosition,
+        peer: ReplicaId,
+        mut message: Message,
+    ) {
         if self.node.batching.take_vote(position, peer, &message) {
             return;
         }
@@ -147,8 +152,8 @@ impl Context<'_> {
             self.node.awaiting_sync.push_back((position, peer, message));
         } else if peer == self.local_replica() {
             self.node.local_messages.push_back(message);
-        } else {
-            self.send_within(Duration::ZERO, peer, message);
+        } else if !self.add_to_batch(peer, &mut message) {
+            self.transmit(peer, &message);
         }
     }
 

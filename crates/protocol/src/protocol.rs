@@ -139,13 +139,10 @@ impl Protocol {
         components.ingress.handle_timeouts(context, &components.replicas);
         let next_tick_at = components.maintenance.advance(context, &mut components.replicas);
         components.process_ready_work(context);
-        let batch_time = context.close_batches();
+        context.close_batches();
         components.replicas.evict_values(context);
-        let timeouts = [
-            components.ingress.get_next_timeout(),
-            context.node.cell_schedule.get_next_time(),
-            batch_time,
-        ];
+        let timeouts =
+            [components.ingress.get_next_timeout(), context.node.cell_schedule.get_next_time()];
         timeouts.into_iter().flatten().fold(next_tick_at, Timestamp::min)
     }
 

@@ -158,7 +158,7 @@ impl Record {
         }
     }
 
-    pub fn wrap_message(&self, body: RegisterMessage) -> Message {
+    fn wrap_message(&self, body: RegisterMessage) -> Message {
         Message::Register { cell: self.cell, epoch: self.config().epoch, body }
     }
 }

@@ -5,7 +5,6 @@
 //! The proposals of one ballot form one chain, so an acknowledgement of a version covers all
 //! earlier versions, and any run of consecutive deltas may be sent as one.
 
-mod deferral;
 mod relay;
 
 use std::collections::VecDeque;
@@ -15,7 +14,6 @@ use bytes::Bytes;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{Ballot, RecordUpdate, ReplicaId, Timestamp, ValueId, ValueStatus, Version};
 
-use self::deferral::MAX_DEFERRAL;
 use crate::context::Context;
 use crate::message::{Accept, RegisterMessage};
 use crate::record::{Record, get_quorum_value};
@@ -68,8 +66,6 @@ pub(crate) struct Replication {
     committed: Option<Version>,
     /// Since when the oldest uncommitted proposal has been the oldest.
     commit_waiting_since: Option<Timestamp>,
-    /// True if the last commit took less than [`MAX_DEFERRAL`].
-    is_commit_fast: bool,
     chain: VecDeque<Batch>,
     chain_bytes: usize,
     /// In the order of the config's members.
@@ -93,7 +89,6 @@ impl Replication {
             proposed: adopted,
             committed: is_mutation_active("skip_write_back").then_some(adopted.version),
             commit_waiting_since: None,
-            is_commit_fast: false,
             chain: VecDeque::new(),
             chain_bytes: 0,
             followers: followers.collect(),
@@ -209,8 +204,6 @@ impl Replication {
         );
         if committed > self.committed {
             self.committed = committed;
-            self.is_commit_fast =
-                self.commit_waiting_since.is_some_and(|time| context.now - time < MAX_DEFERRAL);
             self.commit_waiting_since =
                 (committed < Some(self.proposed.version)).then_some(context.now);
         }
@@ -345,8 +338,7 @@ impl Replication {
             let accept = self.create_accept(record, sent, usize::MAX);
             self.followers[rank].sent = self.proposed;
             let Some(target_rank) = self.find_relay_target(rank) else {
-                let message = record.wrap_message(RegisterMessage::Accept(accept));
-                return context.send_within(self.get_max_delay(record, replica), replica, message);
+                return record.send(context, replica, RegisterMessage::Accept(accept));
             };
             self.followers[target_rank].sent = self.proposed;
             record.send(context, replica, RegisterMessage::AcceptAndRelay { accept, target_rank });
