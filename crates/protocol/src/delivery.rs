@@ -38,11 +38,13 @@ pub fn is_subscription(request: &Request) -> bool {
     matches!(request.operation, Operation::ReadEvents { wait_ms: 1.., .. })
 }
 
-pub(crate) fn create_overload_error(request: &Request) -> CellError {
-    ErrorCode::Overloaded.with_message(format!(
-        "cell {} or its node has more requests than it can serve; retry after a delay",
-        request.cell
-    ))
+/// The text names no cell, so that the binary protocol sends a repeat of it in three bytes. With a
+/// text for each cell, refusals fill the link whose congestion causes them.
+pub fn create_overload_error() -> CellError {
+    ErrorCode::Overloaded.with_message(
+        "the cell or its node has more requests than it can serve; this attempt had no effect, \
+         retry after a delay",
+    )
 }
 
 /// The deliveries that this node's replicas hold, by ingress and request number.

@@ -27,7 +27,7 @@ mod statistics;
 
 pub use cell::directory::{insert_directory_entry, list_directory_entries};
 pub use cell::restoration::prepare_restored_value;
-pub use delivery::{get_request_bytes, is_subscription};
+pub use delivery::{create_overload_error, get_request_bytes, is_subscription};
 pub use environment::{Environment, RequestId, Settings};
 pub use message::{Message, RegisterMessage};
 pub use protocol::Protocol;

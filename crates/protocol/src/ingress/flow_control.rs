@@ -128,10 +128,7 @@ impl Ingress {
                     .get(counter)
                     .is_none_or(|pending| now - pending.started_at < MAX_REFUSAL_AGE)
         }) {
-            if let Some(pending) = self.pending.get(&counter) {
-                let error = create_overload_error(&pending.submission.request);
-                self.complete_request(context, replicas, counter, Err(error));
-            }
+            self.complete_request(context, replicas, counter, Err(create_overload_error()));
         }
         if flow.in_flight_count > 0 {
             self.flows.insert(completed.cell, flow);

@@ -138,7 +138,7 @@ impl Ingress {
     ) {
         let cell = submission.request.cell.id();
         if !self.has_capacity(context, cell, &submission) {
-            let result = Err(create_overload_error(&submission.request));
+            let result = Err(create_overload_error());
             return self.deliver_result(context, replicas, submission.caller, result);
         }
         self.last_counter += 1;

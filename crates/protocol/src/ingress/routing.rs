@@ -268,7 +268,7 @@ impl Ingress {
                 return self.schedule_wake(counter, context.now + OVERLOAD_DELAY);
             }
             Err(error) if error.code == ErrorCode::Overloaded && error.message.is_empty() => {
-                *error = create_overload_error(&pending.submission.request);
+                *error = create_overload_error();
             }
             Err(error) => {
                 error.is_duplicate &= !has_assigned_id;

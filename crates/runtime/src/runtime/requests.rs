@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use cellswarm_protocol::{Environment, is_subscription};
-use cellswarm_types::{Engine, ErrorCode, Request, Timestamp};
+use cellswarm_protocol::{Environment, create_overload_error, is_subscription};
+use cellswarm_types::{Engine, Request, Timestamp};
 
 use super::Runtime;
 use crate::admission::{Decision, WaitingRequest};
@@ -39,11 +39,7 @@ impl<E: Engine> Runtime<E> {
                     protocol.submit_request(context, request_id, request, deadline - now);
                 }
                 Decision::Refuse(request_id) => {
-                    let error = ErrorCode::Overloaded.with_message(
-                        "the node is at its limit of requests in progress; this attempt had no \
-                         effect, retry later",
-                    );
-                    context.complete_request(request_id, Err(error));
+                    context.complete_request(request_id, Err(create_overload_error()));
                 }
             }
         }
