@@ -116,7 +116,7 @@ impl<'a> Diagnosis<'a> {
                     Warning,
                     code,
                     format!("The loss of one {domain} can make cells unavailable"),
-                    &format!("Spread the nodes over at least 3 {domain}s, better {replica_count}, and label each with {flag}."),
+                    &format!("Spread the nodes over at least 3 {domain}s, ideally one per replica, and label each with {flag}."),
                 );
             }
         }

@@ -7,6 +7,7 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use cellswarm_types::{CellError, ErrorCode};
@@ -17,6 +18,8 @@ use super::protocol::{Request, Task, WORKER_SUBCOMMAND, read_frame, write_frame}
 /// Detects a stopped child. A running one reaches its CPU time limit much earlier.
 const SOCKET_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// Limits the warnings to one per outage, because clients retry each failed run.
+static IS_UNAVAILABLE: AtomicBool = AtomicBool::new(false);
 static WORKER_PROGRAM: OnceLock<PathBuf> = OnceLock::new();
 
 /// Makes script processes run `program` instead of the current executable, which in a test does
@@ -65,11 +68,20 @@ impl ScriptProcess {
         cpu_time_limit: Duration,
     ) -> Result<T, ProcessFailure> {
         let request = Request { cpu_time_limit, task };
-        match self.send_request(&request) {
+        let result = match self.send_request(&request) {
             // An operator or the OOM killer may have ended the process, so a new one retries.
             Err(ProcessFailure::Unavailable(_)) => self.send_request(&request),
             result => result,
+        };
+        let is_unavailable = matches!(result, Err(ProcessFailure::Unavailable(_)));
+        let was_unavailable = IS_UNAVAILABLE.swap(is_unavailable, Ordering::Relaxed);
+        if let Err(failure) = &result
+            && is_unavailable
+            && !was_unavailable
+        {
+            tracing::warn!("{failure}; this node cannot run JavaScript until that is resolved");
         }
+        result
     }
 
     fn send_request<T: DeserializeOwned>(
