@@ -110,7 +110,7 @@ impl Host {
         let poll_times = [
             execution_time,
             self.propose_when_due(context, record),
-            self.gate.confirm_reads(context, record, self.replication.ballot()),
+            self.gate.confirm_reads(context, record, &self.replication),
             self.replication.retransmit(context, record),
             self.submit_sends(context, record),
             self.subscribers.iter().map(|(ends_at, _)| *ends_at).min(),

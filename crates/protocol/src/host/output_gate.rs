@@ -10,9 +10,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{Ballot, CellResult, Timestamp, Version};
+use cellswarm_types::{CellResult, Timestamp, Version};
 use smallvec::{SmallVec, smallvec};
 
+use super::replication::Replication;
 use crate::context::Context;
 use crate::delivery::Delivery;
 use crate::message::{RegisterMessage, ReplyStatus};
@@ -105,9 +106,12 @@ impl OutputGate {
         &mut self,
         context: &mut Context,
         record: &Record,
-        ballot: Ballot,
+        replication: &Replication,
     ) -> Option<Timestamp> {
         self.reads.back().filter(|read| read.read_round > self.confirmed_round)?;
+        // Until the write-back commits no answer can leave, and a majority may have no record.
+        replication.committed()?;
+        let ballot = replication.ballot();
         let retry_interval = context.scale_timeout(CONFIRM_RETRY_INTERVAL);
         let is_retry = self.confirm_waiting_since.is_some();
         if !is_retry || context.now - self.confirm_sent_at >= retry_interval {
@@ -120,7 +124,8 @@ impl OutputGate {
                 ranks.sort_by_cached_key(|&rank| {
                     let member = members[rank];
                     let is_down = !context.is_alive(member) || context.is_suspected(member);
-                    (member != ballot.proposer, is_down, !self.member_rounds[rank])
+                    let is_behind = !replication.is_current(member);
+                    (member != ballot.proposer, is_down, !self.member_rounds[rank], is_behind)
                 });
                 ranks.truncate(record.config().quorum_size());
             }
