@@ -6,6 +6,7 @@ mod machines;
 mod measurement;
 mod owner;
 mod peers;
+mod plot;
 mod report;
 mod scenario;
 mod system;
@@ -40,6 +41,8 @@ struct Arguments {
 enum Command {
     #[command(hide = true)]
     Owner(owner::Arguments),
+    /// Draw latency against rate, for the median run of each system
+    Plot(plot::Arguments),
 }
 
 #[derive(Args)]
@@ -82,9 +85,14 @@ struct Options {
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let Arguments { command, options } = Arguments::parse();
-    if let Some(Command::Owner(arguments)) = command {
-        return owner::run_owner(arguments).await;
+    match command {
+        Some(Command::Owner(arguments)) => owner::run_owner(arguments).await,
+        Some(Command::Plot(arguments)) => plot::draw_plot(arguments),
+        None => run_comparison(options).await,
     }
+}
+
+async fn run_comparison(options: Options) -> Result<()> {
     let mut comparison = Comparison::new(&options)?;
     let mut ratios = BTreeMap::new();
     for scenario in &options.scenarios {
