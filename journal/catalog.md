@@ -48,4 +48,8 @@ Three upgrades of `kv` (108,086 bytes) at each size. The copies include the writ
 | 7 | 5.2 | 12.5 | 0.09 to 0.14 s |
 | 30 | 6.3 to 7.3 | 36.3 to 36.6 | 0.30 to 0.51 s |
 
+A node without a module first tried three random peers in turn, one module at a time, and a silent peer cost 1.5 s each time. The independent check
+found failovers of up to 9.3 s to a node that had just been wiped. The node now asks five peers at once whether they have the module, and fetches from
+the first that says so. A type that a request waits for goes before the others.
+
 Module cells are never deleted, because a deletion could race with a deployment of the same hash. A node's cached files are removed once unused.

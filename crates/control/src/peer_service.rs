@@ -34,6 +34,7 @@ pub(crate) enum ServiceId {
     PrefetchModule = 19,
     FetchModuleChunk = 20,
     SetMode = 21,
+    QueryModule = 22,
     QueryActivity = 32,
     RemoveReplica = 33,
     QueryVoteAbility = 34,

@@ -1,5 +1,8 @@
 //! Deployment, rollback, and the distribution of the catalog and code.
 
+use std::time::{Duration, Instant};
+
+use cellswarm_launcher::Signal;
 use cellswarm_membership::{DEFAULT_WEIGHT, Placement, PlacementMember};
 use cellswarm_types::{CellName, ReplicaId};
 use serde_json::json;
@@ -68,6 +71,32 @@ async fn updates_a_node_that_missed_a_deployment() {
     let file_name = format!("module-{}.dat", deployment["module_hash"].as_str().unwrap());
     wait_until(|| swarm.cluster.nodes[2].data_directory().join(&file_name).exists());
     assert_release(&swarm, 2);
+}
+
+/// A takeover waits for the cell's code, so the failover limit applies to a fetch.
+#[tokio::test]
+async fn fetches_modules_within_the_failover_limit_while_two_peers_are_paused() {
+    let swarm = Swarm::start_with_options(5, |options| options.replica_count = 5).await;
+    let releases = 0..16;
+    for release in releases.clone() {
+        let deployment = swarm.deploy_script(&format!("app-{release}"), &create_script(release));
+        swarm.build_call(0, &format!("app-{release}/a/version"), "{}").send().expect_json();
+        let file_name = format!("module-{}.dat", deployment["module_hash"].as_str().unwrap());
+        let path = swarm.cluster.nodes[0].data_directory().join(file_name);
+        wait_until(|| std::fs::remove_file(&path).is_ok());
+    }
+    swarm.cluster.nodes[1..3].iter().for_each(|node| node.send_signal(Signal::STOP).unwrap());
+
+    let start_time = Instant::now();
+    std::thread::scope(|scope| {
+        for release in releases {
+            let request = swarm.build_request(0, &format!("GET /v1/modules/app-{release}"));
+            scope
+                .spawn(move || assert_contains(&request.send().body, &format!("return {release}")));
+        }
+    });
+    let duration = start_time.elapsed();
+    assert!(duration < Duration::from_secs(5), "the fetches took {duration:?}");
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cellswarm_api::DeploymentInfo;
 use cellswarm_types::{CellError, CellName, ErrorCode, Operation, Priority, ReplicaId, StatePage};
+use futures_util::stream::{self, BoxStream, FuturesUnordered, Stream, StreamExt};
 use serde::{Deserialize, Serialize};
 
 use super::{CHUNK_BYTES, ModuleId};
@@ -13,7 +14,8 @@ use crate::{Control, Deadline, PeerService, ServiceId};
 
 pub(super) const PEER_CHUNK_TIMEOUT: Duration = Duration::from_millis(1500);
 const CELL_CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
-const PEER_ATTEMPTS: usize = 3;
+const QUERIED_PEER_COUNT: usize = 5;
+const PEER_QUERY_TIMEOUT: Duration = Duration::from_millis(500);
 const CHUNK_KEY: &str = "chunk";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -31,6 +33,15 @@ impl ChunkId {
     fn get_cell(self) -> CellName {
         CellName::new_system("module", &format!("{}-{}", self.module.format_hash(), self.index))
     }
+}
+
+/// Asks whether the peer has the module.
+#[derive(Serialize, Deserialize)]
+pub(super) struct QueryModule(ModuleId);
+
+impl PeerService for QueryModule {
+    const ID: ServiceId = ServiceId::QueryModule;
+    type Reply = bool;
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -58,16 +69,28 @@ impl Control {
 
     /// Returns the verified module of `deployment`: from disk, else a peer, else its system cells.
     pub async fn load_module(&self, deployment: &DeploymentInfo) -> Result<Bytes, CellError> {
-        let peers = self.sample_live_peers(PEER_ATTEMPTS).into_iter();
-        let sources = peers.map(|peer| Source::Peer(peer, Priority::Live));
-        let sources: Vec<_> = sources.chain([Source::SystemCells]).collect();
-        self.load_module_from(ModuleId::from_deployment(deployment), &sources).await
+        let id = ModuleId::from_deployment(deployment);
+        let holders = stream::once(async { self.find_module_holders(id) }).flatten();
+        self.load_module_from(id, holders.chain(stream::iter([Source::SystemCells])).boxed()).await
     }
 
+    /// Yields some peers that have the module, in order of their answers. A silent peer thus delays
+    /// no fetch, which a takeover may be waiting for.
+    fn find_module_holders(&self, id: ModuleId) -> impl Stream<Item = Source> {
+        let query_peer = move |peer| async move {
+            let deadline = Deadline::after(PEER_QUERY_TIMEOUT);
+            let reply = self.call_service(peer, &QueryModule(id), Priority::Live, deadline).await;
+            reply.unwrap_or(false).then_some(Source::Peer(peer, Priority::Live))
+        };
+        let queries = self.sample_live_peers(QUERIED_PEER_COUNT).into_iter().map(query_peer);
+        FuturesUnordered::from_iter(queries).filter_map(std::future::ready)
+    }
+
+    /// `sources` is first polled when the earlier fetches have ended.
     pub(super) async fn load_module_from(
         &self,
         id: ModuleId,
-        sources: &[Source],
+        mut sources: BoxStream<'_, Source>,
     ) -> Result<Bytes, CellError> {
         let files = &self.modules.files;
         if let Some(module) = files.read_module(id).await {
@@ -77,7 +100,7 @@ impl Control {
         if let Some(module) = files.read_module(id).await {
             return Ok(module);
         }
-        for &source in sources {
+        while let Some(source) = sources.next().await {
             match self.fetch_module(id, source).await {
                 Ok(module) if ModuleId::compute(&module) == id => {
                     files.write_module(id, module.clone()).await;
@@ -116,6 +139,14 @@ impl Control {
         let mut page: StatePage =
             self.submit_operation(chunk.get_cell(), scan, deadline).await?.decode_body()?;
         Ok(page.entries.pop().unwrap_or_default().1)
+    }
+
+    pub(super) async fn handle_module_query(
+        self: Arc<Self>,
+        _caller: ReplicaId,
+        QueryModule(id): QueryModule,
+    ) -> Result<bool, CellError> {
+        Ok(self.modules.files.read_module(id).await.is_some())
     }
 
     pub(super) async fn handle_chunk_fetch(

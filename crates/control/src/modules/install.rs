@@ -25,7 +25,7 @@ impl Control {
             }
             for (type_name, current) in &catalog.types {
                 if previous.types.get(type_name) != Some(current) {
-                    self.schedule_installation(type_name, current.deployment);
+                    self.schedule_installation(type_name, current.deployment, false);
                 }
             }
             let mut retained: Vec<_> =
@@ -43,18 +43,22 @@ impl Control {
         self: &Arc<Self>,
         type_name: &str,
         min_deployment: DeploymentNumber,
+        is_urgent: bool,
     ) {
         let mut pending_types = self.modules.pending_types.lock();
-        if pending_types.len() >= MAX_PENDING_TYPES || !pending_types.insert(type_name.to_owned()) {
+        if pending_types.len() >= MAX_PENDING_TYPES
+            || !pending_types.insert((type_name.to_owned(), is_urgent))
+        {
             return;
         }
         let (control, type_name) = (self.clone(), type_name.to_owned());
         tokio::spawn(async move {
-            while let Err(error) = control.install_type(&type_name, min_deployment).await {
+            while let Err(error) = control.install_type(&type_name, min_deployment, is_urgent).await
+            {
                 tracing::warn!(type_name, %error, "cannot load the code of a type; retrying");
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
-            control.modules.pending_types.lock().remove(&type_name);
+            control.modules.pending_types.lock().remove(&(type_name, is_urgent));
         });
     }
 
@@ -62,7 +66,9 @@ impl Control {
         &self,
         type_name: &str,
         min_deployment: DeploymentNumber,
+        is_urgent: bool,
     ) -> Result<(), CellError> {
+        let _guard = if is_urgent { None } else { Some(self.modules.background_lock.lock().await) };
         let registry = self.node.get_type_registry();
         let get_current = || self.get_catalog().types.get(type_name).cloned();
         if get_current().is_none_or(|current| current.deployment < min_deployment) {

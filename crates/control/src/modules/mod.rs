@@ -51,8 +51,10 @@ pub(crate) struct ModuleStore {
     files: files::ModuleFiles,
     /// Locked during a transfer, which bounds memory and coalesces fetches of one module.
     fetch_lock: tokio::sync::Mutex<()>,
-    /// The types that have an installation task.
-    pending_types: Mutex<HashSet<String>>,
+    /// Locked during an installation that no request waits for, so that the others go first.
+    background_lock: tokio::sync::Mutex<()>,
+    /// The types that have an installation task, and whether a request waits for it.
+    pending_types: Mutex<HashSet<(String, bool)>>,
     /// The last prefetched modules. Their deployments may not be committed yet.
     prefetched: Mutex<VecDeque<ModuleId>>,
 }
@@ -62,6 +64,7 @@ impl ModuleStore {
         Self {
             files: files::ModuleFiles::new(node),
             fetch_lock: tokio::sync::Mutex::default(),
+            background_lock: tokio::sync::Mutex::default(),
             pending_types: Mutex::default(),
             prefetched: Mutex::default(),
         }
@@ -70,11 +73,12 @@ impl ModuleStore {
 
 impl Control {
     pub(crate) fn start_module_services(self: &Arc<Self>) {
+        self.register_service(Self::handle_module_query);
         self.register_service(Self::handle_chunk_fetch);
         self.register_service(Self::handle_module_prefetch);
         let control = self.clone();
         self.node.get_type_registry().set_missing_handler(move |type_name, min_deployment| {
-            control.schedule_installation(type_name, min_deployment);
+            control.schedule_installation(type_name, min_deployment, true);
         });
         tokio::spawn(self.clone().follow_deployments());
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_types::{CellError, Priority, ReplicaId};
-use futures_util::stream::{FuturesUnordered, StreamExt};
+use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 
 use super::fetch::{PEER_CHUNK_TIMEOUT, Source};
@@ -73,7 +73,7 @@ impl Control {
     ) -> Result<(), CellError> {
         self.retain_prefetched_module(request.module);
         let source = Source::Peer(request.source, Priority::Background);
-        self.load_module_from(request.module, &[source]).await.map(drop)
+        self.load_module_from(request.module, stream::iter([source]).boxed()).await.map(drop)
     }
 
     fn retain_prefetched_module(&self, id: ModuleId) {
