@@ -93,6 +93,8 @@ pub(crate) struct NodeState {
     pub deferred_runs: FxHashMap<u64, RunOwner>,
     /// The cells that may have a value in memory, in eviction order.
     pub resident_cells: VecDeque<CellId>,
+    /// The length of the replies that wait for a commit or a confirmation.
+    pub withheld_answer_bytes: usize,
     synced_position: LogPosition,
     awaiting_sync: VecDeque<(LogPosition, ReplicaId, Message)>,
     last_id: u64,

@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 
 use crate::context::Context;
 use crate::delivery::Delivery;
+use crate::host::Host;
 use crate::message::{Message, RegisterMessage, ReplyStatus};
 use crate::record::Record;
 use crate::replica::{Replica, request_snapshot, unpack_snapshot};
@@ -30,7 +31,9 @@ struct Entry {
     is_ready: bool,
     scheduled_at: Option<Timestamp>,
     /// The size with which the value is counted in `resident_value_bytes`.
-    value_bytes: usize,
+    value_bytes: u32,
+    /// The size with which the host's answers are counted in `withheld_answer_bytes`.
+    answer_bytes: u32,
     is_in_eviction_queue: bool,
     /// Set by each request; gives the value a second chance in the eviction queue.
     is_recently_used: bool,
@@ -43,16 +46,20 @@ impl Entry {
             is_ready: false,
             scheduled_at: None,
             value_bytes: 0,
+            answer_bytes: 0,
             is_in_eviction_queue: false,
             is_recently_used: false,
         })
     }
 
-    fn account_for_value(&mut self, context: &mut Context) {
+    fn account_for_memory(&mut self, context: &mut Context) {
         let value_bytes = self.replica.record.get_value().map_or(0, Value::estimate_memory_bytes);
         let total = &mut context.node.statistics.resident_value_bytes;
-        *total = *total + value_bytes as u64 - self.value_bytes as u64;
-        self.value_bytes = value_bytes;
+        *total = *total + value_bytes as u64 - u64::from(self.value_bytes);
+        let answer_bytes = self.replica.get_host().map_or(0, Host::count_answer_bytes);
+        context.node.withheld_answer_bytes += answer_bytes;
+        context.node.withheld_answer_bytes -= self.answer_bytes as usize;
+        (self.value_bytes, self.answer_bytes) = (value_bytes as u32, answer_bytes as u32);
         if value_bytes > 0 && !std::mem::replace(&mut self.is_in_eviction_queue, true) {
             context.node.resident_cells.push_back(self.replica.record.cell);
         }
@@ -126,7 +133,7 @@ impl ReplicaTable {
             entry.replica.poll(context);
             entry.replica.record.evict_value();
         }
-        entry.account_for_value(context);
+        entry.account_for_memory(context);
         if let Some(config) = tombstone {
             self.entries.remove(&cell);
             context
@@ -161,7 +168,7 @@ impl ReplicaTable {
             entry.scheduled_at = Some(time);
             context.node.cell_schedule.insert(time, cell);
         }
-        entry.account_for_value(context);
+        entry.account_for_memory(context);
     }
 
     pub fn handle_request(&mut self, context: &mut Context, delivery: Delivery) {
@@ -280,7 +287,7 @@ impl ReplicaTable {
             {
                 entry.replica.record.evict_value();
             }
-            entry.account_for_value(context);
+            entry.account_for_memory(context);
         }
     }
 }

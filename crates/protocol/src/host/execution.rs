@@ -17,6 +17,10 @@ use crate::record::Record;
 const MAX_STEPS_PER_POLL: usize = 64;
 /// Execution waits while more than this is proposed and not committed.
 const MAX_UNCOMMITTED_BYTES: usize = 64 << 10;
+/// Execution also waits while longer replies than this are withheld, by the cell or by all cells.
+const MAX_CELL_ANSWER_BYTES: usize = 256 << 10;
+const MAX_NODE_ANSWER_BYTES: usize = 4 << 20;
+const ANSWER_MEMORY_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// A later timer is left to the polls that maintenance causes, so that it cannot pile up entries
 /// in the schedule.
 const MAX_SCHEDULED_DELAY: Duration = Duration::from_secs(10);
@@ -75,6 +79,12 @@ impl Host {
                     .is_none()
                     .then(|| self.get_timer_poll_time(context))
                     .flatten();
+            }
+            if self.gate.byte_count() > MAX_CELL_ANSWER_BYTES {
+                return None;
+            }
+            if context.node.withheld_answer_bytes > MAX_NODE_ANSWER_BYTES {
+                return Some(context.now + ANSWER_MEMORY_RETRY_INTERVAL);
             }
             record.load_value(context)?;
             if let Err(Blocked(time)) = self.run_step(context, record, queue) {

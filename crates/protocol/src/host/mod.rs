@@ -104,6 +104,8 @@ impl Host {
                 .extract_if(.., |(ends_at, _)| *ends_at <= now)
                 .map(|(_, delivery)| delivery),
         );
+        // This makes room for further answers.
+        self.gate.release_answers(context, self.replication.committed());
         let is_open = record.get_next_config().is_none() || is_mutation_active("serve_after_seal");
         let execution_time = if is_open { self.execute(context, record, queue) } else { None };
         self.gate.release_answers(context, self.replication.committed());
@@ -166,6 +168,10 @@ impl Host {
     /// True if the value has unproposed changes, or a running handler shares it.
     pub fn is_using_value(&self) -> bool {
         self.has_unproposed_changes() || self.deferred_job.is_some()
+    }
+
+    pub fn count_answer_bytes(&self) -> usize {
+        self.gate.byte_count()
     }
 
     pub fn count_requests(&self) -> usize {

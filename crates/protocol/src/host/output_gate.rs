@@ -29,9 +29,18 @@ struct WithheldAnswer {
     result: CellResult,
 }
 
+impl WithheldAnswer {
+    fn count_bytes(&self) -> usize {
+        self.result
+            .as_ref()
+            .map_or_else(|error| error.message.len(), |response| response.body.len())
+    }
+}
+
 pub(crate) struct OutputGate {
     writes: VecDeque<WithheldAnswer>,
     reads: VecDeque<WithheldAnswer>,
+    byte_count: usize,
     started_round: u64,
     confirmed_round: u64,
     /// The last round that each member confirmed, by rank.
@@ -46,6 +55,7 @@ impl OutputGate {
         Self {
             writes: VecDeque::new(),
             reads: VecDeque::new(),
+            byte_count: 0,
             started_round: 0,
             confirmed_round: 0,
             member_rounds: smallvec![0; member_count],
@@ -58,6 +68,11 @@ impl OutputGate {
         self.writes.len() + self.reads.len()
     }
 
+    /// The total length of the withheld replies.
+    pub fn byte_count(&self) -> usize {
+        self.byte_count
+    }
+
     pub fn confirm_waiting_since(&self) -> Option<Timestamp> {
         self.confirm_waiting_since
     }
@@ -65,14 +80,18 @@ impl OutputGate {
     /// Withholds the answer to a request that created `version`.
     pub fn withhold_write(&mut self, mut delivery: Delivery, version: Version, result: CellResult) {
         delivery.forwarded.was_proposed = true;
-        self.writes.push_back(WithheldAnswer { version, read_round: 0, delivery, result });
+        let answer = WithheldAnswer { version, read_round: 0, delivery, result };
+        self.byte_count += answer.count_bytes();
+        self.writes.push_back(answer);
     }
 
     /// Withholds the answer to a request that saw `version` and changed nothing.
     pub fn withhold_read(&mut self, delivery: Delivery, version: Version, result: CellResult) {
         let read_round =
             if is_mutation_active("read_without_quorum") { 0 } else { self.started_round + 1 };
-        self.reads.push_back(WithheldAnswer { version, read_round, delivery, result });
+        let answer = WithheldAnswer { version, read_round, delivery, result };
+        self.byte_count += answer.count_bytes();
+        self.reads.push_back(answer);
     }
 
     pub fn handle_confirmed(&mut self, record: &Record, rank: usize, read_round: u64) {
@@ -93,6 +112,7 @@ impl OutputGate {
             while let Some(answer) = queue.pop_front_if(|answer| {
                 Some(answer.version) <= committed && answer.read_round <= self.confirmed_round
             }) {
+                self.byte_count -= answer.count_bytes();
                 answer.delivery.reply(context, ReplyStatus::Completed(answer.result));
             }
         }
