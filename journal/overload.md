@@ -64,3 +64,26 @@ The window also mistook a hot cell's batches for congestion. It now shrinks only
 drains within an interval, and requests wait up to 100 ms. In the simulator's overload test, that rule
 gives about 1,100/s against 860/s. Before the ingress had its retry budget, these changes together failed
 that test, at about 300/s; the cause was not isolated.
+
+## A slow handler
+
+A host refused requests once its oldest had waited for 2 s. At five times the capacity, that had admitted 10 s of
+work. From then on it ran only requests at the edge of their deadline, whose answers often came too late. The test of
+fault 21 showed this as a falling goodput, and failed once when a second had none. The host now also refuses
+a request if its queue's length times the mean duration of a run exceeds 2 s. Three runs each of the unchanged test:
+
+| Goodput per second | In the first 5 s | In the eighth second |
+| --- | --- | --- |
+| Before | 223 to 424 | 119, 129, 152 |
+| After | 299 to 425 | 405, 324, 425 |
+
+## Refusals that fill the link
+
+The binary protocol sends a repeated refusal in 3 bytes, but one of the two texts named its cell, and so took
+about 100. Five boards that could answer 49,000 messages/s with 90% reads answered 9,100 to 16,700 when
+offered 70,000 (291d200, three runs). All refusals now have one text.
+
+## Replies in memory
+
+The independent check made a host use 107 MiB with 2,000 reads of a 200 KB value: replies that wait for their
+confirmation were limited only by count. A cell now stops running at 256 KiB of them, and all cells at 4 MiB.

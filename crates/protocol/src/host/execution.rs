@@ -21,6 +21,8 @@ const MAX_UNCOMMITTED_BYTES: usize = 64 << 10;
 const MAX_CELL_ANSWER_BYTES: usize = 256 << 10;
 const MAX_NODE_ANSWER_BYTES: usize = 4 << 20;
 const ANSWER_MEMORY_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// Limits the effect of a pause of the process on the mean duration of a run.
+const MAX_RUN_DURATION_SAMPLE: Duration = Duration::from_secs(1);
 /// A later timer is left to the polls that maintenance causes, so that it cannot pile up entries
 /// in the schedule.
 const MAX_SCHEDULED_DELAY: Duration = Duration::from_secs(10);
@@ -34,6 +36,7 @@ pub(super) enum Job {
 pub(super) struct DeferredJob {
     pub run_id: u64,
     pub job: Job,
+    pub started_at: Timestamp,
     pub outcome: Option<RunOutcome>,
 }
 
@@ -129,9 +132,10 @@ impl Host {
         record: &mut Record,
         queue: &mut VecDeque<Delivery>,
     ) -> Result<(), Blocked> {
-        if let Some(DeferredJob { job, outcome: Some(outcome), .. }) =
+        if let Some(DeferredJob { job, started_at, outcome: Some(outcome), .. }) =
             self.deferred_job.take().map(|deferred| *deferred)
         {
+            self.record_run_duration(context.now - started_at);
             return self.finish_job(context, record, queue, job, outcome);
         } else if self.pending_work.is_none() {
             self.transact(context, record, queue, |_| {});
@@ -194,14 +198,25 @@ impl Host {
     ) -> Result<(), Blocked> {
         match context.run_handler(RunOwner::Host(record.cell), invocation) {
             (_, RunStatus::Finished(outcome)) => {
+                self.record_run_duration(Duration::ZERO);
                 self.finish_job(context, record, queue, job, outcome)
             }
             (run_id, RunStatus::Deferred) => {
-                self.deferred_job = Some(Box::new(DeferredJob { run_id, job, outcome: None }));
+                self.deferred_job = Some(Box::new(DeferredJob {
+                    run_id,
+                    job,
+                    started_at: context.now,
+                    outcome: None,
+                }));
                 Err(Blocked(None))
             }
             (_, RunStatus::NotReady) => Err(postpone_job(context.now, queue, job)),
         }
+    }
+
+    fn record_run_duration(&mut self, duration: Duration) {
+        self.mean_run_duration =
+            (self.mean_run_duration * 7 + duration.min(MAX_RUN_DURATION_SAMPLE)) / 8;
     }
 
     fn finish_job(

@@ -64,6 +64,8 @@ pub(crate) struct Host {
     pending_work: Option<PendingWork>,
     outbox: Option<Box<OutboxSender>>,
     deferred_job: Option<Box<DeferredJob>>,
+    /// A moving average, in which a run on the event loop counts as zero.
+    pub mean_run_duration: Duration,
     was_last_job_timer: bool,
     /// Requests that wait for an event, with the end of their wait.
     subscribers: Vec<(Timestamp, Delivery)>,
@@ -84,6 +86,7 @@ impl Host {
             pending_work: (record.header().status == ValueStatus::Idle).then(PendingWork::default),
             outbox: None,
             deferred_job: None,
+            mean_run_duration: Duration::ZERO,
             was_last_job_timer: false,
             subscribers: Vec::new(),
             handover: None,

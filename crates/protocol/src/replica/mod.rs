@@ -28,7 +28,8 @@ use crate::host::Host;
 use crate::message::{Message, RegisterMessage, ReplyStatus};
 use crate::record::{Record, VoteSet};
 
-/// A host refuses new requests while its oldest queued one has waited for longer than this.
+/// A host refuses a request that would wait for longer than this, or if its oldest one has. A longer
+/// queue would have it run only requests whose answers come too late.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -102,7 +103,10 @@ impl Replica {
             return delivery.reply(context, ReplyStatus::Refused);
         }
         let host = self.get_host();
-        let queue_delay = self.queue.front().map(|oldest| context.now - oldest.received_at);
+        let expected_delay =
+            host.map_or(Duration::ZERO, |host| host.mean_run_duration * self.queue.len() as u32);
+        let queue_delay =
+            self.queue.front().map(|oldest| expected_delay.max(context.now - oldest.received_at));
         let is_full = self.queue.len() + host.map_or(0, Host::count_requests) >= MAX_CELL_REQUESTS
             || (host.is_some()
                 && queue_delay > Some(MAX_QUEUE_DELAY)
