@@ -110,9 +110,12 @@ impl Network {
 
     /// Changes the rate of every board's link, which is initially [`LINK_BITS_PER_SECOND`].
     pub fn set_link_rate(&self, bits_per_second: u64) -> Result<()> {
-        let mut boards = self.boards.iter();
-        boards
-            .try_for_each(|(&index, board)| limit_link(&self.router, board, index, bits_per_second))
+        self.boards.keys().try_for_each(|&index| self.set_board_link_rate(index, bits_per_second))
+    }
+
+    /// Like [`Self::set_link_rate`], for one board of this machine.
+    pub fn set_board_link_rate(&self, board_index: usize, bits_per_second: u64) -> Result<()> {
+        limit_link(&self.router, &self.boards[&board_index], board_index, bits_per_second)
     }
 
     /// Atomically replaces all network faults. An offline board sends and receives nothing, so

@@ -11,6 +11,7 @@ use crate::scenario::Scenario;
 
 /// The link rate while cells are created, which is not measured.
 const SETUP_BITS_PER_SECOND: u64 = 100 * LINK_BITS_PER_SECOND;
+const SLOW_LINK_BITS_PER_SECOND: u64 = 3_000_000;
 
 pub struct Machines {
     pub addresses: Vec<IpAddr>,
@@ -40,8 +41,13 @@ impl Machines {
         })
     }
 
-    pub fn limit_links(&self) -> Result<()> {
-        self.network.iter().try_for_each(|network| network.set_link_rate(LINK_BITS_PER_SECOND))
+    pub fn limit_links(&self, scenario: &Scenario) -> Result<()> {
+        let Some(network) = &self.network else { return Ok(()) };
+        network.set_link_rate(LINK_BITS_PER_SECOND)?;
+        if scenario.has_slow_link {
+            network.set_board_link_rate(0, SLOW_LINK_BITS_PER_SECOND)?;
+        }
+        Ok(())
     }
 
     /// Returns a command prefix that runs a program on a node's link, on the caller's cores.

@@ -53,7 +53,7 @@ pub async fn measure_run(
     let system = system.start_servers(scenario, &machines, options).await?;
     system.generator.create_cells().await?;
     system.generator.run_phase(Phase::new(scenario.get_reference_rate(), WARM_UP)).await?;
-    machines.limit_links()?;
+    machines.limit_links(scenario)?;
     let run = match scenario.fault_signal {
         Some(signal) => measure_failover(&system, scenario, signal).await?,
         None => search_rate(&system, scenario, options, deadline).await?,

@@ -19,6 +19,8 @@ pub struct Scenario {
     pub name: String,
     pub node_count: usize,
     pub has_board_links: bool,
+    /// If true, the first board has a slower link than the others.
+    pub has_slow_link: bool,
     pub workload: Workload,
     pub state_kib: usize,
     /// If set, the first node gets this signal, and the result is a failover time and not a rate.
@@ -51,6 +53,7 @@ impl FromStr for Scenario {
         let failover = Workload::new(0..FAILOVER_CELLS_PER_NODE * node_count);
         let (workload, state_kib, fault_signal) = match workload_name {
             "uniform" => (uniform, 1, None),
+            "slow-link" if has_board_links => (uniform, 1, None),
             "zipf" => (Workload { zipf_exponent: 1.0, ..uniform }, 1, None),
             "hot" => {
                 (Workload { hot_sender_count: HOT_SENDER_COUNT, ..Workload::new(0..1) }, 1, None)
@@ -59,9 +62,20 @@ impl FromStr for Scenario {
             "large" => (Workload::new(0..LARGE_CELLS_PER_NODE * node_count), 64, None),
             "kill" => (failover, 1, Some(Signal::KILL)),
             "stop" => (failover, 1, Some(Signal::STOP)),
-            _ => bail!("expected the workload uniform, zipf, hot, reads, large, kill or stop"),
+            _ => bail!(
+                "expected the workload uniform, zipf, hot, reads, large, slow-link (on boards), kill or stop"
+            ),
         };
         let (name, node_count) = (name.to_owned(), node_count as usize);
-        Ok(Self { name, node_count, has_board_links, workload, state_kib, fault_signal })
+        let has_slow_link = workload_name == "slow-link";
+        Ok(Self {
+            name,
+            node_count,
+            has_board_links,
+            has_slow_link,
+            workload,
+            state_kib,
+            fault_signal,
+        })
     }
 }
