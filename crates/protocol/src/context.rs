@@ -19,6 +19,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::batching::Batching;
 use crate::delivery::DeliveryRegistry;
+use crate::host_balancer::HostBalancer;
 use crate::ingress::Submission;
 use crate::message::{Message, get_cell_transfer_key};
 use crate::peer_monitor::PeerMonitor;
@@ -80,6 +81,7 @@ pub(crate) enum RunOwner {
 #[derive(Default)]
 pub(crate) struct NodeState {
     pub peers: PeerMonitor,
+    pub balancer: HostBalancer,
     pub deliveries: DeliveryRegistry,
     pub batching: Batching,
     pub statistics: Statistics,

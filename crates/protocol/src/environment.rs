@@ -36,6 +36,9 @@ pub trait Environment: Engine {
     /// True while new requests should be refused.
     fn is_overloaded(&self) -> bool;
 
+    /// True if the link or the CPU has limited this node within the last second.
+    fn is_congested(&self) -> bool;
+
     /// Appends `record`, which is durable once [`crate::Protocol::handle_sync`] reports the
     /// returned position.
     fn append_record(&mut self, record: LogRecord) -> LogPosition;

@@ -14,6 +14,7 @@ mod context;
 mod delivery;
 mod environment;
 mod host;
+mod host_balancer;
 mod ingress;
 mod maintenance;
 mod message;

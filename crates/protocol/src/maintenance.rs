@@ -45,8 +45,12 @@ impl Maintenance {
     pub fn advance(&mut self, context: &mut Context, replicas: &mut ReplicaTable) -> Timestamp {
         if self.next_tick_at <= context.now {
             self.next_tick_at = context.now + TICK_INTERVAL;
+            let is_congested =
+                context.environment.is_congested() || context.node.peers.is_congested();
+            context.node.balancer.record_congestion(context.now, is_congested);
             if self.unvisited.is_empty() {
                 self.start_pass(context, replicas);
+                balance_hosts(context, replicas);
             }
             self.visit_replicas(context, replicas);
             if context.environment.is_disk_healthy() {
@@ -136,5 +140,14 @@ impl Maintenance {
                 self.running_repairs.push((cell, now));
             }
         }
+    }
+}
+
+fn balance_hosts(context: &mut Context, replicas: &mut ReplicaTable) {
+    let statistics = &context.node.statistics;
+    let message_count =
+        statistics.writes_total + statistics.reads_total + statistics.timer_firings_total;
+    for (rate, cell) in context.node.balancer.start_pass(context.now, message_count) {
+        replicas.update(context, cell, |replica, context| replica.hand_over_cell(context, rate));
     }
 }

@@ -108,8 +108,12 @@ pub enum RegisterMessage {
     Claim {
         is_claimed: bool,
     },
-    /// The host asks the receiver to take over.
-    Invite,
+    /// The host asks the receiver to take over. The receiver may decline if the cell's
+    /// `message_rate` is given.
+    Invite {
+        message_rate: Option<u32>,
+    },
+    InviteDeclined,
 
     /// Tells a replica with an older value, or none, to send `Pull`.
     Offer {

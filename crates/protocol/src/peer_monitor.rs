@@ -86,6 +86,11 @@ impl PeerMonitor {
         timeout * (1 + self.backoff_steps.max(round_trip.map_or(0, count_backoff_steps)))
     }
 
+    /// True if the round trips to most peers are long, as when this node's inbound link is full.
+    pub fn is_congested(&self) -> bool {
+        self.backoff_steps > 0
+    }
+
     /// Returns true if the caller must now send a ping to `peer`.
     pub fn start_probe(&mut self, peer: ReplicaId, now: Timestamp) -> bool {
         let failed_probe_interval = (FAILED_PROBE_INTERVAL_PER_PEER * self.peers.len() as u32)

@@ -117,6 +117,10 @@ impl AdmissionQueue {
         Some(if self.has_capacity() { now } else { deadline.min(self.next_adjustment_time) })
     }
 
+    pub fn is_congested(&self, now: Timestamp) -> bool {
+        now < self.congestion_end
+    }
+
     fn has_capacity(&self) -> bool {
         self.count_in_progress() < self.window
     }

@@ -95,6 +95,10 @@ impl<E: Engine> Environment for Context<E> {
         self.overload.is_overloaded()
     }
 
+    fn is_congested(&self) -> bool {
+        self.admission.is_congested(self.local.now)
+    }
+
     fn append_record(&mut self, record: LogRecord) -> LogPosition {
         self.disk.append_record(self.local.now, record)
     }

@@ -8,6 +8,7 @@ use cellswarm_types::{Ballot, PeerStatus, ReplicaId, Timestamp, ValueStatus};
 use super::reconfiguration::plan_next_config;
 use super::{CampaignReason, Replica, Role};
 use crate::context::Context;
+use crate::host_balancer::MessageRate;
 use crate::message::RegisterMessage;
 
 /// Each live member of better rank gets this long to take over before this one tries.
@@ -16,9 +17,8 @@ const ACTION_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a follower checks a live host, if the cell has pending work or is off its target.
 const HOST_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 
-/// A cell with more messages between two visits, about 500 per second, stays with its host: the
-/// backlog of a hand-over would overload the successor.
-const MAX_HANDOVER_MESSAGES_PER_VISIT: u64 = 250;
+/// A busier cell stays with its host: the backlog of a hand-over would overload the successor.
+const MAX_HANDOVER_RATE: MessageRate = 500;
 
 /// The number of campaigns, invitations and queries that may still start in one maintenance tick.
 pub(crate) struct MaintenanceBudget(pub usize);
@@ -74,7 +74,8 @@ impl Replica {
                 host.release_memory();
                 let previous_count =
                     std::mem::replace(&mut self.maintenance.message_count, host.message_count);
-                let is_busy = host.message_count > previous_count + MAX_HANDOVER_MESSAGES_PER_VISIT;
+                let message_count = host.message_count.saturating_sub(previous_count);
+                let rate = context.node.balancer.compute_rate(message_count);
                 if !self.maintenance.is_on_target {
                     // The answers arrive before `start_repair` needs them.
                     let target = context.environment.select_replicas(self.record.cell);
@@ -83,11 +84,15 @@ impl Replica {
                         .chain(&self.record.config().members)
                         .for_each(|&peer| context.refresh_vote_ability(peer));
                 }
-                if (!is_busy || context.is_draining())
-                    && let Some(successor) = self.find_preferred_host(context)
+                if rate <= MAX_HANDOVER_RATE {
+                    context.node.balancer.record_movable_cell(self.record.cell, rate);
+                }
+                if (rate <= MAX_HANDOVER_RATE || context.is_draining())
+                    && let Some(successor) = self.find_successor(context, context.is_draining())
                     && self.maintenance.start_action(context.now, budget)
                 {
-                    self.record.send(context, successor, RegisterMessage::Invite);
+                    let message_rate = (!context.is_draining()).then_some(rate);
+                    self.record.send(context, successor, RegisterMessage::Invite { message_rate });
                 }
             }
             Role::Follower if self.successor.is_some() => {
@@ -154,17 +159,45 @@ impl Replica {
         }
     }
 
-    /// Returns the member that should host the cell instead of this one.
-    fn find_preferred_host(&self, context: &Context) -> Option<ReplicaId> {
+    /// Invites another member to host the cell, whose message rate is `rate`.
+    pub fn hand_over_cell(&mut self, context: &mut Context, rate: MessageRate) {
+        if let Some(successor) = self.find_successor(context, true) {
+            self.record.send(
+                context,
+                successor,
+                RegisterMessage::Invite { message_rate: Some(rate) },
+            );
+        }
+    }
+
+    pub(super) fn handle_invitation(
+        &mut self,
+        context: &mut Context,
+        host_rank: usize,
+        rate: Option<MessageRate>,
+    ) {
+        let members = &self.record.config().members;
+        let is_preferred = members[..host_rank].contains(&context.local_replica());
+        if rate.is_none_or(|rate| context.node.balancer.reserve_capacity(rate, is_preferred)) {
+            self.start_campaign(context, CampaignReason::Invitation { host_rank });
+        } else {
+            self.record.send(context, members[host_rank], RegisterMessage::InviteDeclined);
+        }
+    }
+
+    /// Returns the member of best rank that can host the cell instead of this one.
+    fn find_successor(&self, context: &Context, may_rank_worse: bool) -> Option<ReplicaId> {
         let host = self.get_host().filter(|_| self.record.get_next_config().is_none())?;
         let is_draining = context.is_draining();
         let members = self.record.config().members.iter().copied();
-        members.take_while(|&member| is_draining || member != context.local_replica()).find(
+        members.take_while(|&member| may_rank_worse || member != context.local_replica()).find(
             |&member| {
                 let is_willing = if is_draining {
                     context.is_willing_to_host(member)
                 } else {
                     context.get_status(member) == PeerStatus::Stable
+                        && member != context.local_replica()
+                        && !context.node.balancer.has_declined(member)
                 };
                 is_willing
                     && host.replication.is_current(member)

@@ -190,7 +190,8 @@ impl Replica {
             PreVoteDeclined { host } => self.handle_pre_vote_declined(context, from, host),
             QueryClaim => self.record.send(context, from, Claim { is_claimed: self.claims_cell() }),
             Claim { is_claimed } => self.handle_claim(context, from, is_claimed),
-            Invite => self.start_campaign(context, CampaignReason::Invitation { host_rank: rank }),
+            Invite { message_rate } => self.handle_invitation(context, rank, message_rate),
+            InviteDeclined => context.node.balancer.record_decline(from, context.now),
             SealCommitted { sealed, next, host } => {
                 self.handle_committed_seal(context, sealed, *next, host)
             }

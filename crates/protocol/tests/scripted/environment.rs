@@ -14,6 +14,7 @@ pub struct TestEnvironment {
     pub statuses: BTreeMap<ReplicaId, PeerStatus>,
     pub has_disk_failure: bool,
     pub is_engine_busy: bool,
+    pub is_congested: bool,
     pub log: Vec<LogRecord>,
     pub synced_count: usize,
     pub sent: Vec<(ReplicaId, Vec<u8>)>,
@@ -139,6 +140,10 @@ impl Environment for TestEnvironment {
 
     fn is_overloaded(&self) -> bool {
         false
+    }
+
+    fn is_congested(&self) -> bool {
+        self.is_congested
     }
 
     fn append_record(&mut self, record: LogRecord) -> LogPosition {

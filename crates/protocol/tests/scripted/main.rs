@@ -8,6 +8,7 @@ mod directed;
 mod effects;
 mod environment;
 mod flow_control;
+mod host_balancing;
 mod memory;
 mod register;
 mod relay;

@@ -1,0 +1,127 @@
+//! Moves busy cells off a congested node, and keeps them from returning until it has capacity.
+//!
+//! The node remembers the message rate at which it became congested. While the congestion lasts, it
+//! invites other members to host its busiest cells. It accepts an invitation only while it stays
+//! well below that rate. See journal/host-balancing.md.
+//!
+//! # Invariant
+//!
+//! A cell moves only by an invitation from its host that the receiver accepts, so no two nodes
+//! compete for it, and a swarm in which every node is congested moves nothing.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use cellswarm_types::{CellId, ReplicaId, Timestamp};
+use rustc_hash::FxHashMap;
+
+/// Messages per second.
+pub(crate) type MessageRate = u32;
+
+/// Longer than the congestion that the environment reports after a single burst or pause.
+const MIN_CONGESTION_DURATION: Duration = Duration::from_millis(1500);
+/// Below this rate, hosting is not the cause of a node's congestion.
+const MIN_CONGESTION_RATE: MessageRate = 200;
+/// The gap below 100 is the hysteresis that prevents oscillation.
+const USABLE_CAPACITY_PERCENT: MessageRate = 85;
+/// The cause of a low capacity, such as another process, may be gone after this long.
+const CAPACITY_LIFETIME: Duration = Duration::from_secs(300);
+/// The share of the capacity, and the number of cells, to hand over in one pass.
+const HANDOVER_PERCENT_PER_PASS: MessageRate = 5;
+const MAX_HANDOVERS_PER_PASS: usize = 64;
+/// A member that declines an invitation gets no other for this long.
+const INVITATION_PAUSE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(crate) struct HostBalancer {
+    pass_started_at: Timestamp,
+    pass_duration: Duration,
+    /// The node's message count at the start of the maintenance pass.
+    message_count: u64,
+    /// The rate in the last pass, plus those of the invitations accepted since.
+    hosted_rate: MessageRate,
+    congested_since: Option<Timestamp>,
+    is_handing_over: bool,
+    /// The rate at which the last congestion began, and the time at which that expires.
+    capacity: Option<(MessageRate, Timestamp)>,
+    busiest_cells: BinaryHeap<Reverse<(MessageRate, CellId)>>,
+    declined_at: FxHashMap<ReplicaId, Timestamp>,
+}
+
+impl HostBalancer {
+    pub fn record_congestion(&mut self, now: Timestamp, is_congested: bool) {
+        self.congested_since = is_congested.then(|| self.congested_since.unwrap_or(now));
+        self.is_handing_over &= is_congested;
+    }
+
+    /// Takes the node's total `message_count`, and returns the cells to hand over in the new pass.
+    pub fn start_pass(&mut self, now: Timestamp, message_count: u64) -> Vec<(MessageRate, CellId)> {
+        self.pass_duration = now - self.pass_started_at;
+        self.hosted_rate = self.compute_rate(message_count - self.message_count);
+        (self.pass_started_at, self.message_count) = (now, message_count);
+        self.declined_at.retain(|_, time| now - *time < INVITATION_PAUSE);
+        self.update_capacity(now);
+
+        let capacity = self.capacity.filter(|_| self.is_handing_over).map_or(0, |(rate, _)| rate);
+        let mut remaining_rate = capacity / 100 * HANDOVER_PERCENT_PER_PASS;
+        let mut cells = Vec::new();
+        for Reverse((rate, cell)) in std::mem::take(&mut self.busiest_cells).into_sorted_vec() {
+            cells.extend((remaining_rate > 0).then_some((rate, cell)));
+            remaining_rate = remaining_rate.saturating_sub(rate);
+        }
+        cells
+    }
+
+    /// Converts a number of messages in one pass.
+    pub fn compute_rate(&self, message_count: u64) -> MessageRate {
+        (message_count * 1000 / (self.pass_duration.as_millis() as u64).max(1)) as MessageRate
+    }
+
+    /// Notes a hosted cell that another member could take.
+    pub fn record_movable_cell(&mut self, cell: CellId, rate: MessageRate) {
+        if self.congested_since.is_some() && rate > 0 {
+            self.busiest_cells.push(Reverse((rate, cell)));
+            if self.busiest_cells.len() > MAX_HANDOVERS_PER_PASS {
+                self.busiest_cells.pop();
+            }
+        }
+    }
+
+    /// Returns true, and counts `rate` as hosted, if this node can take a cell with that rate.
+    /// `is_preferred` means that this node has a better rank than the cell's host.
+    pub fn reserve_capacity(&mut self, rate: MessageRate, is_preferred: bool) -> bool {
+        // A cell that had no message in one pass may have one in the next.
+        let new_rate = self.hosted_rate.saturating_add(rate.max(1));
+        let limit = match (self.congested_since, self.capacity) {
+            (None, None) => MessageRate::MAX,
+            (None, Some((capacity, _))) => capacity / 100 * USABLE_CAPACITY_PERCENT,
+            (Some(_), None) if is_preferred => MIN_CONGESTION_RATE,
+            (Some(_), _) => 0,
+        };
+        if new_rate <= limit {
+            self.hosted_rate = new_rate;
+        }
+        new_rate <= limit
+    }
+
+    pub fn record_decline(&mut self, peer: ReplicaId, now: Timestamp) {
+        self.declined_at.insert(peer, now);
+    }
+
+    pub fn has_declined(&self, peer: ReplicaId) -> bool {
+        self.declined_at.contains_key(&peer)
+    }
+
+    fn update_capacity(&mut self, now: Timestamp) {
+        let expires_at = now + CAPACITY_LIFETIME;
+        if self.is_handing_over {
+            self.capacity = self.capacity.map(|(rate, _)| (rate, expires_at));
+        } else if self.hosted_rate >= MIN_CONGESTION_RATE
+            && self.congested_since.is_some_and(|time| now - time >= MIN_CONGESTION_DURATION)
+        {
+            (self.is_handing_over, self.capacity) = (true, Some((self.hosted_rate, expires_at)));
+        }
+        self.capacity.take_if(|(_, expires_at)| *expires_at <= now);
+    }
+}
