@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 use crate::codec::serialize_bytes;
 use crate::page::{EndOffsets, Entry, Page};
 
-const MAX_PAGE_BYTES: usize = 2048;
+const MAX_PAGE_BYTES: usize = 1024;
 /// The allocator's header and mean padding.
 const ALLOCATION_OVERHEAD_BYTES: usize = 16;
 
