@@ -36,7 +36,7 @@ this cost limits throughput but adds no latency at a site's 33 messages per seco
 - **Memory.** QuickJS limits the heap to 4 MiB on the short worker and 8 MiB on the long one.
   `RLIMIT_DATA` limits a child to 24 MiB, which bounds oxc. A compilation and both workers at their
   limits together could still exceed what a loaded node leaves free, so each child raises its
-  `oom_score_adj` to be killed first, and the node retries once. That case has not been tested.
+  `oom_score_adj` to be killed first, and the node retries once. [memory.md](memory.md) tests that case.
 
 ## Both engines
 

@@ -64,7 +64,7 @@ One node of the 2-million-cell run exceeded its limit with 63 MiB of anonymous m
 | `--cache-mib 8` | 52.0 |
 | `--cache-mib 4` (5% late, on slower VMs) | 42.9 |
 
-The guess that glibc retained large buffers was mostly wrong. Each MiB of the cache's budget costs 2.35 MiB, so its size estimate is too low; the cause is not yet known. The default is now 8.
+The guess that glibc retained large buffers was mostly wrong. Each MiB of the cache's budget cost 2.35 MiB, and the default became 8. [memory.md](memory.md) has the cause and the fix.
 
 ## Mistakes in the testbed
 
