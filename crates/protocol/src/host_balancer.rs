@@ -1,8 +1,8 @@
 //! Moves busy cells off a congested node, and keeps them from returning until it has capacity.
 //!
-//! The node remembers the message rate at which it became congested. While the congestion lasts, it
-//! invites other members to host its busiest cells. It accepts an invitation only while it stays
-//! well below that rate. See journal/host-balancing.md.
+//! While its congestion lasts, the node invites other members to host its busiest cells. It
+//! remembers the message rate at which the congestion ended, and accepts an invitation only while
+//! it stays well below that rate. See journal/host-balancing.md.
 //!
 //! # Invariant
 //!
@@ -27,11 +27,22 @@ const MIN_CONGESTION_RATE: MessageRate = 200;
 const USABLE_CAPACITY_PERCENT: MessageRate = 85;
 /// The cause of a low capacity, such as another process, may be gone after this long.
 const CAPACITY_LIFETIME: Duration = Duration::from_secs(300);
-/// The share of the capacity, and the number of cells, to hand over in one pass.
-const HANDOVER_PERCENT_PER_PASS: MessageRate = 5;
-const MAX_HANDOVERS_PER_PASS: usize = 64;
+/// A capacity is forgotten once the node's traffic has been halved for this long.
+const LOW_TRAFFIC_DURATION: Duration = Duration::from_secs(5);
+/// The share of the hosted rate to hand over in the first pass. It grows by half with each pass.
+const INITIAL_HANDOVER_PERCENT: MessageRate = 3;
+const MAX_HANDOVERS_PER_PASS: usize = 128;
 /// A member that declines an invitation gets no other for this long.
 const INVITATION_PAUSE: Duration = Duration::from_secs(3);
+
+/// The state of a node at the end of its last congestion.
+#[derive(Clone, Copy)]
+struct Capacity {
+    hosted_rate: MessageRate,
+    register_rate: MessageRate,
+    measured_at: Timestamp,
+    high_traffic_at: Timestamp,
+}
 
 #[derive(Default)]
 pub(crate) struct HostBalancer {
@@ -41,18 +52,23 @@ pub(crate) struct HostBalancer {
     message_count: u64,
     /// The rate in the last pass, plus those of the invitations accepted since.
     hosted_rate: MessageRate,
+    /// The register messages of this pass, which include the traffic as a follower.
+    register_message_count: u64,
     congested_since: Option<Timestamp>,
-    is_handing_over: bool,
-    /// The rate at which the last congestion began, and the time at which that expires.
-    capacity: Option<(MessageRate, Timestamp)>,
+    /// The rate to hand over in this pass. It outlasts a short gap in the congestion.
+    handover_rate: MessageRate,
+    capacity: Option<Capacity>,
     busiest_cells: BinaryHeap<Reverse<(MessageRate, CellId)>>,
     declined_at: FxHashMap<ReplicaId, Timestamp>,
 }
 
 impl HostBalancer {
+    pub fn record_register_message(&mut self) {
+        self.register_message_count += 1;
+    }
+
     pub fn record_congestion(&mut self, now: Timestamp, is_congested: bool) {
         self.congested_since = is_congested.then(|| self.congested_since.unwrap_or(now));
-        self.is_handing_over &= is_congested;
     }
 
     /// Takes the node's total `message_count`, and returns the cells to hand over in the new pass.
@@ -63,12 +79,11 @@ impl HostBalancer {
         self.declined_at.retain(|_, time| now - *time < INVITATION_PAUSE);
         self.update_capacity(now);
 
-        let capacity = self.capacity.filter(|_| self.is_handing_over).map_or(0, |(rate, _)| rate);
-        let mut remaining_rate = capacity / 100 * HANDOVER_PERCENT_PER_PASS;
+        let mut remaining_rate = self.handover_rate;
         let mut cells = Vec::new();
         for Reverse((rate, cell)) in std::mem::take(&mut self.busiest_cells).into_sorted_vec() {
             cells.extend((remaining_rate > 0).then_some((rate, cell)));
-            remaining_rate = remaining_rate.saturating_sub(rate);
+            remaining_rate = remaining_rate.saturating_sub(rate.max(1));
         }
         cells
     }
@@ -80,7 +95,7 @@ impl HostBalancer {
 
     /// Notes a hosted cell that another member could take.
     pub fn record_movable_cell(&mut self, cell: CellId, rate: MessageRate) {
-        if self.congested_since.is_some() && rate > 0 {
+        if self.congested_since.is_some() {
             self.busiest_cells.push(Reverse((rate, cell)));
             if self.busiest_cells.len() > MAX_HANDOVERS_PER_PASS {
                 self.busiest_cells.pop();
@@ -95,7 +110,7 @@ impl HostBalancer {
         let new_rate = self.hosted_rate.saturating_add(rate.max(1));
         let limit = match (self.congested_since, self.capacity) {
             (None, None) => MessageRate::MAX,
-            (None, Some((capacity, _))) => capacity / 100 * USABLE_CAPACITY_PERCENT,
+            (None, Some(capacity)) => capacity.hosted_rate / 100 * USABLE_CAPACITY_PERCENT,
             (Some(_), None) if is_preferred => MIN_CONGESTION_RATE,
             (Some(_), _) => 0,
         };
@@ -114,14 +129,31 @@ impl HostBalancer {
     }
 
     fn update_capacity(&mut self, now: Timestamp) {
-        let expires_at = now + CAPACITY_LIFETIME;
-        if self.is_handing_over {
-            self.capacity = self.capacity.map(|(rate, _)| (rate, expires_at));
-        } else if self.hosted_rate >= MIN_CONGESTION_RATE
-            && self.congested_since.is_some_and(|time| now - time >= MIN_CONGESTION_DURATION)
+        let register_rate = self.compute_rate(self.register_message_count);
+        self.register_message_count = 0;
+        let has_lasted = |time| self.handover_rate > 0 || now - time >= MIN_CONGESTION_DURATION;
+        if self.congested_since.is_some_and(has_lasted)
+            && (self.hosted_rate >= MIN_CONGESTION_RATE || self.capacity.is_some())
         {
-            (self.is_handing_over, self.capacity) = (true, Some((self.hosted_rate, expires_at)));
+            let max_rate = self.hosted_rate.max(MIN_CONGESTION_RATE);
+            let min_rate = max_rate / 100 * INITIAL_HANDOVER_PERCENT;
+            self.handover_rate =
+                (self.handover_rate.saturating_mul(3) / 2).clamp(min_rate, max_rate);
+            self.capacity = Some(Capacity {
+                hosted_rate: self.hosted_rate,
+                register_rate,
+                measured_at: now,
+                high_traffic_at: now,
+            });
+        } else {
+            self.handover_rate /= 2;
         }
-        self.capacity.take_if(|(_, expires_at)| *expires_at <= now);
+        self.capacity.take_if(|capacity| {
+            if register_rate > capacity.register_rate / 2 {
+                capacity.high_traffic_at = now;
+            }
+            now - capacity.measured_at >= CAPACITY_LIFETIME
+                || now - capacity.high_traffic_at >= LOW_TRAFFIC_DURATION
+        });
     }
 }

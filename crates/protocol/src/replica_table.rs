@@ -189,6 +189,7 @@ impl ReplicaTable {
         epoch: Epoch,
         message: RegisterMessage,
     ) {
+        context.node.balancer.record_register_message();
         if !context.environment.is_disk_healthy() {
             // The poll makes a host resign. It may have just lost its own vote, which nothing resends.
             return self.update(context, cell, |_, _| {});

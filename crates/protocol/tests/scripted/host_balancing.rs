@@ -49,6 +49,21 @@ fn cells_leave_a_congested_node_and_return_only_when_the_load_falls() {
 }
 
 #[test]
+fn node_that_gave_up_every_cell_gets_them_back_when_the_traffic_ends() {
+    let mut cluster = create_loaded_cluster();
+    let count_cells =
+        |cluster: &ScriptedCluster| cluster.nodes[0].protocol.get_statistics().hosted_cell_count;
+    let initial_count = count_cells(&cluster);
+    for is_congested in [true, false] {
+        cluster.nodes[0].environment.is_congested = is_congested;
+        run_load(&mut cluster, 10, 2);
+        assert_eq!(count_cells(&cluster), 0);
+    }
+    cluster.run_for(10_000);
+    assert_eq!(count_cells(&cluster), initial_count);
+}
+
+#[test]
 fn nothing_moves_after_brief_congestion_at_a_low_rate_or_between_congested_nodes() {
     for (congested_count, seconds, interval_ms) in [(1, 1, 2), (1, 6, 20), (5, 6, 2)] {
         let mut cluster = create_loaded_cluster();
