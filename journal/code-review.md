@@ -5,6 +5,7 @@ crates. Scripts checked every file for repeated lines, equal function names, unu
 dependencies, dependency direction and vocabulary, and every page for dead links, flags and commits.
 Most of `server` was read, with parts of `control`, `mqtt`, `simulator` and `launcher`. The consensus,
 storage and transport algorithms were not reviewed for correctness.
+A [second review](#second-review-reading-every-crate) read every crate.
 
 ## Two unbounded resources
 
@@ -72,9 +73,8 @@ the test nor the change. The review read the tests, their harness and the code; 
 | 4b4981c | Fault 22, failing handlers | As strict as required. The exact error code, the counter after each failure and the key count are still asserted. Only a transient outcome is retried, with the same message ID, so a success or a wrong final code fails. The time limit for the error rose from one client timeout to 90 s; none is promised. |
 | 34b8a4a | MQTT delivery budget (a unit test) | Stricter. Each publish is just over half of `UNRESERVED_BYTES`, so the first reserves nothing and the old expectation was impossible. The test now asserts both that the first releases nothing and that the second releases its share. |
 
-Two gaps remain. Fault 16 checks for votes only after 5 s, so it would detect a vote in the first
-seconds only through a lost write. Fault 22 requires correct answers from other cells, but does not
-limit their latency while a handler loops.
+Two gaps were closed later. One test now checks for votes in the first seconds after a disk fails
+(fault 16), and one requires writes to continue on a host whose handler loops (fault 22).
 
 ## Other findings
 
@@ -102,16 +102,44 @@ Every wait has a deadline. Two new tests cover what the exit used to: `mosquitto
 has one thread, must exit cleanly with all publishes applied, and a paho client disconnects directly
 after 150 ordered publishes at QoS 0.
 
+## Second review: reading every crate
+
+It read the source of every crate at 980723a, the dashboard, and most changes to the consensus,
+storage and transport crates up to f78fced. It did not read the example cells, the Python and
+TypeScript clients, or most tests. It found no safety defect in consensus or storage. Reading is weak
+evidence there: it also missed that a host limited its withheld answers by count but not by bytes.
+
+| Finding | Action |
+| --- | --- |
+| One token's slow readers could fill the response budget. On the binary protocol they filled the request budget, and so denied small calls too. | A token without `admin` gets half of each budget, and all output is charged to the response budget. |
+| HTTP bodies, HTTP responses, the binary protocol and MQTT each had a byte semaphore | One `MemoryBudget` |
+| An MQTT event above the client's Maximum Packet Size kept its packet ID, so deliveries stopped once all IDs were taken | Fixed. The test fails with the previous binary. |
+| `site` and `launcher` each ran `keygen` and `init`; `control` copied `tolerate_corruption` | Shared |
+| Only tests used the transport's peer watermark and the engine's deterministic mode | Removed |
+| Nothing called `Timer::with_method` | Tested, because it is public API |
+| Four copies of `wait_until` outside `testbed` | One removed. Of the others, one blocks, one runs in simulated time, and one is in a crate below `testbed`. |
+| `site` repeats six fields of the load generator's workload | Kept. serde cannot combine `flatten` with `deny_unknown_fields`, which catches misspelled scenario keys. |
+| Three benchmarks each compute percentiles | Kept. Each is one call of `statistics.quantiles`. |
+| The three-way partition scenario once used five ballots | Not reproduced. Seeds 0 to 39 used one, two and three ballots in 8, 24 and 8 runs; the limit is four. |
+
+## The site testbed's verdicts
+
+They were compared with the required outcomes of a ballot fight (fault 13) and of overload (fault 21).
+
+| Check | Verdict |
+| --- | --- |
+| Answers to retries count as throughput (40b5eca) | Sound. A message counts once, when it is answered, and stays late or failed in the latency checks. That commit added the rate condition and kept the latency condition. But a draining backlog satisfies the rate early, so the recovery time to quote is that of the latency. |
+| Full rate after a heal | Too weak: one good second passed, even if a relapse followed. The latency must now stay recovered until the load check resumes. |
+| Overload | Missing: a collapse to zero goodput passed if the swarm recovered afterwards. The worst second must now have half the goodput of the best, and 95% of the errors must be `overloaded`. The ratio of offered load to goodput is printed, not enforced. |
+| Few ballots | Not checked here, because nodes count ballots only over all cells. The process test of fault 13 and the simulator check it. |
+
+New unit tests make a relapse, a low rate, a collapse, a slow site restart and a slow repair fail.
+
 ## What remains
 
-- Slow readers with a valid token can fill the 8 MiB, and so deny large replies on that node. On the
-  binary protocol they use the budget of request bodies, and so can deny small calls too.
+- Two tokens together, or one `admin` token, can still fill a budget.
 - The uncharged buffers of 512 stalled TLS connections can add up to about 20 MiB, by calculation.
   The event pages that an MQTT connection's feeds have fetched but not queued are not charged either.
-- `hot_cell_recovers_from_a_three_way_partition` used five ballots, one above its limit, near commit
-  9bc1af9, and passes at f318523. The cause of the extra ballot was not established.
-- Only tests read `Transport::get_peer_watermark` and the field behind it. Nothing calls or tests
-  the SDK's `Timer::with_method`.
-- `site` and `launcher` each run `init` and wait for readiness, `site` repeats six fields of the load
-  generator's workload, `testbed` and three test suites each have a `wait_until`, and two benchmarks
-  each compute percentiles.
+- If the deltas that arrived during a load do not apply, `Record::finish_load` leaves the replica
+  loading and logs nothing. No path to that state is known.
+- The API's member status is a string, which `doctor` and the maintenance commands compare with literals.

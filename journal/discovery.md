@@ -63,7 +63,7 @@ firmware update, every replica would retire together. So only a copy without a g
 It does not restart the node on an upgrade, unlike most Debian services: a parallel `apt install` would restart every majority at once.
 `READY=1` does not wait for `/readyz`, which is false until `init` and in a partition; systemd would restart such a node for nothing.
 
-The unit has not run under a real systemd. `systemd-analyze security` (version 252) rates its exposure 1.4. A trace of three
+The [operator trial](operator-trial.md) ran the unit under systemd. `systemd-analyze security` (version 252) rates its exposure 1.4. A trace of three
 loopback nodes with Wasm and script cells showed 66 distinct system calls, all within the unit's filter, and no writable executable mapping.
 Under qemu-user, unoptimized arm64 and armhf nodes hosted 2 and 11 of 30 cells, with the same replicas as in an x86-64 swarm.
 

@@ -55,4 +55,4 @@ Otherwise five nodes with one dead could create no cell after the grace period.
 | 300 nodes, uneven as above | 46 µs | 3.5 µs | 1.90 |
 
 Costs use only `u64` arithmetic. A wasm32 build reproduced the golden values of the plain and the
-weighted site; they have not been run on 32-bit ARM.
+weighted site; `scripts/test-architectures` compares the placements of ARM and x86-64 nodes.
