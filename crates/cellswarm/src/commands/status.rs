@@ -83,11 +83,12 @@ fn format_cell_counts(
 }
 
 fn format_power_domains(nodes: &[NodeStatus]) -> String {
-    let mut domains = BTreeMap::<&str, Vec<&NodeStatus>>::new();
+    // Ordering by length first puts strip-2 before strip-10.
+    let mut domains = BTreeMap::<(usize, &str), Vec<&NodeStatus>>::new();
     for node in nodes {
-        domains.entry(&node.member.power).or_default().push(node);
+        domains.entry((node.member.power.len(), &node.member.power)).or_default().push(node);
     }
-    let rows = domains.into_iter().map(|(power, nodes)| {
+    let rows = domains.into_iter().map(|((_, power), nodes)| {
         let replica_count: u64 =
             nodes.iter().flat_map(|node| &node.health).map(|health| health.replica_count).sum();
         [power.to_owned(), format_node_counts(nodes.into_iter()), replica_count.to_string()]
