@@ -135,6 +135,12 @@ They were compared with the required outcomes of a ballot fight (fault 13) and o
 
 New unit tests make a relapse, a low rate, a collapse, a slow site restart and a slow repair fail.
 
+## The clients
+
+A later reading of the Python and TypeScript clients and of the `kv` and `blob` cells found one defect. A Python process that
+forked after a call shared its sender and sequence with the child, so the cell took the second of two equal messages for a retry.
+Idle senders and connections now belong to one process ID.
+
 ## What remains
 
 - Two tokens together, or one `admin` token, can still fill a budget.

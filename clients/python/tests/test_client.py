@@ -1,3 +1,4 @@
+import multiprocessing
 import os
 import signal
 import socket
@@ -34,6 +35,15 @@ def test_threads_share_a_client(client):
     with ThreadPoolExecutor(8) as pool:
         totals = pool.map(lambda _: client.call("counter/bed 1?#%é", "add", 1), range(100))
     assert sorted(totals) == list(range(1, 101))
+
+
+def test_forked_process_uses_its_own_message_ids(client):
+    arguments = ("counter/forked", "add", 1)
+    client.call(*arguments)
+    child = multiprocessing.get_context("fork").Process(target=client.call, args=arguments)
+    child.start()
+    child.join()
+    assert (child.exitcode, client.call(*arguments)) == (0, 3)
 
 
 def test_errors_have_types(client, cluster):

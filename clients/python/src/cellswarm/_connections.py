@@ -2,10 +2,10 @@
 
 import ipaddress
 import ssl
-from collections import deque
-from contextlib import suppress
 from http.client import HTTPConnection, HTTPSConnection
 from urllib.parse import urlsplit
+
+from ._idle_list import IdleList
 
 
 def _is_loopback(host: str) -> bool:
@@ -43,14 +43,14 @@ class ConnectionPool:
         self.url = url
         self._tls_context = tls_context if parts.scheme == "https" else None
         self._address = (parts.hostname, parts.port or (443 if self._tls_context else 80))
-        self._idle_connections: deque[HTTPConnection] = deque()
+        self._idle_connections: IdleList[HTTPConnection] = IdleList()
 
     def acquire_connection(self, timeout: float) -> HTTPConnection:
         """Returns an established connection, or raises `OSError`."""
-        with suppress(IndexError):
-            while not _is_reusable(connection := self._idle_connections.pop()):
-                connection.close()
-            return connection
+        while connection := self._idle_connections.take_item():
+            if _is_reusable(connection):
+                return connection
+            connection.close()
         if self._tls_context:
             connection = HTTPSConnection(*self._address, timeout=timeout, context=self._tls_context)
         else:
@@ -60,9 +60,8 @@ class ConnectionPool:
 
     def release_connection(self, connection: HTTPConnection) -> None:
         """Call it only after the whole response was read."""
-        self._idle_connections.append(connection)
+        self._idle_connections.put_item(connection)
 
     def close(self) -> None:
-        with suppress(IndexError):
-            while True:
-                self._idle_connections.pop().close()
+        while connection := self._idle_connections.take_item():
+            connection.close()

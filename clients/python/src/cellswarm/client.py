@@ -4,13 +4,14 @@ import json
 import threading
 import time
 import uuid
-from collections import OrderedDict, deque
+from collections import OrderedDict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote
 
 from ._dispatcher import Dispatcher, Request, format_cell_path
+from ._idle_list import IdleList
 from .errors import CellswarmError, OutcomeUnknownError, SequenceError
 from .message import Message, MessageId
 from .subscription import Subscription
@@ -61,7 +62,7 @@ class Client:
         self._dispatcher = Dispatcher(url_list, token, ca_file, allow_plain_http)
         self._timeout = timeout
         # A sender has one message in flight, so a cell keeps one reply for it.
-        self._idle_senders: deque[tuple[str, int]] = deque()
+        self._idle_senders: IdleList[tuple[str, int]] = IdleList()
         self._versions: OrderedDict[str, int] = OrderedDict()
         self._lock = threading.Lock()
 
@@ -123,18 +124,16 @@ class Client:
     def _send_new_message(
         self, cell: str, method: str, payload: bytes, since: int, deadline: float
     ) -> Reply:
-        with self._lock:
-            senders = self._idle_senders
-            sender, sequence = senders.pop() if senders else (uuid.uuid4().hex, 0)
+        sender, sequence = self._idle_senders.take_item() or (uuid.uuid4().hex, 0)
         message = Message(cell, method, payload, MessageId(sender, sequence, since, retry_window=0))
         try:
             reply = self._deliver_message(message, deadline)
         except CellswarmError as error:
             # After an unknown outcome the sender stays unused, so that a resend is possible.
             if not isinstance(error, OutcomeUnknownError):
-                self._idle_senders.append((sender, sequence + 1))
+                self._idle_senders.put_item((sender, sequence + 1))
             raise
-        self._idle_senders.append((sender, sequence + 1))
+        self._idle_senders.put_item((sender, sequence + 1))
         return reply
 
     def _deliver_message(self, message: Message, deadline: float) -> Reply:
