@@ -132,6 +132,8 @@ struct Schedule<'a> {
     dispatcher: &'a Dispatcher,
     policy: RetryPolicy,
     history: &'a mut AttemptHistory,
+    /// True if the caller has sent the message before.
+    is_resend: bool,
     timeout: Duration,
     deadline: Instant,
     attempts: SmallVec<[Attempt; 2]>,
@@ -151,15 +153,19 @@ impl<'a> Schedule<'a> {
     ) -> Self {
         dispatcher.hedge_budget.record_request();
         dispatcher.overload_budget.record_request();
+        let is_resend = history.sent_count > 0;
         let hedge_delay = match policy {
-            RetryPolicy::Cell(_) if dispatcher.use_hedging => dispatcher.hedge_delay.get_delay(),
-            RetryPolicy::Read if dispatcher.use_hedging => MAX_HEDGE_DELAY,
+            RetryPolicy::Cell(_) if dispatcher.use_hedging && !is_resend => {
+                dispatcher.hedge_delay.get_delay()
+            }
+            RetryPolicy::Cell(_) | RetryPolicy::Read if dispatcher.use_hedging => MAX_HEDGE_DELAY,
             _ => timeout,
         };
         Self {
             dispatcher,
             policy,
             history,
+            is_resend,
             timeout,
             deadline: now + timeout,
             attempts: SmallVec::new(),
@@ -210,21 +216,30 @@ impl<'a> Schedule<'a> {
         if is_silent {
             node.health.mark_unresponsive();
         }
-        let is_failover =
-            is_silent && self.attempts.len() == 1 && now - *start_time >= NODE_FAILURE_TIMEOUT;
+        // TCP repeats a lost SYN only after a second.
+        let is_failover = (is_silent && self.attempts.len() == 1 || node.is_connecting())
+            && now - *start_time >= NODE_FAILURE_TIMEOUT;
         self.hedge_delay = MAX_HEDGE_DELAY.min(self.hedge_delay * 2);
         self.next_attempt_time = now + self.hedge_delay;
         let node = self.select_untried_node().or_else(|| self.select_idle_node())?;
-        (is_failover || self.dispatcher.hedge_budget.try_acquire_attempt()).then(|| {
+        let budget = &self.dispatcher.hedge_budget;
+        let may_spend = !self.is_late(now) || budget.has_surplus();
+        (is_failover || may_spend && budget.try_acquire_attempt()).then(|| {
             self.dispatcher.hedge_count.fetch_add(1, Ordering::Relaxed);
             node
         })
     }
 
+    /// After an outage, thousands of late requests wait in a backlog. They must neither raise the
+    /// hedge delay of new ones nor spend their hedge budget.
+    fn is_late(&self, now: Instant) -> bool {
+        self.is_resend || now - self.attempts[0].start_time >= MAX_HEDGE_DELAY
+    }
+
     fn handle_success(&self, now: Instant, index: usize) {
         let attempt = &self.attempts[index];
         attempt.node.health.mark_responsive();
-        if let RetryPolicy::Cell(_) = self.policy {
+        if let (RetryPolicy::Cell(_), false) = (self.policy, self.is_late(now)) {
             self.dispatcher.hedge_delay.record_latency(now - attempt.start_time);
         }
     }

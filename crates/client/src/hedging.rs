@@ -43,6 +43,7 @@ const REQUESTS_PER_ATTEMPT: u32 = 10;
 /// Covers the requests in flight to a power domain when it fails.
 const MAX_BURST_ATTEMPTS: u32 = 1000;
 const MAX_TOKENS: u32 = MAX_BURST_ATTEMPTS * REQUESTS_PER_ATTEMPT;
+const RESERVED_TOKENS: u32 = MAX_TOKENS / 10;
 
 /// A token bucket that allows one additional attempt per ten requests, after an initial burst.
 pub(crate) struct AttemptBudget {
@@ -59,6 +60,10 @@ impl AttemptBudget {
     pub fn record_request(&self) {
         let mut token_count = self.token_count.lock();
         *token_count = MAX_TOKENS.min(*token_count + 1);
+    }
+
+    pub fn has_surplus(&self) -> bool {
+        *self.token_count.lock() > RESERVED_TOKENS
     }
 
     pub fn try_acquire_attempt(&self) -> bool {

@@ -52,6 +52,10 @@ impl Node {
         }
     }
 
+    pub fn is_connecting(&self) -> bool {
+        self.pipeline.lock().as_ref().is_some_and(|pipeline| !pipeline.is_connected())
+    }
+
     fn get_pipeline(&self) -> Arc<Pipeline> {
         let mut pipeline = self.pipeline.lock();
         pipeline.take_if(|pipeline| pipeline.is_closed());

@@ -57,6 +57,7 @@ struct Queue {
     /// Indexed by tag. An entry stays until its response arrives, also if the caller has left.
     requests: Slab<PendingRequest>,
     last_latency: Duration,
+    is_connected: bool,
     is_closed: bool,
 }
 
@@ -75,6 +76,10 @@ impl Pipeline {
             output_ready: Notify::new(),
         });
         Self { task: tokio::spawn(shared.clone().run_connection()), shared }
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.shared.queue.lock().is_connected
     }
 
     pub fn is_closed(&self) -> bool {
@@ -155,6 +160,7 @@ impl SharedState {
             Ok(result) => result,
         }?;
         self.health.mark_responsive();
+        self.queue.lock().is_connected = true;
         let (reader, writer) = tokio::io::split(TokioIo::new(stream));
         let Err(error) = tokio::try_join!(self.write_requests(writer), self.read_responses(reader));
         Err(self.endpoint.describe_interruption(&error))

@@ -117,7 +117,8 @@ impl Delivery {
     pub fn reply(self, context: &mut Context, status: ReplyStatus) {
         self.unregister(context);
         let ForwardedRequest { number, return_path, was_proposed, .. } = *self.forwarded;
-        let reply = ForwardedReply { number, return_path, was_proposed, status };
+        let is_saturated = context.environment.is_saturated();
+        let reply = ForwardedReply { number, return_path, was_proposed, is_saturated, status };
         context.send(self.sender, Message::Reply(reply));
     }
 

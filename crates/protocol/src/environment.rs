@@ -33,6 +33,9 @@ pub trait Environment: Engine {
     /// Cancels such a message if `peer` has had no capacity for it, and then returns true.
     fn cancel_deferred_transfer(&mut self, peer: ReplicaId, transfer_key: u64) -> bool;
 
+    /// True if this node's link or CPU was fully used within about the last commit.
+    fn is_saturated(&self) -> bool;
+
     /// True while new requests should be refused.
     fn is_overloaded(&self) -> bool;
 

@@ -212,6 +212,8 @@ pub struct ForwardedReply {
     pub return_path: ReturnPath,
     /// True if an earlier host proposed this copy of the request.
     pub was_proposed: bool,
+    /// True if the answering node has no capacity for a backlog.
+    pub is_saturated: bool,
     pub status: ReplyStatus,
 }
 

@@ -21,6 +21,8 @@ const MIN_WINDOW: usize = 4;
 const INITIAL_WINDOW: usize = 64;
 /// For this long after congestion, the window grows slowly and waiting requests expire.
 const CONGESTION_DURATION: Duration = Duration::from_secs(1);
+/// For this long after congestion, replies tell the ingresses to hold their backlogs.
+const SATURATION_DURATION: Duration = Duration::from_millis(100);
 const MAX_CONGESTED_WAIT: Duration = Duration::from_millis(100);
 /// A request stops counting after one or two of these, so unavailable cells cannot fill the window.
 const GENERATION_DURATION: Duration = Duration::from_millis(250);
@@ -94,6 +96,10 @@ impl AdmissionQueue {
         } else {
             INITIAL_WINDOW.max(2 * used_window).max(self.window * 15 / 16)
         };
+    }
+
+    pub fn is_saturated(&self, now: Timestamp) -> bool {
+        self.congestion_end - now > CONGESTION_DURATION - SATURATION_DURATION
     }
 
     /// Decides on the oldest waiting request. Call until `None`.

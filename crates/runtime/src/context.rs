@@ -91,6 +91,10 @@ impl<E: Engine> Environment for Context<E> {
         self.transport.cancel_deferred_transfer(self.local.now, peer, transfer_key)
     }
 
+    fn is_saturated(&self) -> bool {
+        self.admission.is_saturated(self.local.now)
+    }
+
     fn is_overloaded(&self) -> bool {
         self.overload.is_overloaded()
     }

@@ -3,7 +3,7 @@
 //! Hundreds of ingresses that each retransmit a backlog saturate the links of the cell's replicas.
 //! Votes are then lost, and the cell never recovers. So further requests wait here. Once the cell
 //! answers again, new requests pass the backlog, which is late anyway and gets only the spare
-//! capacity: its share grows while answers are prompt. See journal/congestion.md.
+//! capacity. See journal/congestion.md.
 //!
 //! # Invariant
 //!
@@ -13,8 +13,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellswarm_types::{CellResult, ErrorCode, Timestamp};
+use cellswarm_types::{CellResult, ErrorCode, Request, Timestamp, Version};
 
+use super::backlog_pacer::{Answer, BacklogPacer};
 use super::{Caller, Ingress, PendingRequest, Stage};
 use crate::context::Context;
 use crate::delivery::{create_overload_error, is_subscription};
@@ -22,39 +23,52 @@ use crate::replica_table::ReplicaTable;
 
 /// A cell is stalled if it has answered none of its requests for this long.
 const STALL_TIMEOUT: Duration = Duration::from_millis(300);
-/// An answer is prompt within this time, or within 1.5 times the lowest latency of its flow.
-const PROMPT_LATENCY: Duration = Duration::from_millis(120);
-/// This many answers add a request of the backlog to those in flight. Only a prompt answer to such
-/// a request replaces it with the next.
-const ANSWERS_PER_INCREASE: usize = 4;
 /// Older requests stay queued during overload: their retries would pass the backlog as new ones.
 const MAX_REFUSAL_AGE: Duration = Duration::from_secs(1);
 /// The pause after a request was refused as overloaded. Each refusal costs the host a packet.
 pub(super) const OVERLOAD_DELAY: Duration = Duration::from_millis(300);
 
 /// The client requests of this ingress to one cell that is hosted elsewhere.
+#[derive(Default)]
 pub(super) struct Flow {
     in_flight_count: usize,
-    /// The time of the last answer, or of the first request.
+    /// Since when an answer has been due.
     progress_at: Timestamp,
     /// True while new requests are queued.
     is_limited: bool,
-    min_latency: Duration,
-    answer_count: usize,
+    /// The version in the first answer after a stall, or 0.
+    recovery_version: Version,
+    pacer: BacklogPacer,
     /// Request counters, ascending. Some may have expired.
     queue: VecDeque<u64>,
 }
 
 impl Flow {
-    /// Returns the number in flight up to which an answer after `latency` releases queued requests.
-    fn record_answer(&mut self, now: Timestamp, latency: Duration, was_queued: bool) -> usize {
-        self.progress_at = now;
-        self.is_limited = latency >= STALL_TIMEOUT && !self.queue.is_empty();
-        self.min_latency = self.min_latency.min(latency);
-        self.answer_count += 1;
-        let is_prompt = latency < (self.min_latency * 3 / 2).clamp(PROMPT_LATENCY, STALL_TIMEOUT);
-        let increase = usize::from(self.answer_count.is_multiple_of(ANSWERS_PER_INCREASE));
-        (self.in_flight_count + usize::from(was_queued && is_prompt) + increase).max(1)
+    /// True if `request` was first sent before its sender saw the cell recover, as a retry was.
+    fn is_part_of_backlog(&self, request: &Request) -> bool {
+        let since = request.message_id.and_then(|id| id.since);
+        !self.queue.is_empty() && since.is_some_and(|version| version < self.recovery_version)
+    }
+
+    /// Returns how many queued requests the answer to `completed` releases, and when.
+    fn handle_answer(
+        &mut self,
+        now: Timestamp,
+        completed: &PendingRequest,
+        result: &CellResult,
+    ) -> (usize, Timestamp) {
+        if let (true, 0, Ok(response)) = (self.is_limited, self.recovery_version, result) {
+            self.recovery_version = response.version;
+        }
+        let answer = Answer {
+            latency: completed.get_age(now),
+            was_queued: completed.was_queued(),
+            is_host_saturated: completed.is_host_saturated,
+        };
+        self.is_limited = answer.latency >= STALL_TIMEOUT && !self.queue.is_empty();
+        let (count, time) = self.pacer.handle_answer(now, &answer, self.in_flight_count == 0);
+        self.progress_at = time;
+        (count, time)
     }
 }
 
@@ -72,16 +86,12 @@ impl Ingress {
             && !is_subscription(&submission.request)
             && replicas.get(pending.cell).is_none_or(|replica| replica.get_host().is_none())
         {
-            let flow = self.flows.entry(pending.cell).or_insert_with(|| Flow {
-                in_flight_count: 0,
-                progress_at: now,
-                is_limited: false,
-                min_latency: STALL_TIMEOUT,
-                answer_count: 0,
-                queue: VecDeque::new(),
-            });
+            let flow = self
+                .flows
+                .entry(pending.cell)
+                .or_insert_with(|| Flow { progress_at: now, ..Flow::default() });
             flow.is_limited |= now - flow.progress_at >= STALL_TIMEOUT;
-            if flow.is_limited {
+            if flow.is_limited || flow.is_part_of_backlog(&submission.request) {
                 let deadline = submission.deadline;
                 pending.stage = Stage::Queued;
                 while flow.queue.pop_front_if(|other| !self.pending.contains_key(other)).is_some() {
@@ -103,16 +113,18 @@ impl Ingress {
         completed: &PendingRequest,
         result: &CellResult,
     ) {
-        let Some(released_at) = completed.released_at else { return };
+        if completed.released_at.is_none() {
+            return;
+        }
         let Some(mut flow) = self.flows.remove(&completed.cell) else { return };
         let (now, code) = (context.now, result.as_ref().err().map(|error| error.code));
         let is_overloaded = code == Some(ErrorCode::Overloaded);
         flow.in_flight_count -= 1;
         if !is_overloaded && code != Some(ErrorCode::Unavailable) {
-            let was_queued = released_at > completed.started_at;
-            let window = flow.record_answer(now, now - released_at, was_queued);
+            let (release_count, release_at) = flow.handle_answer(now, completed, result);
+            let window = flow.in_flight_count + release_count;
             while let Some(counter) = flow.queue.pop_front_if(|_| flow.in_flight_count < window) {
-                flow.in_flight_count += usize::from(self.release_request(counter, now));
+                flow.in_flight_count += usize::from(self.release_request(counter, release_at));
             }
         }
         // After a failure, the newest request has the most time to find a host.

@@ -5,6 +5,7 @@
 //! Every write carries a message ID before it is first sent, so the ingress may send any number of
 //! copies to any replicas. It reports "did not take effect" only if it can account for every copy.
 
+mod backlog_pacer;
 mod discovery;
 mod flow_control;
 mod retry_budget;
@@ -91,6 +92,19 @@ struct PendingRequest {
     excluded: ReplicaSet,
     /// The copies that were sent and may have taken effect, or still may.
     open_copy_count: u32,
+    /// From the last reply.
+    is_host_saturated: bool,
+}
+
+impl PendingRequest {
+    fn was_queued(&self) -> bool {
+        self.released_at > Some(self.started_at)
+    }
+
+    /// Returns the time since the first attempt, which excludes a wait in flow control.
+    fn get_age(&self, now: Timestamp) -> Duration {
+        now - self.released_at.unwrap_or(self.started_at)
+    }
 }
 
 #[derive(Default)]
@@ -169,6 +183,7 @@ impl Ingress {
             destination: None,
             excluded: ReplicaSet::new(),
             open_copy_count: 0,
+            is_host_saturated: false,
         };
         self.pending.insert(counter, Box::new(pending));
         self.start_request(context, replicas, counter);

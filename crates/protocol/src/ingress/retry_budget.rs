@@ -20,8 +20,7 @@ const MESSAGES_PER_ANSWER: u32 = 2;
 impl PendingRequest {
     /// True if the request's retries and searches count against the budget.
     pub(super) fn is_slow(&self, now: Timestamp) -> bool {
-        now - self.released_at.unwrap_or(self.started_at) >= SLOW_REQUEST_AGE
-            && !is_subscription(&self.submission.request)
+        self.get_age(now) >= SLOW_REQUEST_AGE && !is_subscription(&self.submission.request)
     }
 }
 

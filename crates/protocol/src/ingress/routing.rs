@@ -41,7 +41,7 @@ impl LatencyEstimator {
 
     /// The timeout grows with the `age` of the request, which limits the copies of a slow one.
     fn get_timeout(&self, age: Duration) -> Duration {
-        (self.mean + self.deviation * 4)
+        (self.mean + self.deviation * 3)
             .max(age / 4)
             .clamp(MIN_RETRANSMISSION_TIMEOUT, MAX_RETRANSMISSION_TIMEOUT)
     }
@@ -125,7 +125,7 @@ impl Ingress {
         if pending.resend_at <= now {
             let timeout = self.latency.get_timeout(now - pending.started_at);
             pending.resend_at = now + context.scale_peer_timeout(destination, timeout);
-            if pending.released_at > Some(pending.started_at) {
+            if pending.was_queued() {
                 // The cell has a backlog, so a missing reply is more likely queued than lost.
                 pending.resend_at = pending.resend_at.max(now + OVERLOAD_DELAY);
             }
@@ -197,6 +197,7 @@ impl Ingress {
         let Some(pending) = self.pending.get_mut(&counter).filter(|_| is_from_this_boot) else {
             return;
         };
+        pending.is_host_saturated = reply.is_saturated;
         if !reply.was_proposed {
             pending.open_copy_count = pending.open_copy_count.saturating_sub(1);
         }
@@ -213,11 +214,8 @@ impl Ingress {
                 let check_delay = if is_subscription(&pending.submission.request) {
                     SUBSCRIPTION_CHECK_INTERVAL
                 } else {
-                    context.scale_peer_timeout(
-                        from,
-                        MAX_CHECK_INTERVAL
-                            .min((now - pending.released_at.unwrap_or(pending.started_at)) / 4),
-                    )
+                    context
+                        .scale_peer_timeout(from, MAX_CHECK_INTERVAL.min(pending.get_age(now) / 4))
                 };
                 pending.resend_at = pending.resend_at.max(now + check_delay);
                 return;
@@ -256,7 +254,7 @@ impl Ingress {
                     self.routes.set_host(pending.cell, Some(response.host));
                 }
                 if !is_subscription(&pending.submission.request) {
-                    self.latency.record_sample(context.now - pending.started_at);
+                    self.latency.record_sample(pending.get_age(context.now));
                 }
                 // A client that sent no ID cannot have retried.
                 response.is_duplicate &= !has_assigned_id;

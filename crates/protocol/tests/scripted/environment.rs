@@ -138,6 +138,10 @@ impl Environment for TestEnvironment {
         false
     }
 
+    fn is_saturated(&self) -> bool {
+        false
+    }
+
     fn is_overloaded(&self) -> bool {
         false
     }
