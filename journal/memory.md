@@ -6,6 +6,7 @@ Each MiB of `--cache-mib` cost 2.35 MiB of resident memory, and a node with 10,0
 ([site-testbed.md](site-testbed.md)). The guess was that the estimate of a value's size was too low. It was, but that explained little.
 
 `scenarios/many-replicas.toml` reproduces it on five boards. Memory figures are single runs on an 8-core VM shared with other builds.
+They were taken with pages of 2 KiB for the cache of 16 MiB, and of 1 KiB otherwise.
 
 ## What the heap held
 
@@ -60,6 +61,7 @@ on a 32-core VM, three alternating runs of 89622ce and a30bef6, four variants at
 
 The other allocators save at most 3% of the CPU and do better with a large cache of large values, but start 4 to 7 MiB higher, which matters more on a board.
 One arena has a cost: a longer tail on a cell with 40,000 messages/s, probably because a checkpoint contends for the arena's lock.
+Pages of 1 KiB instead of 2 fit glibc's per-thread cache. In three later alternating runs the hot cell took 38 to 40 µs per message with them, against 40 to 43.
 
 ## Script cells in a cgroup
 

@@ -1,0 +1,45 @@
+# Moving hosts off congested nodes
+
+## Problem
+
+A host sends four copies of each change and runs the handler, and hashing gives every node of equal weight an equal share of the hosts.
+A quorum can do without a slow follower, but not without a slow host. One slow board of five took the held rate from over 20,000 messages/s to under 2,000.
+
+## Design
+
+Only the host moves, among the cell's replicas, by the invitation that already returned cells after a reboot. No state is copied, and no two nodes compete.
+
+- A node is congested while its admission window is being limited by its link or CPU, or its round trips to most peers are long. The latter shows a full inbound link.
+- After 1.5 s of that, at 200 hosted messages/s or more, it offers its busiest cells to the next member in rank: 3% of its load in the first half second, and half as much again in each next one.
+- An invitation states the cell's rate. A congested node declines it, as does one that would exceed 85% of the rate at which its own last congestion ended. That gap prevents oscillation.
+- A node forgets that rate when its traffic has halved for 5 s, or after 5 minutes. So under constant load a slow node that is no longer congested gets its cells back, and gives them up again, every 5 minutes.
+- A cell above 500 messages/s never moves. Its neighbors do.
+
+Gossiping each node's load was not built: the receiver's own answer is more recent and needs no state on other nodes.
+
+## Results
+
+Three alternating runs with and without balancing (as in 11cf0e3 and 4c1ab45), on a 32-core VM, four scenarios at a time:
+`scripts/compare-peers --systems cellswarm --scenarios SCENARIO --rates ...`, with rising rates of 4 s each, or 8 s with a slow node.
+For the slow CPU, one node of `boards-5/uniform` ran with `nice -n 7` on a core beside a busy loop, which leaves it about a sixth of it.
+
+| Highest held rate, messages/s | Without | With |
+| --- | --- | --- |
+| `boards-5/slow-link` (one link of 3 Mbit/s) | none from 2,000 to 6,000 | 7,000, the highest offered; p99 59 ms |
+| One slow CPU | none from 2,000 to 10,000 | every rate up to 16,000, the highest offered; p99 36 ms |
+| `boards-15/zipf` | 40,000, 40,000, 44,000 | 44,000, 36,000, 44,000 |
+| `boards-5/zipf` | 24,000, the highest offered | the same |
+| `boards-5/uniform` | 21,000, the highest offered | the same |
+
+It stays on. It does not make a slow link invisible: the steps from 2,000 to 4,000 messages/s were late while the cells left, with a p99 of up to 4.2 s.
+Without balancing, two slow-CPU runs held 13,000 or 16,000 after every lower rate had failed, probably because the node by then looked dead and lost its cells.
+Five of the six slow runs without balancing reached the time limit before their final count.
+
+**The guess that Zipf load would gain was wrong.** A likely reason is that the node that fills first does so through a few cells that are too busy to move.
+
+## What failed
+
+- **A constant 5% per pass** (commit 139a1b9) moved only 7 cells a second. Cells that look busiest over half a second are mostly so by chance, so each relieved less than it seemed to.
+- **Remembering the rate at which congestion began** (the same commit) would refill a node whose link is full from its work as a follower alone. That was reasoned, not observed.
+- **Expiry by time alone** failed the simulator's check that cells return to their preferred hosts once faults and load end.
+- In one run on an 8-core VM shared with other builds, the slow link still failed from 7,000 messages/s on, with no cell left on it. The cause was not established.
