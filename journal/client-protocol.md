@@ -44,6 +44,22 @@ names with a common prefix, and its memory would grow with cells times connectio
 The client learns hosts from responses instead of computing placement. The first request to a cell
 is forwarded, but the route stays right after a failover, and the client needs no membership code.
 
+## Sharing TCP packets
+
+A reply has about 17 bytes and its packet's headers 90, so shorter frames would gain at most 2 bytes. Instead, both ends pause after
+a write, for a fraction of the last call's latency. A congested link thus gets fuller packets, and a fast one no delay. Commit d21314b
+has the fraction as `X_PAUSE`. Three alternating runs of `boards-5/uniform` at 20,000/s, on a 32-core VM with data on tmpfs:
+
+| Pause | Answers per second | Sent bytes per message | p99, ms |
+| --- | --- | --- | --- |
+| None | 19,014; 19,033; 19,179 | 304, 303, 296 | 119, 101, 119 |
+| 1/16 | 19,669; 19,660; 19,615 | 296, 300, 291 | 65, 56, 56 |
+| 1/8 (chosen) | 19,863; 19,853; 19,615 | 295, 295, 288 | 36, 54, 53 |
+| 1/4 | 19,964; 19,753; 19,713 | 286, 287, 287 | 31, 43, 36 |
+
+With 90% reads at 70,000/s, the differences were within the noise. A quarter is slightly better here, but it would also delay concurrent
+callers by that much when the latency comes from a slow disk.
+
 ## Hedging
 
 | | With hedging | Without |
@@ -66,6 +82,14 @@ The cost is 1.5 to 2.5% more attempts on a fault-free cluster on this machine. A
 only if its node has answered *nothing* for the delay. On one TCP connection, other answers show
 that the path works, and the ingress performs failover itself, so a second attempt would only add
 load. A budget of a tenth of the requests bounds the rest.
+
+## The Python and TypeScript clients
+
+Both are limited by their HTTP library. CPU per call of the Python libraries, on a loaded machine, was 1.2 ms for httpx, 0.84 ms for
+urllib3 and 0.39 ms for `http.client`. The client moved from the first to the last, at the price of its own connection pool. Sixteen threads went
+from 628 and 706 calls/s to 1,790 to 1,990, and one caller from 1.4 to 0.8 ms, against nodes on tmpfs.
+
+The TypeScript client keeps `fetch`. Its earlier figures of 7 ms and 310 calls/s came from an overloaded machine: the same runs gave 1.2 ms and 1,440.
 
 ## A bug found by the process tests
 

@@ -55,6 +55,36 @@ each datagram, and replies to clients were not merged. Both cases now sleep in t
 With 3 ms, five saturated boards sent 0.71 packets per message, against 0.53 with the timer, which tokio rounds
 up. That pause is therefore 5 ms.
 
+## CPU at low rates
+
+With five nodes on an SSD, a message costs about 750 µs at 2,000/s and 55 µs at saturation. We expected to find
+needless wake-ups. One node at 2,000/s, on an 8-core VM shared with other builds:
+
+| Thread | Sleeps per second | CPU | System calls per cycle |
+| --- | --- | --- | --- |
+| Event loop | 2,100 | 225 ms/s, 66% in the kernel | `epoll_wait`, and at most one `recvmmsg`, `sendmmsg` and `futex` |
+| Commit | 2,300 | 106 ms/s, nearly all in the kernel | `futex`, `pwrite`, `fdatasync` (sleeps for the write and the flush), and the wake-up |
+
+The excerpt of the trace that we read had no call that found nothing to do, and no function of the program has 1% of the
+thread's profile. The cost is the number of packets and syncs, each of which starts with cold caches.
+
+**Deferring two of the four followers** (commit 6a29394, removed by the next) should have halved that number. While a cell's
+commits took under 5 ms, the followers outside the first quorum got their `Accept`s in one batch per 5 ms. Three alternating runs
+on a 32-core VM:
+
+| | Before | Deferred |
+| --- | --- | --- |
+| `loopback/uniform`, µs per message at 2,000/s | 750, 791, 757 | 733, 735, 734 |
+| at 4,000/s | 541, 547, 544 | 489, 516, 489 |
+| at 16,000/s | 186, 191, 195 | 188, 193, 185 |
+| `boards-5/uniform`, bytes per message at 4,000/s | 990, 969, 972 | 728, 745, 734 |
+| HTTP, one connection, µs per call | 1,167; 1,130; 1,238 | 1,001; 917; 1,039 |
+| HTTP, 16 connections, calls/s | 11,430; 11,237; 11,113 | 10,530; 10,551; 10,465 |
+
+We had expected 35%. But every node is still in the first quorum of three hosts, and it wakes and syncs again as soon as it has any
+work, so fewer packets mostly make its batches smaller. Only waiting reduces that rate. The wear budget does so once its burst is
+spent, which takes about a minute at these rates.
+
 ## One socket is not enough
 
 The first plan was one socket with a small `SO_SNDBUF`. But a packet that waits for an ARP reply
