@@ -33,11 +33,12 @@ impl Machines {
             Some(_) => IpAddr::V4(get_board_address(index)),
             None => IpAddr::V4(Ipv4Addr::LOCALHOST),
         };
+        let cores = if network.is_some() { &options.board_cores } else { &options.server_cores };
         Ok(Self {
             addresses: (0..scenario.node_count).map(get_address).collect(),
             directory: tempfile::tempdir_in(&options.data_directory)?,
             network,
-            server_cores: options.server_cores.clone(),
+            server_cores: cores.clone(),
         })
     }
 

@@ -65,9 +65,12 @@ struct Options {
     /// Rates to measure instead of searching for the highest held one, separated by commas
     #[arg(long, value_delimiter = ',')]
     rates: Vec<f64>,
-    /// The cores that all servers share, as a list for taskset
+    /// The cores that all servers share on loopback, as a list for taskset
     #[arg(long, default_value = "0-3")]
     server_cores: String,
+    /// The same with board links. Real boards share no core, so these should be many
+    #[arg(long, default_value = "0-7")]
+    board_cores: String,
     /// Threads of the load generator
     #[arg(long, default_value_t = 4)]
     threads: usize,
