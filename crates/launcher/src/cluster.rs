@@ -60,7 +60,6 @@ impl LocalCluster {
         options.directory = std::path::absolute(&options.directory)?;
         let _directory_lock = lock_directory(&options.directory)?;
         let state = read_json_file(&options.directory.join(RESUME_FILE_NAME))?.unwrap_or_default();
-        options.limit_connection_threads();
         let nodes = std::mem::take(&mut options.nodes);
         let mut cluster = Self { nodes: Vec::new(), options, state, _directory_lock };
         cluster.remove_cluster_file();

@@ -6,7 +6,6 @@ use std::path::PathBuf;
 use cellswarm_api::{DEFAULT_DIRECTORY_COUNT, DEFAULT_REPLICA_COUNT};
 
 const POWER_DOMAIN_COUNT: usize = 6;
-const CONNECTION_THREADS_VARIABLE: &str = "CELLSWARM_CONNECTION_THREADS";
 
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
@@ -35,18 +34,6 @@ impl ClusterOptions {
             replica_count: DEFAULT_REPLICA_COUNT,
             directory_count: DEFAULT_DIRECTORY_COUNT,
             types: Vec::new(),
-        }
-    }
-
-    /// A node assumes that the machine's other cores are free. If the nodes leave none free, their
-    /// connection threads only add wake-ups (journal/connection-threads.md).
-    pub(crate) fn limit_connection_threads(&mut self) {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        if core_count <= self.nodes.len() && std::env::var_os(CONNECTION_THREADS_VARIABLE).is_none()
-        {
-            for node in &mut self.nodes {
-                node.environment.push((CONNECTION_THREADS_VARIABLE.to_owned(), "0".to_owned()));
-            }
         }
     }
 }

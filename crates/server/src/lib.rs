@@ -1,10 +1,8 @@
 //! The client-facing side of a node: its settings, listeners, HTTP API and metrics.
 //!
 //! This crate translates client protocols into calls on `cellswarm_control::Control`, which makes
-//! every authorization decision. A connection runs on the node's event-loop thread or on a
-//! connection thread, and must never block either.
+//! every authorization decision. It runs on the node's event-loop thread and must never block it.
 
-mod connection_threads;
 mod http;
 mod lifecycle;
 mod listener;

@@ -101,10 +101,9 @@ pub async fn accept_connections<F: Future<Output = ()> + Send>(
         let Some((permit, admission)) = state.connection_limit.acquire_permit() else { continue };
         let requires_tls = !allow_plain && !client_address.ip().to_canonical().is_loopback();
         let (task_state, serve_connection) = (state.clone(), serve_connection.clone());
-        // The runtime that serves the socket registers it again.
-        let Ok(socket) = socket.into_std() else { continue };
-        let connection = async move {
-            let handshake = Box::pin(open_stream(socket, permit, &task_state));
+        state.connection_tasks.spawn(async move {
+            let handshake =
+                Box::pin(open_stream(CountedStream { socket, _permit: permit }, &task_state));
             let Ok(Ok(stream)) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await else {
                 return;
             };
@@ -113,19 +112,11 @@ pub async fn accept_connections<F: Future<Output = ()> + Send>(
                 _ => admission,
             };
             serve_connection(stream, admission).await;
-        };
-        let connection_count = state.connection_limit.count_connections();
-        let runtime = state.connection_threads.select_runtime(connection_count);
-        state.connection_tasks.spawn_on(connection, &runtime);
+        });
     }
 }
 
-async fn open_stream(
-    socket: std::net::TcpStream,
-    permit: OwnedSemaphorePermit,
-    state: &ServerState,
-) -> anyhow::Result<ClientStream> {
-    let stream = CountedStream { socket: TcpStream::from_std(socket)?, _permit: permit };
+async fn open_stream(stream: CountedStream, state: &ServerState) -> anyhow::Result<ClientStream> {
     stream.socket.set_nodelay(true)?;
     let options = SockRef::from(&stream.socket);
     options.set_tcp_keepalive(

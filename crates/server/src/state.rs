@@ -13,7 +13,6 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::NodeSettings;
-use crate::connection_threads::ConnectionThreads;
 use crate::listener::ConnectionLimit;
 use crate::metrics::HttpMetrics;
 use crate::tls::{HandshakeThrottle, TlsServer};
@@ -26,7 +25,6 @@ pub struct ServerState {
     pub handshake_throttle: HandshakeThrottle,
     pub connection_limit: ConnectionLimit,
     pub connection_tasks: TaskTracker,
-    pub connection_threads: ConnectionThreads,
     /// Cancelled when the node starts to stop. Connections then finish their requests and close.
     pub shutdown: CancellationToken,
     host_names: Mutex<BTreeMap<ReplicaId, HeaderValue>>,
@@ -43,7 +41,6 @@ impl ServerState {
             handshake_throttle: HandshakeThrottle::default(),
             connection_limit: ConnectionLimit::new(settings.max_connections),
             connection_tasks: TaskTracker::new(),
-            connection_threads: ConnectionThreads::new(settings.connection_threads),
             shutdown,
             host_names: Mutex::default(),
         }

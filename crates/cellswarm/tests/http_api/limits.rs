@@ -95,26 +95,3 @@ async fn slow_readers_deny_only_large_replies_to_their_own_token() {
     drop(slow_readers);
     wait_until(|| read_value(&token).body.contains(&value));
 }
-
-#[tokio::test]
-async fn serves_further_connections_on_another_thread() {
-    let swarm = Swarm::start_with_options(3, |options| {
-        options.nodes[0].extra_arguments.push("--connection-threads=2".to_owned());
-    })
-    .await;
-    let count_connection_threads = || {
-        let directory = format!("/proc/{}/task", swarm.cluster.nodes[0].pid().unwrap());
-        let tasks = std::fs::read_dir(directory).unwrap().flatten();
-        let names = tasks.flat_map(|task| std::fs::read_to_string(task.path().join("comm")));
-        names.filter(|name| name.trim() == "connections").count()
-    };
-    assert_eq!(count_connection_threads(), 0);
-    let _idle_connections: Vec<_> = (0..20).map(|_| connect_to_node(&swarm, 0)).collect();
-    wait_until(|| count_connection_threads() == 2);
-
-    let (id, token) = swarm.create_token("--scope call");
-    let send_call = || swarm.build_call(0, "kv/a/add", ADD_ONE).with_token(&token).send();
-    assert_eq!(send_call().expect_json(), json!({"value": 1}));
-    swarm.build_request(0, &format!("DELETE /v1/tokens/{id}")).send().expect_json();
-    send_call().expect_error(401, "unauthorized");
-}

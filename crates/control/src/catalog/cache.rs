@@ -16,8 +16,6 @@ const PERSIST_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(crate) struct CatalogCache {
     current: watch::Sender<Arc<Catalog>>,
-    /// Locked during a change of `current`, so that two threads cannot reorder revisions.
-    adoption_lock: parking_lot::Mutex<()>,
     /// Locked during a write, so that an older revision never replaces a newer one on disk.
     persisted_revision: Mutex<u64>,
     /// Locked during a commit, so that updates through this node do not conflict with each other.
@@ -37,7 +35,6 @@ impl Control {
 
     /// Makes the committed `entries` this node's copy, unless that is already as recent.
     pub(super) fn adopt_catalog(&self, entries: CatalogEntries) {
-        let _guard = self.catalog.adoption_lock.lock();
         if entries.get_revision() <= self.get_catalog().revision {
             return;
         }

@@ -95,9 +95,6 @@ pub struct NodeSettings {
     #[arg(long, env = "CELLSWARM_MAX_CONNECTIONS", value_name = "COUNT", default_value_t = 512)]
     #[arg(value_parser = value_parser!(u32).range(1..=1_000_000))]
     pub max_connections: u32,
-    /// Threads for client connections beyond the first 16 [default: 1, or 0 on a single core]
-    #[arg(long, env = "CELLSWARM_CONNECTION_THREADS", value_name = "COUNT")]
-    pub connection_threads: Option<u8>,
     // Saves clients the TLS handshake and its setup. Off because anyone on the network could read
     // tokens; turn it on only for a trusted network or behind a TLS proxy (journal/tls.md).
     /// Accept tokens over plain HTTP from other machines, and not only over HTTPS
