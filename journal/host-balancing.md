@@ -35,6 +35,8 @@ It stays on. It does not make a slow link invisible: the steps from 2,000 to 4,0
 Without balancing, two slow-CPU runs held 13,000 or 16,000 after every lower rate had failed, probably because the node by then looked dead and lost its cells.
 Five of the six slow runs without balancing reached the time limit before their final count.
 
+With all five boards overloaded (40,000/s offered for 9 s, one run on a shared 8-core VM), 7 of 5,260 cells moved.
+
 **The guess that Zipf load would gain was wrong.** A likely reason is that the node that fills first does so through a few cells that are too busy to move.
 
 ## What failed

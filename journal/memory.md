@@ -79,4 +79,4 @@ The suspects had been the script processes, which reach 35 MiB together. The cau
 ## What remains
 
 A replica costs about 0.45 KB, and hosting it 0.9 KB more: 6 MiB at twelve times a board's usual cells. Narrower fields would save an estimated 15% of that, and were not built.
-A node with 100,000 replicas therefore still needs more than 64 MiB; that would take an index on disk.
+A node with 100,000 replicas therefore still needs 114 MiB (138 before). Fitting 64 would take an index on disk.
