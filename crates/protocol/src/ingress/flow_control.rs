@@ -65,9 +65,13 @@ impl Flow {
             was_queued: completed.was_queued(),
             is_host_saturated: completed.is_host_saturated,
         };
-        self.is_limited = answer.latency >= STALL_TIMEOUT && !self.queue.is_empty();
+        // A queued request is retransmitted late, so the loss of one packet is no sign of a stall.
+        let is_stalled = answer.latency >= STALL_TIMEOUT && (self.is_limited || !answer.was_queued);
+        self.is_limited = is_stalled && !self.queue.is_empty();
         let (count, time) = self.pacer.handle_answer(now, &answer, self.in_flight_count == 0);
-        self.progress_at = time;
+        let has_release = count > 0 && !self.queue.is_empty();
+        self.progress_at =
+            self.progress_at.max(if has_release { time + OVERLOAD_DELAY } else { now });
         (count, time)
     }
 }
