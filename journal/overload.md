@@ -81,9 +81,11 @@ a request if its queue's length times the mean duration of a run exceeds 2 s. Th
 
 The binary protocol sends a repeated refusal in 3 bytes, but one of the two texts named its cell, and so took
 about 100. Five boards that could answer 49,000 messages/s with 90% reads answered 9,100 to 16,700 when
-offered 70,000 (291d200, three runs). All refusals now have one text.
+offered 70,000 (291d200, three runs). All refusals now have one text. At 362add2, whose capacity is about 70,000, an offer of
+110,000 gets 58,100 to 60,100 answers.
 
 ## Replies in memory
 
 The independent check made a host use 107 MiB with 2,000 reads of a 200 KB value: replies that wait for their
 confirmation were limited only by count. A cell now stops running at 256 KiB of them, and all cells at 4 MiB.
+That first fix starved small cells for up to 4.9 s while 42 large ones were read, so a cell whose last reply was large now stops at 2 MiB.

@@ -25,6 +25,10 @@ alternated three times, and give the range. The first is the earlier measurement
 | Shorter deltas (291d200) | 14,850 to 15,010 | 388 | 48,500 to 48,700 | 120 | 9,630 to 9,690 |
 | And batched votes (9281188) | 18,460 to 18,820 | 303 to 309 | 69,000 to 69,400 | 77 to 80 | see relay.md |
 
+The whole of this work (362add2) also alternated three times with the code before it (980723a). Uniform load on five boards went
+from 10,200 to 12,000 answers/s to 18,860 to 18,990. At 90,000/s offered, it went from 6,100 to 8,500 to 12,100 to 13,300.
+A hot cell that is offered 50,000/s is still unsteady: 4,900, 10,000 and 14,000 answers/s, against 3,100 to 3,600.
+
 Batching did not change the CPU per message on loopback: 62 to 65 µs at 56,000/s, with and without.
 
 ## Shorter deltas

@@ -67,6 +67,7 @@ pub(crate) struct Host {
     /// A moving average, in which a run on the event loop counts as zero.
     pub mean_run_duration: Duration,
     was_last_job_timer: bool,
+    was_last_answer_large: bool,
     /// Requests that wait for an event, with the end of their wait.
     subscribers: Vec<(Timestamp, Delivery)>,
     handover: Option<Handover>,
@@ -88,6 +89,7 @@ impl Host {
             deferred_job: None,
             mean_run_duration: Duration::ZERO,
             was_last_job_timer: false,
+            was_last_answer_large: false,
             subscribers: Vec::new(),
             handover: None,
         }

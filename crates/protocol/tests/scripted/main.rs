@@ -13,3 +13,4 @@ mod memory;
 mod register;
 mod relay;
 mod repair;
+mod reply_memory;

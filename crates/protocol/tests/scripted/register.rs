@@ -150,30 +150,6 @@ fn concurrent_calls_of_many_cells_share_their_votes() {
     assert!(read_bytes <= 24, "a read took {read_bytes} bytes");
 }
 
-#[test]
-fn unconfirmed_replies_are_limited_by_bytes_in_one_cell_and_in_many() {
-    for (cell_count, max_read_count) in [(1, 3), (200, 45)] {
-        let mut cluster = ScriptedCluster::new();
-        let get_name = |index: usize| format!("test/{}", index % cell_count);
-        for index in 0..cell_count {
-            let write = create_call(&get_name(index), "append_quietly", [b'x'; 100_000]);
-            cluster.execute_request(0, write).unwrap();
-        }
-        cluster.run_for(2000);
-        let initial_count = cluster.sum_statistic(|statistics| statistics.reads_total);
-        cluster.set_filter(|_, _, _| Action::Delay);
-        let reads = (0..200).map(|index| create_call(&get_name(index), "get", ""));
-        let handles: Vec<_> = reads.map(|read| cluster.submit_request(0, read)).collect();
-        cluster.run_for(30);
-        let read_count = cluster.sum_statistic(|statistics| statistics.reads_total) - initial_count;
-        assert!((1..=max_read_count).contains(&read_count), "{read_count} replies are withheld");
-        cluster.isolate_nodes(&[]);
-        for handle in handles {
-            assert_eq!(cluster.wait_for_result(handle).unwrap().body.len(), 100_000);
-        }
-    }
-}
-
 /// Runs under load, while each sync of `slow_node` takes 150 ms.
 fn run_with_slow_disk(cluster: &mut ScriptedCluster, slow_node: usize, sync_count: usize) {
     cluster.nodes[slow_node].is_syncing = false;
