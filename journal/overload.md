@@ -88,4 +88,4 @@ offered 70,000 (291d200, three runs). All refusals now have one text. At 362add2
 
 The independent check made a host use 107 MiB with 2,000 reads of a 200 KB value: replies that wait for their
 confirmation were limited only by count. A cell now stops running at 256 KiB of them, and all cells at 4 MiB.
-That first fix starved small cells for up to 4.9 s while 42 large ones were read, so a cell whose last reply was large now stops at 2 MiB.
+That first fix starved small cells for up to 4.9 s while 42 large ones were read, so a cell with a recent large reply now stops at 2 MiB.

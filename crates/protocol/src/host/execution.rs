@@ -21,7 +21,7 @@ const MAX_UNCOMMITTED_BYTES: usize = 64 << 10;
 const MAX_CELL_ANSWER_BYTES: usize = 256 << 10;
 const MAX_NODE_ANSWER_BYTES: usize = 4 << 20;
 /// After a longer reply, a cell has half of the node's limit, so that such cells cannot starve others.
-const LARGE_ANSWER_BYTES: usize = 1024;
+const LARGE_ANSWER_BYTES: u32 = 1024;
 const ANSWER_MEMORY_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// Limits the effect of a pause of the process on the mean duration of a run.
 const MAX_RUN_DURATION_SAMPLE: Duration = Duration::from_secs(1);
@@ -88,7 +88,8 @@ impl Host {
             if self.gate.byte_count() > MAX_CELL_ANSWER_BYTES {
                 return None;
             }
-            let node_limit = MAX_NODE_ANSWER_BYTES / if self.was_last_answer_large { 2 } else { 1 };
+            let node_limit = MAX_NODE_ANSWER_BYTES
+                / if self.peak_answer_bytes > LARGE_ANSWER_BYTES { 2 } else { 1 };
             if context.node.withheld_answer_bytes > node_limit {
                 return Some(context.now + ANSWER_MEMORY_RETRY_INTERVAL);
             }
@@ -263,8 +264,8 @@ impl Host {
         let statistics = &mut context.node.statistics;
         statistics.duplicates_total += u64::from(answer.is_duplicate);
         self.message_count += 1;
-        self.was_last_answer_large =
-            answer.result.as_ref().is_ok_and(|body| body.len() > LARGE_ANSWER_BYTES);
+        let answer_bytes = answer.result.as_ref().map_or(0, |body| body.len() as u32);
+        self.peak_answer_bytes = answer_bytes.max(self.peak_answer_bytes / 16 * 15);
         let result = answer.into_result(context.settings.replica);
         if is_write {
             statistics.writes_total += 1;

@@ -67,7 +67,8 @@ pub(crate) struct Host {
     /// A moving average, in which a run on the event loop counts as zero.
     pub mean_run_duration: Duration,
     was_last_job_timer: bool,
-    was_last_answer_large: bool,
+    /// The longest recent reply. It decays with each shorter one.
+    peak_answer_bytes: u32,
     /// Requests that wait for an event, with the end of their wait.
     subscribers: Vec<(Timestamp, Delivery)>,
     handover: Option<Handover>,
@@ -89,7 +90,7 @@ impl Host {
             deferred_job: None,
             mean_run_duration: Duration::ZERO,
             was_last_job_timer: false,
-            was_last_answer_large: false,
+            peak_answer_bytes: 0,
             subscribers: Vec::new(),
             handover: None,
         }
