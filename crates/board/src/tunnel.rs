@@ -22,8 +22,11 @@ use crate::{Namespace, NetworkLayout, get_board_address};
 pub(crate) const TUNNEL_DEVICE: &str = "tunnel";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(120);
 const CONNECT_RETRY_DELAY: Duration = Duration::from_millis(200);
-/// Sending one batch takes about 100 µs on a VM, which leaves two thirds of the thread for packets.
-const BATCH_INTERVAL_PER_PEER: Duration = Duration::from_micros(300);
+/// Sending one batch takes about 100 µs on a VM. The rest of each interval is for packets.
+const MIN_BATCH_INTERVAL: Duration = Duration::from_micros(200);
+const MAX_BATCH_INTERVAL: Duration = Duration::from_micros(300);
+/// The time between two batches to one machine, unless that needs less than the minimum interval.
+const TARGET_BATCH_DELAY: Duration = Duration::from_millis(10);
 const THREAD_NICE_VALUE: i32 = -10;
 const BUFFER_BYTES: usize = 64 << 10;
 const IP_HEADER_BYTES: usize = 20;
@@ -122,8 +125,10 @@ fn send_packets(
 ) {
     raise_thread_priority();
     let mut packet = [0; MTU_BYTES];
+    let interval = (TARGET_BATCH_DELAY / streams.len().max(1) as u32)
+        .clamp(MIN_BATCH_INTERVAL, MAX_BATCH_INTERVAL);
     for flush_index in (0..streams.len()).cycle() {
-        let flush_time = Instant::now() + BATCH_INTERVAL_PER_PEER;
+        let flush_time = Instant::now() + interval;
         while let Ok(length @ IP_HEADER_BYTES..) = device.read(&mut packet) {
             if let Some(&index) = routes.get(&packet[16..IP_HEADER_BYTES]) {
                 let _ = streams[index].write_all(&packet[..length]);
