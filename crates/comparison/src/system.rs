@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use anyhow::{Result, bail};
 use cellswarm_launcher::{ClusterOptions, LocalCluster};
-use cellswarm_load::{BlobMethods, LoadGenerator, StateLayout, StateSize, SwarmTarget};
+use cellswarm_load::{BlobMethods, LoadGenerator, StateLayout, StateSize, SwarmTarget, Workload};
 
 use crate::Options;
 use crate::machines::Machines;
@@ -82,10 +82,12 @@ impl System {
 
 /// Returns the number of groups with which `peer` is fastest (journal/peer-comparison.md).
 fn select_group_count(peer: Peer, scenario: &Scenario) -> usize {
+    let Workload { zipf_exponent, read_fraction, .. } = scenario.workload;
+    let has_only_uniform_writes = zipf_exponent == 0.0 && read_fraction == 0.0;
     match peer {
         _ if scenario.workload.cells.end == 1 || scenario.fault_signal.is_some() => 1,
         Peer::Etcd if !scenario.has_board_links => 1,
-        Peer::Etcd if scenario.node_count == 5 => 5,
+        Peer::Etcd if scenario.node_count == 5 || has_only_uniform_writes => 5,
         Peer::Etcd => 3,
         Peer::Nats => MAX_GROUP_COUNT,
     }
