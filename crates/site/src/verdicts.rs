@@ -13,6 +13,7 @@ use crate::summary::MEBIBYTE;
 const FAILOVER_LIMIT_SECONDS: f64 = 5.0;
 const RESTART_LIMIT_SECONDS: f64 = 30.0;
 const REPAIR_LIMIT_SECONDS: f64 = 300.0;
+const LATENCY_LIMIT_SECONDS: f64 = 0.25;
 const MAX_LATE_PERCENT: f64 = 1.0;
 /// A second counts as recovered if it has this share of its answers.
 const RECOVERED_PERCENT: f64 = 95.0;
@@ -75,7 +76,8 @@ fn list_disruptions(scenario: &Scenario) -> impl Iterator<Item = Range<f64>> {
         .chain(overloads.map(|load| scenario.get_load_period(load)))
 }
 
-/// Returns the periods in which a recovery time is checked instead of the latency.
+/// Returns the periods in which a recovery time is checked instead of the latency. They include
+/// the messages whose latency limit has not passed when the fault starts.
 fn list_exempt_periods(scenario: &Scenario) -> Vec<Range<f64>> {
     let outages = scenario.faults.iter().filter(|fault| fault.stops_nodes()).map(|fault| {
         let Range { start, end } = scenario.get_fault_period(fault);
@@ -87,7 +89,10 @@ fn list_exempt_periods(scenario: &Scenario) -> Vec<Range<f64>> {
     });
     let disruptions =
         list_disruptions(scenario).map(|period| period.start..period.end + FAILOVER_LIMIT_SECONDS);
-    outages.chain(disruptions).collect()
+    outages
+        .chain(disruptions)
+        .map(|period| period.start - LATENCY_LIMIT_SECONDS..period.end)
+        .collect()
 }
 
 fn subtract_periods(mut period: Range<f64>, mut exclusions: Vec<Range<f64>>) -> Vec<Range<f64>> {
@@ -239,7 +244,8 @@ fn list_undisturbed_seconds(
 ) -> Vec<(f64, Interval)> {
     let scenario = &results.scenario;
     let is_undisturbed = |&time: &f64| {
-        list_disruptions(scenario).all(|period| time + 1.0 <= period.start || period.end <= time)
+        list_disruptions(scenario)
+            .all(|period| time + 1.0 + LATENCY_LIMIT_SECONDS <= period.start || period.end <= time)
     };
     (0..)
         .map(|index| end_seconds + f64::from(index) * INTERVAL_SECONDS)

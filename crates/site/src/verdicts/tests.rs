@@ -76,6 +76,17 @@ fn permits_late_messages_only_during_recovery() {
 }
 
 #[test]
+fn attributes_only_the_last_250_ms_before_a_fault_to_it() {
+    for (interval_index, expected_checks) in [(30 * 4 - 1, vec![]), (30 * 4 - 2, vec!["load held"])]
+    {
+        let failed_checks = list_failed_checks(|results| {
+            results.loads[0].intervals[interval_index].late_count = 25
+        });
+        assert_eq!(failed_checks, expected_checks);
+    }
+}
+
+#[test]
 fn reports_a_relapse_as_a_later_recovery() {
     let mut results = build_results();
     delay_messages(&mut results, 37..39);
