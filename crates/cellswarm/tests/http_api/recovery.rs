@@ -89,14 +89,16 @@ async fn recovers_from_retired_copies_when_every_disk_is_corrupt() {
 #[tokio::test]
 async fn refuses_one_of_two_concurrent_runs() {
     let swarm = start_damaged_swarm(3, wipe_disk).await;
+    // The command retries until the member tables have converged. No run can start before that.
+    swarm.run_command("recover").unwrap();
     let requests = [0, 1].map(|index| {
         let request =
             swarm.build_request(index, "POST /v1/recovery").with_body(r#"{"apply":true}"#);
         request.with_header("Cell-Timeout-Ms: 50000")
     });
     let runs = requests.map(|request| std::thread::spawn(|| request.send()));
-    let statuses = runs.map(|run| run.join().unwrap().status);
-    assert!(statuses.contains(&409), "{statuses:?}");
+    let responses = runs.map(|run| run.join().unwrap());
+    assert!(responses.iter().any(|response| response.status == 409), "{responses:?}");
     swarm.run_command("recover --apply").unwrap();
     assert_complete_recovery(&swarm);
 }
