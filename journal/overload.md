@@ -88,4 +88,5 @@ offered 70,000 (291d200, three runs). All refusals now have one text. At 362add2
 
 The independent check made a host use 107 MiB with 2,000 reads of a 200 KB value: replies that wait for their
 confirmation were limited only by count. A cell now stops running at 256 KiB of them, and all cells at 4 MiB.
-That first fix starved small cells for up to 4.9 s while 42 large ones were read, so a cell with a recent large reply now stops at 2 MiB.
+That first fix starved small cells for up to 4.9 s while 42 large ones were read, and a lower limit for replies above 1 KiB still starved
+a cell with 2 KB replies for 6.5 s. A cell now leaves 16 times its recent reply length, up to 2 MiB, to the others.

@@ -74,3 +74,18 @@ The 15 printed attempts all went to a node that had just restarted with an empty
 and this build of `soak` preceded that commit. With b6c748a, seeds 300168380612450926 (which had
 failed after 13 s) and 1150545464451197799 (after 15 minutes) each passed for 4 minutes. No 30-minute run
 has been made since the fix.
+
+## The port that was in use
+
+The launcher chose ports from 12,000 to 32,000, below the usual ephemeral range. The VMs of the soaks had a range of 16,384
+to 32,767, so a client's connection could take the port of a stopped node. That is the probable cause; it was not
+reproduced. The launcher now reads the range.
+
+All three failed seeds then passed for 30 minutes, on 4-core VMs and before that change, with 336,000 to 349,000 acknowledged
+writes, 3,069 to 3,945 host failures and a worst failover of 1.26 s.
+
+## A test of `recover` that started too early
+
+`refuses_one_of_two_concurrent_runs` failed once in CI, and in 2 of 180 repeats. It waited only for the first node's member table, and
+both requests could get "the member tables have not converged yet", which is a correct answer. It now first runs a dry run, which
+retries until they have. The assertion is unchanged, and 136 repeats passed.

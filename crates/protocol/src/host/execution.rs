@@ -20,8 +20,9 @@ const MAX_UNCOMMITTED_BYTES: usize = 64 << 10;
 /// Execution also waits while longer replies than this are withheld, by the cell or by all cells.
 const MAX_CELL_ANSWER_BYTES: usize = 256 << 10;
 const MAX_NODE_ANSWER_BYTES: usize = 4 << 20;
-/// After a longer reply, a cell has half of the node's limit, so that such cells cannot starve others.
-const LARGE_ANSWER_BYTES: u32 = 1024;
+/// A cell leaves this multiple of its recent reply length, up to half of the node's limit, to cells
+/// with shorter replies. It could otherwise starve them.
+const RESERVED_ANSWER_COUNT: usize = 16;
 const ANSWER_MEMORY_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// Limits the effect of a pause of the process on the mean duration of a run.
 const MAX_RUN_DURATION_SAMPLE: Duration = Duration::from_secs(1);
@@ -88,9 +89,9 @@ impl Host {
             if self.gate.byte_count() > MAX_CELL_ANSWER_BYTES {
                 return None;
             }
-            let node_limit = MAX_NODE_ANSWER_BYTES
-                / if self.peak_answer_bytes > LARGE_ANSWER_BYTES { 2 } else { 1 };
-            if context.node.withheld_answer_bytes > node_limit {
+            let reserved_bytes = (RESERVED_ANSWER_COUNT * self.peak_answer_bytes as usize)
+                .min(MAX_NODE_ANSWER_BYTES / 2);
+            if context.node.withheld_answer_bytes + reserved_bytes > MAX_NODE_ANSWER_BYTES {
                 return Some(context.now + ANSWER_MEMORY_RETRY_INTERVAL);
             }
             record.load_value(context)?;

@@ -31,6 +31,7 @@ fn unconfirmed_replies_are_limited_by_bytes_in_one_cell_and_in_many() {
 #[test]
 fn unconfirmed_large_replies_do_not_delay_a_cell_with_small_ones() {
     let mut cluster = ScriptedCluster::with_active_host();
+    cluster.call(0, "append", [b'x'; 2000]).unwrap();
     let names = Vec::from_iter((0..60).map(|index| format!("test/{index}")));
     for name in &names {
         cluster.execute_request(0, create_call(name, "append", [b'x'; 100_000])).unwrap();
