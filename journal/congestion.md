@@ -21,8 +21,4 @@ Votes are then dropped in the switch, where no priority applies, and the retries
 - A site restart first took 14 s, and after the first two changes it never finished. The likely reason is that the hedge budget and a saturated load generator had limited the backlog.
 - Stalled cell creation was blamed on broadcasts and on the VMs' CPU. The VMs were 75% idle, and one link received 12,900 packets/s of about 110 bytes.
 
-## Not solved
-
-- **Bulk creation against one slow node.** With a node of ten times the usual weight, a closed loop of 300 or 1,200 creations ends up waiting for that node alone. Its link stays full of small packets (7,000/s of 150 bytes), and some cells are refused for 60 s.
-  Pausing retries toward a congested peer changed nothing visible. Limiting repeated offers got the first 25,000 cells through, but not the second. The budgets are per sender and per cell; what is missing is a limit per destination that the receiver sets.
-- **Latency after an outage without a majority.** Clients retry about 11,000 messages of unknown outcome, and the host's link has room for 700 a second beyond the load. Latency recovers after 12 s.
+Two cases needed more: [a node with ten times the cells](heavy-node.md), and [the backlog after an outage](backlog.md).

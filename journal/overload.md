@@ -90,3 +90,18 @@ The independent check made a host use 107 MiB with 2,000 reads of a 200 KB value
 confirmation were limited only by count. A cell now stops running at 256 KiB of them, and all cells at 4 MiB.
 That first fix starved small cells for up to 4.9 s while 42 large ones were read, and a lower limit for replies above 1 KiB still starved
 a cell with 2 KB replies for 6.5 s. A cell now leaves 16 times its recent reply length, up to 2 MiB, to the others.
+That first fix starved small cells for up to 4.9 s while 42 large ones were read, so a cell with a recent large reply now stops at 2 MiB.
+
+## Requests that fill the link
+
+`overload.toml` offered 30 boards 125,000 messages/s, which became only 2.6 times their capacity. At 250,000/s the clients' requests
+alone about fill each link, which no node can prevent. The Rust client now refuses a request itself while its node refuses more than half
+of them. One run each, dev profile:
+
+| Client | 8-core VMs | Goodput per second | Errors that were `overloaded` | Latency back after the end |
+| --- | --- | --- | --- | --- |
+| Sends everything | 10 | 24,200 to 39,700 | 41% | Not within 20 s |
+| The same | 7 | 31,400 to 42,500 | 92% | 11 s |
+| Throttles itself (chosen) | 10 | 31,100 to 46,700 | 98.9% | 1.25 s |
+
+The Python and TypeScript clients have no such throttle.

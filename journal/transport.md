@@ -78,6 +78,7 @@ receiver admits four messages at a time and gives the other senders retry times 
 costs one round trip per message. Pacing then gained almost nothing, and was removed. In the chosen
 design the link is at least 99% used in every row, and live loss stays at the link's own 1%.
 
+Long live messages were later given admission too: [heavy-node.md](heavy-node.md).
 Background messages that fit one packet bypass admission; only the sender's priorities apply to them.
 
 ## Unreachable peers
