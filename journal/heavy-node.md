@@ -53,3 +53,5 @@ The second run exposed two more defects, which were fixed together with D. A hos
 which is the likely cause of the unavailability. And board 0 started a pre-vote every second for each cell whose first state it lacked, which drew 1,800 answers a second.
 
 No limit set by the receiver was needed. Board 0 still refuses requests while its own link is full, and its catch-up takes minutes.
+
+Change A cost one of 100,000 simulator seeds its 5 s failover: a pong that had been delayed for 3 s made a failed host look congested. It now ignores round trips above 1 s.

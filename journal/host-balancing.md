@@ -45,3 +45,6 @@ With all five boards overloaded (40,000/s offered for 9 s, one run on a shared 8
 - **Remembering the rate at which congestion began** (the same commit) would refill a node whose link is full from its work as a follower alone. That was reasoned, not observed.
 - **Expiry by time alone** failed the simulator's check that cells return to their preferred hosts once faults and load end.
 - In one run on an 8-core VM shared with other builds, the slow link still failed from 7,000 messages/s on, with no cell left on it. The cause was not established.
+
+In 5 of 100,000 simulator seeds an idle node never took its cells back: the invitations that it declined counted as the traffic
+that keeps a low capacity in force. Fewer than 20 register messages a second now count as idle.

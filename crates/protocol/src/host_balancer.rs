@@ -29,6 +29,8 @@ const USABLE_CAPACITY_PERCENT: MessageRate = 85;
 const CAPACITY_LIFETIME: Duration = Duration::from_secs(300);
 /// A capacity is forgotten once the node's traffic has been halved for this long.
 const LOW_TRAFFIC_DURATION: Duration = Duration::from_secs(5);
+/// An idle node still gets this many register messages, such as the invitations that it declines.
+const MAX_IDLE_RATE: MessageRate = 20;
 /// The share of the hosted rate to hand over in the first pass. It grows by half with each pass.
 const INITIAL_HANDOVER_PERCENT: MessageRate = 3;
 const MAX_HANDOVERS_PER_PASS: usize = 128;
@@ -149,11 +151,29 @@ impl HostBalancer {
             self.handover_rate /= 2;
         }
         self.capacity.take_if(|capacity| {
-            if register_rate > capacity.register_rate / 2 {
+            if register_rate > MAX_IDLE_RATE.max(capacity.register_rate / 2) {
                 capacity.high_traffic_at = now;
             }
             now - capacity.measured_at >= CAPACITY_LIFETIME
                 || now - capacity.high_traffic_at >= LOW_TRAFFIC_DURATION
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn declined_invitations_do_not_keep_an_idle_node_limited() {
+        let (measured_at, high_traffic_at) = Default::default();
+        let capacity = Capacity { hosted_rate: 0, register_rate: 0, measured_at, high_traffic_at };
+        let mut balancer = HostBalancer { capacity: Some(capacity), ..HostBalancer::default() };
+        assert!(!balancer.reserve_capacity(0, true));
+        for seconds in 1..=LOW_TRAFFIC_DURATION.as_secs() {
+            balancer.record_register_message();
+            balancer.start_pass(measured_at + Duration::from_secs(seconds), 0);
+        }
+        assert!(balancer.reserve_capacity(0, true));
     }
 }

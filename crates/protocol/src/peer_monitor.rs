@@ -28,6 +28,8 @@ const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(300);
 const OBSERVATION_LIFETIME: Duration = Duration::from_millis(1500);
 /// Each multiple of this round trip adds a timeout's base value to it.
 const ROUND_TRIP_PER_BACKOFF_STEP: Duration = Duration::from_millis(40);
+/// A longer round trip to one peer shows a pause or a stray packet, and not a full link.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
 /// Keeps a failover within 5 s.
 const MAX_BACKOFF_STEPS: u32 = 5;
 
@@ -83,6 +85,7 @@ impl PeerMonitor {
         now: Timestamp,
     ) -> Duration {
         let round_trip = self.peers.get(&peer).and_then(|state| state.get_recent_round_trip(now));
+        let round_trip = round_trip.filter(|&round_trip| round_trip <= MAX_QUEUE_DELAY);
         timeout * (1 + self.backoff_steps.max(round_trip.map_or(0, count_backoff_steps)))
     }
 
@@ -235,9 +238,9 @@ mod tests {
 
     #[test]
     fn timeouts_for_one_congested_peer_follow_its_own_round_trip() {
-        let monitor = create_monitor(&[1, 1, 1, 130]);
+        let monitor = create_monitor(&[1, 1, 1, 130, 3000]);
         let get_timeout = |peer| monitor.scale_peer_timeout(ReplicaId(peer), FAILURE_TIMEOUT, NOW);
-        assert_eq!([1, 4].map(get_timeout), [FAILURE_TIMEOUT, 4 * FAILURE_TIMEOUT]);
+        assert_eq!([1, 4, 5].map(get_timeout), [1, 4, 1].map(|factor| factor * FAILURE_TIMEOUT));
     }
 
     #[test]
