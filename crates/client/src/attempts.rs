@@ -219,6 +219,8 @@ impl<'a> Schedule<'a> {
         // TCP repeats a lost SYN only after a second.
         let is_failover = (is_silent && self.attempts.len() == 1 || node.is_connecting())
             && now - *start_time >= NODE_FAILURE_TIMEOUT;
+        // If the node has failed, this probe is still connecting at the next poll.
+        node.check_health();
         self.hedge_delay = MAX_HEDGE_DELAY.min(self.hedge_delay * 2);
         self.next_attempt_time = now + self.hedge_delay;
         let node = self.select_untried_node().or_else(|| self.select_idle_node())?;

@@ -113,18 +113,27 @@ async fn limits_the_retries_to_an_overloaded_swarm() {
     assert!((3000..=3400).contains(&swarm.list_calls().len()));
 }
 
-#[tokio::test]
-async fn moves_more_requests_from_a_silent_node_than_the_hedge_budget_allows() {
-    let swarm = MockSwarm::start(1, [Step::Ignore]).await;
-    let other_swarm = MockSwarm::start(1, [respond_with_version(41)]).await;
-    let urls = [&swarm, &other_swarm].map(|swarm| swarm.config.urls[0].clone()).into();
+/// Sends 4,000 concurrent calls to the nodes of `swarm` and to `live_count` nodes that answer.
+async fn count_failed_calls(swarm: MockSwarm, live_count: usize) -> usize {
+    let other_swarm = MockSwarm::start(live_count, [respond_with_version(41)]).await;
+    let urls = [&swarm, &other_swarm].map(|swarm| swarm.config.urls.clone()).concat();
     let client = Client::new(ClientConfig { urls, ..swarm.config.clone() }).unwrap();
     let calls = (0..4000).map(async |_| {
         let cell = "kv/a".parse().unwrap();
         client.send_message(&mut client.prepare_message_for_new_cell(&cell, "add", "{}")).await
     });
     let results = futures_util::future::join_all(calls).await;
-    assert_eq!(results.iter().filter(|result| result.is_err()).count(), 0);
+    results.iter().filter(|result| result.is_err()).count()
+}
+
+#[tokio::test]
+async fn moves_more_requests_from_a_silent_node_than_the_hedge_budget_allows() {
+    assert_eq!(count_failed_calls(MockSwarm::start(1, [Step::Ignore]).await, 1).await, 0);
+}
+
+#[tokio::test]
+async fn moves_a_request_from_a_second_failed_node_without_hedge_budget() {
+    assert_eq!(count_failed_calls(MockSwarm::start(40, [Step::LosePower]).await, 60).await, 0);
 }
 
 #[tokio::test]

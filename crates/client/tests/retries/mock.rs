@@ -17,6 +17,8 @@ pub const INITIAL_VERSION: u64 = 40;
 pub enum Step {
     Respond(CellResult),
     Ignore,
+    /// Ignores the call, and from then on every new connection.
+    LosePower,
     CloseConnection,
 }
 
@@ -33,6 +35,11 @@ struct Script {
 }
 
 impl Script {
+    fn has_lost_power(&self, node_index: usize) -> bool {
+        matches!(self.steps[0], Step::LosePower)
+            && self.calls.iter().any(|call| call.node_index == node_index)
+    }
+
     fn handle_call(&mut self, call: ReceivedCall) -> Step {
         self.calls.push(call);
         if self.steps.len() > 1 { self.steps.pop_front().unwrap() } else { self.steps[0].clone() }
@@ -88,6 +95,9 @@ async fn serve_connection(
         input.push(stream.read_u8().await?);
     }
     input.clear();
+    if script.lock().has_lost_power(node_index) {
+        return std::future::pending().await;
+    }
     stream.write_all(b"HTTP/1.1 101 Switching Protocols\r\n\r\n").await?;
     let (mut request_codec, mut response_codec) =
         (RequestCodec::default(), ResponseCodec::default());
@@ -102,7 +112,7 @@ async fn serve_connection(
                 Step::Respond(result) => {
                     response_codec.encode_frame(frame.tag, &result, &mut output)
                 }
-                Step::Ignore => {}
+                Step::Ignore | Step::LosePower => {}
                 Step::CloseConnection => return Ok(()),
             }
         }
