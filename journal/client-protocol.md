@@ -89,7 +89,7 @@ Both are limited by their HTTP library. CPU per call of the Python libraries, on
 urllib3 and 0.39 ms for `http.client`. The client moved from the first to the last, at the price of its own connection pool. Sixteen threads went
 from 628 and 706 calls/s to 1,790 to 1,990, and one caller from 1.4 to 0.8 ms, against nodes on tmpfs.
 
-The TypeScript client keeps `fetch`. Its earlier figures of 7 ms and 310 calls/s came from an overloaded machine: the same runs gave 1.2 ms and 1,440.
+The TypeScript client keeps `fetch`. Its earlier figures of 7 ms and 310 calls/s came from an overloaded machine: on a quiet one it takes 1.2 ms and reaches 1,440.
 
 ## A bug found by the process tests
 

@@ -48,5 +48,5 @@ Disabling glibc's fast bins, whose consolidation had 2% of the profile, gained n
 
 ## Decision
 
-The threads are removed. They gained 19% on a machine with 32 cores and nothing on 8, for 60% more CPU. One ingress already
+Commit ce2be2f removes the threads. They gained 19% on a machine with 32 cores and nothing on 8, for 60% more CPU. One ingress already
 serves three times a site's load, and clients that use all five nodes get twice that without any thread.

@@ -65,7 +65,7 @@ needless wake-ups. One node at 2,000/s, on an 8-core VM shared with other builds
 | Event loop | 2,100 | 225 ms/s, 66% in the kernel | `epoll_wait`, and at most one `recvmmsg`, `sendmmsg` and `futex` |
 | Commit | 2,300 | 106 ms/s, nearly all in the kernel | `futex`, `pwrite`, `fdatasync` (sleeps for the write and the flush), and the wake-up |
 
-The excerpt of the trace that we read had no call that found nothing to do, and no function of the program has 1% of the
+The excerpt of the trace that we read had no call that found nothing to do, and no function in user space has 2% of the
 thread's profile. The cost is the number of packets and syncs, each of which starts with cold caches.
 
 **Deferring two of the four followers** (commit 6a29394, removed by the next) should have halved that number. While a cell's

@@ -25,14 +25,14 @@ Held messages/s with uniform load; one run with 1 s steps, beside other runs.
 | NATS, loopback | 1,242 | | 1,354 | **2,709** |
 | NATS, 5 boards | 958 | | 2,709 | |
 
-NATS gets 15 streams everywhere. On 5 boards, that was not shown to beat 5 streams.
+NATS gets 15 streams everywhere. On 5 boards, 5 and 15 streams later held the same rate.
 
 ## A mistake: several comparisons on one disk
 
 To save time, four to six comparisons ran at once, on separate cores of one VM. They shared its disk,
 and systems that sync often lost most: etcd held 60/s on `boards-5/large`, and NATS ranged from 403 to
-2,709/s on one scenario. Those runs inflate our ratio, so the documented figures come from runs alone
-wherever there was time for one. The concurrent runs, in held messages/s:
+2,709/s on one scenario. Those runs inflate our ratio, so each documented scenario ran alone on
+its own VM. The concurrent runs, in held messages/s:
 
 | Scenario | cellswarm | etcd | NATS |
 | --- | --- | --- | --- |
@@ -50,7 +50,38 @@ wherever there was time for one. The concurrent runs, in held messages/s:
 
 The script itself runs one system at a time. roofline.md explains the ratios below 2.
 
+## A second mistake: boards on four cores
+
+At first the servers shared four cores in every scenario. Recording each step's busiest link showed that the peers on boards ran out of CPU with
+their links 58% to 82% full, while ours were full. Real boards share no core, so those servers now use all. The owners also pause between
+writes by the rule of our client protocol.
+
+| Ratio to etcd on `boards-5` | Uniform | Zipf | Large |
+| --- | --- | --- | --- |
+| 4 cores, one run with steps of 1 or 2 s | 3.51 | 2.37 | 3.83 |
+| 8 cores, three runs with 5 s steps (documented) | 1.91 | 1.18 | 1.61 |
+| 32 cores, each run, with 2 s steps | 2.00, 2.08, 2.00 | 1.18, 1.24, 1.09 | not run |
+
+With 8 cores we repeated the choice of groups on 15 boards, one run each. etcd now gets five for uniform writes, and otherwise three.
+
+| Groups | 3 | 5 | 8 | 15 |
+| --- | --- | --- | --- | --- |
+| etcd, uniform | 7,451 | 11,491 | 12,000 | 5,746 |
+| etcd, Zipf | 12,000 | 8,126 | 6,266 | |
+| etcd, reads | 24,000 | 16,251 | | |
+| NATS, uniform | 1,108 | 1,863 | | 2,873 |
+
+More groups lose only for lack of CPU, so the ratios on 15 boards still flatter us. With a processor per board, we expect those of five boards.
+
 ## NATS does not always start
 
-In 1 of 12 starts, stream creation kept answering "no suitable peers for placement". The driver prints a
-peer's failure and repeats that run once. A failure of cellswarm always ends the comparison.
+In 18 of about 400 starts of five servers on a loaded machine, stream creation kept answering "no suitable peers for placement". The debug logs of one such start
+showed a server that received the leader's Raft messages, but whose own never arrived. We blamed the pool of routes, but 10 of those 18 failures had no pool.
+The likely cause is a race in the start of the server's send queue, which we could not confirm or configure away.
+
+The driver now restarts the servers if the streams do not exist after 10 s. The final runs needed that 3 times in 79 starts, and no run failed.
+
+## Bounding the quick run
+
+A fixed precision takes an unknown time, because an overloaded peer needs seconds to drain. `--quick` instead divides the rest of 360 s among the
+remaining runs, and a search that has both bounds ends with its share. It took 365 s on 8 cores and 372 s on 2.

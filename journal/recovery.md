@@ -48,3 +48,8 @@ wiped, and the log and snapshot files of a third were partly overwritten.
 Backups from before and after had the same bytes in all 2,000 values. The 256 shards run in
 sequence, at 100 ms each. They were left sequential because the command is rare. It has not been
 run on more than seven nodes.
+
+A quiet machine and a release build still took 18.7 s, so the time went to timers. Each local step polled every 5 ms; polling after a quarter of
+the elapsed time gave 13.2 s. Then each new host asked replicas without a record to confirm its first read, and retried after 40 ms. Waiting for the
+write-back was not enough (11.8 s), because the smallest majority could still include such a replica. Also preferring the replicas that have voted
+gave 2.8, 3.6 and 3.1 s, alternating with 18.2, 18.7 and 19.2 s before.

@@ -1,50 +1,63 @@
 # Roofline of one message
 
-The message is a 16-byte edit of a 1 KiB cell with 5 replicas. Measurements are from
-`scripts/compare-peers` on a 32-core VM. Computed sizes are estimates from the encodings.
+The message is a 16-byte edit of a 1 KiB cell with 5 replicas. Measurements are those of the median run of
+`scripts/compare-peers` at commit 9de251b, at its highest held rate, on 8-core VMs. Computed sizes are estimates from the encodings.
 
 ## The link
 
-A packet costs 87 bytes: Ethernet with its gaps 38, IP and UDP 28, session header and tag 21.
-An `Accept` is about 85 bytes, of which the deduplication entry is about 35. A vote is about 15, and
-the reply 20 in a TCP packet that costs 90.
+A packet costs 87 bytes: Ethernet with its gaps 38, IP and UDP 28, session header and tag 21. An `Accept` in a batch is about
+56 bytes and its vote 1 (wire-bytes.md). The reply is about 20, in a TCP packet that costs 90.
 
-| Sent by all nodes, per message | Computed | Measured |
+| Sent by all nodes, per message | Computed, with full packets | Measured |
 | --- | --- | --- |
-| No shared packets | 9 packets, 1,206 bytes | 9.0 packets, 1,206 bytes (sharing disabled, 4,000/s) |
-| Full packets | 0.3 packets, 446 bytes | 0.8 packets, 492 bytes |
-| Limit of 5 links, 6.25 MB/s | 14,000/s | 11,800/s answered, which fills 93% of the links |
-| One hot cell, 200 senders: 4 x 50 + 20 bytes from one link | 5,700/s | 5,100/s answered |
+| Packets and bytes | 0.18 packets, 264 bytes | 0.55 packets, 307 bytes |
+| Limit of 5 links, 6.25 MB/s | 23,700/s | 19,000/s; 20,800/s on a 32-core VM with 2 s steps |
 
-So boards are at 84% to 89% of the limit of this encoding.
+Most of the difference is packets that are not full: votes, replies and TCP acknowledgements. An earlier version of this entry
+called 14,000/s the limit, but that was the limit of its encoding.
 
 ## Why some ratios are below 2
 
-- **Boards, uniform.** etcd sends about 650 bytes per message when five groups spread its leaders.
-  It replicates no deduplication entry. Twice its 8,000/s would allow us 390 bytes, below the computed 446.
-  Small edits to large entities are the same case, at 541 against 627 bytes.
-- **Boards, Zipf and reads.** Our links are full at 441 and 133 bytes per message (93% of their
-  rate). The peers' owner merges all waiting messages of an entity into one operation, and reaches
-  342 to 554 and about 150 bytes.
-- **One hot cell.** The owner writes 24 bytes per batch of any size, so the peers' limit is the
-  25-byte request on the owner's link (50,000/s), or the load generator on loopback. The store is nearly
-  idle. We run a handler and replicate a stored reply for each message, because a retry must get its
-  original answer. Even with free replication, our requests alone would fill the link below the peers'
-  rate. On loopback, one cell runs on one thread, at about 23 µs per message.
+"Allowed" is what our busiest link could send per message at twice the better peer's rate.
+
+| Scenario | Ratio | Our busiest link | Its bytes per message | Allowed | The better peer's busiest link |
+| --- | --- | --- | --- | --- | --- |
+| `boards-5/uniform` | 1.91 | 97% full | 64 | 63 | 120 bytes, 92% |
+| `boards-5/large` | 1.61 | 99% | 68 | 55 | 108 bytes, 95% |
+| `boards-5/zipf` | 1.18 | 97% | 54 | 33 | 62 bytes, 92% |
+| `boards-5/hot` | 0.36 | 98% | 75 | 14 | 29 bytes received, 100% |
+| `boards-15/hot` | 0.38 | 98% | 73 | 14 | 29 bytes received, 100% |
+
+- **Uniform** is at the threshold. On 32 cores, three runs gave 2.00, 2.08 and 2.00, with both systems' links full.
+- **Large** has 2,000 entities instead of 5,000, so the peers' owner merges more messages. Full packets would leave us 53 bytes
+  per link, so a ratio of 2 needs nearly every packet full.
+- **Zipf.** The owner turns all waiting messages of an entity into one 24-byte write, and keeps only the last edit. We replicate every edit
+  and the replies that a retry may need. Four copies of the 16 random bytes and the reply already take 17 of the 33 bytes.
+- **One hot cell.** The peers' store is nearly idle, and their limit is the 25-byte request on the owner's link. Our replies alone exceed
+  the allowed 14 bytes, and our requests, at 39, would fill the link at 32,000/s.
+- **`loopback/hot`, 0.17.** A cell runs on one thread, which answers at most 53,800/s here, or one message in 19 µs. Twice the peers' rate
+  would allow 1.6 µs, less than a Wasm run alone.
+
+**Sustained overload lowers the rate that follows it.** The search offers too much for 20 s before it bisects. In one run each of
+`boards-5/uniform` and `boards-5/large`, not even 16,700/s was held after that, at 340 to 370 bytes per message instead of 310. Catch-up of
+lagging replicas and hand-overs of hosts are candidates; the cause was not isolated.
 
 ## CPU
 
-At saturation a message costs 60 µs over five nodes, or 156,000 cycles at the nominal 2.6 GHz; no cycle
-counter was read. Four cores then allow 66,700/s, and 61,300/s are held. Ten times etcd would need
-16 µs, less than the host's own share.
+At saturation a message costs 51 to 79 µs over five nodes, depending on the VM and the workload. That is 130,000 to 205,000 cycles at the nominal 2.6 GHz; no cycle
+counter was read. At the held rate of `loopback/uniform`, 3.4 of the 4 cores are in use. Ten times etcd would need 35 µs on the VM where we take 79.
 
-The profile, taken on an 8-core VM shared with other builds, is flat: the allocator has about 8%,
-`memmove` 3%, and one cache miss in the memory estimate had 3% (removed; the gain is within the noise).
+The profile is flat. Its largest part is the allocator, and mimalloc did not reduce the total (connection-threads.md).
 
-At 2,000/s a message costs 840 µs, because little is shared: fsyncs, packets and
-thread wake-ups are expensive in a VM. Waiting would share them; speed-candidates.md has that trade-off.
+At equal low rates we use 54% to 78% of etcd's CPU, and **miss the target of half**. Little is shared there, and fsyncs, packets and
+thread wake-ups are expensive in a VM. event-loop.md has the counts, and an attempt that failed. The next table is from before batched votes.
 
 | Per message, all nodes | Computed, nothing shared | At 2,000/s | At 48,000/s |
 | --- | --- | --- | --- |
 | fsyncs, from one node's `cellswarm_disk_commits_total` | 5 | 3.3 | 0.14 |
 | System calls, from `strace -c` on one node, which enlarges its batches | about 50 | 23 | 0.7 |
+
+## The load generator
+
+It used at most 1.5 of its 4 cores at any held rate. A hot entity has only one generator thread: on loopback, we used 45% of it and the
+peers 73% to 77%, so it probably limits their latency there.

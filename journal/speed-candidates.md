@@ -45,12 +45,5 @@ Pausing always would halve the CPU at low rates, when it is idle anyway, and slo
 sixfold. The fastest majority saves only headers, which shared packets have already removed. It may
 gain more among hundreds of nodes, where few packets are shared; that was not measured.
 
-Moving hosts off slow nodes has [its own entry](host-balancing.md).
-
-## Not built
-
-- **A relay for a hot cell.** The host's link is the limit, so sending two copies in place of four
-  would give about 1.8 times the rate (computed). It adds a hop and a failure mode to every commit, the
-  cell already exceeds its goal of 4,000/s, and it would not reach the peers (roofline.md).
-- **Several cores.** Five nodes already saturate the four cores of the target. One node as the only HTTP
-  ingress serves 25,700/s, which is 2.5 times a whole site's load.
+Three candidates have their own entries: [moving hosts off slow nodes](host-balancing.md), [a relay for a hot cell](relay.md) and
+[several cores on a gateway](connection-threads.md).
