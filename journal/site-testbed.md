@@ -72,3 +72,9 @@ The guess that glibc retained large buffers was mostly wrong. Each MiB of the ca
 - `use_direct_routing` was ignored at first, so the early ballot fights reached the hot cell through other nodes only while its host failed.
 - Link counters were counted twice after a restart.
 - Throughput omitted the answers to retries. The check of a heal now requires both the rate and the latency.
+
+## Review of the exemption before a fault
+
+The [independent check](independent-check.md) read f506f42, and agrees that the old verdict was wrong: it required answers to messages whose majority a fault removed before their 250 ms had passed.
+The new one exempts exactly one more interval of 250 ms per fault, and a test shows that the interval before it still fails. No limit, workload or safety check changed.
+It is slightly more lenient than necessary, because it also exempts that interval for cells that the fault does not affect.

@@ -89,3 +89,6 @@ writes, 3,069 to 3,945 host failures and a worst failover of 1.26 s.
 `refuses_one_of_two_concurrent_runs` failed once in CI, and in 2 of 180 repeats. It waited only for the first node's member table, and
 both requests could get "the member tables have not converged yet", which is a correct answer. It now first runs a dry run, which
 retries until they have. The assertion is unchanged, and 136 repeats passed.
+
+The [independent check](independent-check.md) read the change and found the test as strict as before: a dry run promises no generation,
+so it cannot cause the 409. As before, the assertion does not tell that conflict from the one for members that are down.
