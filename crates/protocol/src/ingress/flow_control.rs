@@ -25,6 +25,10 @@ use crate::replica_table::ReplicaTable;
 const STALL_TIMEOUT: Duration = Duration::from_millis(300);
 /// Older requests stay queued during overload: their retries would pass the backlog as new ones.
 const MAX_REFUSAL_AGE: Duration = Duration::from_secs(1);
+/// After this long, a request leaves the queue of a flow with at most `MAX_SMALL_FLOW_REQUESTS`.
+/// One slow request could otherwise keep the others from a new host until their deadlines.
+const MAX_SMALL_FLOW_WAIT: Duration = Duration::from_millis(1500);
+const MAX_SMALL_FLOW_REQUESTS: usize = 6;
 /// The pause after a request was refused as overloaded. Each refusal costs the host a packet.
 pub(super) const OVERLOAD_DELAY: Duration = Duration::from_millis(300);
 
@@ -96,17 +100,29 @@ impl Ingress {
                 .or_insert_with(|| Flow { progress_at: now, ..Flow::default() });
             flow.is_limited |= now - flow.progress_at >= STALL_TIMEOUT;
             if flow.is_limited || flow.is_part_of_backlog(&submission.request) {
-                let deadline = submission.deadline;
                 pending.stage = Stage::Queued;
                 while flow.queue.pop_front_if(|other| !self.pending.contains_key(other)).is_some() {
                 }
                 flow.queue.push_back(counter);
-                return self.schedule_wake(counter, deadline);
+                return self.schedule_wake(counter, now + MAX_SMALL_FLOW_WAIT);
             }
             flow.in_flight_count += 1;
             pending.released_at = Some(now);
         }
         self.route_request(context, replicas, counter);
+    }
+
+    /// Releases the queued request `counter` unless it is part of a backlog.
+    pub(super) fn handle_queue_timeout(&mut self, now: Timestamp, counter: u64) {
+        let Some(pending) = self.pending.get(&counter) else { return };
+        let (cell, deadline) = (pending.cell, pending.submission.deadline);
+        self.schedule_wake(counter, deadline);
+        let Some(mut flow) = self.flows.remove(&cell) else { return };
+        if flow.in_flight_count + flow.queue.len() <= MAX_SMALL_FLOW_REQUESTS {
+            flow.queue.retain(|&other| other != counter);
+            flow.in_flight_count += usize::from(self.release_request(counter, now));
+        }
+        self.flows.insert(cell, flow);
     }
 
     /// Releases or refuses queued requests after `completed` has ended with `result`.

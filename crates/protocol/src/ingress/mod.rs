@@ -205,6 +205,8 @@ impl Ingress {
                     (pending.submission.deadline - pending.started_at).as_millis()
                 ));
                 self.complete_request(context, replicas, counter, Err(error));
+            } else if pending.stage == Stage::Queued {
+                self.handle_queue_timeout(context.now, counter);
             } else if pending.stage == Stage::AwaitingEngine {
                 self.run_on_empty_state(context, replicas, counter);
             } else {

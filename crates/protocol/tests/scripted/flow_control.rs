@@ -79,3 +79,21 @@ fn retries_do_not_grow_with_the_number_of_slow_requests() {
     cluster.run_for(1000);
     assert!((1..300).contains(&sent_count.get()), "{} messages per second", sent_count.get());
 }
+
+#[test]
+fn one_undeliverable_request_does_not_block_the_next_until_its_deadline() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.set_filter(|_, _, message| {
+        if cellswarm_types::codec::encode(message).len() > 10_000 {
+            Action::Drop
+        } else {
+            Action::Deliver
+        }
+    });
+    cluster.submit_request(7, create_call(CELL, "append", [b'x'; 10_000]));
+    cluster.run_for(400);
+    let (ingress, write) = cluster.submit_request(7, create_call(CELL, "append", "b"));
+    cluster.run_for(2000);
+    let result = cluster.nodes[ingress].environment.results.remove(&write).map(get_text);
+    assert_eq!(result, Some(Ok("ab".to_owned())));
+}
