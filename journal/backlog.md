@@ -38,3 +38,6 @@ The cost is that the backlog drains at about 800 messages/s, for 25 s.
 The last row still failed, as did a period with no backlog (1.09%). A period ended at the instant of the next fault, so it included the
 messages then in flight: 65 ms at 2,000/s is 0.93% of 7 s, and without a majority nothing may answer them. A period now ends 250 ms, the latency limit, before a fault.
 Scenario, limit and seed are unchanged.
+
+The first three release runs each fail the old check, in one period, with 2.15%, 1.69% and 1.23%. The third also fails the new one:
+between flaps that are 1.5 s apart, no second had 95% of its messages on time. The cause is unknown.

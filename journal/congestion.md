@@ -22,3 +22,17 @@ Votes are then dropped in the switch, where no priority applies, and the retries
 - Stalled cell creation was blamed on broadcasts and on the VMs' CPU. The VMs were 75% idle, and one link received 12,900 packets/s of about 110 bytes.
 
 Two cases needed more: [a node with ten times the cells](heavy-node.md), and [the backlog after an outage](backlog.md).
+
+## Failover within a second
+
+`strip-loss.toml`, one run each in the dev profile on eight VMs, with the switches `p` and `s` of commit f9dd732:
+
+| Design | Median | p99 | Worst |
+| --- | --- | --- | --- |
+| An ingress pings the host after a request has timed out | 0.73 s | 0.98 s | 1.05 s |
+| It pings a host that it has not heard from with the first request (chosen) | 0.56 s | 0.68 s | 0.79 s |
+| Promises also skip the delay of the wear budget | 0.55 s | 0.85 s | 1.36 s |
+
+The rest of the tail was in the client. One request took 1.2 s with a single hedge, probably after a lost SYN, so a hedge away from a node that is
+still connecting now needs no budget. In `missing-labels.toml`, about 20 requests waited for their 5 s timeout. A mock test reproduced that with a first
+hedge to a second failed node, and no budget for another. A request now probes the node that it waits for; the worst failover fell from 5.41 to 2.56 s.

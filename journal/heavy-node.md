@@ -55,3 +55,12 @@ which is the likely cause of the unavailability. And board 0 started a pre-vote 
 No limit set by the receiver was needed. Board 0 still refuses requests while its own link is full, and its catch-up takes minutes.
 
 Change A cost one of 100,000 simulator seeds its 5 s failover: a pong that had been delayed for 3 s made a failed host look congested. It now ignores round trips above 1 s.
+
+## Not solved
+
+Admission has no queue: a deferred sender retries, and may be deferred again. In one of two creations of 2 million cells, at least five cells of
+64 KiB got no answer for 60 s. A run with only such cells (1,000 boards, 64 VMs, dev profile) printed the hosts' state. Commits waited 4 to 9 s for a
+transfer to a follower, presumably a deferred one. Where that follower was a relay, its target waited too, and a fourth follower's catch-up still counted as background.
+The load generator's retries then each added a new write of 68 KB.
+
+Untried: serve a relay's target directly once the relay has deferred a transfer, and admit senders in the order of their first request.

@@ -32,9 +32,10 @@ Written before the first multi-machine run. On one 32-core VM, 300 nodes at 10,0
 
 The answers:
 
-1. The links were never the limit. At 120,000 messages/s they are 40% used, and the slowest VM decides.
-2. Yes. The run kept 98 cores busy; the fewest machines that suffice were not searched for.
+1. The links were never the limit. At 200,000 messages/s they are about half used, and the slowest VM decides.
+2. Yes. Eleven 8-core VMs are the fewest that suffice, and CPU limits fewer.
 3. They belonged to the system. The guess that more cores would hide them was wrong: on 48 cores a site restart got worse, not better.
+   One exception came later: when the 120 boards of `uneven-labels.toml` boot at once, the load is 1.4 to 4.9% late on 8 VMs, and under 0.3% on 15.
 
 A message costs 1.2 to 1.5 ms of CPU at 33 messages/s per node, and 0.53 ms at 400. The profile is flat (the top user symbol has 0.8%): nearly every packet wakes a process with cold caches.
 
@@ -50,8 +51,17 @@ A message costs 1.2 to 1.5 ms of CPU at 33 messages/s per node, and 0.53 ms at 4
 | 110,000 | 34 | The same | 0.12% / 0.15% | 0.88 s |
 | 120,000 | 34 | With scaled timeouts, and no catch-up while overloaded | 0.10% / 0.05% | 0.92 s |
 | 160,000 | 43 | With limited offers too | 1.8% / 1.4% | 4.3 s |
+| 120,000 | 21 | 543cf11 | 0.08% / 0.03% | 1.18 s |
+| 160,000 | 29 | 9de251b | 0.10% / 0.10% | 1.22 s |
+| 200,000 | 39 | The same | 0.12% / 0.12% | 1.18 s |
+| 250,000 | 40 | 13f8177 | 16% / 16% | 34 s |
 
 In each failed run from 24 VMs on, one or two VMs ran out of CPU while the others had 2 to 4 idle cores, and their nodes fell behind. Each later run left those VMs out.
+
+## Builds of the published runs
+
+`company.toml` ran on 2083bcc, and `thousand-boards.toml` on 9 and 10 VMs on ab4a7d1. The fourth strip loss, the third ballot fight and `missing-labels.toml`
+ran on 13f8177, and the other scenarios on 9de251b.
 
 ## Memory at 10,400 replicas per node
 
