@@ -84,4 +84,4 @@ The driver now restarts the servers if the streams do not exist after 10 s. The 
 ## Bounding the quick run
 
 A fixed precision takes an unknown time, because an overloaded peer needs seconds to drain. `--quick` instead divides the rest of 360 s among the
-remaining runs, and a search that has both bounds ends with its share. It took 365 s on 8 cores and 372 s on 2.
+remaining runs, and a search that has both bounds ends with its share. It took 365 and 366 s on 8 cores, and 372 and 387 s on 2.
