@@ -73,6 +73,13 @@ fn check_membership(simulation: &Simulation) -> Result<(), String> {
                     "a member table is wrong: node {observer} has node {index} as {status:?}"
                 ));
             }
+            // A cell of the next phase could otherwise start with a destroyed replica.
+            let member = simulation.get_membership(observer).get_member(node.profile.replica);
+            if !status.is_alive() && member.is_some_and(|member| member.is_in_placement()) {
+                return Err(format!(
+                    "a member table is wrong: node {observer} still places cells on node {index}"
+                ));
+            }
         }
     }
     Ok(())
