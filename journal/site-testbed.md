@@ -61,7 +61,7 @@ In each failed run from 24 VMs on, one or two VMs ran out of CPU while the other
 ## Builds of the published runs
 
 `company.toml` ran on 2083bcc, and `thousand-boards.toml` on 9 and 10 VMs on ab4a7d1. The fourth strip loss, the third ballot fight and `missing-labels.toml`
-ran on 13f8177, and the other scenarios on 9de251b.
+ran on 13f8177. The fifth strip loss, the last two ballot fights and the power loss on 8 VMs ran on 039a51e, and all else on 9de251b.
 
 ## Memory at 10,400 replicas per node
 
