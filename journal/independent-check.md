@@ -5,7 +5,8 @@ reviewed and extended it for 0.2.0. Its Python clients and checkers share no cod
 are not in the repository. They use `cellswarm dev`, HTTP, the binary protocol, MQTT, the command line,
 signals, packet filters and the data directories, on an 8-core VM shared with other builds.
 
-**The last run used a release build of 6aaf0d3, and all 899 checks passed.**
+**The last run used a release build of 6aaf0d3, and all 899 checks passed.** The same checks, unchanged, were then run on
+039a51e by the author of that commit, and passed too.
 
 ## Promises
 

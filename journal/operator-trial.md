@@ -13,7 +13,7 @@ under systemd and on ARM came afterwards. All ran on an 8-core VM shared with ot
 | The same, under `bench --rate 50` | `reboot`, `decommission`, `key rotate`, `backup` | 3,008 messages, none failed, slowest 74 ms |
 | The same | The TOML file, key, `ca.pem` and a cell in other encodings and line endings | Read correctly, or refused with an error |
 | The same, 6 nodes | Upgrade from format 1 to 2; downgrade | Data opens; the earlier build refuses it |
-| Prometheus, scraping those nodes | `docs/alerts.yml`, with each `for` at 2 s | All 9 rules evaluate. Those for unavailable cells, down nodes and a wrong key fired; the others were not provoked. |
+| Prometheus, scraping those nodes | `docs/alerts.yml`, with each `for` at 2 s | All 9 rules evaluate. Those for unavailable cells, down nodes and a wrong key fired; the others were not provoked. All 9 later fired on synthetic series in `promtool`. |
 | The dashboard, given recorded responses of 1,000 nodes and 167,259 cells | Before and after a strip loss | All nodes drawn, 25 of them as down; a refresh takes 44 to 62 ms in the browser |
 | The amd64 package in Debian 12 (systemd 252, Linux 6.1) under qemu-system | The hardened unit | Scripts compile and run, and their CPU, heap and stack limits hold. Exposure is 1.4. |
 | The same | SIGSTOP; SIGKILL; a power cut | The watchdog fired after 31 s. The node returned each time. |

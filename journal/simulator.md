@@ -58,3 +58,19 @@ target ran for 30 s (0.1 to 1 million inputs) and found nothing.
 
 At 9bc1af9, 2 of 100,000 fresh seeds failed, both with bug 8. At 5336afd, another 100,000 all passed.
 Each run used eight 8-core VMs.
+
+| Commit | Fresh seeds | Failed | Cause |
+| --- | --- | --- | --- |
+| c7d3994 | 100,000 | 0 | |
+| 9de251b | 100,000 | 6 | Five: an idle node never took its cells back ([host-balancing.md](host-balancing.md)). One: a stray pong delayed a failover ([heavy-node.md](heavy-node.md)). |
+| 6aaf0d3 | 150,000 | 1 | A request stayed unsent at its ingress for 4.4 s, behind one slow request of a cell with 140 KB messages |
+| 039a51e | 100,000 | 1 | A false alarm |
+| 74c2b54 | 100,000 | 0 | |
+
+None of these was a wrong answer. The failure at 6aaf0d3 was first blamed on the full link, but the trace showed that the
+request had not left. A flow of at most six requests now releases each after 1.5 s. That changes the seed's schedule, so a
+scripted test covers it.
+
+The false alarm destroyed two of a cell's three replicas. The first node held nothing, so its phase converged within its grace
+period, and a cell of the next phase was placed on it. A phase now also waits until destroyed nodes have left the placement.
+A second author traced the same cause, and confirmed that this adds an assertion and relaxes none.

@@ -92,3 +92,11 @@ retries until they have. The assertion is unchanged, and 136 repeats passed.
 
 The [independent check](independent-check.md) read the change and found the test as strict as before: a dry run promises no generation,
 so it cannot cause the 409. As before, the assertion does not tell that conflict from the one for members that are down.
+
+## Soaks of 0.2.0
+
+Each ran 15 release nodes for 30 minutes on its own VM, with a fresh seed.
+
+| Commit | Passed | Acknowledged writes | Host failures | Worst failover |
+| --- | --- | --- | --- | --- |
+| 9de251b | 3 of 3 | 339,868 to 349,275 | 3,679 to 3,883 | 1.22 s |
