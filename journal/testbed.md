@@ -100,3 +100,4 @@ Each ran 15 release nodes for 30 minutes on its own VM, with a fresh seed.
 | Commit | Passed | Acknowledged writes | Host failures | Worst failover |
 | --- | --- | --- | --- | --- |
 | 9de251b | 3 of 3 | 339,868 to 349,275 | 3,679 to 3,883 | 1.22 s |
+| 039a51e | 2 of 2 | 343,170 and 345,165 | 3,836 and 4,212 | 1.07 s |
