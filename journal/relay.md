@@ -9,7 +9,7 @@ wrong for the right topology: the host and two relays are already a majority.
 ## Design
 
 A delta of at least 700 bytes goes to two followers, and each passes it to one other. All four vote directly. Any
-retransmission is direct and ends its pair, so the existing timeouts and gap reports handle every failure.
+retransmission is direct and ends its pair, so the existing timeouts and gap reports handle a failed relay.
 
 `boards-5/hot`, 200 senders, 2 s steps, three alternating runs on a 32-core VM. The candidate also has the batched
 votes, which one cell does not use.
@@ -26,6 +26,7 @@ Commit 9281188 has the switch `X_NO_RELAY`. On an 8-core VM it gave 9,200/s with
 - A commit no longer takes the fastest two of four equal paths. At 5,000/s, p99 was 29 ms with the relay
   and 17 ms without, in one run each.
 - If both relays fail at once, a commit waits for the 100 ms retransmission.
+- A live relay with a full link defers its transfer, and its target waits too ([heavy-node.md](heavy-node.md#not-solved)).
 
 ## Not built
 

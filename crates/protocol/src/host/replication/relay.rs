@@ -6,7 +6,7 @@
 //! # Invariant
 //!
 //! Every follower votes directly to the host, and a pair ends with any direct retransmission. A
-//! failed relay therefore delays its target by one retransmission timeout, and by no more.
+//! target waits for as long as the transfer to a responsive relay is pending, even a deferred one.
 
 use smallvec::SmallVec;
 
