@@ -57,15 +57,12 @@ impl EngineDriver {
         self.run_count += 1;
         Invocation {
             run_id: self.run_count,
-            cell: self.cell.clone(),
-            method: method.to_owned(),
-            payload: Bytes::copy_from_slice(payload.as_bytes()),
             state: self.state.clone(),
-            is_read_only: false,
             min_deployment: 1,
             state_deployment: self.state_deployment,
             time: 1000 * self.run_count,
             random_seed: self.run_count,
+            ..Invocation::new(self.cell.clone(), method, Bytes::copy_from_slice(payload.as_bytes()))
         }
     }
 

@@ -7,9 +7,9 @@
 
 use bytes::Bytes;
 use cellswarm_types::{
-    CellError, CellName, CellSend, DeploymentNumber, Effects, ErrorCode, Invocation,
+    CellError, CellName, CellSend, DeploymentNumber, Effects, EmittedEvent, ErrorCode, Invocation,
     MAX_EFFECT_PAYLOAD_BYTES, MAX_EFFECTS_PER_RUN, MAX_PAYLOAD_BYTES, RunOutcome, SwarmTime,
-    TimerSetting, validate_identifier,
+    TimerSchedule, TimerSetting, validate_identifier,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -99,7 +99,7 @@ impl Transaction {
         check_identifier("event name", name)?;
         check_limit("the event count", self.effects.events.len() + 1, MAX_EFFECTS_PER_RUN)?;
         let payload = self.reserve_payload(payload)?;
-        self.effects.events.push((name.to_owned(), payload));
+        self.effects.events.push(EmittedEvent::new(name, payload));
         Ok(())
     }
 
@@ -114,7 +114,7 @@ impl Transaction {
         check_identifier("method name", method)?;
         check_limit("the send count", self.effects.sends.len() + 1, MAX_EFFECTS_PER_RUN)?;
         let payload = self.reserve_payload(payload)?;
-        self.effects.sends.push(CellSend { destination, method: method.to_owned(), payload });
+        self.effects.sends.push(CellSend::new(destination, method, payload));
         Ok(())
     }
 
@@ -133,7 +133,11 @@ impl Transaction {
             check_duration(name, "period", period_ms, MIN_TIMER_PERIOD_MS)?;
         }
         let payload = self.reserve_payload(payload)?;
-        let setting = TimerSetting { method: method.to_owned(), payload, delay_ms, period_ms };
+        let schedule = match period_ms {
+            Some(period_ms) => TimerSchedule::Period { delay_ms, period_ms },
+            None => TimerSchedule::Delay { delay_ms },
+        };
+        let setting = TimerSetting::new(method, payload, schedule);
         self.effects.timers.push((name.to_owned(), Some(setting)));
         Ok(())
     }

@@ -15,16 +15,10 @@ type Operation = fn(&mut Transaction, usize) -> Result<(), CellError>;
 
 fn create_transaction(state: Table, max_state_bytes: usize) -> Transaction {
     let invocation = Invocation {
-        run_id: 0,
-        cell: "test/cell".parse().unwrap(),
-        method: "run".into(),
-        payload: Bytes::new(),
         state,
-        is_read_only: false,
         min_deployment: 1,
         state_deployment: 1,
-        time: 0,
-        random_seed: 0,
+        ..Invocation::new("test/cell".parse().unwrap(), "run", Bytes::new())
     };
     Transaction::new(invocation, 1, max_state_bytes)
 }

@@ -9,7 +9,10 @@ use std::time::Duration;
 use cellswarm_host::Transaction;
 use cellswarm_host::limits::DEFAULT_MAX_STATE_BYTES;
 pub use cellswarm_types::{CellError, ErrorCode};
-use cellswarm_types::{CellName, DeploymentNumber, Effects, Invocation, SwarmTime, Table, Timer};
+use cellswarm_types::{
+    CellName, DeploymentNumber, Effects, EmittedEvent, Invocation, SwarmTime, Table, Timer,
+    TimerSchedule,
+};
 
 use crate::export::{CellType, Method, call_migration_hook};
 use crate::{Decode, Encode, Value, host};
@@ -69,15 +72,13 @@ impl TestCell {
         self.run_count += 1;
         let invocation = Invocation {
             run_id: self.run_count,
-            cell: self.name.clone(),
-            method: method.to_owned(),
-            payload: payload.to_vec().into(),
             state: self.state.clone(),
             is_read_only,
             min_deployment: self.deployment,
             state_deployment: self.state_deployment,
             time: self.time,
             random_seed: self.run_count,
+            ..Invocation::new(self.name.clone(), method, payload.to_vec().into())
         };
         let transaction = Transaction::new(invocation, self.deployment, DEFAULT_MAX_STATE_BYTES);
         let outcome = host::run_transaction(transaction, || self.run_method(definition, &payload));
@@ -163,7 +164,7 @@ impl TestCell {
         for (key, value) in effects.writes {
             self.state.set(&key, value);
         }
-        for (name, payload) in effects.events {
+        for EmittedEvent { name, payload, .. } in effects.events {
             self.events.push((name, convert_to_value(&payload)));
         }
         self.sends.extend(effects.sends.into_iter().map(|send| SentMessage {
@@ -173,11 +174,18 @@ impl TestCell {
         }));
         for (name, setting) in effects.timers {
             self.timers.remove(&name);
-            let timer = setting.map(|setting| Timer {
-                due_time: self.time + setting.delay_ms,
-                period_ms: setting.period_ms,
-                method: setting.method,
-                payload: setting.payload,
+            let timer = setting.and_then(|setting| {
+                let (delay_ms, period_ms) = match setting.schedule {
+                    TimerSchedule::Delay { delay_ms } => (delay_ms, None),
+                    TimerSchedule::Period { delay_ms, period_ms } => (delay_ms, Some(period_ms)),
+                    TimerSchedule::At { .. } | TimerSchedule::Cron { .. } => return None,
+                };
+                Some(Timer {
+                    due_time: self.time + delay_ms,
+                    period_ms,
+                    method: setting.method,
+                    payload: setting.payload,
+                })
             });
             self.timers.extend(timer.map(|timer| (name, timer)));
         }

@@ -9,8 +9,8 @@ use std::sync::mpsc::Sender;
 use bytes::Bytes;
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::{
-    CellName, CellSend, Effects, Engine, ErrorCode, Invocation, RunOutcome, RunStatus, Table,
-    TimerSetting,
+    CellName, CellSend, Effects, EmittedEvent, Engine, ErrorCode, Invocation, RunOutcome,
+    RunStatus, Table, TimerSchedule, TimerSetting,
 };
 use serde::Deserialize;
 use serde_json::json;
@@ -127,18 +127,14 @@ fn apply_operation(
 
 fn add_outputs(effects: &mut Effects, source: &CellName, id: u64, delay_ms: u64) {
     let create_payload = |key: &str| Bytes::from(json!({ "key": key, "value": id }).to_string());
-    effects.events.push(("appended".into(), encode(&id).into()));
-    effects.sends.push(CellSend {
-        destination: get_destination(id),
-        method: "record".into(),
-        payload: create_payload(source.as_str()),
-    });
-    let timer = TimerSetting {
-        method: "record".into(),
-        payload: create_payload(FIRED_KEY),
-        delay_ms,
-        period_ms: None,
-    };
+    effects.events.push(EmittedEvent::new("appended", encode(&id).into()));
+    effects.sends.push(CellSend::new(
+        get_destination(id),
+        "record",
+        create_payload(source.as_str()),
+    ));
+    let timer =
+        TimerSetting::new("record", create_payload(FIRED_KEY), TimerSchedule::Delay { delay_ms });
     effects.timers.push((id.to_string(), Some(timer)));
 }
 

@@ -34,6 +34,27 @@ pub struct Invocation {
     pub state_deployment: DeploymentNumber,
     pub time: SwarmTime,
     pub random_seed: u64,
+    /// True for the run of a timer, a send or a send's callback. It precedes waiting calls.
+    pub is_committed_work: bool,
+}
+
+impl Invocation {
+    /// Returns a call that may write, on empty state, for any deployment.
+    pub fn new(cell: CellName, method: impl Into<String>, payload: Bytes) -> Self {
+        Self {
+            run_id: 0,
+            cell,
+            method: method.into(),
+            payload,
+            state: Table::default(),
+            is_read_only: false,
+            min_deployment: 0,
+            state_deployment: 0,
+            time: 0,
+            random_seed: 0,
+            is_committed_work: false,
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -59,8 +80,7 @@ pub struct RunOutcome {
 pub struct Effects {
     pub reply: Bytes,
     pub writes: Vec<KeyState>,
-    /// Pairs of event name and payload.
-    pub events: Vec<(String, Bytes)>,
+    pub events: Vec<EmittedEvent>,
     pub sends: Vec<CellSend>,
     /// Pairs of timer name and new setting, applied in order. `None` cancels the timer.
     pub timers: Vec<(String, Option<TimerSetting>)>,
@@ -72,17 +92,66 @@ pub struct Effects {
 pub type KeyState = (Bytes, Option<Bytes>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EmittedEvent {
+    pub name: String,
+    pub payload: Bytes,
+    /// False for a one-shot command, which is never replayed as a current value.
+    pub is_retained: bool,
+    /// The event is never delivered later than this after its run.
+    pub expires_in_ms: Option<u64>,
+}
+
+impl EmittedEvent {
+    /// Returns a retained event without an expiry.
+    pub fn new(name: impl Into<String>, payload: Bytes) -> Self {
+        Self { name: name.into(), payload, is_retained: true, expires_in_ms: None }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CellSend {
     pub destination: CellName,
     pub method: String,
     pub payload: Bytes,
+    /// The method of the source that receives the destination's reply.
+    pub on_reply: Option<String>,
+    /// The method of the source that runs if the send had no effect.
+    pub on_error: Option<String>,
+    /// The send may be dropped if it is undelivered this long after its run.
+    pub expires_in_ms: Option<u64>,
+}
+
+impl CellSend {
+    /// Returns a send without callbacks or an expiry.
+    pub fn new(destination: CellName, method: impl Into<String>, payload: Bytes) -> Self {
+        let method = method.into();
+        Self { destination, method, payload, on_reply: None, on_error: None, expires_in_ms: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TimerSetting {
     pub method: String,
     pub payload: Bytes,
-    pub delay_ms: u64,
-    /// `None` for a one-shot timer.
-    pub period_ms: Option<u64>,
+    pub schedule: TimerSchedule,
+    /// True if a failed firing is safe to repeat late and out of order, so it is never parked.
+    pub retries_always: bool,
+}
+
+impl TimerSetting {
+    pub fn new(method: impl Into<String>, payload: Bytes, schedule: TimerSchedule) -> Self {
+        Self { method: method.into(), payload, schedule, retries_always: false }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TimerSchedule {
+    /// Fires once, after `delay_ms`.
+    Delay { delay_ms: u64 },
+    /// Fires after `delay_ms`, and then every `period_ms`.
+    Period { delay_ms: u64, period_ms: u64 },
+    /// Fires once, when calendar time reaches `unix_ms`.
+    At { unix_ms: u64 },
+    /// Fires at each local time of the site that matches `expression`.
+    Cron { expression: String },
 }

@@ -101,7 +101,10 @@ fn high_ph_reading_starts_a_timed_dose() {
         let payload = str::from_utf8(&send.payload).unwrap();
         effects = driver.run_method(&send.method, payload).result.unwrap();
     }
-    assert_eq!(effects.events, [("pump".into(), r#"{"on":true,"dose_id":1}"#.into())]);
+    assert_eq!(
+        effects.events,
+        [cellswarm_types::EmittedEvent::new("pump", r#"{"on":true,"dose_id":1}"#.into())]
+    );
     let timer = effects.timers.pop().unwrap().1.unwrap();
     assert_eq!((&*timer.method, timer.delay_ms, timer.period_ms), ("stop_dose", 1000, None));
     assert!(bed.call_method("get_status", "").unwrap().contains(r#"{"ph":{"count":1,"#));

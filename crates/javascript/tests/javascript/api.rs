@@ -1,7 +1,7 @@
 //! The cell API of `cell.d.ts`.
 
 use cellswarm_engine::testing::assert_error;
-use cellswarm_types::{ErrorCode, TimerSetting};
+use cellswarm_types::{EmittedEvent, ErrorCode, TimerSchedule, TimerSetting};
 
 use crate::create_driver;
 
@@ -23,12 +23,11 @@ fn typescript_method_commits_every_kind_of_effect() {
     driver.call_method("dose", r#"{"milliliters": 2}"#).unwrap();
     let effects = driver.run_method("dose", r#"{"milliliters": 3}"#).result.unwrap();
     assert_eq!(effects.reply, r#"{"total":5}"#);
-    assert_eq!(effects.events, [("pump".into(), r#"{"on":true}"#.into())]);
+    assert_eq!(effects.events, [EmittedEvent::new("pump", r#"{"on":true}"#.into())]);
     assert_eq!(effects.sends[0].payload, r#"{"key":"cell","amount":3}"#);
-    let once =
-        TimerSetting { method: "stop".into(), payload: "".into(), delay_ms: 300, period_ms: None };
-    let periodic =
-        TimerSetting { payload: "[1]".into(), delay_ms: 500, period_ms: Some(500), ..once.clone() };
+    let once = TimerSetting::new("stop", "".into(), TimerSchedule::Delay { delay_ms: 300 });
+    let schedule = TimerSchedule::Period { delay_ms: 500, period_ms: 500 };
+    let periodic = TimerSetting::new("stop", "[1]".into(), schedule);
     let expected_timers = [("stop", Some(once)), ("poll", Some(periodic)), ("flush", None)];
     assert_eq!(effects.timers, expected_timers.map(|(name, setting)| (name.into(), setting)));
     assert_error(driver.call_method("dose", "{}"), ErrorCode::HandlerError, "got NaN (line 5)");
@@ -75,7 +74,7 @@ fn text_payloads_bypass_json() {
         export default { relay: (cell, text) => cell.emitText("power", text) };"#,
     );
     let effects = driver.run_method("relay", "ON").result.unwrap();
-    assert_eq!(effects.events, [("power".into(), "ON".into())]);
+    assert_eq!(effects.events, [EmittedEvent::new("power", "ON".into())]);
 }
 
 #[test]

@@ -19,16 +19,12 @@ impl Transaction<'_> {
         min_deployment: DeploymentNumber,
     ) -> Invocation {
         Invocation {
-            run_id: 0,
-            cell: self.name.clone(),
-            method: method.to_owned(),
-            payload: payload.clone(),
             state: self.value[Section::State].clone(),
             is_read_only,
             min_deployment: min_deployment.max(self.get_metadata(MetadataKey::Deployment)),
             state_deployment: self.get_metadata(MetadataKey::StateDeployment),
             time: self.time,
-            random_seed: 0,
+            ..Invocation::new(self.name.clone(), method, payload.clone())
         }
     }
 
@@ -59,7 +55,7 @@ impl Transaction<'_> {
             self.set_metadata(MetadataKey::Time, self.time);
         }
         effects.writes.into_iter().for_each(|(key, entry)| self.set(Section::State, &key, entry));
-        effects.events.into_iter().for_each(|(name, payload)| self.publish_event(name, payload));
+        effects.events.into_iter().for_each(|event| self.publish_event(event.name, event.payload));
         effects.sends.into_iter().for_each(|send| self.enqueue_send(send));
         effects.timers.into_iter().for_each(|(name, setting)| self.set_timer(&name, setting));
         Ok(effects.reply)

@@ -94,7 +94,7 @@ impl Transaction<'_> {
         )))
     }
 
-    pub(super) fn enqueue_send(&mut self, CellSend { destination, method, payload }: CellSend) {
+    pub(super) fn enqueue_send(&mut self, CellSend { destination, method, payload, .. }: CellSend) {
         self.enqueue_entry(destination, OutboxContent::Call { method, payload });
     }
 

@@ -3,7 +3,8 @@
 
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellError, ErrorCode, Invocation, RunOutcome, Section, SwarmTime, Timer, TimerSetting, Value,
+    CellError, ErrorCode, Invocation, RunOutcome, Section, SwarmTime, Timer, TimerSchedule,
+    TimerSetting, Value,
 };
 use serde_json::json;
 
@@ -65,17 +66,20 @@ impl Transaction<'_> {
     }
 
     pub(super) fn set_timer(&mut self, name: &str, setting: Option<TimerSetting>) {
-        let timer = setting.map(|TimerSetting { method, payload, delay_ms, period_ms }| Timer {
-            due_time: self.time.saturating_add(delay_ms),
-            period_ms,
-            method,
-            payload,
+        let timer = setting.and_then(|TimerSetting { method, payload, schedule, .. }| {
+            let (delay_ms, period_ms) = match schedule {
+                TimerSchedule::Delay { delay_ms } => (delay_ms, None),
+                TimerSchedule::Period { delay_ms, period_ms } => (delay_ms, Some(period_ms)),
+                TimerSchedule::At { .. } | TimerSchedule::Cron { .. } => return None,
+            };
+            Some(Timer { due_time: self.time.saturating_add(delay_ms), period_ms, method, payload })
         });
         self.store_timer(name, timer);
     }
 
     pub fn start_timer(&self, timer: &Timer) -> Invocation {
-        self.create_invocation(&timer.method, &timer.payload, false, 0)
+        let invocation = self.create_invocation(&timer.method, &timer.payload, false, 0);
+        Invocation { is_committed_work: true, ..invocation }
     }
 
     pub fn finish_timer(&mut self, (name, timer): NamedTimer, outcome: RunOutcome) {

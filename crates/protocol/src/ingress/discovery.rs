@@ -10,7 +10,7 @@ use std::time::Duration;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     CellId, CellResult, Config, ErrorCode, Invocation, Operation, Request, Response, RunOutcome,
-    RunStatus, Table,
+    RunStatus,
 };
 
 use super::{Caller, Ingress, Stage, Submission};
@@ -205,16 +205,10 @@ impl Ingress {
             return;
         };
         let invocation = Invocation {
-            run_id: 0,
-            cell: request.cell.clone(),
-            method,
-            payload,
-            state: Table::default(),
             is_read_only: true,
             min_deployment,
-            state_deployment: 0,
             time: context.environment.get_swarm_time(),
-            random_seed: 0,
+            ..Invocation::new(request.cell.clone(), method, payload)
         };
         match context.run_handler(RunOwner::Ingress(counter), invocation).1 {
             RunStatus::Finished(outcome) => {

@@ -76,32 +76,24 @@ impl Engine for TestEnvironment {
         }
         match method.as_str() {
             "append_quietly" => effects.reply = Bytes::new(),
-            "emit" => effects.events.push(("changed".to_owned(), payload)),
-            "forward" | "forward_failure" => effects.sends.push(CellSend {
-                destination: "test/sink".parse().unwrap(),
-                method: if method == "forward" { "append" } else { "fail" }.to_owned(),
+            "emit" => effects.events.push(EmittedEvent::new("changed", payload)),
+            "forward" | "forward_failure" => effects.sends.push(CellSend::new(
+                "test/sink".parse().unwrap(),
+                if method == "forward" { "append" } else { "fail" },
                 payload,
-            }),
+            )),
             "fan_out" => {
                 let (destination, method) = if invocation.cell.as_str() == "test/relay" {
                     ("test/sink", "append_quietly")
                 } else {
                     ("test/relay", "fan_out")
                 };
-                let send = CellSend {
-                    destination: destination.parse().unwrap(),
-                    method: method.to_owned(),
-                    payload,
-                };
+                let send = CellSend::new(destination.parse().unwrap(), method, payload);
                 effects.sends = vec![send; 60];
             }
             "schedule" => {
-                let setting = TimerSetting {
-                    method: "append".to_owned(),
-                    payload: "!".into(),
-                    delay_ms: 2000,
-                    period_ms: None,
-                };
+                let schedule = TimerSchedule::Delay { delay_ms: 2000 };
+                let setting = TimerSetting::new("append", "!".into(), schedule);
                 effects.timers.push(("timer".to_owned(), Some(setting)));
             }
             _ => {}
