@@ -128,10 +128,9 @@ impl RequestCodec {
             method: &self.method,
             timeout_ms: self.timeout_ms,
             message_id: sequence.map(|sequence| MessageId {
-                sender,
-                sequence,
                 since,
                 retry_window,
+                ..MessageId::new(sender, sequence)
             }),
             payload: reader.content,
         }))

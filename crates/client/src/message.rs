@@ -86,10 +86,8 @@ impl Identity {
     pub fn get_message_id(&self) -> MessageId {
         match self {
             Self::Explicit(id) => MessageId {
-                sender: SenderId::from_name(&id.sender),
-                sequence: id.sequence,
                 since: id.since,
-                retry_window: None,
+                ..MessageId::new(SenderId::from_name(&id.sender), id.sequence)
             },
             Self::Assigned(lease) => lease.message_id,
         }

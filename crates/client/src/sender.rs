@@ -80,10 +80,9 @@ impl Sender {
         counter.next_sequence += 1;
         counter.leased_sequences.push(sequence);
         let message_id = MessageId {
-            sender: self.id,
-            sequence,
             since: Some(counter.version),
             retry_window: Some(sequence - counter.leased_sequences[0]),
+            ..MessageId::new(self.id, sequence)
         };
         SequenceLease { sender: self.clone(), cell, message_id, observed_version: 0 }
     }

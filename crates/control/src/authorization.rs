@@ -199,7 +199,7 @@ impl Control {
             credential.check_permission(Scope::Call, None)?;
         }
         let operation = Operation::Call { method, payload, is_read_only, min_deployment };
-        Ok(Request { cell, message_id, operation })
+        Ok(Request { cell, message_id, original_id: None, operation })
     }
 
     /// Fails with `unknown_type` unless `type_name` is deployed.

@@ -39,7 +39,7 @@ impl Control {
         operation: Operation,
         deadline: Deadline,
     ) -> CellResult {
-        let request = Request { cell, message_id: None, operation };
+        let request = Request::new(cell, operation);
         self.node.submit(request, deadline.get_remaining_time()).await
     }
 }

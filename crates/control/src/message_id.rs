@@ -14,10 +14,9 @@ pub fn build_message_id(
     match (sender, sequence) {
         (Some(sender), Some(sequence)) if (1..=MAX_SENDER_BYTES).contains(&sender.len()) => {
             Ok(Some(MessageId {
-                sender: SenderId::from_name(sender),
-                sequence,
                 since,
                 retry_window,
+                ..MessageId::new(SenderId::from_name(sender), sequence)
             }))
         }
         (None, None) if since.or(retry_window).is_none() => Ok(None),

@@ -102,7 +102,7 @@ fn create_request(cell_index: usize, method: &str, payload: &'static str) -> Req
         min_deployment: 1,
     };
     let cell = CellName::new("kv", &cell_index.to_string()).expect("the name is valid");
-    Request { cell, message_id: None, operation }
+    Request::new(cell, operation)
 }
 
 async fn offer_load(node: NodeHandle, rate: f64) -> Vec<Outcome> {

@@ -151,7 +151,7 @@ mod tests {
         queue.adjust_window(Timestamp(0), Duration::ZERO, Duration::ZERO);
         for request_id in 0..1_000 {
             let (cell, operation) = (CellName::new_directory(0), Operation::GetVersion);
-            let request = Request { cell, message_id: None, operation };
+            let request = Request::new(cell, operation);
             let (arrival_time, deadline) = (Timestamp(0), Timestamp(5_000_000));
             queue.push_request(WaitingRequest { request_id, request, arrival_time, deadline });
         }

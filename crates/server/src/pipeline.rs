@@ -209,7 +209,7 @@ async fn build_request(
     }
     control.authorize(credential, Scope::Read, Some(call.cell.type_name()))?;
     control.require_type(call.cell.type_name(), deadline).await?;
-    Ok(Request { cell: call.cell, message_id: None, operation: Operation::GetVersion })
+    Ok(Request::new(call.cell, Operation::GetVersion))
 }
 
 /// Writes a part of `output`, or flushes if it is empty. Returns true after a flush. Cancel safe.

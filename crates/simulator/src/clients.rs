@@ -137,7 +137,12 @@ impl Clients {
             is_read_only: command.is_read_only(),
             min_deployment: 0,
         };
-        self.requests.push(Request { cell: command.cell.clone(), message_id, operation });
+        self.requests.push(Request {
+            cell: command.cell.clone(),
+            message_id,
+            original_id: None,
+            operation,
+        });
         let id = message_id.map(|id| (id.sender, id.sequence));
         self.history.messages.push(Message { command, id, attempts: Vec::new() });
         self.requests.len() - 1
@@ -241,10 +246,9 @@ impl Clients {
         let sequence = self.last_sequences.entry(sender).or_default();
         *sequence += 1;
         MessageId {
-            sender,
-            sequence: *sequence,
             since: (sender.0 % 3 == 1).then_some(0),
             retry_window: (sender.0 % 3 == 2).then_some(RETRY_WINDOW),
+            ..MessageId::new(sender, *sequence)
         }
     }
 
@@ -299,7 +303,7 @@ impl Subscriber {
             after: Some(self.cursor),
             wait_ms: wait.as_millis() as u32,
         };
-        Request { cell: self.cell.clone(), message_id: None, operation }
+        Request::new(self.cell.clone(), operation)
     }
 
     /// Unlike the client library, this filters nothing, so the checker sees what the host sent.

@@ -6,26 +6,25 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CellError, CellId, CellName, Config, DeploymentNumber, ErrorCode, EventStream, FencingToken,
-    KeyState, ReplicaId, SenderId, SwarmTime, Version, codec,
+    KeyState, MessageId, ReplicaId, SwarmTime, Version, codec,
 };
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MessageId {
-    pub sender: SenderId,
-    pub sequence: u64,
-    /// For a short-lived sender: a committed version that it saw before the first attempt.
-    pub since: Option<Version>,
-    /// If set, the sender will never retry a sequence below `sequence - retry_window` on this
-    /// cell, so the cell drops its record of them. It may differ between attempts.
-    pub retry_window: Option<u64>,
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     pub cell: CellName,
     /// If `None` on a write, the ingress assigns an ID. Reads ignore it.
     pub message_id: Option<MessageId>,
+    /// A second ID, for a message that can arrive again under another `message_id`. If the cell has
+    /// an outcome for it, that becomes the outcome of `message_id` too, without `sequence` details.
+    pub original_id: Option<Box<MessageId>>,
     pub operation: Operation,
+}
+
+impl Request {
+    /// Returns a request without a message ID.
+    pub fn new(cell: CellName, operation: Operation) -> Self {
+        Self { cell, message_id: None, original_id: None, operation }
+    }
 }
 
 /// Every operation is linearizable. On a cell that does not exist, a read-only `Call` sees empty

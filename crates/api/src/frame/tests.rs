@@ -11,10 +11,9 @@ use super::*;
 fn generate_message_id() -> impl Strategy<Value = MessageId> {
     (0..3_u64, any::<u64>(), any::<Option<u64>>(), any::<Option<u64>>()).prop_map(
         |(sender, sequence, since, retry_window)| MessageId {
-            sender: SenderId(sender),
-            sequence,
             since,
             retry_window,
+            ..MessageId::new(SenderId(sender), sequence)
         },
     )
 }
@@ -83,10 +82,9 @@ proptest! {
 #[test]
 fn encodes_a_typical_request_in_12_bytes_plus_payload() {
     let message_id = Some(MessageId {
-        sender: SenderId(7),
-        sequence: 90,
         since: Some(900),
         retry_window: Some(0),
+        ..MessageId::new(SenderId(7), 90)
     });
     let mut codec = RequestCodec::default();
     let lengths = ["kv/grow-bed-17123", "kv/grow-bed-17456"].map(|cell| {

@@ -161,7 +161,7 @@ pub fn create_call(name: &str, method: &str, payload: Value) -> Request {
         is_read_only: method == "get",
         min_deployment: 1,
     };
-    Request { cell: CellName::new("kv", name).unwrap(), message_id: None, operation }
+    Request::new(CellName::new("kv", name).unwrap(), operation)
 }
 
 pub fn create_increment(name: &str) -> Request {

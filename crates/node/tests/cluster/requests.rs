@@ -44,7 +44,7 @@ async fn keeps_state_and_deduplication_through_a_failover() {
     let large_value = json!("x".repeat(60_000));
     let put = create_call("a", "put", json!({"key": "large", "value": large_value}));
     cluster.submit_request(0, put).await.unwrap();
-    let id = MessageId { sender: SenderId(1), sequence: 1, since: None, retry_window: None };
+    let id = MessageId::new(SenderId(1), 1);
     let request = Request { message_id: Some(id), ..create_increment("a") };
     let host = cluster.find_node(cluster.submit_request(0, request.clone()).await.unwrap().host);
 

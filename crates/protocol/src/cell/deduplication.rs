@@ -5,28 +5,17 @@
 //! A message is never applied twice and never silently dropped, and the section's size is bounded.
 //! So whatever is forgotten about a sequence turns into an explicit error for its retries.
 
-use std::cmp::Reverse;
-
 use bytes::Bytes;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellError, ErrorCode, MessageId, Section, SenderId, SequenceDetails, Version,
+    CellError, ErrorCode, MessageId, Operation, Request, Section, SenderKind, SequenceDetails,
+    codec,
 };
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::sender_entry::{COMPACT_LIMITS, LATEST_REPLY_LIMITS, PayloadHash, SenderEntry};
-use super::{Answer, MetadataKey, Transaction, decode_entry};
-
-const MAX_PLAIN_SENDERS: usize = 16_384;
-const MAX_EVICTABLE_SENDERS: usize = 1024;
-/// Compaction removes a quarter at once, so its cost is amortized.
-const RETAINED_EVICTABLE_SENDERS: usize = MAX_EVICTABLE_SENDERS * 3 / 4;
-/// Compaction keeps the most recent senders' entries unchanged within this budget,
-const WHOLE_ENTRY_BUDGET_BYTES: usize = 96 << 10;
-/// and the latest reply of the next most recent senders within this one.
-const LATEST_REPLY_BUDGET_BYTES: usize = 128 << 10;
-const COMPACTION_THRESHOLD_BYTES: usize = 288 << 10;
-/// The upper bound of the size of an entry that has no replies and one range.
-const MAX_COMPACT_ENTRY_BYTES: usize = 64;
+use super::sender_compaction::{EvictionClass, SenderKey, get_sender_key};
+use super::sender_entry::{PayloadHash, SenderEntry};
+use super::{Answer, Step, Transaction};
 
 /// A longer reply is stored at once, so that compaction keeps the section's size bounded.
 const MAX_CACHED_REPLY_BYTES: usize = 1024;
@@ -39,7 +28,7 @@ const MAX_CACHED_REPLY_BYTES: usize = 1024;
 pub(crate) struct SenderCache(Vec<CachedEntry>);
 
 struct CachedEntry {
-    sender: SenderId,
+    key: SenderKey,
     entry: SenderEntry,
     is_changed: bool,
 }
@@ -50,47 +39,83 @@ impl SenderCache {
     }
 }
 
+fn hash_operation(operation: &Operation) -> PayloadHash {
+    let hash = match operation {
+        Operation::Call { method, payload, .. } => {
+            xxh3_64_with_seed(payload, xxh3_64(method.as_bytes()))
+        }
+        _ => xxh3_64(&codec::encode(operation)),
+    };
+    (hash as u32).to_le_bytes()
+}
+
 impl Transaction<'_> {
-    /// Returns the cache index of the entry of `sender`, if it has an entry.
-    fn load_sender_entry(&mut self, sender: SenderId) -> Option<usize> {
-        let entries = &mut self.senders.0;
-        entries.iter().rposition(|cached| cached.sender == sender).or_else(|| {
-            let entry = decode_entry(self.value[Section::Senders].get(&sender.0.to_le_bytes())?);
-            entries.push(CachedEntry { sender, entry, is_changed: false });
+    /// Returns the step for a request that must not run now, or `None` for a new one.
+    pub(super) fn deduplicate_request(&mut self, request: &Request) -> Option<Step> {
+        let Some(id) = &request.message_id else { return None };
+        let payload_hash = hash_operation(&request.operation);
+        if let Some(answer) = self.check_message(id, payload_hash) {
+            return Some(Step::Answer(answer));
+        }
+        if let SenderKind::Connection { predecessor: Some(sequence), .. } = id.kind
+            && !self.is_sequence_settled(id, sequence)
+        {
+            return Some(Step::AwaitPredecessor);
+        }
+        let Answer { is_duplicate, result, .. } =
+            self.check_message(request.original_id.as_deref()?, payload_hash)?;
+        // The details describe `message_id` only, and its successors need an outcome of it.
+        let result = result.map_err(|error| CellError { sequence: None, ..error });
+        self.record_message(id, payload_hash, &result);
+        Some(Step::Answer(Answer { is_duplicate, ..self.create_answer(result) }))
+    }
+
+    /// Stores the outcome of a request for which `deduplicate_request` returned `None`.
+    pub(super) fn record_result(
+        &mut self,
+        request: &Request,
+        result: Result<Bytes, CellError>,
+    ) -> Answer {
+        if let Some(id) = &request.message_id {
+            let payload_hash = hash_operation(&request.operation);
+            for id in std::iter::once(id).chain(request.original_id.as_deref()) {
+                self.record_message(id, payload_hash, &result);
+            }
+        }
+        self.create_answer(result)
+    }
+
+    /// Returns the cache index of the entry of the sender of `id`, if it has an entry.
+    fn load_sender_entry(&mut self, id: &MessageId) -> Option<usize> {
+        let (entries, key) = (&mut self.senders.0, get_sender_key(id));
+        entries.iter().rposition(|cached| cached.key == key).or_else(|| {
+            let entry = SenderEntry::decode_stored(self.value[Section::Senders].get(&key)?);
+            entries.push(CachedEntry { key, entry, is_changed: false });
             Some(entries.len() - 1)
         })
     }
 
     /// True if the message `sequence` of the sender of `id` can no longer take effect.
     pub(super) fn is_sequence_settled(&mut self, id: &MessageId, sequence: u64) -> bool {
-        self.load_sender_entry(id.sender).is_some_and(|index| {
-            let entry = &self.senders.0[index].entry;
-            Some(sequence) <= entry.floor
-                || entry.is_in_applied_range(sequence)
-                || entry.find_reply(sequence).is_some()
-        })
+        self.load_sender_entry(id)
+            .is_some_and(|index| self.senders.0[index].entry.is_settled(sequence))
     }
 
     /// Returns the answer for a message that must not run, or `None` for a new message.
-    pub(super) fn check_message(
-        &mut self,
-        id: &MessageId,
-        payload_hash: PayloadHash,
-    ) -> Option<Answer> {
+    fn check_message(&mut self, id: &MessageId, payload_hash: PayloadHash) -> Option<Answer> {
         if is_mutation_active("skip_deduplication") {
             return None;
         }
-        let entry = match self.load_sender_entry(id.sender) {
+        let index = self.load_sender_entry(id);
+        let is_plain = id.kind == SenderKind::Client && id.since.is_none();
+        if index.is_none()
+            && is_plain
+            && let Err(error) = self.admit_plain_sender()
+        {
+            return Some(self.create_answer(Err(error)));
+        }
+        let entry = match index {
             Some(index) => &self.senders.0[index].entry,
-            None if id.since.is_none() && self.count_plain_senders() >= MAX_PLAIN_SENDERS => {
-                return Some(self.create_answer(Err(ErrorCode::TooManySenders.with_message(
-                    format!(
-                        "cell {} already has {MAX_PLAIN_SENDERS} permanent senders; reuse a sender \
-                     name, or mark this sender as short-lived with Cell-Since",
-                        self.name
-                    ),
-                ))));
-            }
             None => &self.create_sender_entry(id),
         };
         let (code, reason) = match entry.find_reply(id.sequence) {
@@ -116,6 +141,10 @@ impl Transaction<'_> {
                     "has a Cell-Since that is not a recent version of the cell; an earlier attempt may have taken effect",
                 )
             }
+            None if id.kind.issued_at_s().is_some_and(|time_s| time_s < entry.horizon) => (
+                ErrorCode::SequenceExpired,
+                "is older than a sender that the cell has evicted; an earlier attempt may have taken effect",
+            ),
             None => return None,
         };
         let details = SequenceDetails {
@@ -128,30 +157,32 @@ impl Transaction<'_> {
     }
 
     /// Stores the outcome of a message for which `check_message` returned `None`.
-    pub(super) fn record_message(
+    fn record_message(
         &mut self,
         id: &MessageId,
         payload_hash: PayloadHash,
         result: &Result<Bytes, CellError>,
     ) {
-        let stored_index = self.load_sender_entry(id.sender);
+        let stored_index = self.load_sender_entry(id);
         let index = stored_index.unwrap_or_else(|| {
             let entry = self.create_sender_entry(id);
-            self.senders.0.push(CachedEntry { sender: id.sender, entry, is_changed: true });
+            self.senders.0.push(CachedEntry { key: get_sender_key(id), entry, is_changed: true });
             self.senders.0.len() - 1
         });
-        let CachedEntry { entry, is_changed, .. } = &mut self.senders.0[index];
-        let was_evictable = stored_index.is_some() && entry.is_evictable;
-        entry.add_reply(id, self.new_version, payload_hash, result);
+        let now_s = self.get_time_s();
+        let CachedEntry { key, entry, is_changed } = &mut self.senders.0[index];
+        let previous_class = stored_index.and(EvictionClass::from_entry(key, entry));
+        entry.add_reply(id, self.new_version, now_s, payload_hash, result);
         (*is_changed, self.is_changed) = (true, true);
 
-        if entry.is_evictable != was_evictable {
-            let count: usize = self.get_metadata(MetadataKey::EvictableSenderCount);
-            let count = if was_evictable { count.saturating_sub(1) } else { count + 1 };
-            self.set_metadata(MetadataKey::EvictableSenderCount, count);
+        let class = EvictionClass::from_entry(key, entry);
+        if class != previous_class {
+            self.adjust_sender_count(previous_class, -1);
+            self.adjust_sender_count(class, 1);
         }
         // The limits on senders count the stored entries.
         if stored_index.is_none()
+            || class != previous_class
             || result.as_ref().is_ok_and(|body| body.len() > MAX_CACHED_REPLY_BYTES)
         {
             self.store_sender_entries();
@@ -162,9 +193,9 @@ impl Transaction<'_> {
     /// proposed yet, so this creates no further one.
     pub fn store_sender_entries(&mut self) {
         let was_changed = std::mem::take(&mut self.is_changed);
-        for CachedEntry { sender, entry, is_changed } in std::mem::take(&mut self.senders.0) {
+        for CachedEntry { key, entry, is_changed } in std::mem::take(&mut self.senders.0) {
             if is_changed {
-                self.put_encoded(Section::Senders, &sender.0.to_le_bytes(), &entry);
+                self.set(Section::Senders, &key, Some(entry.encode()));
             }
         }
         if self.is_changed && self.needs_compaction() {
@@ -173,52 +204,19 @@ impl Transaction<'_> {
         self.is_changed = was_changed;
     }
 
-    fn needs_compaction(&self) -> bool {
-        let senders = &self.value[Section::Senders];
-        senders.byte_count() > COMPACTION_THRESHOLD_BYTES + MAX_COMPACT_ENTRY_BYTES * senders.len()
-            || (senders.len() > MAX_EVICTABLE_SENDERS
-                && self.get_metadata::<usize>(MetadataKey::EvictableSenderCount)
-                    > MAX_EVICTABLE_SENDERS)
+    fn adjust_sender_count(&mut self, class: Option<EvictionClass>, difference: isize) {
+        if let Some(class) = class {
+            let count: usize = self.get_metadata(class.count_key());
+            self.set_metadata(class.count_key(), count.saturating_add_signed(difference));
+        }
     }
 
     fn create_sender_entry(&self, id: &MessageId) -> SenderEntry {
-        SenderEntry::new(id.since.is_some(), self.get_metadata(MetadataKey::EvictedThrough))
-    }
-
-    fn count_plain_senders(&self) -> usize {
-        self.value[Section::Senders]
-            .len()
-            .saturating_sub(self.get_metadata(MetadataKey::EvictableSenderCount))
-    }
-
-    /// Evicts or shrinks the entries of the least recent senders.
-    fn compact_senders(&mut self) {
-        let senders = self.value[Section::Senders].clone();
-        let mut entries: Vec<(&[u8], usize, SenderEntry)> =
-            senders.iter().map(|(key, bytes)| (key, bytes.len(), decode_entry(bytes))).collect();
-        entries.sort_by_key(|(_, _, entry)| Reverse(entry.last_version));
-        let mut evicted_through: Version = self.get_metadata(MetadataKey::EvictedThrough);
-        let (mut evictable_count, mut whole_bytes, mut reply_bytes) = (0, 0, 0);
-        for (key, entry_bytes, mut entry) in entries {
-            if entry.is_evictable && evictable_count == RETAINED_EVICTABLE_SENDERS {
-                evicted_through = evicted_through.max(entry.last_version);
-                self.set(Section::Senders, key, None);
-                continue;
-            }
-            evictable_count += usize::from(entry.is_evictable);
-            if whole_bytes + entry_bytes <= WHOLE_ENTRY_BUDGET_BYTES {
-                whole_bytes += entry_bytes;
-                continue;
-            }
-            entry.shrink(&LATEST_REPLY_LIMITS);
-            reply_bytes += entry.count_latest_bytes();
-            // The newest reply has not left yet, so a retransmission may need it.
-            if reply_bytes > LATEST_REPLY_BUDGET_BYTES && entry.last_version != self.version() {
-                entry.shrink(&COMPACT_LIMITS);
-            }
-            self.put_encoded(Section::Senders, key, &entry);
+        let mut entry = SenderEntry::default();
+        entry.is_short_lived = id.since.is_some();
+        if let Some(class) = EvictionClass::from_entry(&get_sender_key(id), &entry) {
+            entry.horizon = self.get_metadata(class.horizon_key());
         }
-        self.set_metadata(MetadataKey::EvictableSenderCount, evictable_count);
-        self.set_metadata(MetadataKey::EvictedThrough, evicted_through);
+        entry
     }
 }

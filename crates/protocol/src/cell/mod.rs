@@ -10,6 +10,7 @@ mod handler;
 mod operations;
 pub(crate) mod outbox;
 pub(crate) mod restoration;
+mod sender_compaction;
 mod sender_entry;
 pub(crate) mod timers;
 mod validation;
@@ -38,6 +39,16 @@ enum MetadataKey {
     LastDroppedLog = 7,
     /// Present while a restore has suspended the timers and sends.
     Suspension = 8,
+    TransientSenderCount = 32,
+    TransientSenderHorizon = 33,
+    SessionSenderCount = 34,
+    SessionSenderHorizon = 35,
+    /// The swarm time, in seconds, before which no plain sender can be evicted.
+    NextPlainEvictionTime = 36,
+    /// The size of [`Section::Senders`] after its last compaction.
+    CompactedBytes = 37,
+    /// The swarm time of that compaction, in seconds.
+    CompactionTime = 38,
 }
 
 /// Decodes an entry of a section that only this module writes.

@@ -11,10 +11,8 @@ use cellswarm_types::{
     get_generation_start,
 };
 use serde::Serialize;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::directory::create_collision_error;
-use super::sender_entry::PayloadHash;
 use super::timers::list_timers;
 use super::validation::decode_untrusted_value;
 use super::{MetadataKey, Transaction};
@@ -49,16 +47,6 @@ pub(crate) enum Step {
     AwaitPredecessor,
 }
 
-fn hash_operation(operation: &Operation) -> PayloadHash {
-    let hash = match operation {
-        Operation::Call { method, payload, .. } => {
-            xxh3_64_with_seed(payload, xxh3_64(method.as_bytes()))
-        }
-        _ => xxh3_64(&encode(operation)),
-    };
-    (hash as u32).to_le_bytes()
-}
-
 fn encode_body(body: impl Serialize) -> Bytes {
     encode(&body).into()
 }
@@ -71,15 +59,14 @@ impl Transaction<'_> {
                 self.create_answer(Err(create_collision_error(&request.cell, self.name))),
             );
         }
-        if let Some(id) = &request.message_id {
-            if let Some(answer) = self.check_message(id, hash_operation(&request.operation)) {
-                return Step::Answer(answer);
-            }
-            if let Origin::Outbox { predecessor: Some(sequence) } = origin
-                && !self.is_sequence_settled(id, sequence)
-            {
-                return Step::AwaitPredecessor;
-            }
+        if let Some(step) = self.deduplicate_request(request) {
+            return step;
+        }
+        if let Some(id) = &request.message_id
+            && let Origin::Outbox { predecessor: Some(sequence) } = origin
+            && !self.is_sequence_settled(id, sequence)
+        {
+            return Step::AwaitPredecessor;
         }
         // Some other operations read or replace the whole value.
         if !matches!(request.operation, Operation::Call { .. }) {
@@ -159,13 +146,6 @@ impl Transaction<'_> {
 
     pub(super) fn create_answer(&self, result: Result<Bytes, CellError>) -> Answer {
         Answer { version: self.version(), is_duplicate: false, result }
-    }
-
-    fn record_result(&mut self, request: &Request, result: Result<Bytes, CellError>) -> Answer {
-        if let Some(id) = &request.message_id {
-            self.record_message(id, hash_operation(&request.operation), &result);
-        }
-        self.create_answer(result)
     }
 
     fn describe_cell(&self) -> CellDescription {

@@ -1,7 +1,7 @@
 //! What a cell knows of one sender: recent replies, ranges of older applied sequences, and a floor.
 
 use bytes::Bytes;
-use cellswarm_types::codec::serialize_bytes;
+use cellswarm_types::codec::{DecodeError, decode, decode_next, encode, serialize_bytes};
 use cellswarm_types::{CellError, ErrorCode, MessageId, Version};
 use serde::{Deserialize, Deserializer, Serialize};
 use smallvec::SmallVec;
@@ -26,12 +26,18 @@ pub(super) const LATEST_REPLY_LIMITS: EntryLimits =
 pub(super) const COMPACT_LIMITS: EntryLimits =
     EntryLimits { range_count: 1, reply_count: 0, reply_bytes: 0 };
 
+/// A reply counts as recent until the end of the period after its own: for one to two periods.
+const RECENT_PERIOD_S: u64 = 10;
+/// The recent replies that a sender without a retry window keeps beyond [`DEFAULT_LIMITS`].
+const RECENT_LIMITS: EntryLimits =
+    EntryLimits { reply_count: 100, reply_bytes: 16 << 10, ..DEFAULT_LIMITS };
+
 pub(super) type PayloadHash = [u8; 4];
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct StoredReply {
     sequence: u64,
-    version: Version,
+    pub version: Version,
     pub payload_hash: PayloadHash,
     /// If set, `body` is the error message.
     error_code: Option<ErrorCode>,
@@ -47,8 +53,8 @@ fn deserialize_body<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Body, 
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct SenderEntry {
-    pub is_evictable: bool,
-    /// Messages with a lower `since` may belong to an evicted entry of the same sender.
+    pub is_short_lived: bool,
+    /// Messages with a lower `since` or `issued_at_s` may belong to an evicted entry of this sender.
     pub horizon: Version,
     /// Inclusive, ascending ranges of the applied sequences whose replies are gone.
     applied: Vec<(u64, u64)>,
@@ -57,11 +63,65 @@ pub(super) struct SenderEntry {
     pub last_version: Version,
     /// In order of application.
     replies: SmallVec<[StoredReply; 2]>,
+    /// Encoded after the other fields. Disk formats 1 and 2 lack it.
+    #[serde(skip)]
+    pub activity: Activity,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Activity {
+    /// The number of messages in the period of `time_s`, and in the period before it.
+    message_counts: [u16; 2],
+    /// The swarm time of the latest message.
+    pub time_s: u64,
+}
+
+impl Activity {
+    pub fn new(time_s: u64) -> Self {
+        Self { time_s, ..Self::default() }
+    }
+
+    fn advance_time(self, time_s: u64) -> Self {
+        let time_s = time_s.max(self.time_s);
+        match time_s / RECENT_PERIOD_S - self.time_s / RECENT_PERIOD_S {
+            0 => Self { time_s, ..self },
+            1 => Self { time_s, message_counts: [0, self.message_counts[0]] },
+            _ => Self::new(time_s),
+        }
+    }
+
+    fn count_recent_messages(self) -> usize {
+        self.message_counts.into_iter().map(usize::from).sum()
+    }
 }
 
 impl SenderEntry {
-    pub fn new(is_evictable: bool, horizon: Version) -> Self {
-        Self { is_evictable, horizon, ..Self::default() }
+    pub fn decode(mut bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut entry: Self = decode_next(&mut bytes)?;
+        if !bytes.is_empty() {
+            entry.activity = decode(bytes)?;
+        }
+        Ok(entry)
+    }
+
+    pub fn decode_stored(bytes: &[u8]) -> Self {
+        Self::decode(bytes).expect("stored entries are written or validated by this crate")
+    }
+
+    pub fn encode(&self) -> Bytes {
+        encode(&(self, self.activity)).into()
+    }
+
+    /// True if the message `sequence` can no longer take effect.
+    pub fn is_settled(&self, sequence: u64) -> bool {
+        self.floor.is_some_and(|floor| sequence <= floor)
+            || self.is_in_applied_range(sequence)
+            || self.find_reply(sequence).is_some()
+    }
+
+    pub fn list_recent_replies(&self, now_s: u64) -> &[StoredReply] {
+        let recent_count = self.activity.advance_time(now_s).count_recent_messages();
+        &self.replies[self.replies.len().saturating_sub(recent_count)..]
     }
 
     pub fn find_reply(&self, sequence: u64) -> Option<&StoredReply> {
@@ -92,6 +152,7 @@ impl SenderEntry {
         &mut self,
         id: &MessageId,
         version: Version,
+        now_s: u64,
         payload_hash: PayloadHash,
         result: &Result<Bytes, CellError>,
     ) {
@@ -108,21 +169,39 @@ impl SenderEntry {
         }
         let sequence = id.sequence;
         self.replies.push(StoredReply { sequence, version, payload_hash, error_code, body });
-        self.shrink(if id.retry_window.is_some() { &WINDOWED_LIMITS } else { &DEFAULT_LIMITS });
+        self.activity = self.activity.advance_time(now_s.max(id.kind.issued_at_s().unwrap_or(0)));
+        // The limit keeps the count of a sender with few replies constant, and so out of the delta.
+        let max_count = u16::try_from(self.replies.len()).unwrap_or(u16::MAX);
+        let message_count = &mut self.activity.message_counts[0];
+        *message_count += u16::from(*message_count < max_count);
+        if id.retry_window.is_some() {
+            self.shrink(&WINDOWED_LIMITS, 0);
+        } else {
+            let recent_count = self.activity.count_recent_messages();
+            self.shrink(
+                &DEFAULT_LIMITS,
+                recent_count.min(self.count_replies_within(&RECENT_LIMITS)),
+            );
+        }
         self.last_version = version;
-        self.is_evictable &= id.since.is_some();
+        self.is_short_lived &= id.since.is_some();
     }
 
-    /// Turns the oldest replies into ranges, and the lowest ranges into the floor.
-    pub fn shrink(&mut self, limits: &EntryLimits) {
+    /// Returns the number of latest replies that fit into `limits`.
+    fn count_replies_within(&self, limits: &EntryLimits) -> usize {
         let mut older_bytes = 0;
-        let retained = self.replies.iter().rev().take(limits.reply_count).enumerate();
-        let retained_count = retained
+        let latest = self.replies.iter().rev().take(limits.reply_count).enumerate();
+        latest
             .take_while(|&(age, reply)| {
                 older_bytes += if age == 0 { 0 } else { reply.body.len() };
                 older_bytes <= limits.reply_bytes
             })
-            .count();
+            .count()
+    }
+
+    /// Turns the oldest replies into ranges, and the lowest ranges into the floor.
+    pub fn shrink(&mut self, limits: &EntryLimits, min_reply_count: usize) {
+        let retained_count = self.count_replies_within(limits).max(min_reply_count);
         for reply in self.replies.drain(..self.replies.len() - retained_count) {
             insert_sequence(&mut self.applied, reply.sequence);
         }
@@ -147,6 +226,15 @@ fn insert_sequence(ranges: &mut Vec<(u64, u64)>, sequence: u64) {
 }
 
 impl StoredReply {
+    /// Returns the length of the encoding.
+    pub fn count_bytes(&self) -> usize {
+        let numbers = [self.sequence, self.version, self.body.len() as u64];
+        let varint_bytes: u32 =
+            numbers.into_iter().map(|number| (number | 1).ilog2() / 7 + 1).sum();
+        let error_bytes = 1 + usize::from(self.error_code.is_some());
+        varint_bytes as usize + self.payload_hash.len() + error_bytes + self.body.len()
+    }
+
     pub fn to_answer(&self) -> Answer {
         let result = match self.error_code {
             None => Ok(Bytes::copy_from_slice(&self.body)),

@@ -24,14 +24,23 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
     let is_any_of = |keys: &[MetadataKey]| keys.iter().any(|&candidate| key == [candidate as u8]);
     match section {
         Section::State => true,
-        Section::Metadata if is_any_of(&[Deployment, StateDeployment, EvictableSenderCount]) => {
+        Section::Metadata
+            if is_any_of(&[
+                Deployment,
+                StateDeployment,
+                EvictableSenderCount,
+                TransientSenderCount,
+                SessionSenderCount,
+                CompactedBytes,
+            ]) =>
+        {
             decode::<u32>(entry).is_ok()
         }
         Section::Metadata if is_any_of(&[LastDroppedEvent, LastDroppedLog]) => {
             decode::<FencingToken>(entry).is_ok()
         }
         Section::Metadata => decode::<u64>(entry).is_ok(),
-        Section::Senders => decode::<SenderEntry>(entry).is_ok(),
+        Section::Senders => SenderEntry::decode(entry).is_ok(),
         Section::Timers => str::from_utf8(key).is_ok() && decode::<Timer>(entry).is_ok(),
         Section::Outbox => {
             key.len() == 16

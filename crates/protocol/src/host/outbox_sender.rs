@@ -117,10 +117,8 @@ impl OutboxSender {
                 OutboxContent::Call { method, payload } => {
                     let retry_window = Some(key.sequence - lowest_sequence);
                     let id = MessageId {
-                        sender: SenderId(!source.0),
-                        sequence: key.sequence,
-                        since: None,
                         retry_window,
+                        ..MessageId::new(SenderId(!source.0), key.sequence)
                     };
                     (
                         Operation::Call { method, payload, is_read_only: false, min_deployment: 0 },
@@ -131,7 +129,12 @@ impl OutboxSender {
             self.in_flight.insert(key.sequence);
             context.node.submissions.push_back(Submission {
                 caller: Caller::Outbox { source, key },
-                request: Request { cell: entry.destination, message_id, operation },
+                request: Request {
+                    cell: entry.destination,
+                    message_id,
+                    original_id: None,
+                    operation,
+                },
                 origin: Origin::Outbox {
                     predecessor: predecessor.filter(|_| !is_mutation_active("send_out_of_order")),
                 },

@@ -91,11 +91,7 @@ impl Ingress {
         pending.stage = Stage::AwaitingDirectory;
         context.node.submissions.push_back(Submission {
             caller: Caller::Discovery(counter),
-            request: Request {
-                cell: name.get_directory(context.settings.directory_count),
-                message_id: None,
-                operation,
-            },
+            request: Request::new(name.get_directory(context.settings.directory_count), operation),
             origin: Origin::External,
             deadline: pending.submission.deadline,
         });

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use cellswarm_types::{
     CellId, CellResult, ErrorCode, MessageId, Operation, ReplicaId, ReplicaSet, Request, SenderId,
-    Timestamp,
+    SenderKind, Timestamp,
 };
 use flow_control::Flow;
 use retry_budget::RetryBudget;
@@ -166,6 +166,7 @@ impl Ingress {
                 sequence: self.sequence_base + counter,
                 since: None,
                 retry_window: Some(counter - counters[0]),
+                kind: SenderKind::Node { issued_at_s: context.environment.get_swarm_time() / 1000 },
             })
         });
         self.pending_bytes += get_request_bytes(request);

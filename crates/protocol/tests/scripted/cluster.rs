@@ -51,7 +51,7 @@ pub fn create_call(cell: &str, method: &str, payload: impl AsRef<[u8]>) -> Reque
 }
 
 pub fn create_request(cell: &str, operation: Operation) -> Request {
-    Request { cell: cell.parse().unwrap(), message_id: None, operation }
+    Request::new(cell.parse().unwrap(), operation)
 }
 
 pub fn get_text(result: CellResult) -> Result<String, ErrorCode> {
@@ -135,6 +135,13 @@ impl ScriptedCluster {
         node.environment.loads.clear();
         node.protocol = create_protocol(index, self.last_id, &mut node.environment);
         (node.is_running, node.is_syncing) = (true, true);
+    }
+
+    /// Moves only the swarm's clock, so no timeout of a node expires.
+    pub fn advance_swarm_time(&mut self, duration: Duration) {
+        for node in &mut self.nodes {
+            node.environment.swarm_time_offset += duration.as_millis() as u64;
+        }
     }
 
     pub fn run_for(&mut self, milliseconds: u64) {

@@ -1,16 +1,19 @@
 //! Retries, and the limits of the deduplication table.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use cellswarm_protocol::{Protocol, Settings};
-use cellswarm_types::{CellResult, ErrorCode, MessageId, Operation, Request, Section, SenderId};
+use cellswarm_types::{
+    CellResult, ErrorCode, MessageId, Operation, Request, Section, SenderId, SenderKind,
+};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
 use crate::cluster::*;
 
 fn create_id(sender: u64, sequence: u64, since: Option<u64>) -> MessageId {
-    MessageId { sender: SenderId(1000 + sender), sequence, since, retry_window: None }
+    MessageId { since, ..MessageId::new(SenderId(1000 + sender), sequence) }
 }
 
 fn send_message(
@@ -21,6 +24,111 @@ fn send_message(
 ) -> CellResult {
     cluster
         .execute_request(7, Request { message_id: Some(id), ..create_call(CELL, method, payload) })
+}
+
+fn count_sender_bytes(cluster: &ScriptedCluster) -> usize {
+    cluster.get_record(0).unwrap().1[Section::Senders].byte_count()
+}
+
+/// Sends a message with each of `ids`, 200 at a time, and returns the results.
+fn send_messages(
+    cluster: &mut ScriptedCluster,
+    ids: &[MessageId],
+    method: &str,
+) -> Vec<CellResult> {
+    let mut results = Vec::new();
+    for batch in ids.chunks(200) {
+        let requests = batch
+            .iter()
+            .map(|&id| Request { message_id: Some(id), ..create_call(CELL, method, "") });
+        let handles: Vec<_> = requests.map(|request| cluster.submit_request(0, request)).collect();
+        results.extend(handles.into_iter().map(|handle| cluster.wait_for_result(handle)));
+    }
+    results
+}
+
+fn create_connection_id(sender: u64, sequence: u64, issued_at_s: u64) -> MessageId {
+    let kind = SenderKind::Connection { issued_at_s, predecessor: None };
+    MessageId { kind, ..create_id(sender, sequence, None) }
+}
+
+#[test]
+fn retries_of_300_senders_get_their_replies_after_20_000_messages() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.call(0, "append", "x".repeat(13)).unwrap();
+    let ids: Vec<_> = (0..20_000).map(|index| create_id(index % 300, index / 300, None)).collect();
+    assert!(send_messages(&mut cluster, &ids, "append").iter().all(Result::is_ok));
+    cluster.advance_swarm_time(Duration::from_secs(9));
+    cluster.call(0, "append", "").unwrap();
+    for result in send_messages(&mut cluster, &ids[..600], "append") {
+        assert!(result.unwrap().is_duplicate);
+    }
+}
+
+#[test]
+fn limit_of_plain_senders_spares_other_kinds_and_ends_after_30_idle_days() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let ids: Vec<_> = (0..16_384).map(|sender| create_id(sender, 0, None)).collect();
+    assert!(send_messages(&mut cluster, &ids, "append_quietly").iter().all(Result::is_ok));
+    cluster.call(3, "append", "").unwrap();
+    send_message(&mut cluster, create_connection_id(20_000, 0, 0), "append", "").unwrap();
+
+    cluster.advance_swarm_time(Duration::from_hours(29 * 24));
+    send_message(&mut cluster, create_id(0, 1, None), "append", "").unwrap();
+    let new_id = create_id(20_000, 0, None);
+    let refusal = send_message(&mut cluster, new_id, "append", "b");
+    assert_eq!(get_text(refusal), Err(ErrorCode::TooManySenders));
+    cluster.advance_swarm_time(Duration::from_hours(24));
+    assert_eq!(get_text(send_message(&mut cluster, new_id, "append", "b")).unwrap(), "ab");
+    assert!(send_message(&mut cluster, create_id(0, 1, None), "append", "").unwrap().is_duplicate);
+}
+
+#[test]
+fn idle_connections_are_evicted_and_their_messages_are_not_applied_twice() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let ids: Vec<_> = (0..100).map(|sender| create_connection_id(sender, 0, 2)).collect();
+    send_messages(&mut cluster, &ids, "append");
+    cluster.advance_swarm_time(Duration::from_secs(700));
+    send_message(&mut cluster, create_connection_id(100, 0, 702), "append", "").unwrap();
+    assert_eq!(cluster.get_record(0).unwrap().1[Section::Senders].len(), 1);
+    send_message(&mut cluster, create_connection_id(0, 1, 702), "append", "").unwrap();
+    for result in send_messages(&mut cluster, &ids, "append") {
+        assert_eq!(get_text(result), Err(ErrorCode::SequenceExpired));
+    }
+}
+
+#[test]
+fn messages_of_a_connection_apply_in_order() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let kind = SenderKind::Connection { issued_at_s: 2, predecessor: Some(3) };
+    let message_id = Some(MessageId { kind, ..create_id(1, 8, None) });
+    let early =
+        cluster.submit_request(7, Request { message_id, ..create_call(CELL, "append", "c") });
+    cluster.run_for(100);
+    send_message(&mut cluster, create_connection_id(1, 3, 2), "append", "b").unwrap();
+    assert_eq!(get_text(cluster.wait_for_result(early)).unwrap(), "abc");
+}
+
+#[test]
+fn original_id_deduplicates_across_connections() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    for connection in [1, 2] {
+        let request = Request {
+            message_id: Some(create_connection_id(connection, 5, 2)),
+            original_id: Some(Box::new(create_id(1, 5, None))),
+            ..create_call(CELL, "append", "b")
+        };
+        let response = cluster.execute_request(7, request).unwrap();
+        assert_eq!((&response.body[..], response.is_duplicate), (&b"ab"[..], connection == 2));
+    }
+}
+
+#[test]
+fn client_with_the_sender_id_of_a_node_does_not_affect_that_node() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let id = MessageId::new(SenderId(get_replica(3).0), u64::MAX);
+    send_message(&mut cluster, MessageId { retry_window: Some(0), ..id }, "append", "b").unwrap();
+    assert_eq!(cluster.call(3, "append", "c").as_deref(), Ok("abc"));
 }
 
 #[test]
@@ -82,7 +190,10 @@ fn large_replies_stay_bounded_and_recent_senders_keep_theirs() {
     for sender in 0..600 {
         send_message(&mut cluster, create_id(sender, 5, None), "append", "").unwrap();
     }
-    assert!(cluster.get_record(0).unwrap().1[Section::Senders].byte_count() < 340 << 10);
+    assert!(count_sender_bytes(&cluster) < 700 << 10);
+    cluster.advance_swarm_time(Duration::from_secs(60));
+    cluster.call(0, "append_quietly", "").unwrap();
+    assert!(count_sender_bytes(&cluster) < 340 << 10);
     for sender in 600 - 64..600 {
         assert!(
             send_message(&mut cluster, create_id(sender, 5, None), "append", "")

@@ -9,6 +9,7 @@ use cellswarm_types::*;
 #[derive(Default)]
 pub struct TestEnvironment {
     pub now: Timestamp,
+    pub swarm_time_offset: SwarmTime,
     pub target: ReplicaSet,
     pub placement_version: u64,
     pub statuses: BTreeMap<ReplicaId, PeerStatus>,
@@ -113,7 +114,7 @@ impl Environment for TestEnvironment {
     }
 
     fn get_swarm_time(&self) -> SwarmTime {
-        self.now.0 / 1000
+        self.now.0 / 1000 + self.swarm_time_offset
     }
 
     fn raise_swarm_time(&mut self, _: SwarmTime) {}

@@ -136,8 +136,12 @@ async fn delete_cell(
     headers: HeaderMap,
 ) -> ApiResult<Json<CellVersion>> {
     let control = caller.authorize_cell(Scope::Admin, &cell).await?;
-    let request =
-        Request { cell, message_id: parse_message_id(&headers)?, operation: Operation::Delete };
+    let request = Request {
+        cell,
+        message_id: parse_message_id(&headers)?,
+        original_id: None,
+        operation: Operation::Delete,
+    };
     let response = control.node().submit(request, caller.deadline.get_remaining_time()).await?;
     Ok(Json(CellVersion { version: response.version }))
 }

@@ -78,8 +78,7 @@ fn thousands_of_senders_with_shared_counters_keep_a_cell_bounded() {
     simulation.crash_node(simulation.list_members(&cell)[0], Crash::PowerLoss);
     simulation.run_for(15 * SECOND);
     simulation.run_liveness_phase();
-    let request =
-        Request { cell, message_id: None, operation: cellswarm_types::Operation::Inspect };
+    let request = Request::new(cell, cellswarm_types::Operation::Inspect);
     let description: CellDescription =
         simulation.execute_request(ingress, request).unwrap().decode_body().unwrap();
     assert!(

@@ -29,12 +29,8 @@ pub fn create_list_command(cell: &CellName, operation: Operation) -> Command {
 pub fn create_sensor_request(sequence: u64, method: &str, payload: &'static str) -> Request {
     Request {
         cell: get_scripted_cell(),
-        message_id: Some(MessageId {
-            sender: SenderId::from_name("sensor"),
-            sequence,
-            since: None,
-            retry_window: None,
-        }),
+        message_id: Some(MessageId::new(SenderId::from_name("sensor"), sequence)),
+        original_id: None,
         operation: cellswarm_types::Operation::Call {
             method: method.into(),
             payload: payload.into(),
