@@ -3,7 +3,7 @@
 use cellswarm_engine::inspect_module;
 use cellswarm_engine::testing::{EngineDriver, assert_error};
 use cellswarm_host::limits::DEFAULT_MAX_STATE_BYTES;
-use cellswarm_types::ErrorCode;
+use cellswarm_types::{ErrorCode, TimerSchedule};
 
 use crate::load_example;
 
@@ -106,7 +106,10 @@ fn high_ph_reading_starts_a_timed_dose() {
         [cellswarm_types::EmittedEvent::new("pump", r#"{"on":true,"dose_id":1}"#.into())]
     );
     let timer = effects.timers.pop().unwrap().1.unwrap();
-    assert_eq!((&*timer.method, timer.delay_ms, timer.period_ms), ("stop_dose", 1000, None));
+    assert_eq!(
+        (&*timer.method, timer.schedule),
+        ("stop_dose", TimerSchedule::Delay { delay_ms: 1000 })
+    );
     assert!(bed.call_method("get_status", "").unwrap().contains(r#"{"ph":{"count":1,"#));
 }
 
@@ -116,5 +119,8 @@ fn climate_zone_reads_the_time_and_sets_a_periodic_timer() {
     let effects = zone.run_method("record_temperature", "21.5").result.unwrap();
     assert!(effects.has_read_time);
     assert!(str::from_utf8(&effects.reply).unwrap().contains(r#""reading_time_ms":1000"#));
-    assert_eq!(effects.timers[0].1.as_ref().unwrap().period_ms, Some(60_000));
+    assert_eq!(
+        effects.timers[0].1.as_ref().unwrap().schedule,
+        TimerSchedule::Period { delay_ms: 60_000, period_ms: 60_000 }
+    );
 }
