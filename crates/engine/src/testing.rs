@@ -61,6 +61,10 @@ impl EngineDriver {
             min_deployment: 1,
             state_deployment: self.state_deployment,
             time: 1000 * self.run_count,
+            calendar: cellswarm_types::CalendarTime {
+                unix_ms: 1000 * self.run_count,
+                ..Default::default()
+            },
             random_seed: self.run_count,
             ..Invocation::new(self.cell.clone(), method, Bytes::copy_from_slice(payload.as_bytes()))
         }

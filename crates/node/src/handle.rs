@@ -11,7 +11,9 @@ use cellswarm_protocol::ReplicaSummary;
 use cellswarm_runtime::PeerCall;
 use cellswarm_storage::{NamedFiles, StorageResult, StorageStatistics};
 use cellswarm_transport::SwarmKey;
-use cellswarm_types::{CellError, CellResult, ErrorCode, Priority, ReplicaId, Request};
+use cellswarm_types::{
+    CellError, CellResult, ClockReading, ErrorCode, Priority, ReplicaId, Request,
+};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -91,6 +93,12 @@ impl NodeHandle {
     /// The result changes when the node retires its replica ID.
     pub fn get_replica_id(&self) -> ReplicaId {
         self.shared.lock_state().replica
+    }
+
+    /// Does not wait for the event loop.
+    pub fn read_clock(&self) -> ClockReading {
+        let (batch_time, reading) = self.shared.lock_state().clock.clone();
+        reading.add_duration(batch_time.elapsed())
     }
 
     /// The members, including this node, in order of name.

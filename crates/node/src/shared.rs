@@ -10,7 +10,9 @@ use cellswarm_engine::TypeRegistry;
 use cellswarm_membership::{Genesis, Member};
 use cellswarm_storage::{FileSystem, NamedFiles};
 use cellswarm_transport::SwarmKey;
-use cellswarm_types::{CellError, CellResult, ErrorCode, ReplicaId, Request};
+use cellswarm_types::{
+    CellError, CellResult, ClockReading, ErrorCode, ReplicaId, Request, Timestamp,
+};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::event_loop::EventLoop;
@@ -41,6 +43,8 @@ pub struct MutableState {
     pub key: SwarmKey,
     pub other_keys: Vec<SwarmKey>,
     pub services: BTreeMap<u8, Service>,
+    /// The clocks at the start of the latest batch.
+    pub clock: (Instant, ClockReading),
 }
 
 pub struct Receivers {
@@ -73,6 +77,7 @@ impl Shared {
                 key,
                 other_keys,
                 services: BTreeMap::new(),
+                clock: (Instant::now(), ClockReading::from_timestamp(Timestamp(0))),
             }),
         };
         (Arc::new(shared), Receivers { submissions, jobs })

@@ -1,8 +1,8 @@
 //! What the protocol needs from its driver.
 
 use cellswarm_types::{
-    CellId, CellResult, Engine, LogPosition, LogRecord, PeerStatus, Priority, ReplicaId,
-    ReplicaSet, SwarmTime, Timestamp,
+    CellId, CellResult, ClockReading, Engine, LogPosition, LogRecord, PeerStatus, Priority,
+    ReplicaId, ReplicaSet, SwarmTime, Timestamp,
 };
 
 /// Chosen by the caller of [`crate::Protocol::submit_request`], and returned with the result.
@@ -11,6 +11,10 @@ pub type RequestId = u64;
 /// The node around the protocol. No method may block or call back into the protocol.
 pub trait Environment: Engine {
     fn now(&self) -> Timestamp;
+
+    fn read_clock(&self) -> ClockReading {
+        ClockReading::from_timestamp(self.now())
+    }
 
     fn get_swarm_time(&self) -> SwarmTime;
 

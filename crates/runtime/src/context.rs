@@ -6,8 +6,8 @@ use cellswarm_membership::Membership;
 use cellswarm_protocol::{Environment, RequestId};
 use cellswarm_transport::{SendError, Transport};
 use cellswarm_types::{
-    CellId, CellResult, Engine, Invocation, LogPosition, LogRecord, PeerStatus, Priority,
-    ReplicaId, ReplicaSet, RunStatus, SwarmTime, Timestamp,
+    CellId, CellResult, ClockReading, Engine, Invocation, LogPosition, LogRecord, PeerStatus,
+    Priority, ReplicaId, ReplicaSet, RunStatus, SwarmTime, Timestamp,
 };
 
 use crate::admission::AdmissionQueue;
@@ -61,6 +61,13 @@ impl<E: Engine> Engine for Context<E> {
 impl<E: Engine> Environment for Context<E> {
     fn now(&self) -> Timestamp {
         self.local.now
+    }
+
+    fn read_clock(&self) -> ClockReading {
+        let mut reading = ClockReading::from_timestamp(Timestamp(self.get_swarm_time() * 1000));
+        reading.now = self.local.now;
+        std::sync::Arc::make_mut(&mut reading.timelines).timestamp = self.local.now;
+        reading
     }
 
     fn get_swarm_time(&self) -> SwarmTime {

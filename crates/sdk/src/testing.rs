@@ -77,6 +77,7 @@ impl TestCell {
             min_deployment: self.deployment,
             state_deployment: self.state_deployment,
             time: self.time,
+            calendar: cellswarm_types::CalendarTime { unix_ms: self.time, ..Default::default() },
             random_seed: self.run_count,
             ..Invocation::new(self.name.clone(), method, payload.to_vec().into())
         };

@@ -10,6 +10,7 @@
 //! outage changes only the bounds of earlier timelines, so it cannot shorten a later delay.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -151,6 +152,14 @@ impl ClockReading {
         }
     }
 
+    /// Returns the reading after `duration` on the local monotonic clock.
+    pub fn add_duration(mut self, duration: Duration) -> Self {
+        self.now = self.now + duration;
+        self.swarm_time += duration.as_millis() as u64;
+        self.calendar.unix_ms += duration.as_millis() as u64;
+        self
+    }
+
     /// Returns the moment of this reading.
     pub fn get_instant(&self) -> ClockInstant {
         let (timeline, bounds) = self.timelines.bounds[0];
@@ -222,7 +231,8 @@ impl ClockReading {
         let max_us = now.max_us.zip(start.width_us);
         ClockBounds {
             min_us: subtract_start(now.min_us),
-            max_us: max_us.map(|(max_us, width_us)| subtract_start(max_us.saturating_add(width_us))),
+            max_us: max_us
+                .map(|(max_us, width_us)| subtract_start(max_us.saturating_add(width_us))),
         }
     }
 

@@ -7,8 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CellError, ErrorCode, GENERATION_SHIFT, SwarmTime, Version, get_generation,
-    get_generation_start,
+    CellError, ErrorCode, GENERATION_SHIFT, UnixTime, Version, get_generation, get_generation_start,
 };
 
 /// Orders the events of one cell. Its text form is `GENERATION-VERSION-INDEX`.
@@ -49,7 +48,7 @@ impl FromStr for FencingToken {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Event {
     pub token: FencingToken,
-    pub time: SwarmTime,
+    pub time: UnixTime,
     pub name: String,
     pub payload: Bytes,
 }

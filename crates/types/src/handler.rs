@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CellError, CellName, DeploymentNumber, SwarmTime, Table};
+use crate::{CalendarTime, CellError, CellName, DeploymentNumber, SwarmTime, Table};
 
 /// The size limit of a message payload and of a reply.
 pub const MAX_PAYLOAD_BYTES: usize = 512 << 10;
@@ -32,7 +32,9 @@ pub struct Invocation {
     /// The deployment that last wrote `state`, or 0. If it is earlier than the one that runs, the
     /// engine first runs the type's migration hook, in the same transaction.
     pub state_deployment: DeploymentNumber,
+    /// Paces the engine's quotas. Handlers read `calendar`.
     pub time: SwarmTime,
+    pub calendar: CalendarTime,
     pub random_seed: u64,
     /// True for the run of a timer, a send or a send's callback. It precedes waiting calls.
     pub is_committed_work: bool,
@@ -51,6 +53,7 @@ impl Invocation {
             min_deployment: 0,
             state_deployment: 0,
             time: 0,
+            calendar: CalendarTime::default(),
             random_seed: 0,
             is_committed_work: false,
         }
@@ -84,7 +87,7 @@ pub struct Effects {
     pub sends: Vec<CellSend>,
     /// Pairs of timer name and new setting, applied in order. `None` cancels the timer.
     pub timers: Vec<(String, Option<TimerSetting>)>,
-    /// True if the handler read `Invocation::time`, which must then be stored.
+    /// True if the handler read `Invocation::calendar`, which must then be stored.
     pub has_read_time: bool,
 }
 

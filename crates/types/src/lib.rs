@@ -3,6 +3,7 @@
 //! Types that derive `Serialize` are part of the wire or disk format. The encoding is positional,
 //! so reordering their fields or variants changes that format.
 
+mod clock;
 pub mod codec;
 mod delta;
 mod error;
@@ -21,6 +22,7 @@ mod table;
 mod time;
 mod value;
 
+pub use clock::*;
 pub use delta::*;
 pub use error::*;
 pub use event::*;

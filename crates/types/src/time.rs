@@ -1,4 +1,4 @@
-//! The two clocks. Neither follows the wall clock, so a wall-clock jump changes nothing.
+//! Plain clock values. Neither follows the wall clock. Cells use [`crate::ClockReading`].
 
 use std::ops::{Add, Sub};
 use std::time::Duration;
@@ -29,5 +29,6 @@ impl Sub for Timestamp {
 }
 
 /// Milliseconds on the swarm's shared clock. It starts at the Unix time of `init`, advances with
-/// the nodes' monotonic clocks, and stops while every node is off. Nodes adopt the highest value.
+/// the nodes' monotonic clocks, and stops while every node is off. Nodes adopt the highest value,
+/// so it can step forward: it ages and orders records, and must not measure a delay.
 pub type SwarmTime = u64;

@@ -105,6 +105,7 @@ impl EventLoop {
             shutdown: None,
         };
         // Handles see the stored genesis record and member table from the start.
+        event_loop.publish_clock(event_loop.start_time);
         event_loop.publish_members();
         event_loop.dispatch_events();
         Ok(event_loop)
@@ -159,6 +160,7 @@ impl EventLoop {
         }
         self.advance_shutdown(batch_time);
         self.runtime.finish_batch();
+        self.publish_clock(batch_time);
 
         // Commands that the full queue refuses stay in the runtime until the next storage event.
         let _ = self.storage.submit_commands(self.runtime.get_storage_commands());
@@ -236,6 +238,10 @@ impl EventLoop {
             self.timer.as_mut().reset(deadline.into());
         }
         self.timer.as_mut().poll(context)
+    }
+
+    fn publish_clock(&self, batch_time: Instant) {
+        self.shared.lock_state().clock = (batch_time, self.runtime.read_clock());
     }
 
     fn is_stopped(&self) -> bool {

@@ -106,8 +106,12 @@ impl Transaction<'_> {
         let version = self.new_version;
         let index =
             last_token.filter(|token| token.version == version).map_or(0, |token| token.index + 1);
-        let event =
-            Event { token: FencingToken { version, index }, time: self.time, name, payload };
+        let event = Event {
+            token: FencingToken { version, index },
+            time: self.clock.calendar.unix_ms,
+            name,
+            payload,
+        };
         self.put_encoded(buffer.section, &get_key(event.token), &event);
         self.drop_excess_events(buffer);
         self.has_published = true;

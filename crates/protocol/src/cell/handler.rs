@@ -23,7 +23,8 @@ impl Transaction<'_> {
             is_read_only,
             min_deployment: min_deployment.max(self.get_metadata(MetadataKey::Deployment)),
             state_deployment: self.get_metadata(MetadataKey::StateDeployment),
-            time: self.time,
+            time: self.clock.swarm_time,
+            calendar: self.clock.calendar.clone(),
             ..Invocation::new(self.name.clone(), method, payload.clone())
         }
     }
@@ -51,7 +52,10 @@ impl Transaction<'_> {
         self.check_timer_capacity(&effects.timers)?;
 
         self.set_metadata(MetadataKey::StateDeployment, outcome.deployment);
-        if effects.has_read_time || !effects.timers.is_empty() {
+        if effects.has_read_time {
+            self.store_calendar_floor();
+        }
+        if !effects.timers.is_empty() {
             self.set_metadata(MetadataKey::Time, self.time);
         }
         effects.writes.into_iter().for_each(|(key, entry)| self.set(Section::State, &key, entry));

@@ -3,6 +3,7 @@
 //! This module knows nothing of ballots or messages. The host gives it a [`Transaction`], and
 //! withholds the result until the transaction's version is committed.
 
+mod calendar;
 mod deduplication;
 pub(crate) mod directory;
 mod events;
@@ -17,7 +18,9 @@ mod validation;
 
 use bytes::Bytes;
 use cellswarm_types::codec::{decode, encode};
-use cellswarm_types::{CellName, DeltaBuilder, RecordHeader, Section, SwarmTime, Value, Version};
+use cellswarm_types::{
+    CellName, ClockReading, DeltaBuilder, RecordHeader, Section, SwarmTime, Value, Version,
+};
 pub(crate) use deduplication::SenderCache;
 pub(crate) use operations::{Answer, Step};
 use serde::de::DeserializeOwned;
@@ -39,6 +42,8 @@ enum MetadataKey {
     LastDroppedLog = 7,
     /// Present while a restore has suspended the timers and sends.
     Suspension = 8,
+    /// The latest calendar time that a writing handler has read.
+    CalendarFloor = 9,
     TransientSenderCount = 32,
     TransientSenderHorizon = 33,
     SessionSenderCount = 34,
@@ -67,6 +72,7 @@ pub(crate) struct Transaction<'a> {
     base_version: Version,
     new_version: Version,
     time: SwarmTime,
+    pub clock: ClockReading,
     is_changed: bool,
     has_published: bool,
 }
@@ -78,8 +84,9 @@ impl<'a> Transaction<'a> {
         changes: &'a mut DeltaBuilder,
         senders: &'a mut SenderCache,
         version: Version,
-        time: SwarmTime,
+        clock: ClockReading,
     ) -> Self {
+        let time = clock.swarm_time;
         let mut transaction = Self {
             header,
             name: &header.name,
@@ -89,10 +96,12 @@ impl<'a> Transaction<'a> {
             base_version: version,
             new_version: version + 1,
             time,
+            clock,
             is_changed: false,
             has_published: false,
         };
         transaction.time = time.max(transaction.get_metadata(MetadataKey::Time));
+        transaction.apply_calendar_floor();
         transaction
     }
 

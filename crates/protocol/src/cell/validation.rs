@@ -39,6 +39,9 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
         Section::Metadata if is_any_of(&[LastDroppedEvent, LastDroppedLog]) => {
             decode::<FencingToken>(entry).is_ok()
         }
+        Section::Metadata if is_any_of(&[CalendarFloor]) => {
+            decode::<super::calendar::CalendarFloor>(entry).is_ok()
+        }
         Section::Metadata => decode::<u64>(entry).is_ok(),
         Section::Senders => SenderEntry::decode(entry).is_ok(),
         Section::Timers => str::from_utf8(key).is_ok() && decode::<Timer>(entry).is_ok(),

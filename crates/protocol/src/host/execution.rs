@@ -293,7 +293,7 @@ impl Host {
             &mut self.changes,
             &mut self.senders,
             self.version,
-            swarm_time,
+            context.environment.read_clock(),
         );
         let output = body(&mut transaction);
         if transaction.time() > swarm_time {

@@ -29,6 +29,10 @@ impl<E: Engine> Runtime<E> {
         });
     }
 
+    pub fn read_clock(&self) -> cellswarm_types::ClockReading {
+        self.context.read_clock()
+    }
+
     /// Returns the time of the next timer, or `None` before the protocol has started.
     pub(super) fn advance_protocol(&mut self) -> Option<Timestamp> {
         let (protocol, context) = (self.protocol.as_mut()?, &mut self.context);
