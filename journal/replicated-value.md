@@ -28,10 +28,23 @@ The first design verified a checksum of the resulting value on each follower. Th
 in memory: five times the resident data, or a read from the SD card per update. So a follower checks
 the base `(ballot, version)`, appends the delta, and leaves the folding to storage.
 
-What is lost: a bug in the patch coder would be found when the value is loaded, not when it is
-written. Against that, debug builds apply each patch after creating it, the coder has property
-tests, and the simulator compares all replicas' values at the end of each run. Packets and log
-records have their own integrity checks. A bit flip in a host's memory is not detected.
+Releases 0.1 and 0.2 dropped the checksum along with the check, which was a mistake. A patch names
+its key by a prefix, so on a diverged base it changed another key silently. A delta that did not
+apply counted as disk corruption, and would have retired all five nodes that held it.
+
+Each delta now ends with a checksum of the host's value, 5 bytes with its header. It is the sum of
+one hash per entry, so the host updates it from the changed entries alone. Whoever applies deltas
+hashes the result once. Keeping the sum inside `Table` was rejected without a trial: the engine
+rebuilds a table for each script run, and would hash the whole state each time.
+
+| What a replica does on a mismatch | Verdict |
+| --- | --- |
+| Retire the node | Costs every other cell a vote, on each holder at once |
+| Drop the record and be installed again | Unsafe. With two lagging replicas it forms a majority that lacks a committed write; the planted fault `repair_from_older_value` shows this. |
+| Keep promising, with its true value ID | Safe, but each candidate picks it as the holder to fetch from |
+| Keep the header, stop voting, copy the same or a later value | Chosen. Nothing new is stored: after a restart the next load finds the damage again. |
+
+A checkpoint leaves such a cell's records unfolded, and reports the cell.
 
 ## Catch-up without history
 

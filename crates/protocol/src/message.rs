@@ -126,6 +126,8 @@ pub enum RegisterMessage {
         is_urgent: bool,
     },
     Snapshot(Box<Snapshot>),
+    /// The sender's stored value fails its checksum. Asks for an `Offer`.
+    ValueDamaged,
 
     /// The seal `sealed` is committed, and `host` will activate the `next` epoch.
     SealCommitted {
@@ -152,6 +154,7 @@ impl RegisterMessage {
                 | Self::PreVote { .. }
                 | Self::QueryClaim
                 | Self::Pull { .. }
+                | Self::ValueDamaged
                 | Self::QueryInstalled
         )
     }

@@ -94,17 +94,24 @@ impl Protocol {
         self.split(environment).1.handle_sync(position);
     }
 
+    /// Reports that a checkpoint could not fold the deltas of `cell`.
+    pub fn handle_damaged_value(&mut self, environment: &mut dyn Environment, cell: CellId) {
+        let (components, context) = &mut self.split(environment);
+        components.replicas.update(context, cell, Replica::verify_stored_value);
+    }
+
+    /// `value` is `None` if the stored deltas fail to apply or fail their checksum.
     pub fn handle_loaded_value(
         &mut self,
         environment: &mut dyn Environment,
         cell: CellId,
         load_id: u64,
-        value: Value,
+        value: Option<Value>,
     ) {
         let (components, context) = &mut self.split(environment);
         let mut messages = Vec::new();
-        components.replicas.update(context, cell, |replica, _| {
-            messages = replica.record.finish_load(load_id, value)
+        components.replicas.update(context, cell, |replica, context| {
+            messages = replica.finish_load(context, load_id, value)
         });
         for (from, epoch, message) in messages {
             components.replicas.handle_message(context, from, cell, epoch, message);
@@ -153,11 +160,15 @@ impl Protocol {
     }
 
     /// For `recover`: returns the value of the record of `cell`, or starts to load it.
+    /// A damaged value counts as empty.
     pub fn load_value(&mut self, environment: &mut dyn Environment, cell: CellId) -> Option<Value> {
         let (components, context) = &mut self.split(environment);
         let mut loaded_value = None;
         components.replicas.update(context, cell, |replica, context| {
             loaded_value = replica.record.load_value(context).map(|(_, value)| value.clone());
+            if replica.record.is_damaged() {
+                loaded_value = Some(Value::default());
+            }
         });
         loaded_value
     }

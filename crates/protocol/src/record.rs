@@ -7,8 +7,8 @@
 
 use bytes::Bytes;
 use cellswarm_types::{
-    CellId, Config, Epoch, LogPosition, LogRecord, RecordHeader, RecordUpdate, ReplicaId, Value,
-    ValueStatus,
+    Ballot, CellId, Config, Epoch, LogPosition, LogRecord, RecordHeader, RecordUpdate, ReplicaId,
+    Value, ValueId, ValueStatus,
 };
 
 use crate::context::Context;
@@ -32,6 +32,8 @@ enum ValueSlot {
     OnDisk,
     Loading(Box<PendingLoad>),
     Resident(Box<Value>),
+    /// The stored deltas fail to apply, or fail their checksum.
+    Damaged,
 }
 
 pub(crate) struct Record {
@@ -115,18 +117,46 @@ impl Record {
         }
     }
 
-    /// Returns the messages that waited for the value.
-    pub fn finish_load(&mut self, load_id: u64, mut value: Value) -> Vec<DeferredMessage> {
-        match &mut self.value {
-            ValueSlot::Loading(load)
-                if load.load_id == load_id && value.apply_delta(&load.later_deltas).is_ok() =>
-            {
-                let messages = std::mem::take(&mut load.messages);
-                self.set_resident_value(value);
-                messages
-            }
-            _ => Vec::new(),
+    /// Returns the messages that waited for the value, or `None` if the load is obsolete.
+    pub fn finish_load(
+        &mut self,
+        load_id: u64,
+        value: Option<Value>,
+    ) -> Option<Vec<DeferredMessage>> {
+        let ValueSlot::Loading(load) = &mut self.value else { return None };
+        if load.load_id != load_id {
+            return None;
         }
+        let messages = std::mem::take(&mut load.messages);
+        let value = value
+            .and_then(|mut value| value.apply_delta(&load.later_deltas).is_ok().then_some(value));
+        self.value = value.map_or(ValueSlot::Damaged, |value| ValueSlot::Resident(Box::new(value)));
+        Some(messages)
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        matches!(self.value, ValueSlot::Damaged)
+    }
+
+    /// Replaces the stored value by the resident one, which must have no unproposed changes.
+    pub fn store_resident_value(&mut self, context: &mut Context) {
+        if let Some(value) = self.get_value() {
+            self.last_position =
+                Self::store(context, self.header.clone(), value.encode()).last_position;
+        }
+    }
+
+    /// Returns the header as `recover` must see it: a damaged record has no vote and no value.
+    pub fn describe_for_recovery(&self) -> RecordHeader {
+        let header = self.header.clone();
+        if self.is_damaged() {
+            return RecordHeader {
+                promised: Ballot::FROZEN,
+                accepted: ValueId::default(),
+                ..header
+            };
+        }
+        header
     }
 
     /// `value` must equal the stored value.

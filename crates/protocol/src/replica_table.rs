@@ -102,7 +102,7 @@ impl ReplicaTable {
 
     pub fn list_stored_cells(&self) -> impl Iterator<Item = (CellId, StoredCell)> {
         let records = self.iter().map(|Replica { record, .. }| {
-            (record.cell, StoredCell::Record(record.header().clone()))
+            (record.cell, StoredCell::Record(record.describe_for_recovery()))
         });
         let tombstones = self.tombstones.iter();
         records

@@ -29,6 +29,8 @@ pub struct Statistics {
     pub reconfigurations_total: u64,
     pub retransmissions_total: u64,
     pub value_loads_total: u64,
+    /// Stored values that differed from their host's.
+    pub damaged_values_total: u64,
     pub snapshot_bytes_total: u64,
     pub timer_firings_total: u64,
 }

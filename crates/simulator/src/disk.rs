@@ -112,6 +112,7 @@ impl DiskDriver {
                 Command::Load { cell, load_id } => {
                     let event =
                         self.store.load_value(cell).map_or_else(StorageEvent::Failed, |value| {
+                            assert!(value.is_some(), "divergence: {cell} fails its checksum");
                             StorageEvent::Loaded { cell, load_id, value }
                         });
                     loads.push((
@@ -152,7 +153,8 @@ impl DiskDriver {
         }
         for _ in 0..MAINTENANCE_STEPS_PER_OPERATION {
             if self.store.needs_maintenance() {
-                self.store.run_maintenance_step()?;
+                let cells = self.store.run_maintenance_step()?;
+                assert!(cells.is_empty(), "divergence: {cells:?} fail their checksums");
             }
         }
         if is_periodic_work_due {

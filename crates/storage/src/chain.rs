@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use cellswarm_types::codec::DecodeError;
-use cellswarm_types::{CellId, Config, LogRecord, RecordHeader, RecordUpdate, StoredCell, Value};
+use cellswarm_types::{
+    CellId, Config, LogRecord, RecordHeader, RecordUpdate, StoredCell, UnverifiedValue, Value,
+};
 use smallvec::SmallVec;
 
 use crate::StorageResult;
@@ -42,29 +43,54 @@ pub(crate) fn apply_to_headers(cells: &mut BTreeMap<CellId, StoredCell>, record:
 }
 
 /// The result of applying a cell's records in order.
-pub(crate) enum CellState {
+pub(crate) enum CellState<V = Value> {
     Absent,
-    Record(Box<RecordHeader>, Value),
+    Record(Box<RecordHeader>, V),
+    /// The entries are intact, but their deltas do not produce the value that the host had.
+    Damaged,
     Tombstone(Config),
 }
 
-impl CellState {
-    fn apply_record(&mut self, record: LogRecord) -> Result<(), DecodeError> {
+impl CellState<UnverifiedValue> {
+    fn apply_record(&mut self, record: LogRecord) {
         match record {
             LogRecord::Replace { header, value } => {
-                *self = Self::Record(header, Value::decode(&value)?);
+                let value = Value::decode(&value).map(UnverifiedValue::new);
+                *self = value.map_or(Self::Damaged, |value| Self::Record(header, value));
             }
             LogRecord::Tombstone { config, .. } => *self = Self::Tombstone(config),
             LogRecord::Update { update, .. } => {
-                let Self::Record(header, value) = self else { return Ok(()) };
+                let Self::Record(header, value) = self else { return };
                 header.apply_update(&update);
-                if let RecordUpdate::Accept { delta, .. } = update {
-                    value.apply_delta(&delta)?;
+                if let RecordUpdate::Accept { delta, .. } = update
+                    && value.apply_delta(&delta).is_err()
+                {
+                    log_damaged_value(header);
+                    *self = Self::Damaged;
                 }
             }
         }
-        Ok(())
     }
+
+    fn verify_checksum(self) -> CellState {
+        match self {
+            Self::Absent => CellState::Absent,
+            Self::Record(header, value) => match value.verify_checksum() {
+                Ok(value) => CellState::Record(header, value),
+                Err(_) => {
+                    log_damaged_value(&header);
+                    CellState::Damaged
+                }
+            },
+            Self::Damaged => CellState::Damaged,
+            Self::Tombstone(config) => CellState::Tombstone(config),
+        }
+    }
+}
+
+fn log_damaged_value(header: &RecordHeader) {
+    let (cell, version) = (header.name.as_str(), header.accepted.version);
+    tracing::error!(cell, version, "the stored value differs from its host's, and needs repair");
 }
 
 /// The entries of one cell in one log segment or snapshot, oldest first.
@@ -108,17 +134,13 @@ impl Chain {
         self.parts.iter().flat_map(|part| &part.locations).map(|location| location.length.into())
     }
 
-    pub fn read_records(
-        self,
-        mut visit: impl FnMut(LogRecord) -> Result<(), DecodeError>,
-    ) -> StorageResult<()> {
+    pub fn read_records(self, mut visit: impl FnMut(LogRecord)) -> StorageResult<()> {
         for ChainPart { source, locations, unsynced_records, .. } in self.parts {
-            let mut visit =
-                |record| visit(record).map_err(|error| source.file.create_corruption_error(error));
             source.read_entries(&locations, |records: RecordList| {
-                records.into_iter().try_for_each(&mut visit)
+                records.into_iter().for_each(&mut visit);
+                Ok(())
             })?;
-            unsynced_records.into_iter().try_for_each(visit)?;
+            unsynced_records.into_iter().for_each(&mut visit);
         }
         Ok(())
     }
@@ -126,7 +148,7 @@ impl Chain {
     pub fn read_state(self) -> StorageResult<CellState> {
         let mut state = CellState::Absent;
         self.read_records(|record| state.apply_record(record))?;
-        Ok(state)
+        Ok(state.verify_checksum())
     }
 
     pub fn read_value(self) -> StorageResult<Option<Value>> {

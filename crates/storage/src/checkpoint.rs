@@ -62,7 +62,12 @@ impl Checkpoint {
     }
 
     /// Writes about `step_bytes` and syncs them, so that a commit never queues behind more.
-    pub fn write_step(&mut self, step_bytes: u64) -> StorageResult<()> {
+    /// Adds the cells whose values it finds damaged to `damaged_cells`.
+    pub fn write_step(
+        &mut self,
+        step_bytes: u64,
+        damaged_cells: &mut Vec<CellId>,
+    ) -> StorageResult<()> {
         let offset = self.output.get_length();
         let (mut buffer, mut input_bytes) = (Vec::new(), 0);
         while (buffer.len() as u64) < step_bytes
@@ -71,7 +76,7 @@ impl Checkpoint {
         {
             let chain = self.select_chain(cell);
             input_bytes += chain.list_entry_lengths().sum::<u64>();
-            let records = compact_chain(cell, chain)?;
+            let records = compact_chain(cell, chain, damaged_cells)?;
             if let Some(first) = records.first() {
                 let index = self.output.get_entry_count();
                 let length = self.output.source.encode_entry(index, &records, &mut buffer);
@@ -122,14 +127,22 @@ fn count_retained_snapshots(snapshots: &[Arc<Snapshot>], max_count: usize) -> us
 }
 
 /// Returns the fewest records that have the effect of `chain`.
-fn compact_chain(cell: CellId, chain: Chain) -> StorageResult<Vec<LogRecord>> {
+fn compact_chain(
+    cell: CellId,
+    chain: Chain,
+    damaged_cells: &mut Vec<CellId>,
+) -> StorageResult<Vec<LogRecord>> {
     if !chain.has_base() || chain.list_entry_lengths().count() == 1 {
         return concatenate_deltas(chain);
     }
-    Ok(match chain.read_state()? {
+    Ok(match chain.clone().read_state()? {
         CellState::Absent => Vec::new(),
         CellState::Record(header, value) => {
             vec![LogRecord::Replace { header, value: value.encode() }]
+        }
+        CellState::Damaged => {
+            damaged_cells.push(cell);
+            concatenate_deltas(chain)?
         }
         CellState::Tombstone(config) => vec![LogRecord::Tombstone { cell, config }],
     })
@@ -152,7 +165,6 @@ fn concatenate_deltas(chain: Chain) -> StorageResult<Vec<LogRecord>> {
         } else {
             records.push(record);
         }
-        Ok(())
     })?;
     Ok(records)
 }

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use cellswarm_types::CellId;
+
 use crate::StorageResult;
 use crate::checkpoint::{Checkpoint, LayoutChange};
 use crate::manifest::Manifest;
@@ -27,8 +29,11 @@ impl Maintenance {
         state.failure.is_none() && (self.needs_cleanup || state.needs_checkpoint())
     }
 
-    pub fn run_step(&mut self) -> StorageResult<()> {
-        self.run_operation(Self::advance_checkpoint)
+    /// Returns the cells whose values the step found damaged.
+    pub fn run_step(&mut self) -> StorageResult<Vec<CellId>> {
+        let mut damaged_cells = Vec::new();
+        self.run_operation(|this| this.advance_checkpoint(&mut damaged_cells))?;
+        Ok(damaged_cells)
     }
 
     pub fn record_synced_position(&mut self) -> StorageResult<()> {
@@ -57,13 +62,13 @@ impl Maintenance {
         })
     }
 
-    fn advance_checkpoint(&mut self) -> StorageResult<()> {
+    fn advance_checkpoint(&mut self, damaged_cells: &mut Vec<CellId>) -> StorageResult<()> {
         if let Some(checkpoint) = self.checkpoint.take_if(|checkpoint| checkpoint.is_complete()) {
             self.shared.directory.sync_entries()?;
             self.publish_layout(Some(&checkpoint.into_layout_change()))?;
             self.shared.directory.lock_statistics().checkpoint_count += 1;
         } else if let Some(checkpoint) = &mut self.checkpoint {
-            checkpoint.write_step(self.shared.options.step_bytes)?;
+            checkpoint.write_step(self.shared.options.step_bytes, damaged_cells)?;
         } else if self.shared.lock_state().needs_checkpoint() {
             self.checkpoint = Some(Checkpoint::start(&self.shared, self.manifest.sequence)?);
         }

@@ -62,12 +62,12 @@ impl RetiredStore {
         self.parts_by_cell.keys().copied()
     }
 
-    /// Returns the latest readable state of `cell`, unless that is a tombstone.
+    /// Returns the latest readable state of `cell`, unless that is a tombstone or damaged.
     pub fn load_record(&self, cell: CellId) -> StorageResult<Option<(RecordHeader, Value)>> {
         let parts = self.parts_by_cell.get(&cell).into_iter().flatten();
         match Chain::new(parts.rev().cloned()).read_state()? {
             CellState::Record(header, value) => Ok(Some((*header, value))),
-            CellState::Absent | CellState::Tombstone(_) => Ok(None),
+            CellState::Absent | CellState::Damaged | CellState::Tombstone(_) => Ok(None),
         }
     }
 

@@ -90,8 +90,8 @@ impl Store {
         self.writer.get_unsynced_bytes()
     }
 
-    /// Returns the value as of every appended record, synced or not, or `None` if `cell` is absent
-    /// or has a tombstone.
+    /// Returns the value as of every appended record, synced or not, or `None` if `cell` is absent,
+    /// has a tombstone, or has deltas that fail to apply or fail their checksum.
     pub fn load_value(&self, cell: CellId) -> StorageResult<Option<Value>> {
         self.shared.record_failure(self.writer.find_chain(cell).read_value())
     }
@@ -100,8 +100,9 @@ impl Store {
         self.maintenance.has_work()
     }
 
-    /// Advances the checkpoint, if one is due, by about `step_bytes` or one value.
-    pub fn run_maintenance_step(&mut self) -> StorageResult<()> {
+    /// Advances the checkpoint, if one is due, by about `step_bytes` or one value. Returns the
+    /// cells whose deltas it could not fold. Their records stay as they are.
+    pub fn run_maintenance_step(&mut self) -> StorageResult<Vec<CellId>> {
         self.maintenance.run_step()
     }
 

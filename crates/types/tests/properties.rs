@@ -113,6 +113,32 @@ proptest! {
     }
 
     #[test]
+    fn incremental_checksum_equals_that_of_the_whole_value(batches in vec(generate_writes(), 0..5)) {
+        let (mut value, mut builder) = (Value::default(), DeltaBuilder::default());
+        for writes in batches {
+            let expected = apply_writes(&mut value.clone(), writes.clone());
+            for (section, key, entry) in writes {
+                builder.set(&mut value, section, &key, entry);
+            }
+            prop_assert_eq!(builder.take_delta(&value), expected);
+        }
+    }
+
+    #[test]
+    fn delta_on_a_diverged_base_is_refused_or_restores_equality(
+        [initial, divergence, writes] in [generate_writes(), generate_writes(), generate_writes()],
+    ) {
+        let mut expected = Value::default();
+        apply_writes(&mut expected, initial);
+        let mut follower = expected.clone();
+        apply_writes(&mut follower, divergence);
+        let delta = apply_writes(&mut expected, writes);
+        if !delta.is_empty() && follower.apply_delta(&delta).is_ok() {
+            prop_assert_eq!(follower, expected);
+        }
+    }
+
+    #[test]
     fn value_decodes_only_from_its_complete_encoding(writes in generate_writes(), end: Index) {
         let mut value = Value::default();
         apply_writes(&mut value, writes);
@@ -171,7 +197,7 @@ proptest! {
 }
 
 #[test]
-fn change_of_a_counter_costs_five_bytes_whatever_its_key() {
+fn change_of_a_counter_costs_five_bytes_and_a_checksum_whatever_its_key() {
     let create_write =
         |key: &str, entry: &'static str| (Section::State, key.into(), Some(entry.into()));
     let mut value = Value::default();
@@ -179,7 +205,7 @@ fn change_of_a_counter_costs_five_bytes_whatever_its_key() {
         &mut value,
         vec![create_write("humidity", "70"), create_write("temperature", "2130")],
     );
-    assert_eq!(apply_writes(&mut value, vec![create_write("temperature", "2131")]).len(), 5);
+    assert_eq!(apply_writes(&mut value, vec![create_write("temperature", "2131")]).len(), 5 + 5);
 }
 
 #[test]

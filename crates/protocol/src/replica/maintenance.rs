@@ -100,6 +100,11 @@ impl Replica {
                     self.query_successor(context);
                 }
             }
+            Role::Follower if self.record.is_damaged() => {
+                if self.maintenance.start_action(context.now, budget) {
+                    self.request_repair(context);
+                }
+            }
             Role::Follower => {
                 self.record.evict_value();
                 if self.is_host_check_due(context)

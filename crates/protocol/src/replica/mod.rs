@@ -6,6 +6,7 @@ mod acceptor;
 mod candidate;
 mod maintenance;
 mod pre_vote;
+mod quarantine;
 mod reconfiguration;
 mod transfer;
 
@@ -126,6 +127,12 @@ impl Replica {
         if self.is_frozen() && epoch <= own_epoch && !matches!(message, Moved(_)) {
             return;
         }
+        if self.record.is_damaged()
+            && epoch == own_epoch
+            && !quarantine::is_allowed_in_quarantine(&message)
+        {
+            return;
+        }
         let cell = self.record.cell;
         let ignores_epoch =
             is_mutation_active("vote_without_epoch") && matches!(message, Accepted { .. });
@@ -191,6 +198,7 @@ impl Replica {
             QueryClaim => self.record.send(context, from, Claim { is_claimed: self.claims_cell() }),
             Claim { is_claimed } => self.handle_claim(context, from, is_claimed),
             Invite { message_rate } => self.handle_invitation(context, rank, message_rate),
+            ValueDamaged => self.handle_damaged_member(context, from),
             InviteDeclined => context.node.balancer.record_decline(from, context.now),
             SealCommitted { sealed, next, host } => {
                 self.handle_committed_seal(context, sealed, *next, host)
@@ -275,7 +283,10 @@ impl Replica {
     }
 
     fn can_propose(&self, context: &Context) -> bool {
-        context.environment.is_disk_healthy() && !self.is_frozen() && self.successor.is_none()
+        context.environment.is_disk_healthy()
+            && !self.is_frozen()
+            && !self.record.is_damaged()
+            && self.successor.is_none()
     }
 
     /// Returns the ballot under which this replica prepares or hosts.

@@ -1,7 +1,8 @@
 //! Moves a whole value between replicas: `Offer`, then `Pull`, then `Snapshot`.
 //!
-//! The one exchange serves three purposes, which the receiver tells apart by its own state: an
-//! install into a later epoch, a candidate's fetch, and a lagging follower's catch-up.
+//! The one exchange serves four purposes, which the receiver tells apart by its own state: an
+//! install into a later epoch, a candidate's fetch, a lagging follower's catch-up, and the repair of
+//! a damaged value.
 //!
 //! # Invariant
 //!
@@ -62,14 +63,14 @@ impl Replica {
         accepted: ValueId,
         is_urgent: bool,
     ) {
-        if (epoch, accepted) <= (self.record.config().epoch, self.record.header().accepted) {
+        if !self.needs_value(epoch, accepted) {
             return;
         }
         // An overloaded node lags in most of its cells, and their catch-up would keep it overloaded.
         if !is_urgent && context.environment.is_overloaded() {
             return;
         }
-        match self.encode_stored_value(context) {
+        match self.encode_patch_base(context) {
             Some(base) => {
                 request_snapshot(context, holder, self.record.cell, epoch, &base, is_urgent)
             }
@@ -91,6 +92,9 @@ impl Replica {
         if context.is_transferring(from, self.record.cell, is_urgent) {
             return;
         }
+        if self.record.is_damaged() {
+            return self.record.send(context, from, RegisterMessage::ValueDamaged);
+        }
         let Some(value) = self.encode_stored_value(context) else {
             let pull = RegisterMessage::Pull { signature, is_urgent };
             return self.record.defer_message((from, self.record.config().epoch, pull));
@@ -109,10 +113,10 @@ impl Replica {
         let (epoch, accepted) = (snapshot.header.config.epoch, snapshot.header.accepted);
         let own_epoch = self.record.config().epoch;
         let is_install = epoch > own_epoch || is_mutation_active("snapshot_overwrites_record");
-        if !is_install && (epoch, accepted) <= (own_epoch, self.record.header().accepted) {
+        if !is_install && !self.needs_value(epoch, accepted) {
             return;
         }
-        let Some(base) = self.encode_stored_value(context) else {
+        let Some(base) = self.encode_patch_base(context) else {
             return self.record.defer_message((holder, epoch, RegisterMessage::Snapshot(snapshot)));
         };
         let Some((header, value)) = unpack_snapshot(context, holder, *snapshot, &base) else {
@@ -134,6 +138,9 @@ impl Replica {
             };
             self.record = Record::store(context, header, value);
             self.become_host(context, ballot, adopted);
+        } else if accepted <= self.record.header().accepted {
+            let header = RecordHeader { promised: self.record.header().promised, ..header };
+            self.record = Record::store(context, header, value);
         } else if self.admit_ballot(context, accepted.ballot) {
             self.record = Record::store(context, header, value);
             self.acknowledge_value(context);
@@ -144,6 +151,21 @@ impl Replica {
     pub fn install_record(&mut self, context: &mut Context, header: RecordHeader, value: Bytes) {
         self.reset_for_new_epoch();
         self.record = Record::store(context, header, value);
+    }
+
+    /// True if the value is later than this record's, or is the one that this record has lost.
+    fn needs_value(&self, epoch: Epoch, accepted: ValueId) -> bool {
+        let own = (self.record.config().epoch, self.record.header().accepted);
+        let is_repair = (epoch, accepted) == own || is_mutation_active("repair_from_older_value");
+        (epoch, accepted) > own || (is_repair && self.record.is_damaged())
+    }
+
+    fn encode_patch_base(&mut self, context: &mut Context) -> Option<Bytes> {
+        if self.record.is_damaged() {
+            Some(Bytes::new())
+        } else {
+            self.encode_stored_value(context)
+        }
     }
 
     /// Returns the encoding of the accepted value, or `None` while it is being loaded.

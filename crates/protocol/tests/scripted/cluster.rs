@@ -179,14 +179,14 @@ impl ScriptedCluster {
         get_text(self.execute_request(ingress, create_call(CELL, method, payload)))
     }
 
-    /// Returns the header and value of [`CELL`] in a node's log.
+    /// Returns the header and value of [`CELL`] in a node's log, if the value is intact.
     pub fn get_record(&self, index: usize) -> Option<(RecordHeader, Value)> {
         match self.nodes[index]
             .environment
             .replay_log()
             .remove(&CELL.parse::<CellName>().unwrap().id())?
         {
-            (StoredCell::Record(header), value) => Some((header, value)),
+            (StoredCell::Record(header), value) => Some((header, value?)),
             (StoredCell::Tombstone(_), _) => None,
         }
     }

@@ -19,12 +19,12 @@ pub struct TestEnvironment {
     pub log: Vec<LogRecord>,
     pub synced_count: usize,
     pub sent: Vec<(ReplicaId, Vec<u8>)>,
-    pub loads: Vec<(CellId, u64, Value)>,
+    pub loads: Vec<(CellId, u64, Option<Value>)>,
     pub results: BTreeMap<RequestId, CellResult>,
 }
 
 impl TestEnvironment {
-    pub fn replay_log(&self) -> BTreeMap<CellId, (StoredCell, Value)> {
+    pub fn replay_log(&self) -> BTreeMap<CellId, (StoredCell, Option<Value>)> {
         self.replay_cells(|_| true)
     }
 
@@ -32,18 +32,18 @@ impl TestEnvironment {
     fn replay_cells(
         &self,
         is_selected: impl Fn(CellId) -> bool,
-    ) -> BTreeMap<CellId, (StoredCell, Value)> {
+    ) -> BTreeMap<CellId, (StoredCell, Option<Value>)> {
         let mut cells = BTreeMap::new();
         for record in &self.log {
             match record {
                 LogRecord::Replace { header, value } => {
                     cells.insert(
                         header.name.id(),
-                        (StoredCell::Record((**header).clone()), Value::decode(value).unwrap()),
+                        (StoredCell::Record((**header).clone()), Value::decode(value).ok()),
                     );
                 }
                 LogRecord::Tombstone { cell, config } => {
-                    cells.insert(*cell, (StoredCell::Tombstone(config.clone()), Value::default()));
+                    cells.insert(*cell, (StoredCell::Tombstone(config.clone()), None));
                 }
                 LogRecord::Update { cell, .. } if !is_selected(*cell) => {}
                 LogRecord::Update { cell, update } => {
@@ -52,7 +52,7 @@ impl TestEnvironment {
                     };
                     header.apply_update(update);
                     if let RecordUpdate::Accept { delta, .. } = update {
-                        value.apply_delta(delta).unwrap();
+                        value.take_if(|value| value.apply_delta(delta).is_err());
                     }
                 }
             }

@@ -1,6 +1,7 @@
 //! Tests that run several protocol instances and decide the fate of each message and sync.
 
 mod cluster;
+mod damaged_values;
 mod decoding;
 mod deduplication;
 #[cfg(debug_assertions)]

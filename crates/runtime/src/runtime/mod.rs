@@ -151,8 +151,13 @@ impl<E: Engine> Runtime<E> {
             }
             StorageEvent::Loaded { cell, load_id, value } => {
                 context.disk.handle_load(context.local.now);
-                if let Some((protocol, value)) = self.protocol.as_mut().zip(value) {
+                if let Some(protocol) = &mut self.protocol {
                     protocol.handle_loaded_value(context, cell, load_id, value);
+                }
+            }
+            StorageEvent::ValueDamaged { cell } => {
+                if let Some(protocol) = &mut self.protocol {
+                    protocol.handle_damaged_value(context, cell);
                 }
             }
             StorageEvent::Failed(error) => {

@@ -15,7 +15,7 @@ const MAX_SEED_COUNT: u64 = 1000;
 
 /// Each mutation with a part of the description of the violation that it must cause.
 const CAUGHT_BY_SEEDS: [(&str, &str); 14] = [
-    ("accept_ignores_base", "malformed encoding of delta"),
+    ("accept_ignores_base", "divergence"),
     ("adopt_first_promise", "history"),
     ("answer_before_commit", "history"),
     ("commit_with_minority", "history"),

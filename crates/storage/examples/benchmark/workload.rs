@@ -19,16 +19,19 @@ pub struct Workload {
     rate: f64,
     /// Each cell with the number of its deltas.
     cells: Vec<(CellId, u64)>,
+    /// The value of every cell, except for its counter.
+    value: Value,
+    builder: DeltaBuilder,
 }
 
 impl Workload {
     pub fn populate_store(mut store: Store, arguments: &Arguments) -> anyhow::Result<Self> {
         let (mut random, mut cells) = (Xoshiro256PlusPlus::seed_from_u64(1), Vec::new());
+        let (mut value, mut bytes) = (Value::default(), vec![0; arguments.value_bytes]);
+        random.fill_bytes(&mut bytes);
+        value[Section::State].set(b"state", Some(bytes.into()));
+        value[Section::State].set(COUNTER_KEY, Some(encode_counter(0)));
         for index in 0..arguments.cell_count {
-            let (mut value, mut bytes) = (Value::default(), vec![0; arguments.value_bytes]);
-            random.fill_bytes(&mut bytes);
-            value[Section::State].set(b"state", Some(bytes.into()));
-            value[Section::State].set(COUNTER_KEY, Some(encode_counter(0)));
             let header = Box::new(RecordHeader {
                 name: CellName::new("bed", &index.to_string())?,
                 config: Config::default(),
@@ -43,7 +46,7 @@ impl Workload {
             }
         }
         commit_and_maintain(&mut store)?;
-        Ok(Self { random, rate: arguments.rate, cells })
+        Ok(Self { random, rate: arguments.rate, cells, value, builder: DeltaBuilder::default() })
     }
 
     pub fn generate_arrival_gap(&mut self) -> Duration {
@@ -54,9 +57,12 @@ impl Workload {
         let index = self.random.random::<f64>().powi(3) * self.cells.len() as f64;
         let (cell, version) = &mut self.cells[index as usize];
         *version += 1;
-        let (mut builder, mut value) = (DeltaBuilder::default(), Value::default());
-        builder.set(&mut value, Section::State, COUNTER_KEY, Some(encode_counter(*version)));
-        let (status, delta) = (ValueStatus::Idle, builder.take_delta(&value));
+        let (builder, value) = (&mut self.builder, &mut self.value);
+        // The delta must be a put, because a patch would depend on the previous cell's counter.
+        builder.set(value, Section::State, COUNTER_KEY, None);
+        builder.take_delta(value);
+        builder.set(value, Section::State, COUNTER_KEY, Some(encode_counter(*version)));
+        let (status, delta) = (ValueStatus::Idle, builder.take_delta(value));
         let update = RecordUpdate::Accept { ballot: None, version: *version, status, delta };
         (*cell, LogRecord::Update { cell: *cell, update })
     }

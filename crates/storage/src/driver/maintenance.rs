@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use super::Context;
+use super::{Context, StorageEvent};
 use crate::maintenance::Maintenance;
 
 const POSITION_INTERVAL: Duration = Duration::from_secs(1);
@@ -21,7 +21,9 @@ pub(super) fn run_maintenance(context: &Context, mut maintenance: Maintenance) {
             context.signal_failure(maintenance.record_synced_position());
             position_deadline = Instant::now() + POSITION_INTERVAL;
         } else if maintenance.has_work() {
-            context.signal_failure(maintenance.run_step());
+            for cell in context.signal_failure(maintenance.run_step()).unwrap_or_default() {
+                context.emit_event(StorageEvent::ValueDamaged { cell });
+            }
             if !context.is_checkpoint_urgent.load(Ordering::Relaxed) {
                 // Commits get the device for at least half of the time.
                 thread::sleep(now.elapsed().min(MAX_STEP_PAUSE));

@@ -55,11 +55,15 @@ pub enum StorageEvent {
         position: LogPosition,
         duration: Duration,
     },
-    /// The value as of the commands before the load; `None` if the cell had no record.
+    /// The value as of the commands before the load; `None` if the cell had no intact value.
     Loaded {
         cell: CellId,
         load_id: u64,
         value: Option<Value>,
+    },
+    /// A checkpoint found that the deltas of `cell` fail to apply or fail their checksum.
+    ValueDamaged {
+        cell: CellId,
     },
     /// Nothing is synced until `Resumed`, and no command is lost. If the error is corruption,
     /// `Resumed` never follows: drop the driver and open the store again.

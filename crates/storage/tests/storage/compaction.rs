@@ -1,9 +1,11 @@
-//! Bounds on disk use and write amplification, and large values.
+//! Bounds on disk use and write amplification, large values, and deltas that cannot be folded.
 
 use std::sync::Arc;
 
 use cellswarm_storage::{FileSystem, MemoryFileSystem, Store, StoreOptions};
-use cellswarm_types::{CellId, DeltaBuilder, LogRecord, RecordUpdate, Section, Value, ValueStatus};
+use cellswarm_types::{
+    CellId, DeltaBuilder, LogRecord, RecordUpdate, Section, StoredCell, Value, ValueStatus,
+};
 
 use crate::model::{Model, create_header, open_store};
 
@@ -67,5 +69,45 @@ fn disk_use_stays_bounded_in_a_long_run_and_in_a_restart_loop() {
             assert!(disk.get_used_bytes() < 64 << 10, "{} bytes in use", disk.get_used_bytes());
             assert!(disk.list_files().unwrap().len() <= 8);
         }
+    }
+}
+
+#[test]
+fn bad_delta_affects_only_its_own_cell() {
+    let (mut diverged_value, mut builder) = (Value::default(), DeltaBuilder::default());
+    diverged_value[Section::State].set(b"missing", Some("1".into()));
+    builder.set(&mut diverged_value, Section::State, b"count", Some(vec![1; 200].into()));
+    for delta in [builder.take_delta(&diverged_value), vec![0xff; 200].into()] {
+        let disk = MemoryFileSystem::default();
+        let (mut store, original) = open_store(&disk, 1).unwrap();
+        let mut header = Box::new(create_header(1));
+        let (cell, value) = (header.name.id(), Value::default().encode());
+        let replacement = LogRecord::Replace { header: header.clone(), value };
+        store.append_record(&replacement);
+        let update =
+            RecordUpdate::Accept { ballot: None, version: 9, status: ValueStatus::Idle, delta };
+        header.apply_update(&update);
+        store.append_record(&LogRecord::Update { cell, update });
+        assert_eq!(store.load_value(cell).unwrap(), None);
+
+        let other_header = Box::new(create_header(0));
+        let (other_cell, value) = (other_header.name.id(), diverged_value.encode());
+        let other_record = LogRecord::Replace { header: other_header, value };
+        let mut damaged_cells = Vec::new();
+        while store.get_statistics().checkpoint_count == 0 {
+            store.append_record(&other_record);
+            store.sync_log().unwrap();
+            damaged_cells.extend(store.run_maintenance_step().unwrap());
+        }
+        assert_eq!(damaged_cells, [cell]);
+
+        drop(store);
+        let (mut store, recovered) = open_store(&disk, 2).unwrap();
+        assert_eq!(recovered.replica, original.replica);
+        assert_eq!(recovered.cells[&cell], StoredCell::Record(*header));
+        assert_eq!(store.load_value(cell).unwrap(), None);
+        assert_eq!(store.load_value(other_cell).unwrap().as_ref(), Some(&diverged_value));
+        store.append_record(&replacement);
+        assert_eq!(store.load_value(cell).unwrap(), Some(Value::default()));
     }
 }

@@ -137,7 +137,7 @@ impl Model {
                 assert_eq!(store.load_value(cell)?, expected, "wrong value of cell {cell}");
             }
             5..11 => self.synced_position = store.sync_log()?,
-            11..20 => store.run_maintenance_step()?,
+            11..20 => assert_eq!(store.run_maintenance_step()?, [], "wrong value in a checkpoint"),
             _ => {
                 assert_eq!(store.append_record(&self.generate_record()), self.records.len() as u64)
             }

@@ -2,18 +2,22 @@
 //!
 //! ```text
 //! change   key length (3 bits), kind (2 bits), section (3 bits) | length extension | key | operand
+//! checksum 0x20 | checksum of the whole value after the preceding changes (4 bytes)
 //! ```
 //!
 //! A put has its whole key, and the entry as its operand. A patch or deletion applies to the first
 //! key that is not less than the given one, so a byte or two usually name a key of any length.
 //! A delta has no header, so the concatenation of consecutive deltas is itself a delta.
+//! Each delta ends with a checksum, unless it is empty or was stored in format 1 or 2.
 
+mod checksum;
 mod format_1;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use bytes::Bytes;
+use checksum::Checksum;
 use smallvec::SmallVec;
 
 use crate::codec::{DecodeError, LengthField, decode_next, encode_into};
@@ -27,14 +31,19 @@ const FORMAT_1_KIND: u8 = 0;
 const PUT_KIND: u8 = 1 << 3;
 const PATCH_KIND: u8 = 2 << 3;
 const DELETE_KIND: u8 = 3 << 3;
+/// A change of format 1 has no key length in its header, so no change starts with this byte.
+const CHECKSUM_HEADER: u8 = FORMAT_1_KIND | 1 << KEY_LENGTH.shift;
 const MALFORMED_DELTA: DecodeError = DecodeError("delta");
 
 type Key = SmallVec<[u8; 16]>;
 
 /// Records the first previous value of each changed key, so that many writes merge into one change.
+/// A builder serves one value, and must perform every change of it.
 #[derive(Debug, Default)]
 pub struct DeltaBuilder {
     originals: BTreeMap<(Section, Key), Option<Bytes>>,
+    /// The checksum of the value as of the previous delta, if there was one.
+    checksum: Option<Checksum>,
 }
 
 impl DeltaBuilder {
@@ -49,6 +58,10 @@ impl DeltaBuilder {
         let mut output = Vec::with_capacity(96);
         for ((section, key), original) in std::mem::take(&mut self.originals) {
             let table = &value[section];
+            let (original, current) = (original.as_deref(), table.get(&key));
+            if let Some(checksum) = &mut self.checksum {
+                checksum.replace_entry(section, &key, original, current);
+            }
             let mut write_change = |kind: u8, key: &[u8], operand: Option<&[u8]>| {
                 output.push(KEY_LENGTH.get_bits(key.len()) | kind | section as u8);
                 KEY_LENGTH.encode_extension(key.len(), &mut output);
@@ -58,7 +71,7 @@ impl DeltaBuilder {
                     output.extend_from_slice(operand);
                 }
             };
-            match (original.as_deref(), table.get(&key)) {
+            match (original, current) {
                 (original, current) if original == current => {}
                 (_, None) => write_change(DELETE_KIND, shorten_key(table, &key), None),
                 (None, Some(current)) => write_change(PUT_KIND, &key, Some(current)),
@@ -73,6 +86,10 @@ impl DeltaBuilder {
                 }
             }
         }
+        if !output.is_empty() {
+            let checksum = self.checksum.get_or_insert_with(|| Checksum::from_value(value));
+            encode_into(&(CHECKSUM_HEADER, checksum.0.to_le_bytes()), &mut output);
+        }
         output.into()
     }
 }
@@ -86,17 +103,50 @@ fn shorten_key<'a>(table: &Table, key: &'a [u8]) -> &'a [u8] {
     &key[..length]
 }
 
-impl Value {
-    /// Applies `delta`. After an error the value is partly changed and must be discarded.
+/// A value to which deltas are being applied. One check at the end covers all of them.
+#[derive(Debug)]
+pub struct UnverifiedValue {
+    value: Value,
+    /// The last checksum in the deltas so far.
+    expected_checksum: Option<Checksum>,
+}
+
+impl UnverifiedValue {
+    pub fn new(value: Value) -> Self {
+        Self { value, expected_checksum: None }
+    }
+
+    /// After an error the value is partly changed and must be discarded.
     pub fn apply_delta(&mut self, mut delta: &[u8]) -> Result<(), DecodeError> {
         while let Some(&header) = delta.split_off_first() {
-            let table = &mut self[Section::ALL[usize::from(header & SECTION_MASK)]];
-            if header & KIND_MASK == FORMAT_1_KIND {
+            let table = &mut self.value[Section::ALL[usize::from(header & SECTION_MASK)]];
+            if header == CHECKSUM_HEADER {
+                self.expected_checksum =
+                    Some(Checksum(u32::from_le_bytes(decode_next(&mut delta)?)));
+            } else if header & KIND_MASK == FORMAT_1_KIND {
                 format_1::apply_change(table, &mut delta)?;
             } else {
                 apply_change(table, header, &mut delta)?;
             }
         }
+        Ok(())
+    }
+
+    /// Returns the value if it equals that of the last delta's author. Hashes the whole value.
+    pub fn verify_checksum(self) -> Result<Value, DecodeError> {
+        match self.expected_checksum {
+            Some(expected) if expected != Checksum::from_value(&self.value) => Err(MALFORMED_DELTA),
+            _ => Ok(self.value),
+        }
+    }
+}
+
+impl Value {
+    /// Applies `delta` and verifies its checksum. After an error the value must be discarded.
+    pub fn apply_delta(&mut self, delta: &[u8]) -> Result<(), DecodeError> {
+        let mut value = UnverifiedValue::new(std::mem::take(self));
+        value.apply_delta(delta)?;
+        *self = value.verify_checksum()?;
         Ok(())
     }
 }
