@@ -1,40 +1,119 @@
-// Requests to the node that served the page. The token lasts as long as the browser tab.
+// Requests to the swarm, through the node that served the page or, if it fails, through another.
+// The token lasts as long as the browser tab.
 
 export const TOKEN_KEY = "cellswarm-token";
+const DEADLINE_MS = 3000;
+/** A node that sends nothing for this long has failed. Event streams have a 2 s heartbeat. */
+const SILENCE_TIMEOUT_MS = DEADLINE_MS + 1000;
 
-export async function sendRequest(path, options = {}) {
-  const headers = {
-    ...options.headers,
-    Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`,
+let currentOrigin = location.origin;
+let otherOrigins = [];
+
+export function getCurrentOrigin() {
+  return currentOrigin;
+}
+
+export function isMemberDown({ status }) {
+  return status === "down" || status === "evicted";
+}
+
+/** Sets the nodes to use after a failure. */
+export function setMembers(members) {
+  otherOrigins = members
+    .filter((member) => member.http_address && !isMemberDown(member))
+    .map((member) => `${location.protocol}//${member.http_address}`)
+    .filter((origin) => origin !== location.origin);
+}
+
+/** Alternates with the page's own node, which may be the only one that the browser can reach. */
+function replaceOrigin(failedOrigin) {
+  if (failedOrigin !== currentOrigin) return;
+  const candidates = failedOrigin === location.origin ? otherOrigins : [];
+  currentOrigin = candidates[Math.floor(Math.random() * candidates.length)] ?? location.origin;
+}
+
+/** Yields the response and then each chunk of its text. */
+async function* streamResponse(path, options) {
+  const origin = currentOrigin;
+  const controller = new AbortController();
+  let timer;
+  const restartTimer = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => controller.abort(), SILENCE_TIMEOUT_MS);
   };
-  const response = await fetch(path, { ...options, headers });
-  if (response.ok) return response;
-  const { error: code, message } = await response.json();
-  throw Object.assign(new Error(`${code}: ${message}`), { code });
+  try {
+    restartTimer();
+    const response = await fetch(origin + path, {
+      ...options,
+      headers: {
+        ...options.headers,
+        Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`,
+        "Cell-Timeout-Ms": DEADLINE_MS,
+      },
+      signal: AbortSignal.any([controller.signal, options.signal]),
+    });
+    // The node may be cut off from its peers.
+    if (response.status === 503) replaceOrigin(origin);
+    yield response;
+    const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+    for (let chunk; !(chunk = await reader.read()).done; restartTimer()) yield chunk.value;
+  } catch (cause) {
+    options.signal.throwIfAborted();
+    replaceOrigin(origin);
+    throw new Error(`${origin} does not answer`, { cause });
+  } finally {
+    clearTimeout(timer);
+    controller.abort();
+  }
+}
+
+async function joinChunks(chunks) {
+  let text = "";
+  for await (const chunk of chunks) text += chunk;
+  return text;
+}
+
+/** An error that the node returned has a `code`. `options.signal` is required. */
+async function startRequest(path, options) {
+  const chunks = streamResponse(path, options);
+  const { ok, headers } = (await chunks.next()).value;
+  const isDuplicate = headers.has("Cell-Duplicate");
+  if (ok) return { chunks, isDuplicate };
+  const { error: code, message } = JSON.parse(await joinChunks(chunks));
+  throw Object.assign(new Error(`${code}: ${message}`), { code, isDuplicate });
+}
+
+export async function requestText(path, options) {
+  const { chunks, isDuplicate } = await startRequest(path, options);
+  return { text: await joinChunks(chunks), isDuplicate };
 }
 
 export async function requestJson(path, options) {
-  return (await sendRequest(path, options)).json();
+  return JSON.parse((await requestText(path, options)).text);
 }
 
 export function formatCellPath(cell, ...suffixes) {
   return `/v1/cells/${[...cell.split("/"), ...suffixes].map(encodeURIComponent).join("/")}`;
 }
 
-/** Yields the events of `cell` after the token `after`, until the stream ends. */
-export async function* streamEvents(cell, after, signal) {
-  const response = await sendRequest(formatCellPath(cell, "events"), {
-    headers: { "Last-Event-ID": after },
-    signal,
-  });
-  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+function parseEvent(message) {
+  const getField = (name) =>
+    message
+      .split("\n")
+      .filter((line) => line.startsWith(`${name}: `))
+      .map((line) => line.slice(name.length + 2))
+      .join("\n");
+  const [token, name, time, payload] = ["id", "event", "time", "data"].map(getField);
+  return { token, name, time, payload };
+}
+
+/** Yields the server-sent events of `path` after the token `after`, until the stream ends. */
+export async function* streamEvents(path, after, signal) {
+  const { chunks } = await startRequest(path, { headers: { "Last-Event-ID": after }, signal });
   let remainder = "";
-  for (let chunk; !(chunk = await reader.read()).done;) {
-    const messages = (remainder + chunk.value).split("\n\n");
+  for await (const chunk of chunks) {
+    const messages = (remainder + chunk).split("\n\n");
     remainder = messages.pop();
-    for (const message of messages) {
-      const [, token, name, data] = /^id: (\S+)\nevent: (\S+)\ndata: (.*)$/s.exec(message) ?? [];
-      if (token) yield { token, name, payload: data.replaceAll("\ndata: ", "\n") };
-    }
+    yield* messages.map(parseEvent).filter((event) => event.token);
   }
 }

@@ -1,14 +1,30 @@
 // The page of one cell.
 
-import { formatCellPath, requestJson, sendRequest, streamEvents } from "./api.js";
-import { formatNumber, getElement, renderSummary, renderTable, setChildren } from "./dom.js";
+import { formatCellPath, isMemberDown, requestJson, setMembers, streamEvents } from "./api.js";
+import { openCallForm } from "./call-form.js";
+import {
+  createElement,
+  formatNumber,
+  formatTime,
+  getElement,
+  renderSummary,
+  renderTable,
+  setChildren,
+  truncateText,
+} from "./dom.js";
 
 const REFRESH_INTERVAL_MS = 2000;
 const MAX_SHOWN_EVENTS = 50;
-const MAX_SHOWN_CHARACTERS = 2000;
+const VALUE_TABLE_IDS = ["replicas", "timers", "state", "events", "logs"];
 
-function truncateText(text) {
-  return text.length > MAX_SHOWN_CHARACTERS ? `${text.slice(0, MAX_SHOWN_CHARACTERS)}…` : text;
+function renderReplicas(replicas, members) {
+  const rows = replicas.map(({ name, power, rack, replica_id }) => {
+    const member = members.find((member) => member.replica_id === replica_id);
+    const className = member && !isMemberDown(member) ? "good" : "error";
+    const status = createElement("strong", { class: className }, member?.status ?? "removed");
+    return [name, power, rack, status];
+  });
+  renderTable("replicas", ["Node", "Power", "Rack", "Status"], rows);
 }
 
 function renderDescription(info) {
@@ -21,11 +37,6 @@ function renderDescription(info) {
     ["undelivered sends", formatNumber(info.outbox_count)],
   ]);
   renderTable(
-    "replicas",
-    ["Node", "Power", "Rack"],
-    info.replicas.map(({ name, power, rack }) => [name, power, rack]),
-  );
-  renderTable(
     "timers",
     ["Timer", "Method", "Due in, s", "Period, s"],
     info.timers.map((timer) => [
@@ -37,6 +48,18 @@ function renderDescription(info) {
   );
 }
 
+function renderMethods(methods) {
+  renderTable(
+    "methods",
+    ["Method", "Payload type"],
+    methods.map(({ name, is_read_only, payload_type }) => [
+      is_read_only ? `${name} (read-only)` : name,
+      payload_type ?? "",
+    ]),
+  );
+  setChildren("method-names", ...methods.map(({ name }) => createElement("option", {}, name)));
+}
+
 function renderState({ entries, next }) {
   const rows = entries.map(({ key, value, is_base64 }) => [
     is_base64 ? `${key} (base64)` : key,
@@ -46,59 +69,76 @@ function renderState({ entries, next }) {
   renderTable("state", ["Key", "Value"], rows);
 }
 
-async function callCell(cell, form) {
-  const button = form.querySelector("button");
-  button.disabled = true;
-  try {
-    const response = await sendRequest(formatCellPath(cell, form.methodName.value), {
-      method: "POST",
-      body: form.payload.value,
-    });
-    setChildren("reply", truncateText(await response.text()) || "Empty reply");
-  } catch (error) {
-    setChildren("reply", error.message);
-  }
-  button.disabled = false;
+function clearValue(placeholder) {
+  setChildren("cell-summary");
+  for (const id of VALUE_TABLE_IDS) renderTable(id, [], [], placeholder);
 }
 
-/** Adds new events to the front of `events` until the stream ends. */
-async function followEvents(cell, events, signal) {
-  for await (const event of streamEvents(cell, events[0]?.token ?? "0-0-0", signal)) {
-    events.unshift(event);
-    events.splice(MAX_SHOWN_EVENTS);
+/** Returns a function that shows `stream`, `events` or `logs`, and reconnects it if it has ended. */
+function createStreamFollower(cell, stream, signal) {
+  const events = [];
+  let isConnected = false;
+  const hasNames = stream === "events";
+  const renderEvents = () =>
     renderTable(
-      "events",
-      ["Token", "Event", "Payload"],
-      events.map(({ token, name, payload }) => [token, name, truncateText(payload)]),
+      stream,
+      hasNames ? ["Time", "Event", "Payload"] : ["Time", "Line"],
+      events.map(({ time, name, payload }) => [
+        formatTime(time),
+        ...(hasNames ? [name] : []),
+        truncateText(payload),
+      ]),
     );
+  async function followStream() {
+    const after = events[0]?.token ?? "0-0-0";
+    for await (const event of streamEvents(formatCellPath(cell, stream), after, signal)) {
+      events.unshift(event);
+      events.splice(MAX_SHOWN_EVENTS);
+      renderEvents();
+    }
   }
+  return () => {
+    renderEvents();
+    if (isConnected) return;
+    isConnected = true;
+    // After a failure, the next refresh reports the cause or reconnects.
+    Promise.allSettled([followStream()]).then(() => (isConnected = false));
+  };
 }
 
 /** Returns a function that refreshes the page and returns the time until the next refresh. */
-export function openCellPage(cell) {
+export function openCellPage(cell, signal) {
   setChildren("cell-name", cell);
-  for (const id of ["cell-summary", "reply"]) setChildren(id);
-  for (const id of ["replicas", "timers", "state", "events"]) renderTable(id, [], []);
-  getElement("call").onsubmit = ({ target: form }) => callCell(cell, form);
-  const events = [];
-  let isFollowingEvents = false;
-  let shownStateKey;
+  clearValue("Unknown");
+  renderTable("methods", [], [], "Unknown");
+  openCallForm(cell, signal);
+  const followers = ["events", "logs"].map((stream) => createStreamFollower(cell, stream, signal));
+  const typePath = `/v1/types/${encodeURIComponent(cell.split("/")[0])}/deployments`;
+  let replicas, shownStateKey;
 
-  return async (signal) => {
+  async function refreshValue(members) {
     const info = await requestJson(formatCellPath(cell), { signal });
+    renderReplicas((replicas = info.replicas), members);
     renderDescription(info);
-    if (!isFollowingEvents) {
-      isFollowingEvents = true;
-      // After a failure, the next refresh reports the cause or reconnects.
-      Promise.allSettled([followEvents(cell, events, signal)]).then(
-        () => (isFollowingEvents = false),
-      );
-    }
+    for (const followStream of followers) followStream();
     const query = new URLSearchParams({ prefix: getElement("state-prefix").value });
     const stateKey = `${info.version}?${query}`;
     if (stateKey !== shownStateKey)
       renderState(await requestJson(`${formatCellPath(cell, "state")}?${query}`, { signal }));
     shownStateKey = stateKey;
+  }
+
+  return async () => {
+    const { members } = await requestJson("/v1/members", { signal });
+    setMembers(members);
+    // The member list needs no quorum, so it shows why a cell has become unavailable.
+    if (replicas) renderReplicas(replicas, members);
+    await refreshValue(members).catch((error) => {
+      if (error.code !== "unknown_cell") throw error;
+      replicas = shownStateKey = undefined;
+      clearValue("This cell does not exist. A call creates it.");
+    });
+    renderMethods((await requestJson(typePath, { signal })).deployments.at(-1).methods);
     return REFRESH_INTERVAL_MS;
   };
 }

@@ -1,6 +1,9 @@
 // Builds the page. Strings only ever become text nodes or attribute values, never HTML.
 
 const SVG_TAGS = new Set(["svg", "line", "polyline", "text"]);
+const MAX_SHOWN_CHARACTERS = 2000;
+
+export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
 export function getElement(id) {
   return document.getElementById(id);
@@ -15,20 +18,24 @@ export function createElement(tag, attributes, ...children) {
   return element;
 }
 
-/** Leaves unchanged content alone, so that a refresh keeps the text selection and focus. */
+/** Keeps the text selection if nothing changed, and the focus on the element with the same key. */
 export function setChildren(id, ...children) {
   const element = getElement(id);
   const replacement = element.cloneNode();
   replacement.append(...children);
-  if (!element.isEqualNode(replacement)) element.replaceChildren(...replacement.childNodes);
+  if (element.isEqualNode(replacement)) return;
+  const focusKey = element.contains(document.activeElement) && document.activeElement.dataset.key;
+  element.replaceChildren(...replacement.childNodes);
+  if (focusKey)
+    element.querySelector(`[data-key="${CSS.escape(focusKey)}"]`)?.focus({ preventScroll: true });
 }
 
-export function renderTable(id, header, rows) {
+export function renderTable(id, header, rows, placeholder = "None") {
   const createRow = (tag, fields) =>
     createElement("tr", {}, ...fields.map((field) => createElement(tag, {}, field)));
   setChildren(
     id,
-    createRow("th", rows.length ? header : ["None"]),
+    createRow("th", rows.length ? header : [placeholder]),
     ...rows.map((row) => createRow("td", row)),
   );
 }
@@ -50,7 +57,17 @@ export function formatCellHash(cell) {
 }
 
 export function createCellLink(cell) {
-  return cell.startsWith("$") ? cell : createElement("a", { href: formatCellHash(cell) }, cell);
+  const attributes = { href: formatCellHash(cell), "data-key": cell };
+  return cell.startsWith("$") ? cell : createElement("a", attributes, cell);
+}
+
+export function truncateText(text) {
+  return text.length > MAX_SHOWN_CHARACTERS ? `${text.slice(0, MAX_SHOWN_CHARACTERS)}…` : text;
+}
+
+/** Formats an RFC 3339 time, or Unix milliseconds, in the browser's time zone. */
+export function formatTime(time) {
+  return new Date(time).toLocaleString("sv", { timeZoneName: "short" });
 }
 
 export function formatNumber(number) {

@@ -1,6 +1,6 @@
 // The page of the whole swarm.
 
-import { requestJson } from "./api.js";
+import { requestJson, setMembers } from "./api.js";
 import {
   createCellLink,
   createElement,
@@ -10,9 +10,11 @@ import {
   setChildren,
 } from "./dom.js";
 import { renderPlot } from "./plot.js";
-import { renderSiteMap } from "./site-map.js";
+import { refreshPrediction, renderSiteMap } from "./site-map.js";
 
 const PLOT_DURATION_MS = 300_000;
+/** A sample that is later than this leaves a gap in the plots. */
+const MAX_SAMPLE_DELAY_MS = 2000;
 let samples = [];
 
 function renderPlots(status) {
@@ -20,6 +22,7 @@ function renderPlots(status) {
   samples = samples.filter((sample) => time - sample.time < PLOT_DURATION_MS);
   samples.push({
     time,
+    maxNextTime: time + status.refresh_interval_ms + MAX_SAMPLE_DELAY_MS,
     messages: status.messages_per_second,
     errors: status.errors_per_second,
     p50: status.latency_p50_ms,
@@ -49,6 +52,7 @@ function createFinding({ severity, message, remedy }) {
 export async function refreshOverview(signal) {
   const status = await requestJson("/v1/status", { signal });
   const { nodes, cells } = status;
+  setMembers(nodes);
   const liveCount = nodes.filter((node) => node.health).length;
   renderSummary("summary", [
     ["nodes up", `${liveCount} / ${nodes.length}`, liveCount < nodes.length ? "warning" : "good"],
@@ -56,6 +60,7 @@ export async function refreshOverview(signal) {
     ["unavailable", formatNumber(cells.unavailable), cells.unavailable ? "error" : "good"],
     ["at risk", formatNumber(cells.at_risk), cells.at_risk ? "warning" : "good"],
     ["messages/s", formatNumber(status.messages_per_second)],
+    ["errors/s", status.errors_per_second.toFixed(1), status.errors_per_second ? "error" : "good"],
     ["repair kB/s", formatNumber(status.repair_bytes_per_second / 1000)],
   ]);
   setChildren("findings", ...status.findings.map(createFinding));
@@ -77,5 +82,6 @@ export async function refreshOverview(signal) {
       ...cells.at_risk_examples.map((cell) => [createCellLink(cell), "at risk"]),
     ],
   );
+  await refreshPrediction();
   return status.refresh_interval_ms;
 }

@@ -9,7 +9,23 @@ function findAxisMaximum(value) {
   return magnitude * [2, 4, 6, 10].find((factor) => factor * magnitude >= value);
 }
 
-/** Each sample has a `time` in milliseconds. Each series is a key of the samples and a class. */
+/** Returns the runs of samples in which `key` was observed without interruption. */
+function splitSegments(samples, key) {
+  const segments = [];
+  let maxNextTime = -Infinity;
+  for (const sample of samples) {
+    const hasValue = sample[key] !== null;
+    if (hasValue && sample.time > maxNextTime) segments.push([]);
+    if (hasValue) segments.at(-1).push(sample);
+    maxNextTime = hasValue ? sample.maxNextTime : -Infinity;
+  }
+  return segments;
+}
+
+/**
+ * Each sample has a `time` in milliseconds, and is joined to the next one if that is no later than
+ * its `maxNextTime`. Each series is a key of the samples and a class.
+ */
 export function renderPlot(id, samples, series) {
   const maximum = findAxisMaximum(
     Math.max(...samples.flatMap((sample) => series.map(([key]) => sample[key] ?? 0))),
@@ -29,12 +45,15 @@ export function renderPlot(id, samples, series) {
     createElement("text", { x: LEFT, y: BOTTOM + 15 }, `${formatNumber(durationMs / 1000)} s ago`),
     createElement("text", { x: RIGHT, y: BOTTOM + 15, "text-anchor": "end" }, "now"),
   );
-  const lines = series.map(([key, className]) => {
-    const points = samples
-      .filter((sample) => sample[key] !== null)
-      .map((sample) => `${getX(sample.time)},${getY(sample[key])}`);
-    return createElement("polyline", { class: className, points: points.join(" ") });
-  });
+  const lines = series.flatMap(([key, className]) =>
+    splitSegments(samples, key).map((segment) => {
+      // A segment of one sample is drawn as a dot.
+      const points = [segment[0], ...segment].map(
+        (sample) => `${getX(sample.time)},${getY(sample[key])}`,
+      );
+      return createElement("polyline", { class: className, points: points.join(" ") });
+    }),
+  );
   const legend = series.map(([key, className]) => createElement("span", { class: className }, key));
   setChildren(
     id,

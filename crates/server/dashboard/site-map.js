@@ -1,20 +1,20 @@
 // The map of nodes by power domain and rack, and the predicted effect of losing selected domains.
 
-import { requestJson } from "./api.js";
-import { createElement, formatNumber, getElement, setChildren } from "./dom.js";
+import { isMemberDown, requestJson } from "./api.js";
+import { compareNames, createElement, formatNumber, getElement, setChildren } from "./dom.js";
 
 const selectedDomains = new Set();
-const collator = new Intl.Collator("en", { numeric: true });
 let predictionController;
 
 function groupNodes(nodes, label) {
   return [...Map.groupBy(nodes, (node) => node[label])].sort(([left], [right]) =>
-    collator.compare(left, right),
+    compareNames(left, right),
   );
 }
 
-function classifyNode({ status, health }) {
-  if (status === "down" || status === "evicted") return "error";
+function classifyNode(node) {
+  const { status, health } = node;
+  if (isMemberDown(node)) return "error";
   if (!health || health.disk_fault || health.is_overloaded) return "warning";
   return status === "alive" ? "good" : "info";
 }
@@ -36,11 +36,12 @@ function createNode(node) {
 }
 
 function createDomain([power, nodes]) {
-  const checkbox = createElement("input", { type: "checkbox" });
+  const checkbox = createElement("input", { type: "checkbox", "data-key": power });
   Object.assign(checkbox, { checked: selectedDomains.has(power), disabled: !power });
   checkbox.onchange = () => {
     if (!selectedDomains.delete(power)) selectedDomains.add(power);
-    showPrediction();
+    setChildren("prediction");
+    refreshPrediction();
   };
   const racks = groupNodes(nodes, "rack").map(([rack, rackNodes]) =>
     createElement(
@@ -54,24 +55,24 @@ function createDomain([power, nodes]) {
     "div",
     { class: "domain" },
     createElement("label", {}, checkbox, power || "no power label"),
+    nodes.every(isMemberDown) ? createElement("strong", { class: "error" }, " has failed") : "",
     ...racks,
   );
 }
 
-async function showPrediction() {
+export async function refreshPrediction() {
   predictionController?.abort();
   const { signal } = (predictionController = new AbortController());
-  setChildren("prediction");
   if (selectedDomains.size === 0) return;
   const domains = [...selectedDomains];
-  getElement("prediction").className = "error";
   try {
     const cells = await requestJson("/v1/status/prediction", {
       method: "POST",
       body: JSON.stringify({ power_domains: domains }),
       signal,
     });
-    if (!cells.unavailable) getElement("prediction").className = cells.at_risk ? "warning" : "good";
+    const availableClass = cells.at_risk ? "warning" : "good";
+    getElement("prediction").className = cells.unavailable ? "error" : availableClass;
     const [unavailable, atRisk, degraded] = [cells.unavailable, cells.at_risk, cells.degraded].map(
       formatNumber,
     );
@@ -80,7 +81,9 @@ async function showPrediction() {
       `Without ${domains.join(", ")}: ${unavailable} cells unavailable, ${atRisk} at risk, ${degraded} degraded.`,
     );
   } catch (error) {
-    if (!signal.aborted) setChildren("prediction", error.message);
+    if (signal.aborted) return;
+    getElement("prediction").className = "error";
+    setChildren("prediction", `No prediction: ${error.message}`);
   }
 }
 

@@ -6,9 +6,10 @@ use axum::http::header::{
 };
 use axum::routing::get;
 
-/// Allows only this node's own files, and makes the browser refuse any string as HTML.
+/// Allows only this node's own files, and makes the browser refuse any string as HTML. Requests
+/// may go to any node, so that the page outlives this one.
 const SECURITY_POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; \
-     frame-ancestors 'none'; require-trusted-types-for 'script'";
+     connect-src *; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
 macro_rules! embed_files {
     ($($name:literal),*) => {
@@ -19,6 +20,8 @@ macro_rules! embed_files {
 pub fn create_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
     let files = embed_files!(
         "api.js",
+        "call-form.js",
+        "cell-list.js",
         "cell-page.js",
         "dom.js",
         "main.js",
