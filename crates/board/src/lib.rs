@@ -1,18 +1,22 @@
-//! Imposes a small board's link and memory limits on Linux processes, from outside them.
+//! Imposes a small board's link, memory and CPU limits on Linux processes, from outside them.
 //!
 //! It requires root, iproute2, nftables and util-linux, and knows nothing about cellswarm.
 
 #![cfg(target_os = "linux")]
 
+mod control_group;
 mod lan;
 mod link_check;
-mod memory;
 mod namespace;
 mod network;
+mod process_usage;
 mod tunnel;
 
+pub use control_group::{BoardLimits, ControlGroup};
 pub use lan::Lan;
 pub use link_check::{LinkMeasurement, verify_links};
-pub use memory::MemoryGroup;
 pub use namespace::Namespace;
 pub use network::{BlockedPath, LINK_BITS_PER_SECOND, Network, NetworkLayout, get_board_address};
+pub use process_usage::{
+    CLOCK_TICKS_PER_SECOND, read_cpu_seconds, read_proc_numbers, read_resident_bytes,
+};

@@ -35,15 +35,24 @@ impl LoadGenerator {
         workload: &Workload,
         mut create_target: impl FnMut() -> Result<T>,
     ) -> Result<Self> {
+        Self::start_with_local_targets(workload, |_| create_target().map(|target| move || target))
+    }
+
+    /// `prepare_target` takes a thread's index, and returns a function for that thread to call.
+    pub(crate) fn start_with_local_targets<T: Target, F: FnOnce() -> T + Send + 'static>(
+        workload: &Workload,
+        mut prepare_target: impl FnMut(usize) -> Result<F>,
+    ) -> Result<Self> {
         workload.validate()?;
         let mut command_senders = Vec::new();
         for thread_index in 0..workload.thread_count {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            let (target, workload) = (create_target()?, workload.clone());
+            let (create_target, workload) = (prepare_target(thread_index)?, workload.clone());
             let (sender, receiver) = mpsc::channel(1);
             std::thread::Builder::new().name(format!("load-{thread_index}")).spawn(move || {
-                let commands = serve_commands(target, workload, thread_index, receiver);
-                LocalSet::new().block_on(&runtime, commands);
+                LocalSet::new().block_on(&runtime, async {
+                    serve_commands(create_target(), workload, thread_index, receiver).await
+                });
             })?;
             command_senders.push(sender);
         }

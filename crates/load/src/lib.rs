@@ -6,6 +6,7 @@
 //! generator raises it instead of lowering the offered rate.
 
 mod arrivals;
+mod device_path;
 mod generator;
 mod ledger;
 mod recorder;
@@ -16,6 +17,7 @@ mod target;
 mod worker;
 mod workload;
 
+pub use device_path::*;
 pub use generator::LoadGenerator;
 pub use ledger::Verification;
 pub use report::*;

@@ -25,6 +25,7 @@ pub trait CounterMethods: 'static {
 }
 
 /// The example type `blob`, whose state is incompressible.
+#[derive(Clone, Copy)]
 pub struct BlobMethods {
     pub size: StateSize,
     pub layout: StateLayout,
@@ -85,7 +86,7 @@ impl<M: CounterMethods> SwarmTarget<M> {
         Ok(Self { methods, name_prefix: name_prefix.to_owned(), senders })
     }
 
-    fn build_cell_name(&self, cell_number: u64) -> CellName {
+    pub(crate) fn build_cell_name(&self, cell_number: u64) -> CellName {
         CellName::new(M::TYPE_NAME, &format!("{}-{cell_number}", self.name_prefix))
             .expect("the constructor validates the prefix")
     }

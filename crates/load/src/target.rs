@@ -27,6 +27,16 @@ pub trait Target: 'static {
     fn list_statistics(&self) -> Vec<(&'static str, u64)> {
         Vec::new()
     }
+
+    /// Waits, within a timeout, for effects that follow the answers of a phase.
+    fn wait_for_effects(&self) -> impl Future<Output = ()> {
+        async {}
+    }
+
+    /// Describes a wrong answer that the counters cannot show.
+    fn find_violation(&self) -> Option<String> {
+        None
+    }
 }
 
 #[derive(Clone, Debug, thiserror::Error)]

@@ -109,6 +109,7 @@ impl<T: Target> Worker<T> {
         while Rc::strong_count(&recorder) > 1 {
             sleep(DRAIN_POLL_INTERVAL).await;
         }
+        self.target.wait_for_effects().await;
         let mut measurements =
             recorder.borrow_mut().take_measurements(Instant::now(), &self.cell_numbers);
         for ((name, count), (_, initial_count)) in
@@ -141,6 +142,10 @@ impl<T: Target> Worker<T> {
             .collect()
             .await;
         let mut verification = self.verification.borrow().clone();
+        if let Some(violation) = self.target.find_violation() {
+            verification.violation_count += 1;
+            verification.add_problem(violation);
+        }
         self.ledgers.iter().for_each(|ledger| verification.add_ledger(&ledger.borrow()));
         verification.unreadable_cell_count =
             verification.cell_count - results.iter().flatten().count() as u64;
@@ -208,8 +213,8 @@ impl<T: Target> Worker<T> {
             self.borrow_ledger(cell_index).acknowledge_write(value, lower_bound),
         );
         if is_duplicated
-            && let (Some(value), Ok(Some(duplicate_value))) =
-                (value, self.target.send_write(&mut write).await)
+            && let Some(value) = value
+            && let Ok(Some(duplicate_value)) = self.target.send_write(&mut write).await
             && duplicate_value != value
         {
             self.record_check(

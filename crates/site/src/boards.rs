@@ -1,4 +1,4 @@
-//! This machine's node processes, each in its board's namespace and memory cgroup.
+//! This machine's node processes, each in its board's namespace and cgroups.
 //!
 //! Use it only on the main thread: the kernel kills a node when the thread that started it exits.
 
@@ -10,7 +10,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use cellswarm_board::{MemoryGroup, Network, get_board_address};
+use cellswarm_board::{BoardLimits, ControlGroup, Network, get_board_address};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -20,6 +20,7 @@ pub const MEMORY_LIMIT_BYTES: u64 = 64 << 20;
 const SLOW_DISK_LIBRARY: &str = "libcellswarm_slow_disk.so";
 const LISTEN_PORT: u16 = 7400;
 const HTTP_PORT: u16 = 7401;
+pub const MQTT_PORT: u16 = 1883;
 const JOIN_ADDRESS_COUNT: usize = 8;
 
 /// The process ID of each running node, by board index.
@@ -36,7 +37,7 @@ pub struct NodePaths<'a> {
 struct Board {
     command: Command,
     child: Option<Child>,
-    memory_group: MemoryGroup,
+    control_group: ControlGroup,
 }
 
 /// Dropping it kills the nodes and removes their cgroups.
@@ -53,19 +54,22 @@ impl Boards {
     pub fn start(scenario: &Scenario, network: &Network, paths: &NodePaths) -> Result<Self> {
         let library = paths.binary.with_file_name(SLOW_DISK_LIBRARY);
         ensure!(library.exists(), "{} is missing; build cellswarm-slow-disk", library.display());
-        MemoryGroup::remove_stale_groups()?;
+        ControlGroup::remove_stale_groups()?;
+        let limits =
+            BoardLimits { memory_bytes: MEMORY_LIMIT_BYTES, core_count: scenario.cores_per_board };
+        ControlGroup::create(scenario.board_count, limits)?.verify_cpu_quota()?;
         std::fs::create_dir_all(paths.log_directory)?;
         let mut boards = Self { boards: BTreeMap::new(), process_ids: ProcessIds::default() };
         for (&index, namespace) in &network.boards {
-            let memory_group = MemoryGroup::create(index, MEMORY_LIMIT_BYTES)?;
+            let control_group = ControlGroup::create(index, limits)?;
             let log_name = format!("{}.log", format_board_name(index));
             let log_file = File::create(paths.log_directory.join(log_name))?;
             let mut command = namespace.build_command();
-            memory_group.wrap_command(&mut command);
+            control_group.wrap_command(&mut command);
             add_node_arguments(&mut command, scenario, paths, index);
             command.env("LD_PRELOAD", &library).process_group(0);
             command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log_file);
-            boards.boards.insert(index, Board { command, child: None, memory_group });
+            boards.boards.insert(index, Board { command, child: None, control_group });
             boards.start_node(index)?;
         }
         Ok(boards)
@@ -93,10 +97,10 @@ impl Boards {
         Ok(())
     }
 
-    /// Fails unless every node is in its memory cgroup and has loaded the slow disk library.
+    /// Fails unless every node is in its cgroups and has loaded the slow disk library.
     pub fn verify_limits(&self) -> Result<()> {
         for (index, &pid) in self.process_ids.lock().iter() {
-            self.boards[index].memory_group.verify_process(pid)?;
+            self.boards[index].control_group.verify_process(pid)?;
             let mappings = std::fs::read_to_string(format!("/proc/{pid}/maps"))?;
             ensure!(mappings.contains(SLOW_DISK_LIBRARY), "board {index} has no slow disk");
         }
@@ -113,7 +117,7 @@ impl Boards {
             {
                 crashes.push(format!("board {index} exited ({status})"));
             }
-            if board.memory_group.count_oom_kills()? > 0 {
+            if board.control_group.count_oom_kills()? > 0 {
                 crashes.push(format!("board {index} ran out of memory"));
             }
         }
@@ -144,6 +148,8 @@ fn add_node_arguments(command: &mut Command, scenario: &Scenario, paths: &NodePa
         format!("--name={}", member.name),
         format!("--listen={address}:{LISTEN_PORT}"),
         format!("--http={address}:{HTTP_PORT}"),
+        format!("--mqtt={address}:{MQTT_PORT}"),
+        "--allow-plain-mqtt".to_owned(),
         format!("--join={}", join_addresses.join(",")),
         format!("--power={}", member.power.unwrap_or_default()),
         format!("--rack={}", member.rack.unwrap_or_default()),

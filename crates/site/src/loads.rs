@@ -4,12 +4,14 @@ use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, anyhow};
-use cellswarm_board::NetworkLayout;
+use cellswarm_board::{NetworkLayout, get_board_address};
 use cellswarm_client::{CellName, ClientConfig, ClientError, Reply};
 use cellswarm_load::{
-    BlobMethods, CounterMethods, LoadGenerator, MethodCall, Phase, StateSize, SwarmTarget, Workload,
+    BlobMethods, CounterMethods, DeviceSettings, LoadGenerator, MethodCall, Phase, SensorMethods,
+    StateSize, SwarmTarget, Workload, start_device_generator,
 };
 
+use crate::boards::MQTT_PORT;
 use crate::results::{INTERVAL_SECONDS, LoadResult};
 use crate::scenario::{Load, Scenario};
 
@@ -49,8 +51,11 @@ impl Load {
     }
 
     pub fn build_cell_name(&self, cell_number: u64) -> Result<CellName> {
-        let is_slow = self.slow_iterations.is_some();
-        let type_name = if is_slow { SlowMethods::TYPE_NAME } else { BlobMethods::TYPE_NAME };
+        let type_name = match self.slow_iterations {
+            Some(_) => SlowMethods::TYPE_NAME,
+            None if self.devices_per_board > 0 => SensorMethods::TYPE_NAME,
+            None => BlobMethods::TYPE_NAME,
+        };
         Ok(CellName::new(type_name, &format!("{}-{cell_number}", self.name))?)
     }
 
@@ -59,6 +64,18 @@ impl Load {
         let get_bound =
             |index| (self.cell_count * index as u64).div_ceil(layout.count_machines() as u64);
         get_bound(layout.machine_index)..get_bound(layout.machine_index + 1)
+    }
+
+    fn build_device_settings(
+        &self,
+        layout: &NetworkLayout,
+        config: &ClientConfig,
+    ) -> DeviceSettings {
+        let boards = layout.list_boards(layout.machine_index);
+        let addresses: Vec<_> =
+            boards.map(|index| (get_board_address(index), MQTT_PORT).into()).collect();
+        let devices = 0..self.devices_per_board * addresses.len();
+        DeviceSettings { addresses, devices, token: config.token.clone() }
     }
 
     fn get_state_size(&self) -> Result<StateSize> {
@@ -108,14 +125,17 @@ impl LoadRunner {
             let seed = scenario.seed.wrapping_add(load_index as u64);
             let workload =
                 Workload { thread_count, setup_concurrency, seed, ..load.build_workload(cells) };
+            let methods = BlobMethods { size: load.get_state_size()?, layout: load.layout };
             let generator = match load.slow_iterations {
                 Some(iterations) => {
                     start_generator(load, &workload, config, || SlowMethods { iterations })
                 }
-                None => {
-                    let (size, layout) = (load.get_state_size()?, load.layout);
-                    start_generator(load, &workload, config, || BlobMethods { size, layout })
+                None if load.devices_per_board > 0 => {
+                    let settings = load.build_device_settings(layout, config);
+                    let methods = SensorMethods(methods);
+                    start_device_generator(settings, config, &workload, &load.name, methods)
                 }
+                None => start_generator(load, &workload, config, || methods),
             }?;
             runners.push(Self {
                 generator,

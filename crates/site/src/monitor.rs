@@ -3,11 +3,13 @@
 //! Samples are taken at multiples of the interval in Unix time, so those of all machines align.
 
 use std::collections::BTreeMap;
-use std::fs::read_to_string;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
+use cellswarm_board::{
+    CLOCK_TICKS_PER_SECOND, read_cpu_seconds, read_proc_numbers, read_resident_bytes,
+};
 use cellswarm_client::{Client, ClientConfig};
 use parking_lot::Mutex;
 
@@ -16,8 +18,6 @@ use crate::faults::sleep_until;
 use crate::results::{Metrics, merge_metric};
 use crate::swarm::create_board_client;
 
-/// The unit of CPU times in `/proc`.
-const CLOCK_TICKS_PER_SECOND: f64 = 100.0;
 /// The metrics for which a sample also has `max_NAME`, the highest value of any node.
 const MAXIMUM_METRICS: [&str; 5] = [
     "resident_bytes",
@@ -151,25 +151,12 @@ fn parse_metrics(text: &str) -> Metrics {
     text.lines().filter(|line| !line.contains('{')).filter_map(parse_line).collect()
 }
 
-/// Returns the numbers that follow `label` on its line of `text`.
-fn parse_numbers(text: &str, label: &str) -> Option<Vec<f64>> {
-    let line = text.split_once(label)?.1.lines().next()?;
-    Some(line.split_whitespace().filter_map(|word| word.parse().ok()).collect())
-}
-
-fn read_cpu_seconds(pid: u32) -> Option<f64> {
-    let fields = parse_numbers(&read_to_string(format!("/proc/{pid}/stat")).ok()?, ") ")?;
-    let (user_ticks, system_ticks) = (fields.get(10)?, fields.get(11)?);
-    Some((user_ticks + system_ticks) / CLOCK_TICKS_PER_SECOND)
-}
-
 fn read_process_metrics(pid: u32) -> Option<Metrics> {
-    let status = read_to_string(format!("/proc/{pid}/status")).ok()?;
-    let get_bytes = |label| Some(parse_numbers(&status, label)?.first()? * 1024.0);
-    let link = parse_numbers(&read_to_string(format!("/proc/{pid}/net/dev")).ok()?, "eth0:")?;
+    let (resident_bytes, peak_resident_bytes) = read_resident_bytes(pid)?;
+    let link = read_proc_numbers(&format!("{pid}/net/dev"), "eth0:")?;
     Some(Metrics::from([
-        ("resident_bytes".to_owned(), get_bytes("VmRSS:")?),
-        ("peak_resident_bytes".to_owned(), get_bytes("VmHWM:")?),
+        ("resident_bytes".to_owned(), resident_bytes),
+        ("peak_resident_bytes".to_owned(), peak_resident_bytes),
         ("cpu_seconds_total".to_owned(), read_cpu_seconds(pid)?),
         ("link_sent_bytes_total".to_owned(), *link.get(8)?),
         ("link_sent_packets_total".to_owned(), *link.get(9)?),
@@ -177,7 +164,7 @@ fn read_process_metrics(pid: u32) -> Option<Metrics> {
 }
 
 fn read_machine_metrics() -> Option<Metrics> {
-    let ticks = parse_numbers(&read_to_string("/proc/stat").ok()?, "cpu ")?;
+    let ticks = read_proc_numbers("stat", "cpu ")?;
     let (idle_ticks, io_wait_ticks) = (ticks.get(3)?, ticks.get(4)?);
     Some(Metrics::from([
         (

@@ -26,6 +26,8 @@ pub struct Scenario {
     /// Multiplies the rate of every load.
     pub rate_factor: f64,
     pub board_count: usize,
+    /// The CPU quota of a node with its child processes.
+    pub cores_per_board: f64,
     pub strip_size: usize,
     /// The sizes of the first strips. The remaining ones have `strip_size` boards.
     pub first_strip_sizes: Vec<usize>,
@@ -50,6 +52,7 @@ impl Default for Scenario {
             checks_latency: true,
             rate_factor: 1.0,
             board_count: 300,
+            cores_per_board: 0.2,
             strip_size: 25,
             first_strip_sizes: Vec::new(),
             unlabeled_strips: Vec::new(),
@@ -86,6 +89,8 @@ pub struct Load {
     pub duplicate_fraction: f64,
     pub burst_factor: f64,
     pub use_direct_routing: bool,
+    /// Above 0, the load takes the device path, with this many MQTT connections per board.
+    pub devices_per_board: usize,
 }
 
 impl Default for Load {
@@ -107,6 +112,7 @@ impl Default for Load {
             duplicate_fraction: 0.0,
             burst_factor: 1.0,
             use_direct_routing: true,
+            devices_per_board: 0,
         }
     }
 }
@@ -219,6 +225,7 @@ impl Scenario {
             self.board_count >= DEFAULT_REPLICA_COUNT,
             "board_count must be at least {DEFAULT_REPLICA_COUNT}"
         );
+        ensure!(self.cores_per_board >= 0.1, "cores_per_board must be at least 0.1");
         ensure!(!self.loads.is_empty(), "at least one [[loads]] table is required");
         for (index, load) in self.loads.iter().enumerate() {
             let (name, rate) = (&load.name, load.rate * self.rate_factor);

@@ -8,6 +8,7 @@ use cellswarm_client::api::InitRequest;
 use cellswarm_client::{Client, ClientConfig, Protocol};
 use cellswarm_examples::{BLOB, FAULTY};
 use cellswarm_launcher::SwarmSetup;
+use cellswarm_load::{CounterMethods, SENSOR_SOURCE, SensorMethods};
 use futures_util::future::try_join_all;
 
 use crate::boards::{NodePaths, format_board_url};
@@ -39,7 +40,7 @@ pub async fn initialize_swarm(
 
 /// The first machine deploys the types, and the others wait for them.
 async fn deploy_types(client: &Client, layout: &NetworkLayout) -> Result<()> {
-    let types = [("blob", BLOB), ("faulty", FAULTY)];
+    let types = [("blob", BLOB), ("faulty", FAULTY), (SensorMethods::TYPE_NAME, SENSOR_SOURCE)];
     if layout.machine_index == 0 {
         client.deploy_missing_types(&types).await.context("cannot deploy the cell types")?;
     }

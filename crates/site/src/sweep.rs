@@ -1,4 +1,4 @@
-//! Requests to each of this machine's `blob` cells, so that measurements include idle cells.
+//! Requests to each of this machine's cells, so that measurements include idle cells.
 
 use std::collections::HashMap;
 use std::sync::Arc;

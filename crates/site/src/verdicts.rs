@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use cellswarm_client::ErrorCode;
+use cellswarm_load::{COMMANDS_EXPECTED, COMMANDS_ON_TIME, COMMANDS_RECEIVED};
 use serde::Serialize;
 
 use crate::boards::MEMORY_LIMIT_BYTES;
@@ -50,6 +51,10 @@ pub fn list_verdicts(results: &Results) -> Vec<Verdict> {
             verdicts.extend(disruptions.map(|other| check_full_rate(results, index, other.end)));
             let periods = subtract_periods(period, list_exempt_periods(scenario));
             verdicts.extend(periods.iter().map(|period| check_latency(results, index, period)));
+            // After a fault, a relay that reconnects gets only its current command.
+            let checks_commands =
+                load.devices_per_board > 0 && list_exempt_periods(scenario).is_empty();
+            verdicts.extend(checks_commands.then(|| check_commands(results, index)));
         } else if load.role == LoadRole::Overload {
             verdicts.push(check_overload(results, index));
         }
@@ -107,7 +112,7 @@ fn subtract_periods(mut period: Range<f64>, mut exclusions: Vec<Range<f64>>) -> 
     parts
 }
 
-/// The run has already failed if a link or memory limit was not in force.
+/// The run has already failed if a link, memory or CPU limit was not in force.
 fn check_profile(results: &Results) -> Verdict {
     let commit_ms = 1e3 * results.get_maximum("disk_commit_seconds_total")
         / results.get_maximum("disk_commits_total");
@@ -273,6 +278,24 @@ fn check_overload(results: &Results, load_index: usize) -> Verdict {
     let has_passed =
         100.0 * worst / best >= MIN_GOODPUT_PERCENT && refused_percent >= MIN_REFUSED_PERCENT;
     Verdict { check: "overload", has_passed, details }
+}
+
+fn check_commands(results: &Results, load_index: usize) -> Verdict {
+    let statistics = &results.loads[load_index].statistics;
+    let [expected_count, received_count, on_time_count] =
+        [COMMANDS_EXPECTED, COMMANDS_RECEIVED, COMMANDS_ON_TIME]
+            .map(|name| statistics.get(name).copied().unwrap_or(f64::NAN));
+    let late_percent = 100.0 * (1.0 - on_time_count / expected_count);
+    let details = format!(
+        "{received_count} of {expected_count} arrived; {late_percent:.2}% were not at the relay \
+         within 250 ms of the publish"
+    );
+    let is_on_time = late_percent <= MAX_LATE_PERCENT || !results.scenario.checks_latency;
+    Verdict {
+        check: "relay commands",
+        has_passed: received_count >= expected_count && is_on_time,
+        details,
+    }
 }
 
 fn check_latency(results: &Results, load_index: usize, period: &Range<f64>) -> Verdict {

@@ -1,6 +1,7 @@
 //! `bench`.
 
 use cellswarm_client::Client;
+use cellswarm_launcher::{ClusterFile, read_json_file};
 use cellswarm_testbed::wait_until;
 
 use crate::project::Project;
@@ -20,6 +21,21 @@ async fn verifies_each_workload() {
         assert_eq!((&report["is_verified"], &report["error_count"]), (&true.into(), &0.into()));
         assert!(report["verification"]["acknowledged_write_count"].as_u64() > Some(40), "{report}");
     }
+}
+
+#[tokio::test]
+async fn verifies_the_readings_and_commands_of_the_device_path() {
+    let project = Project::new();
+    let cluster = project.start_cluster().await;
+    let file: ClusterFile = read_json_file(&cluster.cluster_file_path()).unwrap().unwrap();
+    let addresses: Vec<_> = file.nodes.iter().map(|node| node.mqtt.to_string()).collect();
+    let flags = "--cells 20 --rate 500 --duration 4 --warm-up 0 --devices-per-node 4";
+    let command_line = format!("bench {flags} --mqtt {}", addresses.join(","));
+    let report = project.run_json_command(&command_line).await;
+    assert_eq!((&report["is_verified"], &report["error_count"]), (&true.into(), &0.into()));
+    let statistics = &report["target_statistics"];
+    assert!(statistics["commands_expected"].as_u64() > Some(0), "{statistics}");
+    assert_eq!(statistics["commands_received"], statistics["commands_expected"]);
 }
 
 #[tokio::test]

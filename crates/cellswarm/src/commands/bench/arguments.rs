@@ -1,10 +1,13 @@
 //! The flags of `cellswarm bench`.
 
+use std::net::SocketAddr;
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use cellswarm_client::{ClientConfig, Protocol};
-use cellswarm_load::{Phase, StateLayout, StateSize, Workload};
+use cellswarm_load::{
+    DEFAULT_DEVICES_PER_NODE, DeviceSettings, Phase, StateLayout, StateSize, Workload,
+};
 
 use crate::connection::ConnectionArguments;
 use crate::output::OutputArguments;
@@ -36,7 +39,7 @@ pub(super) struct CellArguments {
     /// Number of the first cell, to give several processes disjoint ranges under one prefix
     #[arg(long, value_name = "NUMBER", default_value_t = 0)]
     first_cell: u32,
-    /// Cells are named blob/PREFIX-NUMBER. Repeat a prefix to reuse its cells [default: random]
+    /// Cells are named TYPE/PREFIX-NUMBER. Repeat a prefix to reuse its cells [default: random]
     #[arg(long)]
     pub prefix: Option<String>,
     /// State per cell in KiB: 1 to 64, or "mixed" for that range with a mean of 16
@@ -133,6 +136,14 @@ struct ClientArguments {
     /// Do not resend an unanswered call through a second node
     #[arg(long)]
     no_hedging: bool,
+    /// Measure the device path: publish readings to TypeScript cells through these MQTT addresses
+    #[arg(long = "mqtt", value_name = "IP:PORT", value_delimiter = ',')]
+    #[arg(conflicts_with = "duplicate_fraction")]
+    mqtt_addresses: Vec<SocketAddr>,
+    /// Number of MQTT connections per address
+    #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_DEVICES_PER_NODE)]
+    #[arg(requires = "mqtt_addresses")]
+    devices_per_node: usize,
 }
 
 impl Arguments {
@@ -166,6 +177,22 @@ impl Arguments {
             start_time: start_at
                 .map(|seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.into())),
         }
+    }
+
+    /// Returns `None` for the direct path.
+    pub(super) fn build_device_settings(
+        &self,
+        config: &ClientConfig,
+    ) -> Result<Option<DeviceSettings>> {
+        let addresses = self.client.mqtt_addresses.clone();
+        ensure!(
+            config.tls.allow_plain_http
+                || addresses.iter().all(|address| address.ip().is_loopback()),
+            "--mqtt would send the token in clear text; pass --allow-plain-http to permit that"
+        );
+        let devices = 0..addresses.len() * self.client.devices_per_node;
+        let token = config.token.clone();
+        Ok((!addresses.is_empty()).then_some(DeviceSettings { addresses, devices, token }))
     }
 
     pub(super) fn resolve_client_config(&self) -> Result<ClientConfig> {

@@ -1,4 +1,4 @@
-//! `cellswarm bench`: offers open-loop load to `blob` cells, and verifies every answer.
+//! `cellswarm bench`: offers open-loop load on the direct or the device path, and verifies every answer.
 
 mod arguments;
 mod formatting;
@@ -9,8 +9,9 @@ use anyhow::{Context, Result};
 pub use arguments::Arguments;
 use cellswarm_client::Client;
 use cellswarm_load::{
-    BlobMethods, CounterMethods, LoadGenerator, Phase, PhaseReport, RateSearch, StateLayout,
-    StateSize, SwarmTarget, Verification, Workload,
+    BlobMethods, CounterMethods, LoadGenerator, Phase, PhaseReport, RateSearch, SENSOR_SOURCE,
+    SensorMethods, StateLayout, StateSize, SwarmTarget, Verification, Workload,
+    start_device_generator,
 };
 use indicatif::ProgressBar;
 use serde::Serialize;
@@ -40,17 +41,27 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let (workload, phase) = (arguments.build_workload(), arguments.build_phase());
     workload.validate().and(phase.validate())?;
     let config = arguments.resolve_client_config()?;
+    let device_settings = arguments.build_device_settings(&config)?;
     let prefix =
         arguments.cells.prefix.unwrap_or_else(|| format!("bench-{:08x}", rand::random::<u32>()));
     let (size, layout) = (arguments.cells.state_size, arguments.cells.layout);
-    let generator = LoadGenerator::start(&workload, || {
-        SwarmTarget::new(config.clone(), &workload, &prefix, BlobMethods { size, layout })
-    })?;
-    let types = [(BlobMethods::TYPE_NAME, cellswarm_examples::BLOB)];
+    let methods = BlobMethods { size, layout };
+    let (generator, type_name, module) = match device_settings {
+        Some(settings) => (
+            start_device_generator(settings, &config, &workload, &prefix, SensorMethods(methods))?,
+            SensorMethods::TYPE_NAME,
+            SENSOR_SOURCE,
+        ),
+        None => {
+            let create_target = || SwarmTarget::new(config.clone(), &workload, &prefix, methods);
+            let generator = LoadGenerator::start(&workload, create_target)?;
+            (generator, BlobMethods::TYPE_NAME, cellswarm_examples::BLOB)
+        }
+    };
     Client::new(config)?
-        .deploy_missing_types(&types)
+        .deploy_missing_types(&[(type_name, module)])
         .await
-        .context("cannot find or deploy the type blob")?;
+        .with_context(|| format!("cannot find or deploy the type {type_name}"))?;
 
     let creation_time = create_cells(&generator, arguments.cells.cell_count).await?;
     let (result, search_phases) = if arguments.measurement.search {

@@ -6,54 +6,30 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use cellswarm_load::{MqttStream, build_publish, open_mqtt_stream};
 use futures_util::{SinkExt, StreamExt};
-use rmqtt_codec::types::{Publish, QoS};
-use rmqtt_codec::v3::{Codec, Connect, ConnectAck, ConnectAckReason, Packet, SubscribeReturnCode};
-use tokio::net::TcpStream;
+use rmqtt_codec::types::QoS;
+use rmqtt_codec::v3::{Packet, SubscribeReturnCode};
 use tokio::time::timeout;
-use tokio_util::codec::Framed;
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(1000);
 const PING_INTERVAL: Duration = Duration::from_millis(250);
-const KEEP_ALIVE_SECONDS: u16 = 10;
 /// A device has one packet in flight.
 const PACKET_ID: NonZeroU16 = NonZeroU16::MIN;
 
-pub struct DeviceConnection(Framed<TcpStream, Codec>);
+pub struct DeviceConnection(MqttStream);
 
 impl DeviceConnection {
     pub async fn open(address: SocketAddr, token: &str, client_id: String) -> Result<Self> {
-        let socket = timeout(RESPONSE_TIMEOUT, TcpStream::connect(address)).await??;
-        socket.set_nodelay(true)?;
-        let mut connection = Self(Framed::new(socket, Codec::default()));
-        let connect = Connect {
-            clean_session: true,
-            keep_alive: KEEP_ALIVE_SECONDS,
-            client_id: client_id.into(),
-            username: Some("device".into()),
-            password: Some(token.to_owned().into()),
-            ..Connect::default()
-        };
-        let ack = ConnectAck {
-            return_code: ConnectAckReason::ConnectionAccepted,
-            session_present: false,
-        };
-        connection.require_response(connect.into(), Packet::ConnectAck(ack)).await?;
-        Ok(connection)
+        Ok(Self(
+            timeout(2 * RESPONSE_TIMEOUT, open_mqtt_stream(address, token, &client_id)).await??,
+        ))
     }
 
     /// Publishes with QoS 1, and waits for the acknowledgement.
     pub async fn publish_message(&mut self, topic: String, payload: String) -> Result<()> {
-        let publish = Publish {
-            dup: false,
-            retain: false,
-            qos: QoS::AtLeastOnce,
-            topic: topic.into(),
-            packet_id: Some(PACKET_ID),
-            payload: payload.into(),
-            properties: None,
-        };
-        self.require_response(publish.into(), Packet::PublishAck { packet_id: PACKET_ID }).await
+        let publish = build_publish(topic, payload, PACKET_ID);
+        self.require_response(publish, Packet::PublishAck { packet_id: PACKET_ID }).await
     }
 
     pub async fn add_subscription(&mut self, filter: String) -> Result<()> {

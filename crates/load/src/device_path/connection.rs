@@ -1,0 +1,53 @@
+//! Opens an MQTT 3.1.1 connection as stock firmware does.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU16;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{SinkExt, StreamExt};
+use rmqtt_codec::types::{Publish, QoS};
+use rmqtt_codec::v3::{Codec, Connect, ConnectAck, ConnectAckReason, Packet};
+use tokio::net::TcpStream;
+use tokio_util::codec::Framed;
+
+pub(super) const KEEP_ALIVE_SECONDS: u16 = 30;
+
+pub type MqttStream = Framed<TcpStream, Codec>;
+
+/// Starts a clean session. The caller limits the time.
+pub async fn open_mqtt_stream(
+    address: SocketAddr,
+    token: &str,
+    client_id: &str,
+) -> Result<MqttStream> {
+    let socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
+    let mut stream = Framed::new(socket, Codec::default());
+    let connect = Connect {
+        clean_session: true,
+        keep_alive: KEEP_ALIVE_SECONDS,
+        client_id: client_id.into(),
+        username: Some("device".into()),
+        password: Some(token.to_owned().into()),
+        ..Connect::default()
+    };
+    stream.send(connect.into()).await?;
+    let response = stream.next().await.context("the node closed the connection")??.0;
+    let expected =
+        ConnectAck { return_code: ConnectAckReason::ConnectionAccepted, session_present: false };
+    ensure!(response == Packet::ConnectAck(expected), "CONNECT was answered with {response:?}");
+    Ok(stream)
+}
+
+/// Returns a publish with QoS 1.
+pub fn build_publish(topic: String, payload: String, packet_id: NonZeroU16) -> Packet {
+    Packet::from(Publish {
+        dup: false,
+        retain: false,
+        qos: QoS::AtLeastOnce,
+        topic: topic.into(),
+        packet_id: Some(packet_id),
+        payload: payload.into(),
+        properties: None,
+    })
+}

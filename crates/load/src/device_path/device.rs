@@ -1,0 +1,215 @@
+//! One device: a connection that publishes readings, receives commands, and moves to another node
+//! when its own is silent.
+//!
+//! It never resends a publish, so each takes effect at most once and the counters can be checked.
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
+use std::num::NonZeroU16;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{SinkExt, StreamExt};
+use rmqtt_codec::types::QoS;
+use rmqtt_codec::v3::{Packet, SubscribeReturnCode};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+
+use super::DeviceSettings;
+use super::connection::{KEEP_ALIVE_SECONDS, MqttStream, build_publish, open_mqtt_stream};
+use super::relay_log::RelayLog;
+
+/// The requests that wait for the connection, and those that wait for their acknowledgement.
+const MAX_QUEUE_LENGTH: usize = 256;
+const MAX_UNACKNOWLEDGED_COUNT: usize = 64;
+/// A publish that cannot be written within this time is discarded, as a sensor's old reading is.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
+const LIVENESS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const PING_DELAY: Duration = Duration::from_millis(750);
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(2500);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const RECONNECT_DELAY: Duration = Duration::from_millis(50);
+
+pub(super) enum Action {
+    Publish { topic: String, payload: String },
+    Subscribe { filter: String },
+}
+
+/// A dropped sender means that the connection failed after the packet was written.
+pub(super) enum Outcome {
+    Acknowledged,
+    NotSent,
+}
+
+pub(super) struct Request {
+    pub action: Action,
+    pub queued_at: Instant,
+    pub outcome: oneshot::Sender<Outcome>,
+}
+
+/// The state that the devices of one thread share.
+#[derive(Default)]
+pub(super) struct DeviceGroup {
+    pub relay_log: RefCell<RelayLog>,
+    pub reconnect_count: Cell<u64>,
+    pub last_error: RefCell<String>,
+    /// The nodes that have lately acknowledged a request. Floating addresses would lead there.
+    live_nodes: RefCell<HashMap<usize, Instant>>,
+}
+
+impl DeviceGroup {
+    fn select_live_node(&self, node_count: usize) -> usize {
+        let mut live_nodes = self.live_nodes.borrow_mut();
+        live_nodes.retain(|_, time| time.elapsed() < PING_DELAY);
+        let live_node = live_nodes.keys().nth(rand::random_range(0..live_nodes.len().max(1)));
+        live_node.copied().unwrap_or_else(|| rand::random_range(0..node_count))
+    }
+}
+
+struct Device {
+    settings: Arc<DeviceSettings>,
+    group: Rc<DeviceGroup>,
+    client_id: String,
+    node_index: usize,
+    requests: mpsc::Receiver<Request>,
+    filters: Vec<String>,
+    unacknowledged: HashMap<NonZeroU16, oneshot::Sender<Outcome>>,
+    last_packet_id: NonZeroU16,
+}
+
+/// Starts a device on the current thread. It runs until the returned sender is dropped.
+pub(super) fn start_device(
+    settings: Arc<DeviceSettings>,
+    group: Rc<DeviceGroup>,
+    node_index: usize,
+) -> mpsc::Sender<Request> {
+    let (sender, requests) = mpsc::channel(MAX_QUEUE_LENGTH);
+    let device = Device {
+        settings,
+        group,
+        client_id: format!("device-{:016x}", rand::random::<u64>()),
+        node_index,
+        requests,
+        filters: Vec::new(),
+        unacknowledged: HashMap::new(),
+        last_packet_id: NonZeroU16::MAX,
+    };
+    tokio::task::spawn_local(device.run_connections());
+    sender
+}
+
+impl Device {
+    async fn run_connections(mut self) {
+        while !self.requests.is_closed()
+            && let Err(error) = self.run_connection().await
+        {
+            let addresses = &self.settings.addresses;
+            self.group.last_error.replace(format!("{}: {error:#}", addresses[self.node_index]));
+            self.group.reconnect_count.update(|count| count + 1);
+            self.group.live_nodes.borrow_mut().remove(&self.node_index);
+            self.unacknowledged.clear();
+            sleep(RECONNECT_DELAY).await;
+            self.node_index = self.group.select_live_node(addresses.len());
+        }
+    }
+
+    async fn run_connection(&mut self) -> Result<()> {
+        let address = self.settings.addresses[self.node_index];
+        let opening = open_mqtt_stream(address, &self.settings.token, &self.client_id);
+        let mut stream = timeout(CONNECT_TIMEOUT, opening).await??;
+        for filter in self.filters.clone() {
+            stream.feed(build_subscribe(filter, self.allocate_packet_id())).await?;
+        }
+        let mut liveness_checks = interval(LIVENESS_CHECK_INTERVAL);
+        liveness_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut silence_start, mut is_ping_pending) = (Instant::now(), false);
+        let mut last_write_time = silence_start;
+        loop {
+            if !stream.write_buffer().is_empty() {
+                timeout(RESPONSE_TIMEOUT, stream.flush()).await??;
+                last_write_time = Instant::now();
+            }
+            let is_waiting = is_ping_pending || !self.unacknowledged.is_empty();
+            let has_capacity = self.unacknowledged.len() < MAX_UNACKNOWLEDGED_COUNT;
+            tokio::select! {
+                biased;
+                packet = stream.next() => {
+                    (silence_start, is_ping_pending) = (Instant::now(), false);
+                    let packet = packet.context("the node closed the connection")??.0;
+                    self.handle_packet(&mut stream, packet).await?;
+                }
+                now = liveness_checks.tick() => {
+                    let silence = if is_waiting { now - silence_start } else { Duration::ZERO };
+                    ensure!(silence < RESPONSE_TIMEOUT, "no response for {silence:.1?}");
+                    let is_idle = (now - last_write_time).as_secs() >= KEEP_ALIVE_SECONDS.into();
+                    if !is_ping_pending && (is_idle || silence > PING_DELAY) {
+                        is_ping_pending = true;
+                        stream.feed(Packet::PingRequest).await?;
+                    }
+                }
+                request = self.requests.recv(), if has_capacity => {
+                    let Some(request) = request else { return Ok(()) };
+                    self.write_request(&mut stream, request).await?;
+                }
+            }
+            if !is_waiting {
+                silence_start = Instant::now();
+            }
+        }
+    }
+
+    async fn write_request(&mut self, stream: &mut MqttStream, request: Request) -> Result<()> {
+        if request.queued_at.elapsed() > MAX_QUEUE_DELAY {
+            let _ = request.outcome.send(Outcome::NotSent);
+            return Ok(());
+        }
+        let packet_id = self.allocate_packet_id();
+        self.unacknowledged.insert(packet_id, request.outcome);
+        let packet = match request.action {
+            Action::Publish { topic, payload } => build_publish(topic, payload, packet_id),
+            Action::Subscribe { filter } => {
+                self.filters.push(filter.clone());
+                build_subscribe(filter, packet_id)
+            }
+        };
+        Ok(stream.feed(packet).await?)
+    }
+
+    async fn handle_packet(&mut self, stream: &mut MqttStream, packet: Packet) -> Result<()> {
+        match packet {
+            Packet::SubscribeAck { status, .. } if status == [SubscribeReturnCode::Failure] => {
+                bail!("the node refused a subscription")
+            }
+            Packet::PublishAck { packet_id } | Packet::SubscribeAck { packet_id, .. } => {
+                self.group.live_nodes.borrow_mut().insert(self.node_index, Instant::now());
+                if let Some(outcome) = self.unacknowledged.remove(&packet_id) {
+                    let _ = outcome.send(Outcome::Acknowledged);
+                }
+            }
+            Packet::Publish(publish) => {
+                self.group.relay_log.borrow_mut().record_command(&publish)?;
+                if let Some(packet_id) = publish.packet_id {
+                    stream.feed(Packet::PublishAck { packet_id }).await?;
+                }
+            }
+            Packet::PingResponse => {}
+            packet => bail!("unexpected packet {packet:?}"),
+        }
+        Ok(())
+    }
+
+    fn allocate_packet_id(&mut self) -> NonZeroU16 {
+        loop {
+            self.last_packet_id = self.last_packet_id.checked_add(1).unwrap_or(NonZeroU16::MIN);
+            if !self.unacknowledged.contains_key(&self.last_packet_id) {
+                return self.last_packet_id;
+            }
+        }
+    }
+}
+
+fn build_subscribe(filter: String, packet_id: NonZeroU16) -> Packet {
+    Packet::Subscribe { packet_id, topic_filters: vec![(filter.into(), QoS::AtLeastOnce)] }
+}
