@@ -1,0 +1,117 @@
+//! Cron schedules in a site's time zone. This crate reads no clock.
+//!
+//! # Invariant
+//!
+//! A schedule advances in local time. Daylight saving, another zone and an operator's correction are
+//! all jumps of that time: skipped occurrences fire once, late, and repeated ones do not fire again.
+
+mod expression;
+mod local_time;
+
+use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{CALENDAR_TOLERANCE_MS, CalendarTime, UnixTime};
+use expression::Expression;
+pub use expression::validate_cron;
+pub use local_time::LocalTime;
+use serde::{Deserialize, Serialize};
+
+/// A firing that lies further in the future happened under a wrong date. Waiting for it would stop
+/// the schedule for as long as the date was wrong.
+const MAX_REPEATED_SECONDS: i64 = 7 * 24 * 3600;
+
+/// One time that matches a cron expression. Occurrences that a jump skips share `unix_ms`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Occurrence {
+    pub unix_ms: UnixTime,
+    pub local_time: LocalTime,
+}
+
+/// The stored progress of one cron timer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CronSchedule {
+    pub expression: String,
+    /// The first occurrence that has not fired.
+    pub next: Occurrence,
+    pub basis: ScheduleBasis,
+    last_fired: Option<LocalTime>,
+}
+
+/// The calendar time from which a schedule's next occurrence was computed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScheduleBasis {
+    pub unix_ms: UnixTime,
+    zone: Box<str>,
+}
+
+impl ScheduleBasis {
+    fn new(time: &CalendarTime) -> Self {
+        Self { unix_ms: time.unix_ms, zone: (*time.zone).into() }
+    }
+
+    /// True if the zone has changed or time was stepped back: [`CronSchedule::reschedule`] is due.
+    pub fn is_obsolete(&self, now: &CalendarTime) -> bool {
+        *self.zone != *now.zone || now.unix_ms.saturating_add(CALENDAR_TOLERANCE_MS) < self.unix_ms
+    }
+}
+
+impl CronSchedule {
+    /// An `expression` that [`validate_cron`] refuses is never due.
+    pub fn new(expression: String, now: &CalendarTime) -> Self {
+        let local_now = LocalTime::from_unix_time(now.unix_ms, &now.zone);
+        let next = Expression::new(&expression).find_next(local_now);
+        let next = next.resolve_occurrence(&now.zone, now.unix_ms);
+        Self { expression, next, basis: ScheduleBasis::new(now), last_fired: None }
+    }
+
+    /// Returns the latest occurrence at or before `now` that has not fired.
+    pub fn find_last_due(&self, now: UnixTime) -> Option<Occurrence> {
+        if now < self.next.unix_ms {
+            return None;
+        }
+        let local_now = LocalTime::from_unix_time(now, &self.basis.zone);
+        let latest = Expression::new(&self.expression).find_latest(local_now);
+        let latest = latest.filter(|&latest| latest > self.next.local_time);
+        Some(
+            latest.map_or(self.next, |time| {
+                time.resolve_occurrence(&self.basis.zone, self.next.unix_ms)
+            }),
+        )
+    }
+
+    /// Records one firing for `next` and every other occurrence that is due.
+    pub fn advance(&mut self, now: UnixTime) {
+        let fired = self.find_last_due(now).unwrap_or(self.next).local_time;
+        let next = Expression::new(&self.expression).find_next(fired);
+        self.next = next.resolve_occurrence(&self.basis.zone, now);
+        (self.basis.unix_ms, self.last_fired) = (now, Some(fired));
+    }
+
+    /// Adapts the schedule to the zone of `now`, and to a step back to `now`.
+    pub fn reschedule(&mut self, now: &CalendarTime) {
+        let expression = Expression::new(&self.expression);
+        let local_now = LocalTime::from_unix_time(now.unix_ms, &now.zone);
+        // An hourly schedule has no time of day to repeat, and must not pause for a zone's offset.
+        let is_restarted = (*self.basis.zone != *now.zone && expression.matches_every_hour())
+            || is_mutation_active("repeat_calendar_timer");
+        self.last_fired.take_if(|fired| {
+            is_restarted || fired.0.saturating_sub(local_now.0) > MAX_REPEATED_SECONDS
+        });
+        let next = expression.find_next(self.last_fired.unwrap_or(local_now).max(local_now));
+        self.next = next.min(self.next.local_time).resolve_occurrence(&now.zone, now.unix_ms);
+        self.basis = ScheduleBasis::new(now);
+    }
+}
+
+/// Returns the first time after `after` at which a timer that was set long before would fire.
+pub fn find_next_cron_time(expression: &str, zone: &str, after: UnixTime) -> Option<UnixTime> {
+    let expression = Expression::new(expression);
+    let mut local_time = LocalTime::from_unix_time(after, zone);
+    loop {
+        local_time = expression.find_next(local_time);
+        match local_time.resolve_occurrence(zone, 0).unix_ms {
+            UnixTime::MAX => return None,
+            unix_ms if unix_ms > after => return Some(unix_ms),
+            _ => {}
+        }
+    }
+}
