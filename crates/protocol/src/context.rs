@@ -11,14 +11,15 @@ use std::time::Duration;
 
 use cellswarm_types::codec::encode_into;
 use cellswarm_types::{
-    CellId, ErrorCode, Invocation, LogPosition, PeerStatus, Priority, ReplicaId, RunOutcome,
-    RunStatus, Timestamp,
+    CellId, ErrorCode, Invocation, LogPosition, PeerStatus, Priority, RateBucket, ReplicaId,
+    RunOutcome, RunStatus, Timestamp,
 };
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::batching::Batching;
 use crate::delivery::DeliveryRegistry;
+use crate::engine_health::EngineHealth;
 use crate::host_balancer::HostBalancer;
 use crate::ingress::Submission;
 use crate::message::{Message, get_cell_transfer_key};
@@ -82,6 +83,8 @@ pub(crate) enum RunOwner {
 pub(crate) struct NodeState {
     pub peers: PeerMonitor,
     pub balancer: HostBalancer,
+    pub engine_health: EngineHealth,
+    pub transition_log: RateBucket,
     pub deliveries: DeliveryRegistry,
     pub batching: Batching,
     pub statistics: Statistics,
@@ -237,6 +240,11 @@ impl Context<'_> {
 
     pub fn is_alive(&self, peer: ReplicaId) -> bool {
         peer == self.local_replica() || self.get_status(peer).is_alive()
+    }
+
+    /// True if gossip or this node's own probes show that `peer` needs its cells taken over.
+    pub fn is_down(&self, peer: ReplicaId) -> bool {
+        !self.is_alive(peer) || self.node.peers.is_lost(peer)
     }
 
     pub fn is_willing_to_host(&self, peer: ReplicaId) -> bool {

@@ -12,6 +12,7 @@ mod batching;
 mod cell;
 mod context;
 mod delivery;
+mod engine_health;
 mod environment;
 mod host;
 mod host_balancer;
@@ -25,6 +26,8 @@ mod replica;
 mod replica_table;
 mod snapshot;
 mod statistics;
+mod takeover;
+mod transitions;
 
 pub use cell::directory::{insert_directory_entry, list_directory_entries};
 pub use cell::restoration::prepare_restored_value;

@@ -8,6 +8,7 @@ use cellswarm_types::{CellId, Timestamp};
 use crate::context::Context;
 use crate::replica::MaintenanceBudget;
 use crate::replica_table::ReplicaTable;
+use crate::takeover::Takeovers;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const TICKS_PER_PASS: usize = 5;
@@ -30,6 +31,7 @@ const PLACEMENT_SETTLING_TIME: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Maintenance {
     next_tick_at: Timestamp,
+    takeovers: Takeovers,
     unvisited: Vec<CellId>,
     /// The repairs that the current pass has found, with their counts of current members.
     found_repairs: Vec<(usize, CellId)>,
@@ -52,12 +54,26 @@ impl Maintenance {
                 self.start_pass(context, replicas);
                 balance_hosts(context, replicas);
             }
+            self.probe_silent_peers(context);
             self.visit_replicas(context, replicas);
+            self.takeovers.queue_cells(context, replicas);
             if context.environment.is_disk_healthy() {
                 self.start_repairs(context, replicas);
             }
         }
+        self.takeovers.start_campaigns(context, replicas);
         self.next_tick_at
+    }
+
+    /// Continues each series of pings, also after the request that started it has gone elsewhere.
+    fn probe_silent_peers(&mut self, context: &mut Context) {
+        for peer in context.node.peers.list_silent_peers(context.now) {
+            if context.node.peers.detect_loss(peer, context.now) {
+                self.takeovers.record_failed_peer(peer, context.now);
+            } else if context.is_alive(peer) {
+                context.probe_peer(peer);
+            }
+        }
     }
 
     fn start_pass(&mut self, context: &mut Context, replicas: &ReplicaTable) {
@@ -84,6 +100,10 @@ impl Maintenance {
         for _ in 0..visit_count {
             let Some(cell) = self.unvisited.pop_if(|_| budget.0 > 0) else { return };
             replicas.update(context, cell, |replica, context| {
+                if replica.needs_takeover(context) {
+                    let host = replica.record.header().promised.proposer;
+                    return self.takeovers.record_failed_peer(host, context.now);
+                }
                 replica.run_maintenance(context, &mut budget);
                 self.found_repairs
                     .extend(replica.get_repair_priority(context).map(|priority| (priority, cell)));

@@ -247,6 +247,12 @@ impl Message {
     pub(crate) fn get_priority(&self) -> Priority {
         match self {
             Self::Register { body, .. } => match body {
+                // The first commit of an activation.
+                RegisterMessage::Accept(Accept { base_ballot: Some(_), delta, .. })
+                    if delta.is_empty() =>
+                {
+                    Priority::Control
+                }
                 RegisterMessage::Accept(_)
                 | RegisterMessage::AcceptAndRelay { .. }
                 | RegisterMessage::RelayedAccept { .. } => Priority::Live,

@@ -14,8 +14,12 @@ use rustc_hash::FxHashMap;
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(30);
 /// After this long without an answer, requests go to another replica.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(60);
-/// After this long without an answer, a host's cells are taken over.
+/// After this long without an answer, a host loses each cell for which a request waits.
 pub(crate) const FAILURE_TIMEOUT: Duration = Duration::from_millis(200);
+/// After this much further silence, the peer is lost, and its idle cells are taken over too.
+const LOSS_DELAY: Duration = Duration::from_millis(800);
+/// By then, gossip has reported a lost peer, unless other nodes reach it.
+const LOSS_LIFETIME: Duration = Duration::from_secs(5);
 const FAILED_PROBE_INTERVAL: Duration = Duration::from_millis(150);
 /// Limits the pings to failed peers to 300 per second when a partition hides many.
 const FAILED_PROBE_INTERVAL_PER_PEER: Duration = Duration::from_millis(3);
@@ -30,7 +34,7 @@ const OBSERVATION_LIFETIME: Duration = Duration::from_millis(1500);
 const ROUND_TRIP_PER_BACKOFF_STEP: Duration = Duration::from_millis(40);
 /// A longer round trip to one peer shows a pause or a stray packet, and not a full link.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
-/// Keeps a failover within 5 s.
+/// Limits the detection of a failure to 1.2 s.
 const MAX_BACKOFF_STEPS: u32 = 5;
 
 #[derive(Default)]
@@ -50,6 +54,7 @@ struct PeerState {
 #[derive(Default)]
 pub(crate) struct PeerMonitor {
     peers: FxHashMap<ReplicaId, PeerState>,
+    loss_times: FxHashMap<ReplicaId, Timestamp>,
     backoff_steps: u32,
 }
 
@@ -128,6 +133,7 @@ impl PeerMonitor {
     }
 
     pub fn record_answer(&mut self, peer: ReplicaId, now: Timestamp) {
+        self.loss_times.remove(&peer);
         let state = self.peers.entry(peer).or_default();
         let delay = state.get_unanswered(now).map_or(Duration::ZERO, |(first, _)| now - first);
         let pause =
@@ -184,6 +190,22 @@ impl PeerMonitor {
         self.get_silence(peer, now) >= self.scale_peer_timeout(peer, FAILURE_TIMEOUT, now)
     }
 
+    pub fn is_lost(&self, peer: ReplicaId) -> bool {
+        self.loss_times.contains_key(&peer)
+    }
+
+    /// Returns the peers that have an unanswered ping and are not lost yet.
+    pub fn list_silent_peers(&self, now: Timestamp) -> Vec<ReplicaId> {
+        let peers = self.peers.keys().copied();
+        peers.filter(|&peer| self.is_awaiting_answer(peer, now) && !self.is_lost(peer)).collect()
+    }
+
+    /// Returns true, and marks `peer` as lost, if it has been silent for long enough.
+    pub fn detect_loss(&mut self, peer: ReplicaId, now: Timestamp) -> bool {
+        let timeout = self.scale_peer_timeout(peer, FAILURE_TIMEOUT, now) + LOSS_DELAY;
+        self.get_silence(peer, now) >= timeout && self.loss_times.insert(peer, now).is_none()
+    }
+
     /// True if `peer` recently answered a ping and reported a working disk.
     pub fn can_vote(&self, peer: ReplicaId, now: Timestamp) -> bool {
         self.get_last_pong(peer)
@@ -195,6 +217,7 @@ impl PeerMonitor {
     }
 
     pub fn remove_expired(&mut self, now: Timestamp) {
+        self.loss_times.retain(|_, time| now - *time < LOSS_LIFETIME);
         self.update_backoff(now);
         self.peers.retain(|_, state| {
             state.get_unanswered(now).is_some()

@@ -1,5 +1,7 @@
 //! What the protocol reports about itself.
 
+use std::time::Duration;
+
 use cellswarm_types::{LatencyHistogram, RecordHeader, ReplicaSet};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +27,13 @@ pub struct Statistics {
     pub unavailable_total: u64,
     pub ballots_total: u64,
     pub activations_total: u64,
+    /// The activations of cells that had lost their host.
+    pub takeovers_total: u64,
+    /// From the start of a takeover's campaign to its first commit.
+    pub takeover_duration_total: Duration,
+    pub max_takeover_duration: Duration,
+    /// The claims that this node gave up without a successor.
+    pub resignations_total: u64,
     pub handovers_total: u64,
     pub reconfigurations_total: u64,
     pub retransmissions_total: u64,

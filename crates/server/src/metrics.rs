@@ -102,9 +102,15 @@ fn register_cell_metrics(registry: &mut Registry, statistics: &NodeStatistics) {
         ("retransmissions", "Protocol messages sent again", cells.retransmissions_total),
         ("value_loads", "Cell values read from disk", cells.value_loads_total),
         ("snapshot_bytes", "Bytes of whole values sent", cells.snapshot_bytes_total),
+        ("takeovers", "Activations of cells that had lost their host", cells.takeovers_total),
+        ("resignations", "Cells given up without a successor", cells.resignations_total),
         ("timer_firings", "Timers fired", cells.timer_firings_total),
     ];
     register_rows(registry, ConstCounter::new, counters);
+    let total_time = ConstCounter::new(cells.takeover_duration_total.as_secs_f64());
+    registry.register("takeover_seconds", "Time from campaign to first commit", total_time);
+    let max_time = ConstGauge::new(cells.max_takeover_duration.as_secs_f64());
+    registry.register("takeover_max_seconds", "Longest takeover since the start", max_time);
 }
 
 fn register_network_metrics(registry: &mut Registry, statistics: &NodeStatistics) {

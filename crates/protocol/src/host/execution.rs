@@ -46,14 +46,6 @@ pub(super) struct DeferredJob {
 /// Execution cannot continue before the given time, or if `None`, before another input.
 struct Blocked(Option<Timestamp>);
 
-/// Arranges for `job` to start again shortly. A timer is still stored and due.
-fn postpone_job(now: Timestamp, queue: &mut VecDeque<Delivery>, job: Job) -> Blocked {
-    if let Job::Request(delivery) = job {
-        queue.push_front(delivery);
-    }
-    Blocked(Some(now + ENGINE_RETRY_INTERVAL))
-}
-
 impl Host {
     /// Runs what is runnable, and returns the time at which to continue.
     pub(super) fn execute(
@@ -215,8 +207,24 @@ impl Host {
                 }));
                 Err(Blocked(None))
             }
-            (_, RunStatus::NotReady) => Err(postpone_job(context.now, queue, job)),
+            (_, RunStatus::NotReady) => Err(self.postpone_job(context, record, queue, job)),
         }
+    }
+
+    /// Arranges for `job` to start again shortly. A timer is still stored and due.
+    fn postpone_job(
+        &mut self,
+        context: &mut Context,
+        record: &Record,
+        queue: &mut VecDeque<Delivery>,
+        job: Job,
+    ) -> Blocked {
+        if let Job::Request(delivery) = job {
+            queue.push_front(delivery);
+        }
+        self.is_engine_unusable =
+            context.node.engine_health.record_failure(&record.header().name, context.now);
+        Blocked(Some(context.now + ENGINE_RETRY_INTERVAL))
     }
 
     fn record_run_duration(&mut self, duration: Duration) {
@@ -233,8 +241,9 @@ impl Host {
         outcome: RunOutcome,
     ) -> Result<(), Blocked> {
         if is_engine_failure(&outcome) {
-            return Err(postpone_job(context.now, queue, job));
+            return Err(self.postpone_job(context, record, queue, job));
         }
+        context.node.engine_health.record_success(&record.header().name);
         let previous_version = self.version;
         match job {
             Job::Request(delivery) => {

@@ -29,6 +29,7 @@ use crate::context::Context;
 use crate::delivery::Delivery;
 use crate::message::RegisterMessage;
 use crate::record::Record;
+use crate::transitions::{Activation, ResignationReason};
 
 /// While a proposal is uncommitted, further changes are merged for this long.
 const BATCH_INTERVAL: Duration = Duration::from_millis(25);
@@ -53,6 +54,9 @@ struct Handover {
 pub(crate) struct Host {
     pub replication: Replication,
     pub message_count: u64,
+    /// Present until the first commit.
+    pub activation: Option<Box<Activation>>,
+    is_engine_unusable: bool,
     gate: OutputGate,
     /// The version of the value in memory, which includes `changes`.
     version: Version,
@@ -80,6 +84,8 @@ impl Host {
         Self {
             replication: Replication::new(record, ballot, adopted),
             message_count: 0,
+            activation: None,
+            is_engine_unusable: false,
             gate: OutputGate::new(record.config().members.len()),
             version: adopted.version,
             changes: DeltaBuilder::default(),
@@ -184,7 +190,19 @@ impl Host {
         self.gate.len() + self.subscribers.len()
     }
 
-    pub fn is_stalled(&self, context: &Context, record: &Record) -> bool {
+    /// Returns why this host can no longer serve its cell, if that is so.
+    pub fn find_resignation_reason(
+        &self,
+        context: &Context,
+        record: &Record,
+    ) -> Option<ResignationReason> {
+        if self.is_engine_unusable {
+            return Some(ResignationReason::EngineUnusable);
+        }
+        self.is_stalled(context, record).then_some(ResignationReason::NoMajority)
+    }
+
+    fn is_stalled(&self, context: &Context, record: &Record) -> bool {
         let waits = [self.replication.commit_waiting_since(), self.gate.confirm_waiting_since()];
         waits
             .into_iter()

@@ -11,6 +11,7 @@ use cellswarm_types::{Ballot, RecordUpdate, ValueId};
 use super::Replica;
 use crate::context::Context;
 use crate::message::{Accept, RegisterMessage};
+use crate::transitions::ResignationReason;
 
 impl Replica {
     pub(super) fn handle_prepare(&mut self, context: &mut Context, ballot: Ballot) {
@@ -103,6 +104,10 @@ impl Replica {
         if ballot.proposer != context.local_replica() {
             // A pre-vote continues: it may be an invitation, or the proposer may be unable to receive.
             if self.claims_cell() {
+                context.record_resignation(
+                    &self.record.header().name,
+                    ResignationReason::HigherBallot,
+                );
                 self.step_down();
             }
             self.election.record_claim(ballot.proposer, context.now);

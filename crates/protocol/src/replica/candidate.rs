@@ -16,13 +16,18 @@ use crate::host::Host;
 use crate::message::{RegisterMessage, ReplyStatus};
 use crate::peer_monitor::PROBE_INTERVAL;
 use crate::record::{Record, VoteSet};
+use crate::transitions::{Activation, ResignationReason};
 
 /// Reserved for the first member of an epoch. No lower ballot can have proposed anything, so its
 /// owner needs no promises from others.
 const FIRST_ROUND: u64 = 1;
 const PRE_VOTE_TIMEOUT: Duration = Duration::from_millis(600);
+/// Counts from the last promise. A candidate blocks the others from `Prepare` on, so load does not
+/// lengthen this timeout or the next.
 const PREPARE_TIMEOUT: Duration = Duration::from_millis(1200);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this long, a fetching candidate offers the cell to the holder, which needs no fetch.
+const SLOW_FETCH_DURATION: Duration = Duration::from_secs(1);
 const PREPARE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const FETCH_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a majority that includes a restarted acceptor waits for the other live ones. They may
@@ -49,7 +54,10 @@ enum Phase {
 
 pub(super) struct Candidate {
     phase: Phase,
+    activation: Activation,
     phase_started_at: Timestamp,
+    /// The start of the phase, or the time of its last promise.
+    progress_at: Timestamp,
     retry_at: Timestamp,
     /// The grants or promises of the current phase.
     votes: VoteSet,
@@ -97,6 +105,7 @@ impl Candidate {
                 Phase::Preparing(ballot),
                 RegisterMessage::Promise { round, accepted, is_restored },
             ) if round == ballot.round && !self.votes.contains(rank) => {
+                self.progress_at = context.now;
                 self.votes.insert(rank);
                 if self.highest_value.is_none_or(|(highest, _)| is_preferred(accepted, highest)) {
                     self.highest_value = Some((accepted, member));
@@ -129,7 +138,7 @@ impl Candidate {
 
     fn enter_phase(&mut self, phase: Phase, now: Timestamp) {
         (self.phase, self.votes) = (phase, VoteSet::default());
-        (self.phase_started_at, self.retry_at) = (now, now);
+        (self.phase_started_at, self.progress_at, self.retry_at) = (now, now, now);
     }
 
     /// Returns true, and schedules the next retry, if a transmission is due.
@@ -140,15 +149,14 @@ impl Candidate {
         }
         is_due
     }
-}
 
-impl Phase {
-    fn get_timeout(self) -> Duration {
-        match self {
-            Self::PreVoting(_) => PRE_VOTE_TIMEOUT,
-            Self::Preparing(_) => PREPARE_TIMEOUT,
-            Self::Fetching(_) => FETCH_TIMEOUT,
-        }
+    fn has_timed_out(&self, context: &Context) -> bool {
+        let timeout = match self.phase {
+            Phase::PreVoting(_) => context.scale_timeout(PRE_VOTE_TIMEOUT),
+            Phase::Preparing(_) => PREPARE_TIMEOUT,
+            Phase::Fetching(_) => FETCH_TIMEOUT,
+        };
+        context.now - self.progress_at >= timeout
     }
 }
 
@@ -176,12 +184,21 @@ impl Replica {
     }
 
     pub(super) fn start_campaign(&mut self, context: &mut Context, reason: CampaignReason) {
-        if !matches!(self.role, Role::Follower) || !self.can_propose(context) {
+        if !matches!(self.role, Role::Follower)
+            || !self.can_propose(context)
+            || !context.node.engine_health.may_campaign(&self.record.header().name, context.now)
+        {
             return;
         }
-        let phase = Phase::PreVoting(reason);
+        let promised = self.record.header().promised;
         let mut candidate = Box::new(Candidate {
-            phase,
+            phase: Phase::PreVoting(reason),
+            activation: Activation {
+                started_at: context.now,
+                previous_host: (promised != Ballot::ZERO).then_some(promised.proposer),
+                is_invited: matches!(reason, CampaignReason::Invitation { .. }),
+            },
+            progress_at: context.now,
             phase_started_at: context.now,
             retry_at: context.now,
             votes: VoteSet::default(),
@@ -213,8 +230,8 @@ impl Replica {
         let is_fetch_due = fetch.is_some() && candidate.start_retry(context, FETCH_RETRY_INTERVAL);
         let grace_ends_at = candidate.grace_ends_at.filter(|&time| time > context.now);
         let poll_time = grace_ends_at.unwrap_or(candidate.retry_at).min(candidate.retry_at);
-        let mut has_failed = context.now - candidate.phase_started_at
-            >= context.scale_timeout(candidate.phase.get_timeout());
+        let is_slow = context.now - candidate.phase_started_at >= SLOW_FETCH_DURATION;
+        let mut has_failed = candidate.has_timed_out(context);
         match fetch {
             Some((ballot, value, _)) if value == self.record.header().accepted => {
                 self.become_host(context, ballot, value);
@@ -225,11 +242,18 @@ impl Replica {
                 has_failed |=
                     context.has_failed(holder) || context.node.peers.has_disk_failure(holder);
                 self.handle_offer(context, holder, self.record.config().epoch, value, true);
+                if is_slow {
+                    self.record.send(
+                        context,
+                        holder,
+                        RegisterMessage::Invite { message_rate: None },
+                    );
+                }
             }
             _ => {}
         }
         if has_failed {
-            self.resign(context);
+            self.resign(context, ResignationReason::CampaignTimedOut);
             self.answer_queue(context, &ReplyStatus::Refused);
             return None;
         }
@@ -237,7 +261,11 @@ impl Replica {
     }
 
     pub(super) fn become_host(&mut self, context: &mut Context, ballot: Ballot, adopted: ValueId) {
-        self.role = Role::Host(Box::new(Host::new(&self.record, ballot, adopted)));
+        let mut host = Box::new(Host::new(&self.record, ballot, adopted));
+        if let Role::Candidate(candidate) = &self.role {
+            host.activation = Some(Box::new(candidate.activation));
+        }
+        self.role = Role::Host(host);
         self.is_restored = false;
         context.node.statistics.activations_total += 1;
     }
@@ -283,6 +311,7 @@ impl Replica {
         if self.get_own_ballot().is_none_or(|ballot| promised <= ballot) {
             return;
         }
+        context.record_resignation(&self.record.header().name, ResignationReason::HigherBallot);
         let was_host = self.get_host().is_some();
         self.election.highest_round = self.election.highest_round.max(promised.round);
         self.step_down();

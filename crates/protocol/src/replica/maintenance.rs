@@ -10,9 +10,8 @@ use super::{CampaignReason, Replica, Role};
 use crate::context::Context;
 use crate::host_balancer::MessageRate;
 use crate::message::RegisterMessage;
+use crate::takeover::RANK_DELAY;
 
-/// Each live member of better rank gets this long to take over before this one tries.
-const RANK_DELAY: Duration = Duration::from_millis(700);
 const ACTION_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a follower checks a live host, if the cell has pending work or is off its target.
 const HOST_CHECK_INTERVAL: Duration = Duration::from_secs(30);
@@ -116,6 +115,33 @@ impl Replica {
         }
     }
 
+    /// True if this replica follows a host that is down, and a campaign can succeed.
+    pub fn needs_takeover(&self, context: &Context) -> bool {
+        let (promised, config) = (self.record.header().promised, self.record.config());
+        let live_members = config.members.iter().filter(|&&member| !context.is_down(member));
+        matches!(self.role, Role::Follower)
+            && promised != Ballot::ZERO
+            && context.is_down(promised.proposer)
+            && self.can_propose(context)
+            && live_members.count() >= config.quorum_size()
+    }
+
+    pub fn start_takeover(&mut self, context: &mut Context) {
+        if self.needs_takeover(context) && self.maintenance.next_action_at <= context.now {
+            self.maintenance.next_action_at = context.now + ACTION_INTERVAL;
+            self.start_campaign(context, CampaignReason::HostCheck);
+        }
+    }
+
+    /// Counts the members that should host the cell rather than this one.
+    pub fn count_preferred_members(&self, context: &Context) -> u32 {
+        let members = self.record.config().members.iter().copied();
+        members
+            .take_while(|&member| member != context.local_replica() || context.is_draining())
+            .filter(|&member| context.is_willing_to_host(member) && !context.is_down(member))
+            .count() as u32
+    }
+
     fn is_host_check_due(&mut self, context: &Context) -> bool {
         let (header, local_replica) = (self.record.header(), context.local_replica());
         let host = header.promised.proposer;
@@ -137,14 +163,8 @@ impl Replica {
             self.maintenance.check_needed_since = None;
             return false;
         }
-        let members = header.config.members.iter().copied();
-        let preferred =
-            members.take_while(|&member| member != local_replica || context.is_draining());
-        let preferred_count =
-            preferred.filter(|&member| context.is_willing_to_host(member)).count();
-        // Only a host that is down needs replacing at once. Otherwise an activation may be under way.
-        let is_host_down = header.promised != Ballot::ZERO && !context.is_alive(host);
-        let delay = RANK_DELAY * (preferred_count as u32 + u32::from(!is_host_down));
+        // An activation may be under way, so even the preferred member waits.
+        let delay = RANK_DELAY * (self.count_preferred_members(context) + 1);
         context.now - *self.maintenance.check_needed_since.get_or_insert(context.now) >= delay
     }
 
@@ -183,7 +203,9 @@ impl Replica {
     ) {
         let members = &self.record.config().members;
         let is_preferred = members[..host_rank].contains(&context.local_replica());
-        if rate.is_none_or(|rate| context.node.balancer.reserve_capacity(rate, is_preferred)) {
+        if context.node.engine_health.may_accept_invitation(&self.record.header().name, context.now)
+            && rate.is_none_or(|rate| context.node.balancer.reserve_capacity(rate, is_preferred))
+        {
             self.start_campaign(context, CampaignReason::Invitation { host_rank });
         } else {
             self.record.send(context, members[host_rank], RegisterMessage::InviteDeclined);

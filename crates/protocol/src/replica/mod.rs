@@ -28,6 +28,7 @@ use crate::delivery::{Delivery, MAX_CELL_REQUESTS};
 use crate::host::Host;
 use crate::message::{Message, RegisterMessage, ReplyStatus};
 use crate::record::{Record, VoteSet};
+use crate::transitions::ResignationReason;
 
 /// A host refuses a request that would wait for longer than this, or if its oldest one has. A longer
 /// queue would have it run only requests whose answers come too late.
@@ -73,6 +74,15 @@ impl Replica {
 
     pub fn get_host_mut(&mut self) -> Option<&mut Host> {
         if let Role::Host(host) = &mut self.role { Some(host) } else { None }
+    }
+
+    /// True from the start of a campaign until its first commit.
+    pub fn is_activating(&self) -> bool {
+        match &self.role {
+            Role::Follower => false,
+            Role::Candidate(_) => true,
+            Role::Host(host) => host.activation.is_some(),
+        }
     }
 
     /// False for a follower with no requests, which only ever reacts to messages.
@@ -221,7 +231,7 @@ impl Replica {
             expired.reply(context, ReplyStatus::Pending);
         }
         if !self.can_propose(context) {
-            self.resign(context);
+            self.resign(context, ResignationReason::DiskUnhealthy);
             let later_config = self.successor.as_ref().map(|successor| successor.config.clone());
             self.answer_queue(
                 context,
@@ -239,6 +249,11 @@ impl Replica {
     fn poll_host(&mut self, context: &mut Context) -> Option<Timestamp> {
         let Role::Host(host) = &mut self.role else { return None };
         let poll_time = host.poll(context, &mut self.record, &mut self.queue);
+        if let Some(activation) =
+            host.activation.take_if(|_| host.replication.committed().is_some())
+        {
+            context.record_takeover(&self.record.header().name, *activation);
+        }
         if let Some(successor) = host.take_handover_grant() {
             let promised_round = host.replication.ballot().round;
             self.record.send(
@@ -253,8 +268,8 @@ impl Replica {
             && (is_committed || is_mutation_active("install_before_seal_commits"))
         {
             self.announce_committed_seal(context);
-        } else if host.is_stalled(context, &self.record) {
-            self.resign(context);
+        } else if let Some(reason) = host.find_resignation_reason(context, &self.record) {
+            self.resign(context, reason);
             self.answer_queue(context, &ReplyStatus::Refused);
         }
         poll_time
@@ -275,6 +290,9 @@ impl Replica {
         }
         if !self.queue.is_empty() {
             self.start_campaign(context, CampaignReason::Request);
+        }
+        if matches!(self.role, Role::Follower) {
+            self.answer_queue(context, &ReplyStatus::Refused);
         }
     }
 
@@ -314,8 +332,9 @@ impl Replica {
     }
 
     /// Steps down with no successor, and tells the other members to look for a host.
-    fn resign(&mut self, context: &mut Context) {
+    fn resign(&mut self, context: &mut Context, reason: ResignationReason) {
         if self.claims_cell() {
+            context.record_resignation(&self.record.header().name, reason);
             self.record.broadcast(
                 context,
                 VoteSet::default(),

@@ -12,6 +12,7 @@ use super::{CampaignReason, Replica, Role};
 use crate::context::Context;
 use crate::message::RegisterMessage;
 use crate::record::{DeferredMessage, VoteSet};
+use crate::transitions::ResignationReason;
 
 /// True for the messages that a replica with a damaged value handles. It answers none with a vote
 /// before it has replaced that value.
@@ -34,7 +35,7 @@ impl Replica {
         let Some(messages) = self.record.finish_load(load_id, value) else { return Vec::new() };
         if self.record.is_damaged() {
             context.node.statistics.damaged_values_total += 1;
-            self.resign(context);
+            self.resign(context, ResignationReason::ValueDamaged);
             self.request_repair(context);
         }
         messages

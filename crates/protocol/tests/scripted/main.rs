@@ -15,3 +15,4 @@ mod register;
 mod relay;
 mod repair;
 mod reply_memory;
+mod takeover;

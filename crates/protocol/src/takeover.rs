@@ -1,0 +1,73 @@
+//! Takes over the cells of failed peers, whether or not a request waits for them.
+//!
+//! # Invariant
+//!
+//! No load signal delays a takeover. Otherwise overload would suppress the failover of exactly the
+//! cells whose requests it refuses.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use cellswarm_types::{CellId, ReplicaId, Timestamp, ValueStatus};
+use rustc_hash::FxHashMap;
+
+use crate::context::Context;
+use crate::replica::Replica;
+use crate::replica_table::ReplicaTable;
+
+/// Each live member of better rank gets this long to take over before the next one tries.
+pub(crate) const RANK_DELAY: Duration = Duration::from_millis(700);
+/// A cell with a waiting request campaigns at once, outside this limit.
+const MAX_CONCURRENT_TAKEOVERS: usize = 48;
+
+#[derive(Default)]
+pub(crate) struct Takeovers {
+    /// When each peer was found to have failed. It stays while one of its cells needs a host.
+    failure_times: FxHashMap<ReplicaId, Timestamp>,
+    /// The most urgent cell is last.
+    queued_cells: Vec<CellId>,
+    running_cells: Vec<CellId>,
+}
+
+impl Takeovers {
+    pub fn record_failed_peer(&mut self, peer: ReplicaId, now: Timestamp) {
+        self.failure_times.entry(peer).or_insert(now);
+    }
+
+    /// Queues the failed peers' cells for which it is this node's turn, those with timers or sends
+    /// first. Takes time linear in the number of replicas while there are such peers.
+    pub fn queue_cells(&mut self, context: &Context, replicas: &ReplicaTable) {
+        if self.failure_times.is_empty() || !self.queued_cells.is_empty() {
+            return;
+        }
+        let failure_times = std::mem::take(&mut self.failure_times);
+        let mut due_cells = Vec::new();
+        for replica in replicas.iter() {
+            let header = replica.record.header();
+            let host = header.promised.proposer;
+            let Some(&failure_time) = failure_times.get(&host) else { continue };
+            if !replica.needs_takeover(context) {
+                continue;
+            }
+            self.failure_times.insert(host, failure_time);
+            let rank = replica.count_preferred_members(context);
+            if context.now - failure_time >= RANK_DELAY * rank {
+                due_cells.push((rank, header.status == ValueStatus::Idle, replica.record.cell));
+            }
+        }
+        due_cells.sort_unstable_by_key(|&key| Reverse(key));
+        self.queued_cells = due_cells.into_iter().map(|(_, _, cell)| cell).collect();
+    }
+
+    pub fn start_campaigns(&mut self, context: &mut Context, replicas: &mut ReplicaTable) {
+        let is_running =
+            |replicas: &ReplicaTable, cell| replicas.get(cell).is_some_and(Replica::is_activating);
+        self.running_cells.retain(|&cell| is_running(replicas, cell));
+        while self.running_cells.len() < MAX_CONCURRENT_TAKEOVERS
+            && let Some(cell) = self.queued_cells.pop()
+        {
+            replicas.update(context, cell, Replica::start_takeover);
+            self.running_cells.extend(is_running(replicas, cell).then_some(cell));
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Takeover without a request, and the resignation of a host that cannot run handlers.
+
+use cellswarm_protocol::{Message, RegisterMessage};
+
+use crate::cluster::*;
+
+fn count_hosted_cells(cluster: &ScriptedCluster, node: usize) -> u64 {
+    cluster.nodes[node].protocol.get_statistics().hosted_cell_count
+}
+
+#[test]
+fn one_unanswered_request_fails_over_every_cell_of_the_host_without_gossip() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    for index in 0..300 {
+        cluster.execute_request(0, create_call(&format!("test/{index}"), "append", "a")).unwrap();
+    }
+    let cell_count = count_hosted_cells(&cluster, 0);
+    cluster.nodes[0].is_running = false;
+    cluster.submit_request(9, create_call(CELL, "append", "b"));
+    cluster.run_for(1500);
+    assert_eq!(count_hosted_cells(&cluster, 1), cell_count);
+    assert_eq!(cluster.sum_statistic(|statistics| statistics.takeovers_total), cell_count);
+}
+
+#[test]
+fn brief_silence_moves_no_idle_cell() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.execute_request(0, create_call(OTHER_CELL, "append", "a")).unwrap();
+    cluster.run_for(2000);
+    cluster.nodes[0].is_running = false;
+    cluster.submit_request(9, create_call(CELL, "append", "b"));
+    cluster.run_for(600);
+    cluster.nodes[0].is_running = true;
+    cluster.run_for(3000);
+    assert_eq!(cluster.sum_statistic(|statistics| statistics.takeovers_total), 1);
+}
+
+#[test]
+fn host_without_a_working_engine_resigns_and_stays_a_follower() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.nodes[0].environment.is_engine_busy = true;
+    assert_eq!(cluster.call(0, "append", "b").as_deref(), Ok("ab"));
+    cluster.run_for(20_000);
+    assert_eq!(cluster.call(0, "append", "c").as_deref(), Ok("abc"));
+    assert_eq!(cluster.sum_statistic(|statistics| statistics.resignations_total), 1);
+
+    cluster.nodes[0].environment.is_engine_busy = false;
+    cluster.run_for(15_000);
+    let response = cluster.execute_request(0, create_call(CELL, "get", "")).unwrap();
+    assert_eq!(response.host, get_replica(0));
+}
+
+#[test]
+fn cell_recovers_after_every_engine_was_unusable() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.nodes.iter_mut().for_each(|node| node.environment.is_engine_busy = true);
+    (0..3).for_each(|_| assert!(cluster.call(9, "get", "").is_err()));
+    cluster.nodes.iter_mut().for_each(|node| node.environment.is_engine_busy = false);
+    assert_eq!(cluster.call(9, "get", "").as_deref(), Ok("a"));
+}
+
+#[test]
+fn candidate_whose_fetch_stalls_yields_to_the_holder() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.isolate_nodes(&[1]);
+    cluster.call(0, "append", "b").unwrap();
+    cluster.run_for(10);
+    cluster.nodes[0].is_running = false;
+    cluster.set_filter(|_, _, message| match message {
+        Message::Register { body: RegisterMessage::Snapshot(_), .. } => Action::Drop,
+        _ => Action::Deliver,
+    });
+    assert_eq!(cluster.call(1, "get", "").as_deref(), Ok("ab"));
+}
