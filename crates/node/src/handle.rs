@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cellswarm_engine::TypeRegistry;
 use cellswarm_membership::{Genesis, Member, Mode};
+use cellswarm_protocol::OverloadPolicy;
 use cellswarm_protocol::ReplicaSummary;
 use cellswarm_runtime::PeerCall;
 use cellswarm_storage::{NamedFiles, StorageResult, StorageStatistics};
@@ -42,7 +43,7 @@ impl NodeHandle {
     /// Returns within `timeout`.
     pub async fn submit(&self, request: Request, timeout: Duration) -> CellResult {
         let (sender, receiver) = oneshot::channel();
-        self.queue_request(request, timeout, ResultChannel::Single(sender));
+        self.queue_request(request, timeout, OverloadPolicy::Refuse, ResultChannel::Single(sender));
         receiver.await.map_err(|_| create_stopped_error())?
     }
 
@@ -55,7 +56,24 @@ impl NodeHandle {
         tag: u64,
         results: &mpsc::UnboundedSender<TaggedResult>,
     ) {
-        self.queue_request(request, timeout, ResultChannel::Tagged(tag, results.clone()));
+        self.queue_request(
+            request,
+            timeout,
+            OverloadPolicy::Refuse,
+            ResultChannel::Tagged(tag, results.clone()),
+        );
+    }
+
+    /// Like [`Self::submit_tagged`], but with [`OverloadPolicy::Wait`].
+    pub fn submit_tagged_waiting(
+        &self,
+        request: Request,
+        timeout: Duration,
+        tag: u64,
+        results: &mpsc::UnboundedSender<TaggedResult>,
+    ) {
+        let channel = ResultChannel::Tagged(tag, results.clone());
+        self.queue_request(request, timeout, OverloadPolicy::Wait, channel);
     }
 
     /// Calls `service` on `peer`, which may be this node. The handler may run more than once.
@@ -204,9 +222,16 @@ impl NodeHandle {
         self.run_job(move |event_loop| event_loop.runtime.get_membership_mut().set_mode(mode)).await
     }
 
-    fn queue_request(&self, request: Request, timeout: Duration, channel: ResultChannel) {
+    fn queue_request(
+        &self,
+        request: Request,
+        timeout: Duration,
+        policy: OverloadPolicy,
+        channel: ResultChannel,
+    ) {
         let responder = Responder::new(channel);
-        let submission = Submission { request, submit_time: Instant::now(), timeout, responder };
+        let submission =
+            Submission { request, submit_time: Instant::now(), timeout, policy, responder };
         if let Err(TrySendError::Full(mut submission)) =
             self.shared.submissions.try_send(submission)
         {

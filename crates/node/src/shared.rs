@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cellswarm_engine::TypeRegistry;
 use cellswarm_membership::{Genesis, Member};
+use cellswarm_protocol::OverloadPolicy;
 use cellswarm_storage::{FileSystem, NamedFiles};
 use cellswarm_transport::SwarmKey;
 use cellswarm_types::{
@@ -98,6 +99,7 @@ pub struct Submission {
     pub request: Request,
     pub submit_time: Instant,
     pub timeout: Duration,
+    pub policy: OverloadPolicy,
     pub responder: Responder,
 }
 

@@ -24,6 +24,7 @@ use crate::host_balancer::HostBalancer;
 use crate::ingress::Submission;
 use crate::message::{Message, get_cell_transfer_key};
 use crate::peer_monitor::PeerMonitor;
+use crate::scheduler::Scheduler;
 use crate::{Environment, Settings, Statistics};
 
 /// The delay before a run that the engine did not take is offered again.
@@ -92,8 +93,7 @@ pub(crate) struct NodeState {
     pub local_messages: VecDeque<Message>,
     /// Requests that this node's cells and ingress make.
     pub submissions: VecDeque<Submission>,
-    /// The cells to poll before the current `advance` returns.
-    pub ready_cells: VecDeque<CellId>,
+    pub scheduler: Scheduler,
     pub cell_schedule: Schedule<CellId>,
     pub deferred_runs: FxHashMap<u64, RunOwner>,
     /// The cells that may have a value in memory, in eviction order.
@@ -249,6 +249,10 @@ impl Context<'_> {
 
     pub fn is_willing_to_host(&self, peer: ReplicaId) -> bool {
         matches!(self.get_status(peer), PeerStatus::Stable | PeerStatus::Starting)
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.node.scheduler.load.is_overloaded()
     }
 
     pub fn is_draining(&self) -> bool {

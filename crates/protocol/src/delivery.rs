@@ -7,20 +7,41 @@
 
 use std::time::Duration;
 
-use cellswarm_types::{CellError, ErrorCode, Operation, ReplicaId, Request, Timestamp};
+use cellswarm_types::{CellError, ErrorCode, Operation, ReplicaId, Request, Timestamp, WorkClass};
 use rustc_hash::FxHashSet;
 
 use crate::context::Context;
-use crate::message::{ForwardedReply, ForwardedRequest, Message, ReplyStatus, RequestNumber};
+use crate::message::{
+    Feedback, ForwardedReply, ForwardedRequest, Message, Origin, ReplyStatus, RequestNumber,
+};
+use crate::scheduler::RequestMemory;
 
-/// The limits on the requests that one node holds as an ingress, and again as a replica.
-pub(crate) const MAX_NODE_REQUESTS: usize = 8192;
-pub(crate) const MAX_NODE_REQUEST_BYTES: usize = 4 << 20;
-pub(crate) const MAX_CELL_REQUESTS: usize = 4096;
+/// The memory of a request without its variable-size parts.
+const REQUEST_OVERHEAD_BYTES: usize = 512;
+/// A payload of this size costs about as much as a further small request.
+const BYTES_PER_COST_UNIT: usize = 1024;
+/// About the time in which a commit releases memory.
+const MEMORY_CREDIT_DELAY_MS: u16 = 100;
 const MAX_RELAY_COUNT: usize = 3;
 
-/// Returns the length of the variable-size parts of `request`.
-pub fn get_request_bytes(request: &Request) -> usize {
+pub(crate) fn classify_request(request: &Request, origin: Origin) -> WorkClass {
+    if origin != Origin::External || request.cell.is_system() {
+        WorkClass::Committed
+    } else {
+        WorkClass::New
+    }
+}
+
+/// Returns the weight of `request` in windows and fair shares. A small request has 1.
+pub(crate) fn get_request_cost(request: &Request) -> u32 {
+    (1 + count_payload_bytes(request) / BYTES_PER_COST_UNIT) as u32
+}
+
+pub(crate) fn get_request_bytes(request: &Request) -> usize {
+    REQUEST_OVERHEAD_BYTES + count_payload_bytes(request)
+}
+
+fn count_payload_bytes(request: &Request) -> usize {
     match &request.operation {
         Operation::Call { payload, .. } => payload.len(),
         Operation::Import { value, .. } => value.len(),
@@ -40,7 +61,7 @@ pub fn is_subscription(request: &Request) -> bool {
 
 /// The text names no cell, so that the binary protocol sends a repeat of it in three bytes. With a
 /// text for each cell, refusals fill the link whose congestion causes them.
-pub fn create_overload_error() -> CellError {
+pub fn create_overload_error(_retry_delay: Duration) -> CellError {
     ErrorCode::Overloaded.with_message(
         "the cell or its node has more requests than it can serve; this attempt had no effect, \
          retry after a delay",
@@ -51,7 +72,7 @@ pub fn create_overload_error() -> CellError {
 #[derive(Default)]
 pub(crate) struct DeliveryRegistry {
     keys: FxHashSet<(ReplicaId, RequestNumber)>,
-    byte_count: usize,
+    memory: RequestMemory,
 }
 
 impl DeliveryRegistry {
@@ -64,17 +85,24 @@ impl DeliveryRegistry {
 pub(crate) struct Delivery {
     pub forwarded: Box<ForwardedRequest>,
     pub received_at: Timestamp,
+    pub feedback: Feedback,
     sender: ReplicaId,
     is_registered: bool,
 }
 
 impl Delivery {
     pub fn new(sender: ReplicaId, forwarded: Box<ForwardedRequest>, now: Timestamp) -> Self {
-        Self { forwarded, received_at: now, sender, is_registered: false }
+        Self {
+            forwarded,
+            received_at: now,
+            feedback: Feedback::default(),
+            sender,
+            is_registered: false,
+        }
     }
 
-    /// Registers the delivery, or answers it if it is a retransmission or there is no capacity.
-    pub fn admit(mut self, context: &mut Context, is_cell_full: bool) -> Option<Self> {
+    /// Registers the delivery, or answers it if it is a retransmission or there is no memory.
+    pub fn register(mut self, context: &mut Context) -> Option<Self> {
         let reply_key = self.forwarded.number.get_reply_transfer_key();
         let is_remote = self.sender != context.local_replica();
         let registry = &mut context.node.deliveries;
@@ -85,20 +113,28 @@ impl Delivery {
             self.reply(context, ReplyStatus::Pending);
             return None;
         }
-        if is_cell_full
-            || registry.keys.len() >= MAX_NODE_REQUESTS
-            || registry.byte_count >= MAX_NODE_REQUEST_BYTES
-            || (context.environment.is_overloaded() && !request.cell.is_system())
-        {
-            // The ingress adds the text, which would double the bytes on an overloaded link.
-            let error = ErrorCode::Overloaded.with_message("");
-            self.reply(context, ReplyStatus::Completed(Err(error)));
+        let pool = registry.memory.get_pool(self.get_class());
+        if !pool.try_take_amount(request.cell.id(), get_request_bytes(request)) {
+            self.refuse(
+                context,
+                Feedback { is_congested: true, credit_delay_ms: MEMORY_CREDIT_DELAY_MS },
+            );
             return None;
         }
         registry.keys.insert(self.get_key());
-        registry.byte_count += get_request_bytes(request);
+
         self.is_registered = true;
         Some(self)
+    }
+
+    pub fn get_class(&self) -> WorkClass {
+        classify_request(&self.forwarded.request, self.forwarded.origin)
+    }
+
+    /// Answers with `overloaded`. The ingress adds the text, which would double the bytes.
+    pub fn refuse(mut self, context: &mut Context, feedback: Feedback) {
+        self.feedback = feedback;
+        self.reply(context, ReplyStatus::Completed(Err(ErrorCode::Overloaded.with_message(""))));
     }
 
     pub fn get_deadline(&self) -> Timestamp {
@@ -117,8 +153,8 @@ impl Delivery {
     pub fn reply(self, context: &mut Context, status: ReplyStatus) {
         self.unregister(context);
         let ForwardedRequest { number, return_path, was_proposed, .. } = *self.forwarded;
-        let is_saturated = context.environment.is_saturated();
-        let reply = ForwardedReply { number, return_path, was_proposed, is_saturated, status };
+        let feedback = self.feedback;
+        let reply = ForwardedReply { number, return_path, was_proposed, feedback, status };
         context.send(self.sender, Message::Reply(reply));
     }
 
@@ -143,7 +179,9 @@ impl Delivery {
     fn unregister(&self, context: &mut Context) {
         if self.is_registered {
             context.node.deliveries.keys.remove(&self.get_key());
-            context.node.deliveries.byte_count -= get_request_bytes(&self.forwarded.request);
+            let request = &self.forwarded.request;
+            let pool = context.node.deliveries.memory.get_pool(self.get_class());
+            pool.release_amount(request.cell.id(), get_request_bytes(request));
         }
     }
 }

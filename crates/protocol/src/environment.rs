@@ -1,5 +1,7 @@
 //! What the protocol needs from its driver.
 
+use std::time::Duration;
+
 use cellswarm_types::{
     CellId, CellResult, ClockReading, Engine, LogPosition, LogRecord, PeerStatus, Priority,
     ReplicaId, ReplicaSet, SwarmTime, Timestamp,
@@ -37,14 +39,8 @@ pub trait Environment: Engine {
     /// Cancels such a message if `peer` has had no capacity for it, and then returns true.
     fn cancel_deferred_transfer(&mut self, peer: ReplicaId, transfer_key: u64) -> bool;
 
-    /// True if this node's link or CPU was fully used within about the last commit.
-    fn is_saturated(&self) -> bool;
-
-    /// True while new requests should be refused.
-    fn is_overloaded(&self) -> bool;
-
-    /// True if the link or the CPU has limited this node within the last second.
-    fn is_congested(&self) -> bool;
+    /// Returns how long work currently waits for the CPU, the link or the disk, whichever is longest.
+    fn get_queue_delay(&self) -> Duration;
 
     /// Appends `record`, which is durable once [`crate::Protocol::handle_sync`] reports the
     /// returned position.

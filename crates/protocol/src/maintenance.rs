@@ -47,8 +47,8 @@ impl Maintenance {
     pub fn advance(&mut self, context: &mut Context, replicas: &mut ReplicaTable) -> Timestamp {
         if self.next_tick_at <= context.now {
             self.next_tick_at = context.now + TICK_INTERVAL;
-            let is_congested =
-                context.environment.is_congested() || context.node.peers.is_congested();
+            let is_congested = context.node.scheduler.load.was_recently_congested(context.now)
+                || context.node.peers.is_congested();
             context.node.balancer.record_congestion(context.now, is_congested);
             if self.unvisited.is_empty() {
                 self.start_pass(context, replicas);
@@ -88,7 +88,7 @@ impl Maintenance {
     }
 
     fn visit_replicas(&mut self, context: &mut Context, replicas: &mut ReplicaTable) {
-        let mut budget = MaintenanceBudget(if context.environment.is_overloaded() {
+        let mut budget = MaintenanceBudget(if context.is_overloaded() {
             OVERLOADED_ACTIONS_PER_TICK
         } else if context.is_draining() {
             DRAINING_ACTIONS_PER_TICK
@@ -135,7 +135,7 @@ impl Maintenance {
         self.running_repairs.retain(|&(cell, started_at)| {
             now - started_at < REPAIR_TIMEOUT && is_repairing(replicas, context, cell)
         });
-        let limit = if context.environment.is_overloaded() {
+        let limit = if context.is_overloaded() {
             OVERLOADED_CONCURRENT_REPAIRS
         } else {
             MAX_CONCURRENT_REPAIRS
@@ -164,9 +164,7 @@ impl Maintenance {
 }
 
 fn balance_hosts(context: &mut Context, replicas: &mut ReplicaTable) {
-    let statistics = &context.node.statistics;
-    let message_count =
-        statistics.writes_total + statistics.reads_total + statistics.timer_firings_total;
+    let message_count = context.node.statistics.count_messages();
     for (rate, cell) in context.node.balancer.start_pass(context.now, message_count) {
         replicas.update(context, cell, |replica, context| replica.hand_over_cell(context, rate));
     }

@@ -215,9 +215,17 @@ pub struct ForwardedReply {
     pub return_path: ReturnPath,
     /// True if an earlier host proposed this copy of the request.
     pub was_proposed: bool,
-    /// True if the answering node has no capacity for a backlog.
-    pub is_saturated: bool,
+    pub feedback: Feedback,
     pub status: ReplyStatus,
+}
+
+/// What a host tells an ingress about its capacity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Feedback {
+    /// True if the host's queues are above their target delay.
+    pub is_congested: bool,
+    /// How long the ingress must wait before it uses the request's credit again.
+    pub credit_delay_ms: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use cellswarm_types::{
 
 use crate::context::{Context, NodeState, RunOwner};
 use crate::delivery::Delivery;
-use crate::ingress::{Caller, Ingress, Submission};
+use crate::ingress::{Caller, Ingress, OverloadPolicy, Submission};
 use crate::maintenance::Maintenance;
 use crate::message::{Message, Origin};
 use crate::replica::Replica;
@@ -63,10 +63,11 @@ impl Protocol {
         request_id: RequestId,
         request: Request,
         timeout: Duration,
+        policy: OverloadPolicy,
     ) {
         let (components, context) = &mut self.split(environment);
         let submission = Submission {
-            caller: Caller::Client(request_id),
+            caller: Caller::Client(request_id, policy),
             request,
             origin: Origin::External,
             deadline: context.now + timeout,
@@ -138,18 +139,25 @@ impl Protocol {
         }
     }
 
-    /// Does all work that is due, and returns the time at which more will be.
+    /// Does one turn of the work that is due, and returns the time at which more will be.
     pub fn advance(&mut self, environment: &mut dyn Environment) -> Timestamp {
         let (components, context) = &mut self.split(environment);
+        let queue_delay = context.environment.get_queue_delay();
+        let message_count = context.node.statistics.count_messages();
+        context.node.scheduler.start_turn(context.now, queue_delay, message_count);
         components.replicas.wake_due_cells(context);
         components.process_ready_work(context);
+        components.ingress.release_requests(context, &components.replicas);
         components.ingress.handle_timeouts(context, &components.replicas);
         let next_tick_at = components.maintenance.advance(context, &mut components.replicas);
         components.process_ready_work(context);
         context.close_batches();
         components.replicas.evict_values(context);
-        let timeouts =
-            [components.ingress.get_next_timeout(), context.node.cell_schedule.get_next_time()];
+        let timeouts = [
+            context.node.scheduler.has_ready_cells().then_some(context.now),
+            components.ingress.get_next_timeout(context.now),
+            context.node.cell_schedule.get_next_time(),
+        ];
         timeouts.into_iter().flatten().fold(next_tick_at, Timestamp::min)
     }
 
@@ -206,6 +214,9 @@ impl Protocol {
             tombstone_count: replicas.count_tombstones() as u64,
             pending_request_count: ingress.count_requests() as u64,
             held_request_count: self.node.deliveries.count_requests() as u64,
+            queue_delay: self.node.scheduler.load.get_delay(),
+            window_size: ingress.get_window_size().into(),
+            is_shedding_load: ingress.is_shedding() || self.node.scheduler.load.is_overloaded(),
             ..self.node.statistics.clone()
         }
     }
@@ -288,7 +299,9 @@ impl Components {
                         host.handle_send_result(context.now, key, result);
                     }
                 });
-            } else if let Some(cell) = context.node.ready_cells.pop_front() {
+            } else if let Some(cell) =
+                context.node.scheduler.pop_ready_cell(context.node.statistics.count_messages())
+            {
                 self.replicas.poll_cell(context, cell);
             } else {
                 return;

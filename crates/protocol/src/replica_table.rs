@@ -143,7 +143,8 @@ impl ReplicaTable {
                 self.tombstones.insert(cell, config);
             }
         } else if entry.replica.needs_poll() && !std::mem::replace(&mut entry.is_ready, true) {
-            context.node.ready_cells.push_back(cell);
+            let class = entry.replica.get_work_class(context);
+            context.node.scheduler.push_ready_cell(context.now, class, cell);
         }
     }
 

@@ -16,6 +16,12 @@ pub struct Statistics {
     /// The requests that this node's replicas have admitted and not answered or relayed.
     pub held_request_count: u64,
     pub resident_value_bytes: u64,
+    /// The last sample of the load signal.
+    pub queue_delay: Duration,
+    /// How many small requests the ingress may have in flight.
+    pub window_size: u64,
+    /// True while the node refuses requests because of its load.
+    pub is_shedding_load: bool,
     /// Hosted cells that wait for a reconfiguration or for the catch-up of a live replica.
     pub pending_repair_count: u64,
     /// From submission to result, of clients' calls since the start of the node.
@@ -42,6 +48,13 @@ pub struct Statistics {
     pub damaged_values_total: u64,
     pub snapshot_bytes_total: u64,
     pub timer_firings_total: u64,
+}
+
+impl Statistics {
+    /// Counts the requests and timers that this node has run as a host.
+    pub fn count_messages(&self) -> u64 {
+        self.writes_total + self.reads_total + self.timer_firings_total
+    }
 }
 
 /// One record that this node stores.

@@ -1,6 +1,7 @@
 //! Everything in a node except the protocol, presented to the protocol as its [`Environment`].
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use cellswarm_membership::Membership;
 use cellswarm_protocol::{Environment, RequestId};
@@ -10,11 +11,15 @@ use cellswarm_types::{
     Priority, ReplicaId, ReplicaSet, RunStatus, SwarmTime, Timestamp,
 };
 
-use crate::admission::AdmissionQueue;
 use crate::disk::DiskQueue;
 use crate::handshake::LocalState;
-use crate::overload::OverloadDetector;
+
 use crate::{DiskHealth, Event};
+
+/// A message waits in the transport only while the socket's send buffer holds this much.
+const SEND_BUFFER_DELAY: Duration = Duration::from_millis(21);
+/// The write rate by which unsynced bytes become a delay: 25 ms for 512 KiB.
+const DISK_BYTES_PER_MICROSECOND: usize = 20;
 
 pub(crate) struct Context<E> {
     pub replica: ReplicaId,
@@ -26,8 +31,8 @@ pub(crate) struct Context<E> {
     /// many members as the genesis record.
     pub has_member_table: bool,
     pub disk: DiskQueue,
-    pub admission: AdmissionQueue,
-    pub overload: OverloadDetector,
+    /// How long the oldest input of the batch has waited for the driver.
+    pub input_delay: Duration,
     pub events: VecDeque<Event>,
 }
 
@@ -98,16 +103,17 @@ impl<E: Engine> Environment for Context<E> {
         self.transport.cancel_deferred_transfer(self.local.now, peer, transfer_key)
     }
 
-    fn is_saturated(&self) -> bool {
-        self.admission.is_saturated(self.local.now)
-    }
-
-    fn is_overloaded(&self) -> bool {
-        self.overload.is_overloaded()
-    }
-
-    fn is_congested(&self) -> bool {
-        self.admission.is_congested(self.local.now)
+    fn get_queue_delay(&self) -> Duration {
+        let mut link_delay = self.transport.get_live_queue_delay(self.local.now);
+        if !link_delay.is_zero() {
+            link_delay += SEND_BUFFER_DELAY;
+        }
+        // A node whose disk has failed still routes requests to other hosts.
+        let unsynced_bytes =
+            if self.is_disk_healthy() { self.disk.get_unsynced_bytes() } else { 0 };
+        let disk_delay =
+            Duration::from_micros((unsynced_bytes / DISK_BYTES_PER_MICROSECOND) as u64);
+        self.input_delay.max(link_delay).max(disk_delay)
     }
 
     fn append_record(&mut self, record: LogRecord) -> LogPosition {
@@ -148,7 +154,6 @@ impl<E: Engine> Environment for Context<E> {
     }
 
     fn complete_request(&mut self, request_id: RequestId, result: CellResult) {
-        self.admission.handle_completion(request_id);
         self.events.push_back(Event::RequestCompleted { request_id, result });
     }
 }

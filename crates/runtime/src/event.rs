@@ -65,6 +65,6 @@ pub struct Statistics {
     pub disk_health: DiskHealth,
     pub unsynced_bytes: usize,
     pub send_queue_delay: Duration,
-    pub is_overloaded: bool,
+
     pub swarm_time: SwarmTime,
 }

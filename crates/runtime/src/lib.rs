@@ -6,7 +6,6 @@
 //! outputs in the node and in the simulator. Only [`open_store`] touches a file system, through the
 //! storage crate's abstraction.
 
-mod admission;
 mod calls;
 mod clock;
 mod context;
@@ -14,7 +13,7 @@ mod disk;
 mod event;
 mod handshake;
 mod message;
-mod overload;
+
 mod runtime;
 mod startup;
 mod witness;

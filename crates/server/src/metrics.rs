@@ -86,7 +86,11 @@ fn register_cell_metrics(registry: &mut Registry, statistics: &NodeStatistics) {
         ("pending_requests", "Requests in progress", cells.pending_request_count),
         ("pending_repairs", "Hosted cells that await repair", cells.pending_repair_count),
         ("resident_value_bytes", "Memory of cached cell values", cells.resident_value_bytes),
-        ("shedding_load", "1 while refusing requests", statistics.runtime.is_overloaded.into()),
+        (
+            "shedding_load",
+            "1 while refusing requests",
+            statistics.runtime.protocol.is_shedding_load.into(),
+        ),
     ];
     register_rows(registry, ConstGauge::new, gauges);
     let counters = [
@@ -107,6 +111,10 @@ fn register_cell_metrics(registry: &mut Registry, statistics: &NodeStatistics) {
         ("timer_firings", "Timers fired", cells.timer_firings_total),
     ];
     register_rows(registry, ConstCounter::new, counters);
+    let queue_delay = ConstGauge::new(cells.queue_delay.as_secs_f64());
+    registry.register("queue_delay_seconds", "Wait for the CPU, link or disk", queue_delay);
+    let window_size = ConstGauge::new(cells.window_size);
+    registry.register("admission_window", "Small requests that may be in flight", window_size);
     let total_time = ConstCounter::new(cells.takeover_duration_total.as_secs_f64());
     registry.register("takeover_seconds", "Time from campaign to first commit", total_time);
     let max_time = ConstGauge::new(cells.max_takeover_duration.as_secs_f64());

@@ -11,6 +11,7 @@ mod event;
 mod handler;
 mod histogram;
 mod identifier;
+pub mod memory;
 mod message_id;
 pub mod mutation;
 mod page;

@@ -105,7 +105,7 @@ fn build_report(previous: &Sample, current: &Sample) -> NodeReport {
         messages_per_second: get_rate(|node| {
             node.runtime.protocol.writes_total + node.runtime.protocol.reads_total
         }),
-        is_overloaded: runtime.is_overloaded,
+        is_overloaded: runtime.protocol.is_shedding_load,
         disk_fault: (runtime.disk_health != DiskHealth::Healthy)
             .then(|| format!("{:?}", runtime.disk_health).to_lowercase()),
         commit_ms: compute_commit_ms(&previous.statistics, &current.statistics),

@@ -34,7 +34,8 @@ const MAX_REQUESTS_PER_ITERATION: usize = 128;
 /// Datagrams complete admitted requests, so an iteration takes more of them than of new requests.
 const MAX_RECEIVE_BATCHES_PER_ITERATION: usize = 16;
 /// After this long, an iteration stops receiving, so that its votes and replies are sent.
-const MAX_RECEIVE_DURATION: Duration = Duration::from_millis(3);
+/// It spans two periods of a CPU quota, in which the process is suspended for most of the time.
+const MAX_RECEIVE_DURATION: Duration = Duration::from_millis(20);
 /// The load thread waits while this much of its output is queued for the event loop.
 const MAX_QUEUED_VALUE_BYTES: usize = 1 << 20;
 
@@ -59,8 +60,8 @@ pub struct EventLoop {
     next_request_id: u64,
     responders: FxHashMap<u64, Responder>,
     call_responders: FxHashMap<CallId, oneshot::Sender<Result<Bytes, CellError>>>,
-    /// Since when the socket's receive buffer has not been empty.
-    receive_backlog_start: Option<Instant>,
+    /// When the socket's receive buffer was last empty.
+    socket_drain_time: Instant,
     shutdown: Option<Shutdown>,
 }
 
@@ -101,7 +102,7 @@ impl EventLoop {
             next_request_id: 0,
             responders: FxHashMap::default(),
             call_responders: FxHashMap::default(),
-            receive_backlog_start: None,
+            socket_drain_time: Instant::now(),
             shutdown: None,
         };
         // Handles see the stored genesis record and member table from the start.
@@ -190,8 +191,7 @@ impl EventLoop {
     fn start_batch(&mut self) -> Instant {
         let batch_time = Instant::now();
         let submit_time = self.submissions.first().map(|submission| submission.submit_time);
-        let oldest_input_time = submit_time.into_iter().chain(self.receive_backlog_start).min();
-        let input_delay = batch_time - oldest_input_time.unwrap_or(batch_time);
+        let input_delay = batch_time - submit_time.unwrap_or(batch_time);
         self.runtime.start_batch(self.to_timestamp(batch_time), input_delay);
         batch_time
     }
@@ -204,27 +204,30 @@ impl EventLoop {
         batch_time: Instant,
     ) -> bool {
         let now = self.to_timestamp(batch_time);
-        let mut handle_datagram =
-            |source, datagram: &mut [u8]| self.runtime.handle_datagram(source, datagram);
         for _ in 0..MAX_RECEIVE_BATCHES_PER_ITERATION {
-            if !port.receive_datagrams(context, now, &mut handle_datagram) {
-                self.receive_backlog_start = None;
+            let handle_datagram =
+                |source, datagram: &mut [u8]| self.runtime.handle_datagram(source, datagram);
+            if !port.receive_datagrams(context, now, handle_datagram) {
+                self.socket_drain_time = Instant::now();
                 return false;
             }
+            // An idle node would have woken for the first datagram of this full batch.
+            self.runtime.record_input_delay(batch_time - self.socket_drain_time);
             if batch_time.elapsed() > MAX_RECEIVE_DURATION {
                 break;
             }
         }
-        self.receive_backlog_start.get_or_insert(batch_time);
         true
     }
 
     fn submit_requests(&mut self, batch_time: Instant) {
-        for Submission { request, submit_time, timeout, responder } in self.submissions.drain(..) {
+        for Submission { request, submit_time, timeout, policy, responder } in
+            self.submissions.drain(..)
+        {
             self.next_request_id += 1;
             self.responders.insert(self.next_request_id, responder);
             let remaining_time = timeout.saturating_sub(batch_time - submit_time);
-            self.runtime.submit_request(self.next_request_id, request, remaining_time);
+            self.runtime.submit_request(self.next_request_id, request, remaining_time, policy);
         }
     }
 

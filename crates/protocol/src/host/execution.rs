@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellswarm_types::{Invocation, RunOutcome, RunStatus, Section, Timestamp};
+use cellswarm_types::{Invocation, RunOutcome, RunStatus, Section, Timestamp, fits_share};
 
 use super::{Host, PendingWork};
 use crate::cell::timers::{NamedTimer, find_next_timer, get_next_due_time};
@@ -20,9 +20,6 @@ const MAX_UNCOMMITTED_BYTES: usize = 64 << 10;
 /// Execution also waits while longer replies than this are withheld, by the cell or by all cells.
 const MAX_CELL_ANSWER_BYTES: usize = 256 << 10;
 const MAX_NODE_ANSWER_BYTES: usize = 4 << 20;
-/// A cell leaves this multiple of its recent reply length, up to half of the node's limit, to cells
-/// with shorter replies. It could otherwise starve them.
-const RESERVED_ANSWER_COUNT: usize = 16;
 const ANSWER_MEMORY_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// Limits the effect of a pause of the process on the mean duration of a run.
 const MAX_RUN_DURATION_SAMPLE: Duration = Duration::from_secs(1);
@@ -81,9 +78,10 @@ impl Host {
             if self.gate.byte_count() > MAX_CELL_ANSWER_BYTES {
                 return None;
             }
-            let reserved_bytes = (RESERVED_ANSWER_COUNT * self.peak_answer_bytes as usize)
-                .min(MAX_NODE_ANSWER_BYTES / 2);
-            if context.node.withheld_answer_bytes + reserved_bytes > MAX_NODE_ANSWER_BYTES {
+            let free_bytes =
+                MAX_NODE_ANSWER_BYTES.saturating_sub(context.node.withheld_answer_bytes);
+            let next_bytes = self.peak_answer_bytes as usize + 1;
+            if !fits_share(self.gate.byte_count() + next_bytes, next_bytes, free_bytes) {
                 return Some(context.now + ANSWER_MEMORY_RETRY_INTERVAL);
             }
             record.load_value(context)?;
@@ -267,10 +265,11 @@ impl Host {
     fn withhold_answer(
         &mut self,
         context: &mut Context,
-        delivery: Delivery,
+        mut delivery: Delivery,
         answer: Answer,
         is_write: bool,
     ) {
+        delivery.feedback = self.create_feedback(context, &delivery);
         let statistics = &mut context.node.statistics;
         statistics.duplicates_total += u64::from(answer.is_duplicate);
         self.message_count += 1;

@@ -6,6 +6,7 @@
 //! a seal, and starts no read after one.
 
 mod execution;
+mod intake;
 mod outbox_sender;
 mod output_gate;
 mod replication;
@@ -19,6 +20,7 @@ use cellswarm_types::{
     ValueStatus, Version,
 };
 use execution::{DeferredJob, Job};
+use intake::CreditDelay;
 use outbox_sender::OutboxSender;
 use output_gate::OutputGate;
 use replication::Replication;
@@ -69,7 +71,8 @@ pub(crate) struct Host {
     outbox: Option<Box<OutboxSender>>,
     deferred_job: Option<Box<DeferredJob>>,
     /// A moving average, in which a run on the event loop counts as zero.
-    pub mean_run_duration: Duration,
+    mean_run_duration: Duration,
+    credit_delay: CreditDelay,
     was_last_job_timer: bool,
     /// The longest recent reply. It decays with each shorter one.
     peak_answer_bytes: u32,
@@ -95,6 +98,7 @@ impl Host {
             outbox: None,
             deferred_job: None,
             mean_run_duration: Duration::ZERO,
+            credit_delay: CreditDelay::default(),
             was_last_job_timer: false,
             peak_answer_bytes: 0,
             subscribers: Vec::new(),
@@ -184,10 +188,6 @@ impl Host {
 
     pub fn count_answer_bytes(&self) -> usize {
         self.gate.byte_count()
-    }
-
-    pub fn count_requests(&self) -> usize {
-        self.gate.len() + self.subscribers.len()
     }
 
     /// Returns why this host can no longer serve its cell, if that is so.

@@ -5,21 +5,20 @@
 //! Every write carries a message ID before it is first sent, so the ingress may send any number of
 //! copies to any replicas. It reports "did not take effect" only if it can account for every copy.
 
-mod backlog_pacer;
+mod admission;
 mod discovery;
-mod flow_control;
-mod retry_budget;
+mod flow;
 mod route_cache;
 mod routing;
+mod window;
 
 use std::time::Duration;
 
+use admission::{Admission, Permit};
 use cellswarm_types::{
-    CellId, CellResult, ErrorCode, MessageId, Operation, ReplicaId, ReplicaSet, Request, SenderId,
-    SenderKind, Timestamp,
+    CellId, CellResult, ErrorCode, MessageId, Operation, RateBucket, ReplicaId, ReplicaSet,
+    Request, SenderId, SenderKind, Timestamp, WorkClass,
 };
-use flow_control::Flow;
-use retry_budget::RetryBudget;
 use route_cache::RouteCache;
 use routing::LatencyEstimator;
 use rustc_hash::FxHashMap;
@@ -29,24 +28,32 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::cell::outbox::OutboxKey;
 use crate::context::{Context, Schedule};
 use crate::delivery::{
-    MAX_CELL_REQUESTS, MAX_NODE_REQUEST_BYTES, MAX_NODE_REQUESTS, create_overload_error,
-    get_request_bytes,
+    classify_request, create_overload_error, get_request_bytes, is_subscription,
 };
 use crate::message::Origin;
 use crate::replica_table::ReplicaTable;
+use crate::scheduler::RequestMemory;
 use crate::{RequestId, Settings};
 
 /// The bits of an assigned sequence below the boot count.
 const COUNTER_BITS: u32 = 44;
-/// Cells' sends are retried until they succeed, so they leave most of the capacity to clients.
-const MAX_REQUESTS_FOR_OUTBOX: usize = MAX_NODE_REQUESTS / 4;
 /// The time without any answer after which a request avoids its destination and searches further.
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(1000);
+
+/// What happens to a client's request for which the swarm has no capacity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OverloadPolicy {
+    /// It fails quickly with `overloaded`.
+    Refuse,
+    /// It waits for up to half of its timeout, in order with its sender's other requests to the
+    /// cell. For a caller that limits its own requests, and so passes the delay on to its client.
+    Wait,
+}
 
 /// The receiver of a request's result.
 #[derive(Clone, Copy)]
 pub(crate) enum Caller {
-    Client(RequestId),
+    Client(RequestId, OverloadPolicy),
     Outbox {
         source: CellId,
         key: OutboxKey,
@@ -79,8 +86,13 @@ struct PendingRequest {
     cell: CellId,
     stage: Stage,
     started_at: Timestamp,
-    /// Set if the request counts as in flight in its cell's [`Flow`].
-    released_at: Option<Timestamp>,
+    class: WorkClass,
+    /// The sender that the caller named, or 0. Senders share the window fairly.
+    sender: u64,
+    /// The bytes that it has taken from its pool.
+    memory_bytes: usize,
+    /// Set once admission has released the request.
+    permit: Option<Permit>,
     wake_at: Timestamp,
     resend_at: Timestamp,
     /// The destination is given up at this time, unless it answers.
@@ -92,18 +104,24 @@ struct PendingRequest {
     excluded: ReplicaSet,
     /// The copies that were sent and may have taken effect, or still may.
     open_copy_count: u32,
+    /// A request may exceed the retry budget once, to leave a failed node.
+    has_exceeded_budget: bool,
     /// From the last reply.
-    is_host_saturated: bool,
+    credit_delay: Duration,
 }
 
 impl PendingRequest {
-    fn was_queued(&self) -> bool {
-        self.released_at > Some(self.started_at)
+    fn get_policy(&self) -> OverloadPolicy {
+        if let Caller::Client(_, policy) = self.submission.caller {
+            policy
+        } else {
+            OverloadPolicy::Wait
+        }
     }
 
     /// Returns the time since the first attempt, which excludes a wait in flow control.
     fn get_age(&self, now: Timestamp) -> Duration {
-        now - self.released_at.unwrap_or(self.started_at)
+        now - self.permit.map_or(self.started_at, |permit| permit.released_at)
     }
 }
 
@@ -115,15 +133,16 @@ pub(crate) struct Ingress {
     counters_by_cell: FxHashMap<CellId, SmallVec<[u64; 2]>>,
     /// The earliest time of the next search for each cell with pending requests and a known config.
     next_search_by_cell: FxHashMap<CellId, Timestamp>,
-    flows: FxHashMap<CellId, Flow>,
-    pending_bytes: usize,
+    admission: Admission,
+    memory: RequestMemory,
     last_counter: u64,
     /// An assigned sequence is this plus the request's counter.
     sequence_base: u64,
     schedule: Schedule<u64>,
     routes: RouteCache,
     latency: LatencyEstimator,
-    retry_budget: RetryBudget,
+    /// Limits the retries of slow requests, whose traffic would otherwise grow with the backlog.
+    retry_budget: RateBucket,
     next_broadcast_at: Timestamp,
     /// Results for [`Caller::Outbox`], which the owner of the replicas must pass on.
     pub send_results: Vec<(CellId, OutboxKey, CellResult)>,
@@ -151,10 +170,19 @@ impl Ingress {
         mut submission: Submission,
     ) {
         let cell = submission.request.cell.id();
-        if !self.has_capacity(context, cell, &submission) {
-            let result = Err(create_overload_error());
-            return self.deliver_result(context, replicas, submission.caller, result);
+        let class = classify_request(&submission.request, submission.origin);
+        // A directory lookup belongs to a request that was admitted.
+        let is_admitted = matches!(submission.caller, Caller::Discovery(_));
+        let memory_bytes = if is_admitted { 0 } else { get_request_bytes(&submission.request) };
+        if !is_admitted && !self.memory.get_pool(class).try_take_amount(cell, memory_bytes) {
+            let error =
+                create_overload_error(self.admission.compute_retry_delay(context.now, cell));
+            return self.deliver_result(context, replicas, submission.caller, Err(error));
         }
+        let sender = match submission.caller {
+            Caller::Outbox { source, .. } => source.0,
+            _ => submission.request.message_id.map_or(0, |id| id.sender.0),
+        };
         self.last_counter += 1;
         let counter = self.last_counter;
         let counters = self.counters_by_cell.entry(cell).or_default();
@@ -169,14 +197,17 @@ impl Ingress {
                 kind: SenderKind::Node { issued_at_s: context.environment.get_swarm_time() / 1000 },
             })
         });
-        self.pending_bytes += get_request_bytes(request);
+        let skips_admission = is_admitted || is_subscription(request);
         let now = context.now;
         let pending = PendingRequest {
             submission,
             cell,
-            stage: Stage::Routing,
+            stage: if skips_admission { Stage::Routing } else { Stage::Queued },
             started_at: now,
-            released_at: None,
+            class,
+            sender,
+            memory_bytes,
+            permit: None,
             wake_at: now,
             resend_at: now,
             progress_deadline: now + context.scale_timeout(PROGRESS_TIMEOUT),
@@ -184,20 +215,28 @@ impl Ingress {
             destination: None,
             excluded: ReplicaSet::new(),
             open_copy_count: 0,
-            is_host_saturated: false,
+            has_exceeded_budget: false,
+            credit_delay: Duration::ZERO,
         };
         self.pending.insert(counter, Box::new(pending));
-        self.start_request(context, replicas, counter);
+        if skips_admission {
+            self.route_request(context, replicas, counter);
+        } else {
+            self.admit_request(context, replicas, counter);
+        }
     }
 
     /// Retries and expires the requests that are due.
     pub fn handle_timeouts(&mut self, context: &mut Context, replicas: &ReplicaTable) {
         while let Some((time, counter)) = self.schedule.pop_due(context.now) {
             let Some(pending) =
-                self.pending.get(&counter).filter(|pending| pending.wake_at == time)
+                self.pending.get_mut(&counter).filter(|pending| pending.wake_at == time)
             else {
                 continue;
             };
+            if let Some(permit) = &mut pending.permit {
+                self.admission.expire_permit(context.now, permit);
+            }
             if pending.submission.deadline <= context.now {
                 let error = ErrorCode::Unavailable.with_message(format!(
                     "cell {} gave no answer backed by a majority of its replicas within {} ms; the \
@@ -207,7 +246,7 @@ impl Ingress {
                 ));
                 self.complete_request(context, replicas, counter, Err(error));
             } else if pending.stage == Stage::Queued {
-                self.handle_queue_timeout(context.now, counter);
+                self.handle_queue_timeout(context, replicas, counter);
             } else if pending.stage == Stage::AwaitingEngine {
                 self.run_on_empty_state(context, replicas, counter);
             } else {
@@ -216,26 +255,18 @@ impl Ingress {
         }
     }
 
-    pub fn get_next_timeout(&mut self) -> Option<Timestamp> {
+    pub fn get_next_timeout(&mut self, now: Timestamp) -> Option<Timestamp> {
         // Most requests complete before their first timeout, which then need not wake the node.
         self.schedule.discard_leading(|counter| !self.pending.contains_key(counter));
-        self.schedule.get_next_time()
+        self.schedule.get_next_time().into_iter().chain(self.admission.get_next_timeout(now)).min()
     }
 
-    fn has_capacity(&self, context: &Context, cell: CellId, submission: &Submission) -> bool {
-        let limit = match submission.caller {
-            // Each belongs to a request that was admitted.
-            Caller::Discovery(_) => return true,
-            Caller::Outbox { .. } => MAX_REQUESTS_FOR_OUTBOX,
-            Caller::Client(_) => MAX_NODE_REQUESTS,
-        };
-        self.pending.len() < limit
-            && self.pending_bytes < MAX_NODE_REQUEST_BYTES
-            && self
-                .counters_by_cell
-                .get(&cell)
-                .is_none_or(|counters| counters.len() < MAX_CELL_REQUESTS)
-            && (!context.environment.is_overloaded() || submission.request.cell.is_system())
+    pub fn get_window_size(&self) -> u32 {
+        self.admission.window.get_size()
+    }
+
+    pub fn is_shedding(&self) -> bool {
+        self.admission.is_shedding()
     }
 
     fn schedule_wake(&mut self, counter: u64, time: Timestamp) {
@@ -253,7 +284,9 @@ impl Ingress {
         result: CellResult,
     ) {
         let Some(pending) = self.pending.remove(&counter) else { return };
-        self.pending_bytes -= get_request_bytes(&pending.submission.request);
+        if pending.memory_bytes > 0 {
+            self.memory.get_pool(pending.class).release_amount(pending.cell, pending.memory_bytes);
+        }
         if let Some(counters) = self.counters_by_cell.get_mut(&pending.cell) {
             counters.remove(counters.partition_point(|&other| other < counter));
             if counters.is_empty() {
@@ -261,9 +294,9 @@ impl Ingress {
                 self.next_search_by_cell.remove(&pending.cell);
             }
         }
-        self.advance_flow(context, replicas, &pending, &result);
+        self.admission.finish_request(context.now, counter, &pending, &result);
         let Submission { caller, request, .. } = pending.submission;
-        if let (Caller::Client(_), Operation::Call { .. }) = (caller, request.operation) {
+        if let (Caller::Client(..), Operation::Call { .. }) = (caller, request.operation) {
             context
                 .node
                 .statistics
@@ -281,7 +314,7 @@ impl Ingress {
         result: CellResult,
     ) {
         match caller {
-            Caller::Client(request_id) => {
+            Caller::Client(request_id, _) => {
                 let code = result.as_ref().err().map(|error| error.code);
                 context.node.statistics.overloaded_total +=
                     u64::from(code == Some(ErrorCode::Overloaded));

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use cellswarm_types::{CellId, CellResult, Config, ErrorCode, ReplicaId, ReplicaSet};
+use cellswarm_types::{CellId, CellResult, Config, ErrorCode, ReplicaId, ReplicaSet, Timestamp};
 
-use super::flow_control::OVERLOAD_DELAY;
 use super::{Caller, Ingress, PROGRESS_TIMEOUT, PendingRequest, Stage};
 use crate::context::Context;
 use crate::delivery::{create_overload_error, is_subscription};
@@ -24,6 +23,21 @@ const SUBSCRIPTION_CHECK_INTERVAL: Duration = Duration::from_millis(800);
 const SEQUENCE_JUMP_SHIFT: u32 = 24;
 /// The pause after every replica has been tried.
 const EXHAUSTION_DELAY: Duration = Duration::from_millis(50);
+
+/// The pause before another copy goes to a host that has a backlog.
+const BUSY_HOST_DELAY: Duration = Duration::from_millis(300);
+/// From this age on, a request's retries and searches count against the retry budget.
+const SLOW_REQUEST_AGE: Duration = Duration::from_millis(300);
+/// The budget allows a burst of 1,000 messages, then 100 per second and two per answer.
+pub(super) const RETRY_COST: Duration = Duration::from_millis(10);
+const MAX_RETRY_DEBT: Duration = Duration::from_secs(10);
+const RETRIES_PER_ANSWER: u32 = 2;
+
+impl PendingRequest {
+    pub(super) fn is_slow(&self, now: Timestamp) -> bool {
+        self.get_age(now) >= SLOW_REQUEST_AGE && !is_subscription(&self.submission.request)
+    }
+}
 
 /// The smoothed mean and deviation of the time to an answer, as in TCP.
 #[derive(Default)]
@@ -123,15 +137,15 @@ impl Ingress {
             return self.search_for_cell(context, replicas, counter);
         };
         if pending.resend_at <= now {
-            let timeout = self.latency.get_timeout(now - pending.started_at);
+            let timeout = self.latency.get_timeout(pending.get_age(now));
             pending.resend_at = now + context.scale_peer_timeout(destination, timeout);
-            if pending.was_queued() {
+            if pending.permit.is_some_and(|permit| permit.uses_credit) {
                 // The cell has a backlog, so a missing reply is more likely queued than lost.
-                pending.resend_at = pending.resend_at.max(now + OVERLOAD_DELAY);
+                pending.resend_at = pending.resend_at.max(now + BUSY_HOST_DELAY);
             }
             // A client turns to another node when the host is silent, so the host may be down already.
             // The ping shares the packet of the request.
-            if matches!(pending.submission.caller, Caller::Client(_))
+            if matches!(pending.submission.caller, Caller::Client(..))
                 && !context.node.peers.has_answered_recently(destination, now)
             {
                 context.probe_peer(destination);
@@ -165,11 +179,18 @@ impl Ingress {
                 pending.progress_deadline = time + PROGRESS_TIMEOUT;
                 return self.schedule_wake(counter, time);
             }
-            if self.retry_budget.is_exhausted(now) {
-                return self.schedule_wake(counter, now + MAX_RETRANSMISSION_TIMEOUT);
+            if self.retry_budget.get_debt(now) >= MAX_RETRY_DEBT {
+                // Pings are limited per peer, and a failover must not wait for the budget.
+                pending.destination.inspect(|&peer| context.probe_peer(peer));
+                let can_fail_over =
+                    pending.destination.is_some_and(|peer| context.has_failed(peer))
+                        && !std::mem::replace(&mut pending.has_exceeded_budget, true);
+                if !can_fail_over {
+                    return self.schedule_wake(counter, now + MAX_RETRANSMISSION_TIMEOUT);
+                }
             }
             let sends_copy = pending.resend_at <= now || pending.destination.is_none();
-            self.retry_budget.charge_messages(now, sends_copy.into());
+            self.retry_budget.charge_cost(now, RETRY_COST * u32::from(sends_copy));
         }
         if let Some(destination) = pending.destination {
             if pending.resend_at <= now || context.node.peers.is_awaiting_answer(destination, now) {
@@ -197,13 +218,14 @@ impl Ingress {
         let Some(pending) = self.pending.get_mut(&counter).filter(|_| is_from_this_boot) else {
             return;
         };
-        pending.is_host_saturated = reply.is_saturated;
+        pending.credit_delay = Duration::from_millis(reply.feedback.credit_delay_ms.into());
         if !reply.was_proposed {
             pending.open_copy_count = pending.open_copy_count.saturating_sub(1);
         }
         let (cell, is_from_destination) = (pending.cell, pending.destination == Some(from));
         let config = match reply.status {
             ReplyStatus::Completed(result) => {
+                self.admission.window.record_answer(from, reply.feedback.is_congested);
                 return self.handle_result(context, replicas, counter, result);
             }
             _ if !is_from_destination => return,
@@ -249,7 +271,7 @@ impl Ingress {
         let has_assigned_id = sender == Some(context.local_replica().0);
         match &mut result {
             Ok(response) => {
-                self.retry_budget.record_answer(context.now);
+                self.retry_budget.refund_cost(context.now, RETRY_COST * RETRIES_PER_ANSWER);
                 if response.host != context.local_replica() {
                     self.routes.set_host(pending.cell, Some(response.host));
                 }
@@ -261,12 +283,12 @@ impl Ingress {
             }
             // Another copy may take effect, so `overloaded` would be untrue.
             Err(error) if error.code == ErrorCode::Overloaded && !is_only_delivery => {
-                pending.resend_at = context.now + OVERLOAD_DELAY;
+                pending.resend_at = context.now + BUSY_HOST_DELAY;
                 pending.progress_deadline = context.now + context.scale_timeout(PROGRESS_TIMEOUT);
-                return self.schedule_wake(counter, context.now + OVERLOAD_DELAY);
+                return self.schedule_wake(counter, context.now + BUSY_HOST_DELAY);
             }
             Err(error) if error.code == ErrorCode::Overloaded && error.message.is_empty() => {
-                *error = create_overload_error();
+                *error = create_overload_error(pending.credit_delay);
             }
             Err(error) => {
                 error.is_duplicate &= !has_assigned_id;

@@ -178,7 +178,7 @@ impl Replica {
     /// True if this node leaves a new cell to the next member. A host sends the first state four
     /// times and a follower receives it once, and the later hand-over transfers nothing.
     pub(super) fn declines_new_cell(&self, context: &Context) -> bool {
-        context.environment.is_overloaded()
+        context.is_overloaded()
             && self.owns_first_round(context)
             && self.record.config().is_initial()
     }

@@ -11,11 +11,10 @@ mod reconfiguration;
 mod transfer;
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use candidate::{CampaignReason, Candidate};
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{Ballot, Epoch, ReplicaId, Timestamp};
+use cellswarm_types::{Ballot, Epoch, ReplicaId, Timestamp, WorkClass};
 pub(crate) use maintenance::MaintenanceBudget;
 use maintenance::MaintenanceState;
 use pre_vote::Election;
@@ -24,15 +23,11 @@ pub(crate) use transfer::{request_snapshot, unpack_snapshot};
 
 use crate::ReplicaSummary;
 use crate::context::Context;
-use crate::delivery::{Delivery, MAX_CELL_REQUESTS};
+use crate::delivery::{Delivery, get_request_cost};
 use crate::host::Host;
 use crate::message::{Message, RegisterMessage, ReplyStatus};
 use crate::record::{Record, VoteSet};
 use crate::transitions::ResignationReason;
-
-/// A host refuses a request that would wait for longer than this, or if its oldest one has. A longer
-/// queue would have it run only requests whose answers come too late.
-const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 enum Role {
@@ -113,16 +108,32 @@ impl Replica {
         if self.declines_new_cell(context) {
             return delivery.reply(context, ReplyStatus::Refused);
         }
-        let host = self.get_host();
-        let expected_delay =
-            host.map_or(Duration::ZERO, |host| host.mean_run_duration * self.queue.len() as u32);
-        let queue_delay =
-            self.queue.front().map(|oldest| expected_delay.max(context.now - oldest.received_at));
-        let is_full = self.queue.len() + host.map_or(0, Host::count_requests) >= MAX_CELL_REQUESTS
-            || (host.is_some()
-                && queue_delay > Some(MAX_QUEUE_DELAY)
-                && !self.queue[0].is_subscription());
-        self.queue.extend(delivery.admit(context, is_full));
+        let Some(delivery) = delivery.register(context) else { return };
+        if let Role::Host(host) = &mut self.role {
+            let cell = self.record.cell;
+            if host.must_refuse_request(context, cell, &self.queue, &delivery) {
+                let feedback = host.create_refusal_feedback(context.now);
+                return delivery.refuse(context, feedback);
+            }
+            let cost = get_request_cost(&delivery.forwarded.request);
+            context.node.scheduler.hosted_usage.record_usage(cell.0, cost);
+        }
+        self.queue.push_back(delivery);
+    }
+
+    /// Returns the class of the work that the next poll does.
+    pub fn get_work_class(&self, context: &Context) -> WorkClass {
+        match self.queue.front().map(Delivery::get_class) {
+            _ if self.get_host().is_none_or(|host| host.activation.is_some()) => {
+                WorkClass::Recovery
+            }
+            Some(WorkClass::New)
+                if context.node.scheduler.hosted_usage.is_above_share(self.record.cell.0) =>
+            {
+                WorkClass::Background
+            }
+            class => class.unwrap_or(WorkClass::Committed),
+        }
     }
 
     pub fn handle_message(

@@ -67,7 +67,7 @@ impl Replica {
             return;
         }
         // An overloaded node lags in most of its cells, and their catch-up would keep it overloaded.
-        if !is_urgent && context.environment.is_overloaded() {
+        if !is_urgent && context.is_overloaded() {
             return;
         }
         match self.encode_patch_base(context) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cellswarm_protocol::{Message, Protocol, RequestId, Settings, Statistics};
+use cellswarm_protocol::{Message, OverloadPolicy, Protocol, RequestId, Settings, Statistics};
 use cellswarm_types::*;
 
 use crate::environment::TestEnvironment;
@@ -151,7 +151,13 @@ impl ScriptedCluster {
     pub fn submit_request(&mut self, ingress: usize, request: Request) -> RequestHandle {
         self.last_id += 1;
         let TestNode { protocol, environment, .. } = &mut self.nodes[ingress];
-        protocol.submit_request(environment, self.last_id, request, Duration::from_secs(5));
+        protocol.submit_request(
+            environment,
+            self.last_id,
+            request,
+            Duration::from_secs(5),
+            OverloadPolicy::Refuse,
+        );
         (ingress, self.last_id)
     }
 

@@ -1,6 +1,7 @@
 //! An in-memory environment with a tiny built-in cell type.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_protocol::{Environment, RequestId};
@@ -131,16 +132,8 @@ impl Environment for TestEnvironment {
         false
     }
 
-    fn is_saturated(&self) -> bool {
-        false
-    }
-
-    fn is_overloaded(&self) -> bool {
-        false
-    }
-
-    fn is_congested(&self) -> bool {
-        self.is_congested
+    fn get_queue_delay(&self) -> Duration {
+        Duration::from_millis(if self.is_congested { 30 } else { 0 })
     }
 
     fn append_record(&mut self, record: LogRecord) -> LogPosition {

@@ -6,7 +6,6 @@ mod gossip;
 mod persistence;
 mod receive;
 mod recovery;
-mod requests;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -14,24 +13,23 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_membership::{Membership, ProfileError};
-use cellswarm_protocol::{Protocol, ReplicaSummary};
+use cellswarm_protocol::{Environment, OverloadPolicy, Protocol, ReplicaSummary};
 use cellswarm_storage::{Command, StorageEvent};
 use cellswarm_transport::{SwarmKey, Transport};
-use cellswarm_types::{CellError, Engine, RunOutcome, Timestamp};
+use cellswarm_types::{CellError, ClockReading, Engine, Request, RunOutcome, Timestamp};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::admission::AdmissionQueue;
 use crate::calls::PeerCalls;
 use crate::clock::SwarmClock;
 use crate::context::Context;
 use crate::disk::DiskQueue;
 use crate::handshake::LocalState;
-use crate::overload::{LoadSample, OverloadDetector};
+
 use crate::witness::WitnessTable;
 use crate::{
-    CallId, CommitSample, DiskHealth, Event, IncomingCall, PeerCall, Settings, Statistics,
-    StopReason, StoredState,
+    CallId, CommitSample, Event, IncomingCall, PeerCall, Settings, Statistics, StopReason,
+    StoredState,
 };
 use genesis::GenesisState;
 use gossip::GossipState;
@@ -92,8 +90,7 @@ impl<E: Engine> Runtime<E> {
             has_member_table: members.is_some(),
             membership: Membership::new(now, membership_settings, members)?,
             disk: DiskQueue::new(recovered.position),
-            admission: AdmissionQueue::default(),
-            overload: OverloadDetector::default(),
+            input_delay: Duration::ZERO,
             events: VecDeque::new(),
         };
         let mut runtime = Self {
@@ -116,16 +113,30 @@ impl<E: Engine> Runtime<E> {
     /// Sets the time of the following calls. `input_delay` is how long the batch's oldest input
     /// waited for the driver, or zero if that is unknown.
     pub fn start_batch(&mut self, now: Timestamp, input_delay: Duration) {
-        let Context { local, membership, transport, disk, overload, .. } = &mut self.context;
+        let Context { local, membership, .. } = &mut self.context;
         local.now = now;
         membership.raise_swarm_time(local.get_swarm_time());
-        // A node whose disk has failed still routes requests to other hosts.
-        let is_disk_healthy = disk.get_health(now) == DiskHealth::Healthy;
-        let unsynced_bytes = if is_disk_healthy { disk.get_unsynced_bytes() } else { 0 };
-        let send_queue_delay = transport.get_live_queue_delay(now);
-        overload.record_sample(now, LoadSample { send_queue_delay, input_delay, unsynced_bytes });
-        let lag = input_delay.max(now - self.next_timeout);
-        self.context.admission.adjust_window(now, send_queue_delay, lag);
+        self.context.input_delay = input_delay.max(now - self.next_timeout);
+    }
+
+    /// Reports that a further input of the batch has waited for `delay`.
+    pub fn record_input_delay(&mut self, delay: Duration) {
+        self.context.input_delay = self.context.input_delay.max(delay);
+    }
+
+    /// Ends in one [`Event::RequestCompleted`] within `timeout`.
+    pub fn submit_request(
+        &mut self,
+        request_id: u64,
+        request: Request,
+        timeout: Duration,
+        policy: OverloadPolicy,
+    ) {
+        let Some(protocol) = &mut self.protocol else {
+            let error = self.create_uninitialized_error();
+            return self.context.complete_request(request_id, Err(error));
+        };
+        protocol.submit_request(&mut self.context, request_id, request, timeout, policy);
     }
 
     /// After `Ok`, ends in one [`Event::CallCompleted`] within the call's timeout.
@@ -188,7 +199,8 @@ impl<E: Engine> Runtime<E> {
     /// Runs the timers that are due, and sends the proposals of the batch.
     pub fn finish_batch(&mut self) {
         self.context.transport.handle_timeout(self.context.local.now);
-        let protocol_time = self.advance_protocol();
+        let protocol_time =
+            self.protocol.as_mut().map(|protocol| protocol.advance(&mut self.context));
         let call_time = self.calls.advance(&mut self.context);
         let gossip_time = self.advance_gossip();
         let times = [protocol_time, call_time, self.advance_files()];
@@ -224,6 +236,10 @@ impl<E: Engine> Runtime<E> {
         transport_timeout.map_or(self.next_timeout, |timeout| timeout.min(self.next_timeout))
     }
 
+    pub fn read_clock(&self) -> ClockReading {
+        self.context.read_clock()
+    }
+
     pub fn get_membership(&self) -> &Membership {
         &self.context.membership
     }
@@ -238,7 +254,7 @@ impl<E: Engine> Runtime<E> {
     }
 
     pub fn get_statistics(&self) -> Statistics {
-        let Context { local, membership, transport, disk, overload, .. } = &self.context;
+        let Context { local, membership, transport, disk, .. } = &self.context;
         Statistics {
             protocol: self.protocol.as_ref().map(Protocol::get_statistics).unwrap_or_default(),
             membership: membership.get_statistics(),
@@ -246,7 +262,7 @@ impl<E: Engine> Runtime<E> {
             disk_health: disk.get_health(local.now),
             unsynced_bytes: disk.get_unsynced_bytes(),
             send_queue_delay: transport.get_live_queue_delay(local.now),
-            is_overloaded: overload.is_overloaded(),
+
             swarm_time: local.get_swarm_time(),
         }
     }

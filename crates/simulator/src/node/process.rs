@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
+use cellswarm_protocol::OverloadPolicy;
 use cellswarm_runtime::{Event, Runtime, Settings, StateFile, StoredState};
 use cellswarm_storage::{Command, StorageEvent, StorageResult};
 use cellswarm_types::{
@@ -132,7 +133,7 @@ impl Process {
                 self.runtime.handle_datagram(datagram.source, &mut datagram.bytes)
             }
             Input::Request { request_id, request, timeout } => {
-                self.runtime.submit_request(request_id, *request, timeout)
+                self.runtime.submit_request(request_id, *request, timeout, OverloadPolicy::Refuse)
             }
             Input::Storage(event) => self.runtime.handle_storage_event(event),
             Input::FileWritten(file, result) => self.runtime.handle_file_written(file, result),

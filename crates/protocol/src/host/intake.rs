@@ -1,0 +1,93 @@
+//! The host's side of flow control: the delay of the credit in each reply, and the refusal of
+//! requests that were sent without one. The ingress reports such a refusal, and then uses credits.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cellswarm_types::{CellId, Timestamp, WorkClass};
+
+use super::Host;
+use crate::context::Context;
+use crate::delivery::Delivery;
+use crate::message::Feedback;
+use crate::scheduler::{CONTROL_INTERVAL, TARGET_DELAY};
+
+/// With a longer queue, a host would run only requests whose answers come too late.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
+const MIN_CREDIT_DELAY_MS: u16 = 4;
+const MAX_CREDIT_DELAY_MS: u16 = 1000;
+
+/// Grows by a quarter in each control interval with too many requests, and shrinks by a sixteenth
+/// in each other one.
+#[derive(Default)]
+pub(super) struct CreditDelay {
+    delay_ms: u16,
+    updated_at: Timestamp,
+    has_excess: bool,
+}
+
+impl CreditDelay {
+    fn update_delay(&mut self, now: Timestamp, has_excess: bool) -> u16 {
+        if now - self.updated_at >= CONTROL_INTERVAL {
+            let mut interval_count =
+                (now - self.updated_at).div_duration_f32(CONTROL_INTERVAL) as u32;
+            if std::mem::take(&mut self.has_excess) {
+                self.delay_ms = MAX_CREDIT_DELAY_MS.min(self.delay_ms + self.delay_ms / 4);
+                interval_count = interval_count.saturating_sub(1);
+            }
+            while interval_count > 0 && self.delay_ms > 0 {
+                self.delay_ms -= self.delay_ms.div_ceil(16);
+                interval_count -= 1;
+            }
+            self.updated_at = now;
+        }
+        if has_excess {
+            (self.has_excess, self.delay_ms) = (true, self.delay_ms.max(MIN_CREDIT_DELAY_MS));
+        }
+        self.delay_ms
+    }
+}
+
+impl Host {
+    /// True if `delivery` must not join `queue`, the waiting requests of `cell`.
+    pub fn must_refuse_request(
+        &self,
+        context: &Context,
+        cell: CellId,
+        queue: &VecDeque<Delivery>,
+        delivery: &Delivery,
+    ) -> bool {
+        if delivery.get_class() == WorkClass::Committed {
+            return false;
+        }
+        let scheduler = &context.node.scheduler;
+        let mut max_delay = MAX_QUEUE_DELAY.min(delivery.get_deadline() - context.now);
+        if scheduler.hosted_usage.is_above_share(cell.0) {
+            if scheduler.load.is_overloaded() {
+                return true;
+            }
+            // The cells that wait for the engine share the limit.
+            max_delay /= context.node.deferred_runs.len().max(1) as u32;
+        }
+        self.mean_run_duration * queue.len() as u32 > max_delay
+            || queue.front().is_some_and(|oldest| {
+                context.now - oldest.received_at > MAX_QUEUE_DELAY && !oldest.is_subscription()
+            })
+    }
+
+    pub fn create_refusal_feedback(&mut self, now: Timestamp) -> Feedback {
+        Feedback { is_congested: true, credit_delay_ms: self.credit_delay.update_delay(now, true) }
+    }
+
+    /// Returns the feedback for `delivery`, which has just run.
+    pub(super) fn create_feedback(&mut self, context: &Context, delivery: &Delivery) -> Feedback {
+        let (now, scheduler) = (context.now, &context.node.scheduler);
+        let has_excess = scheduler.load.is_congested()
+            && scheduler.hosted_usage.is_above_share(delivery.forwarded.request.cell.id().0);
+        Feedback {
+            is_congested: scheduler.load.is_congested()
+                || (now - delivery.received_at > 2 * TARGET_DELAY && !delivery.is_subscription()),
+            credit_delay_ms: self.credit_delay.update_delay(now, has_excess),
+        }
+    }
+}

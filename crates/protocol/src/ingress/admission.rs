@@ -1,0 +1,285 @@
+//! The one place where requests wait for capacity, and where they are refused as `overloaded`.
+//!
+//! A request needs room in the node's [`Window`], and at times a credit of its cell's [`Flow`].
+//! Committed work goes first. Among calls, the cell and sender that were served least go first, so
+//! one that asks for less than its fair share does not wait behind a flood.
+//!
+//! # Invariant
+//!
+//! A waiting request has never been sent, so `overloaded` is true for it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use cellswarm_types::{CellId, CellResult, ClassSelector, ErrorCode, Timestamp, WorkClass};
+use rustc_hash::FxHashMap;
+
+use super::flow::{Flow, FlowOutcome, WaitingRequest};
+use super::window::Window;
+use super::{Ingress, OverloadPolicy, PendingRequest, Stage};
+use crate::context::{Context, Schedule};
+use crate::delivery::{create_overload_error, get_request_cost};
+use crate::replica_table::ReplicaTable;
+use crate::scheduler::UsageTracker;
+
+/// A queue that has not been empty for this long holds an overload, and not a burst.
+const MAX_BURST_DURATION: Duration = Duration::from_millis(500);
+/// During overload, a request is refused after this wait.
+const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(100);
+/// A request leaves the window after this long, so that unavailable cells cannot fill it.
+const MAX_WINDOW_AGE: Duration = Duration::from_millis(400);
+/// The longer an overload has lasted, the later clients retry.
+const BUSY_TIME_PER_RETRY_DELAY: u32 = 8;
+/// A request is not sent with less than this fraction of its wait left for the answer.
+const WAIT_PER_REMAINING_TIME: u32 = 16;
+
+#[derive(Default)]
+struct FlowEntry {
+    flow: Flow,
+    /// The flow's position in `ready_cells`.
+    ready_key: Option<(WorkClass, u64)>,
+    wake_at: Option<Timestamp>,
+}
+
+/// What a request in flight holds.
+#[derive(Clone, Copy)]
+pub(super) struct Permit {
+    pub released_at: Timestamp,
+    pub uses_credit: bool,
+    window_cost: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Admission {
+    pub window: Window,
+    flows: FxHashMap<CellId, Box<FlowEntry>>,
+    /// The cells that wait only for the window, by class, in order of their recent usage.
+    ready_cells: [BTreeSet<(u64, CellId)>; WorkClass::COUNT],
+    selector: ClassSelector,
+    /// Since when a cell has always been waiting for the window.
+    busy_since: Option<Timestamp>,
+    busy_duration: Duration,
+    flow_schedule: Schedule<CellId>,
+    cell_usage: UsageTracker,
+    sender_usage: UsageTracker,
+}
+
+impl Admission {
+    /// True while requests that have to wait are refused.
+    pub fn is_shedding(&self) -> bool {
+        self.busy_duration >= MAX_BURST_DURATION
+    }
+
+    pub fn get_next_timeout(&self, now: Timestamp) -> Option<Timestamp> {
+        let window_time = self.has_ready_cells().then(|| {
+            if self.window.has_capacity() { now } else { self.window.get_adjustment_time() }
+        });
+        window_time.into_iter().chain(self.flow_schedule.get_next_time()).min()
+    }
+
+    /// Takes the request with `permit` out of the window if it is too old.
+    pub fn expire_permit(&mut self, now: Timestamp, permit: &mut Permit) {
+        if now - permit.released_at >= MAX_WINDOW_AGE {
+            self.window.in_flight_cost -= std::mem::take(&mut permit.window_cost);
+        }
+    }
+
+    /// Returns what request `counter` held, after it has ended with `result`.
+    pub fn finish_request(
+        &mut self,
+        now: Timestamp,
+        counter: u64,
+        request: &PendingRequest,
+        result: &CellResult,
+    ) {
+        let Some(entry) = self.flows.get_mut(&request.cell) else { return };
+        if let Some(permit) = request.permit {
+            let outcome = match result.as_ref().map_err(|error| error.code) {
+                Ok(response) => FlowOutcome::Answered { version: response.version },
+                Err(ErrorCode::Overloaded) => FlowOutcome::Refused,
+                Err(ErrorCode::Unavailable) => FlowOutcome::TimedOut,
+                Err(_) => FlowOutcome::Answered { version: 0 },
+            };
+            self.window.in_flight_cost -= permit.window_cost;
+            entry.flow.record_outcome(now, outcome, permit.uses_credit, request.credit_delay);
+        } else {
+            entry.flow.remove_request(counter);
+        }
+        self.update_flow(now, request.cell);
+    }
+
+    fn has_ready_cells(&self) -> bool {
+        self.ready_cells.iter().any(|cells| !cells.is_empty())
+    }
+
+    /// Brings the position and the timer of the flow of `cell` up to date, or removes the flow.
+    fn update_flow(&mut self, now: Timestamp, cell: CellId) {
+        let Some(entry) = self.flows.get_mut(&cell) else { return };
+        if let Some((class, usage)) = entry.ready_key.take() {
+            self.ready_cells[class as usize].remove(&(usage, cell));
+        }
+        if let Some((class, request)) = entry.flow.peek_request(now) {
+            // Credits already pace a backlog. Its cell competes for the window like any other.
+            let class = class.min(WorkClass::New);
+            let usages =
+                [self.cell_usage.get_usage(cell.0), self.sender_usage.get_usage(request.sender)];
+            let usage = usages.map(|usage| u64::from(usage) + 1).iter().product();
+            entry.ready_key = Some((class, usage));
+            self.ready_cells[class as usize].insert((usage, cell));
+        } else if entry.flow.is_idle(now) {
+            self.flows.remove(&cell);
+        } else if let Some(time) = entry.flow.get_wake_time(now)
+            && entry.wake_at.replace(time) != Some(time)
+        {
+            self.flow_schedule.insert(time, cell);
+        }
+    }
+
+    /// Returns a request that is certain to wait too long, now that one for `cell` has arrived.
+    fn find_excess_request(&self, cell: CellId) -> Option<u64> {
+        let ready_cells = &self.ready_cells[WorkClass::New as usize];
+        let mut flow = &self.flows.get(&cell)?.flow;
+        if !flow.has_excess_requests() {
+            if !self.is_shedding() || ready_cells.len() <= self.window.get_size() as usize {
+                return None;
+            }
+            flow = &self.flows.get(&ready_cells.last()?.1)?.flow;
+        }
+        flow.get_newest_request()
+            .filter(|request| !request.is_ordered)
+            .map(|request| request.counter)
+    }
+
+    /// Returns how long a client should wait before it repeats a refused request to `cell`.
+    pub fn compute_retry_delay(&self, now: Timestamp, cell: CellId) -> Duration {
+        let credit_time = self.flows.get(&cell).and_then(|entry| entry.flow.get_wake_time(now));
+        (credit_time.unwrap_or(now) - now).max(self.busy_duration / BUSY_TIME_PER_RETRY_DELAY)
+    }
+}
+
+impl Ingress {
+    /// Sends the new request `counter`, or makes it wait.
+    pub(super) fn admit_request(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        counter: u64,
+    ) {
+        let Some(pending) = self.pending.get(&counter) else { return };
+        let (now, cell, admission) = (context.now, pending.cell, &mut self.admission);
+        let has_capacity = admission.window.has_capacity() && !admission.has_ready_cells();
+        let is_ordered = pending.get_policy() == OverloadPolicy::Wait;
+        let request = WaitingRequest { counter, sender: pending.sender, is_ordered };
+        let since = pending.submission.request.message_id.and_then(|id| id.since);
+        let flow = &mut admission.flows.entry(cell).or_default().flow;
+        let class =
+            flow.classify_request(now, pending.class, request, since.filter(|_| !is_ordered));
+        if has_capacity && flow.is_open_for(class) {
+            flow.record_release(now, false);
+            return self.release_request(context, replicas, counter, false);
+        }
+        flow.push_request(class, request);
+        admission.update_flow(now, cell);
+        if let Some(excess) = admission.find_excess_request(cell) {
+            self.refuse_request(context, replicas, excess);
+        }
+        self.handle_queue_timeout(context, replicas, counter);
+    }
+
+    /// Sends the waiting requests for which the window and their credits have room.
+    pub fn release_requests(&mut self, context: &mut Context, replicas: &ReplicaTable) {
+        let (now, admission) = (context.now, &mut self.admission);
+        admission.window.adjust_size(now, &context.node.scheduler.load);
+        while let Some((_, cell)) = admission.flow_schedule.pop_due(now) {
+            admission.update_flow(now, cell);
+        }
+        if admission.cell_usage.decay_usage(now) | admission.sender_usage.decay_usage(now) {
+            let ready_cells = Vec::from_iter(admission.ready_cells.iter().flatten().copied());
+            ready_cells.into_iter().for_each(|(_, cell)| admission.update_flow(now, cell));
+        }
+        while self.admission.window.has_capacity()
+            && self.release_next_request(context, replicas).is_some()
+        {}
+        let admission = &mut self.admission;
+        admission.busy_since =
+            admission.has_ready_cells().then(|| admission.busy_since.unwrap_or(now));
+        admission.busy_duration = now - admission.busy_since.unwrap_or(now);
+    }
+
+    /// Refuses the waiting request `counter` if it has waited too long, or schedules the next check.
+    pub(super) fn handle_queue_timeout(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        counter: u64,
+    ) {
+        let Some(pending) = self.pending.get(&counter) else { return };
+        let Some(entry) = self.admission.flows.get(&pending.cell) else { return };
+        let (now, deadline) = (context.now, pending.submission.deadline);
+        // These end as `unavailable`, because the cell and not the load is the cause.
+        if pending.class == WorkClass::Committed || entry.flow.is_in_backlog(counter) {
+            return self.schedule_wake(counter, deadline);
+        }
+        let mut refusal_time = pending.started_at + (deadline - pending.started_at) / 2;
+        let mut check_time = refusal_time;
+        if pending.get_policy() == OverloadPolicy::Refuse {
+            check_time = now + MAX_OVERLOAD_WAIT;
+            if entry.flow.is_limited() || self.admission.is_shedding() {
+                refusal_time = refusal_time.min(pending.started_at + MAX_OVERLOAD_WAIT);
+            }
+        }
+        if now >= refusal_time {
+            self.refuse_request(context, replicas, counter);
+        } else {
+            self.schedule_wake(counter, check_time.min(refusal_time));
+        }
+    }
+
+    fn refuse_request(&mut self, context: &mut Context, replicas: &ReplicaTable, counter: u64) {
+        let Some(pending) = self.pending.get(&counter) else { return };
+        let retry_delay = self.admission.compute_retry_delay(context.now, pending.cell);
+        self.complete_request(context, replicas, counter, Err(create_overload_error(retry_delay)));
+    }
+
+    /// Returns `None` if no cell is ready.
+    fn release_next_request(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+    ) -> Option<()> {
+        let Admission { selector, ready_cells, flows, .. } = &mut self.admission;
+        let class = selector.select_class(|class| !ready_cells[class as usize].is_empty())?;
+        let (now, &(_, cell)) = (context.now, ready_cells[class as usize].first()?);
+        let flow = &mut flows.get_mut(&cell).expect("a ready cell has a flow").flow;
+        if let Some((counter, uses_credit)) = flow.pop_request(now)
+            && let Some(pending) = self.pending.get(&counter)
+        {
+            let deadline = pending.submission.deadline;
+            if deadline - now > (now - pending.started_at) / WAIT_PER_REMAINING_TIME {
+                flow.record_release(now, uses_credit);
+                self.release_request(context, replicas, counter, uses_credit);
+            } else {
+                self.schedule_wake(counter, deadline);
+            }
+        }
+        self.admission.update_flow(now, cell);
+        Some(())
+    }
+
+    fn release_request(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        counter: u64,
+        uses_credit: bool,
+    ) {
+        let Some(pending) = self.pending.get_mut(&counter) else { return };
+        let window_cost = get_request_cost(&pending.submission.request);
+        pending.stage = Stage::Routing;
+        pending.permit = Some(Permit { released_at: context.now, uses_credit, window_cost });
+        self.admission.window.in_flight_cost += window_cost;
+        self.admission.cell_usage.record_usage(pending.cell.0, window_cost);
+        self.admission.sender_usage.record_usage(pending.sender, window_cost);
+        self.route_request(context, replicas, counter);
+    }
+}

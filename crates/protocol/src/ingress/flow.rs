@@ -1,0 +1,243 @@
+//! The requests of one ingress to one cell, and the credits with which its host paces them.
+//!
+//! A credit allows one request. The answer to that request returns it, after a delay that the host
+//! chooses. Even one request in flight from each of 300 ingresses can saturate a host, so a window
+//! alone would not be enough.
+//!
+//! # Invariant
+//!
+//! While a request waits for a credit, the flow has a credit or a request in flight. The requests
+//! of a sender that must keep their order leave in that order.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cellswarm_types::{ClassSelector, Timestamp, Version, WorkClass};
+
+/// A cell is stalled if it has answered none of its requests for this long.
+const STALL_TIMEOUT: Duration = Duration::from_millis(300);
+/// A stalled cell gets one more request at this interval, because those in flight may be the cause.
+const STALL_PROBE_INTERVAL: Duration = Duration::from_millis(1500);
+/// While the host has spare capacity, this many answers add a credit.
+const ANSWERS_PER_NEW_CREDIT: u32 = 4;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum FlowState {
+    /// Only the backlog of an earlier stall needs credits. New requests pass it.
+    #[default]
+    Open,
+    /// The host has refused a request, so each one needs a credit.
+    Limited,
+    /// The cell does not answer. New requests join the backlog.
+    Stalled { probe_at: Timestamp },
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct WaitingRequest {
+    pub counter: u64,
+    pub sender: u64,
+    /// True if it must not overtake an earlier request of `sender`.
+    pub is_ordered: bool,
+}
+
+/// How a request that was sent has ended.
+#[derive(Clone, Copy)]
+pub(super) enum FlowOutcome {
+    Answered { version: Version },
+    Refused,
+    TimedOut,
+}
+
+#[derive(Default)]
+pub(super) struct Flow {
+    state: FlowState,
+    in_flight_count: usize,
+    /// The requests in flight that have used a credit.
+    credited_count: usize,
+    /// Since when an answer has been due.
+    progress_at: Timestamp,
+    /// By class, each in ascending order of counter. `Background` is the backlog.
+    queues: [VecDeque<WaitingRequest>; WorkClass::COUNT],
+    selector: ClassSelector,
+    /// The time from which each credit is usable, ascending.
+    credits: VecDeque<Timestamp>,
+    answer_count: u32,
+    /// The version in the first answer after a stall.
+    recovery_version: Version,
+}
+
+impl Flow {
+    /// Returns the class in which a request of `class` waits. `since` is from its message ID.
+    pub fn classify_request(
+        &mut self,
+        now: Timestamp,
+        class: WorkClass,
+        request: WaitingRequest,
+        since: Option<Version>,
+    ) -> WorkClass {
+        if self.in_flight_count > 0 && now - self.progress_at >= STALL_TIMEOUT && !self.is_stalled()
+        {
+            self.state = FlowState::Stalled { probe_at: now + STALL_PROBE_INTERVAL };
+            self.credits.clear();
+            let [.., new, backlog] = &mut self.queues;
+            backlog.append(new);
+            backlog.make_contiguous().sort_unstable_by_key(|request| request.counter);
+        }
+        let backlog = &self.queues[WorkClass::Background as usize];
+        // A request that names a version from before the recovery is a retry of the backlog.
+        let joins_backlog = self.is_stalled()
+            || (!backlog.is_empty() && since.is_some_and(|since| since < self.recovery_version))
+            || (request.is_ordered
+                && backlog.iter().rev().any(|other| other.sender == request.sender));
+        if class == WorkClass::New && joins_backlog { WorkClass::Background } else { class }
+    }
+
+    /// True if a request of `class` needs no credit and has no earlier one to wait for.
+    pub fn is_open_for(&self, class: WorkClass) -> bool {
+        !self.needs_credit(class) && self.queues[class as usize].is_empty()
+    }
+
+    pub fn is_limited(&self) -> bool {
+        self.state == FlowState::Limited
+    }
+
+    /// True if more new requests wait than the next round of credits can release.
+    pub fn has_excess_requests(&self) -> bool {
+        self.is_limited()
+            && self.queues[WorkClass::New as usize].len()
+                > self.in_flight_count + self.credits.len()
+    }
+
+    pub fn push_request(&mut self, class: WorkClass, request: WaitingRequest) {
+        self.queues[class as usize].push_back(request);
+    }
+
+    pub fn remove_request(&mut self, counter: u64) {
+        for queue in &mut self.queues {
+            if let Ok(index) = queue.binary_search_by_key(&counter, |request| request.counter) {
+                queue.remove(index);
+            }
+        }
+    }
+
+    pub fn is_in_backlog(&self, counter: u64) -> bool {
+        let backlog = &self.queues[WorkClass::Background as usize];
+        backlog.binary_search_by_key(&counter, |request| request.counter).is_ok()
+    }
+
+    pub fn get_newest_request(&self) -> Option<WaitingRequest> {
+        self.queues[WorkClass::New as usize].back().copied()
+    }
+
+    /// Returns the first request of the highest class that may be sent at `now`.
+    pub fn peek_request(&self, now: Timestamp) -> Option<(WorkClass, WaitingRequest)> {
+        let class = WorkClass::ALL.into_iter().find(|&class| self.can_release(now, class))?;
+        Some((class, *self.queues[class as usize].front()?))
+    }
+
+    /// Removes the next request to send. Returns its counter, and whether it has used a credit.
+    pub fn pop_request(&mut self, now: Timestamp) -> Option<(u64, bool)> {
+        let is_releasable = WorkClass::ALL.map(|class| self.can_release(now, class));
+        let class = self.selector.select_class(|class| is_releasable[class as usize])?;
+        let queue = &self.queues[class as usize];
+        let index = match queue.back() {
+            // The newest request has the most time to find a host.
+            Some(newest) if self.is_stalled() && newest.is_ordered => {
+                queue.iter().position(|other| other.sender == newest.sender)?
+            }
+            Some(_) if self.is_stalled() => queue.len() - 1,
+            _ => 0,
+        };
+        Some((self.queues[class as usize].remove(index)?.counter, self.needs_credit(class)))
+    }
+
+    pub fn record_release(&mut self, now: Timestamp, uses_credit: bool) {
+        if self.in_flight_count == 0 {
+            self.progress_at = now;
+        }
+        if let FlowState::Stalled { probe_at } = &mut self.state {
+            *probe_at = now + STALL_PROBE_INTERVAL;
+        }
+        self.in_flight_count += 1;
+        if uses_credit {
+            self.credited_count += 1;
+            self.credits.pop_front();
+        }
+    }
+
+    /// `credit_delay` is from the host's reply.
+    pub fn record_outcome(
+        &mut self,
+        now: Timestamp,
+        outcome: FlowOutcome,
+        used_credit: bool,
+        credit_delay: Duration,
+    ) {
+        self.in_flight_count -= 1;
+        self.credited_count -= usize::from(used_credit);
+        let credit_count = match outcome {
+            FlowOutcome::TimedOut => 0,
+            FlowOutcome::Refused => {
+                (self.state, self.progress_at) = (FlowState::Limited, now);
+                0
+            }
+            FlowOutcome::Answered { version } => {
+                let returns_credit = used_credit
+                    || self.state != FlowState::Open
+                    || self.credited_count + self.credits.len() == 0;
+                self.record_answer(now, version, credit_delay);
+                let adds_credit = credit_delay.is_zero()
+                    && self.answer_count.is_multiple_of(ANSWERS_PER_NEW_CREDIT);
+                usize::from(returns_credit) + usize::from(adds_credit)
+            }
+        };
+        if self.state == FlowState::Open && self.queues[WorkClass::Background as usize].is_empty() {
+            return self.credits.clear();
+        }
+        let needs_credit = self.in_flight_count + self.credits.len() == 0;
+        let time = now + credit_delay;
+        for _ in 0..credit_count.max(needs_credit.into()) {
+            self.credits.insert(self.credits.partition_point(|&other| other <= time), time);
+        }
+    }
+
+    /// Returns the next time at which the flow can change without a request or an answer.
+    pub fn get_wake_time(&self, now: Timestamp) -> Option<Timestamp> {
+        let time = match self.state {
+            FlowState::Stalled { probe_at } => Some(probe_at),
+            _ => self.credits.front().copied(),
+        };
+        time.filter(|&time| time > now)
+    }
+
+    /// True if nothing would be lost by replacing the flow with a new one.
+    pub fn is_idle(&self, now: Timestamp) -> bool {
+        self.in_flight_count == 0
+            && self.queues.iter().all(VecDeque::is_empty)
+            && self.credits.front().is_none_or(|&time| time <= now)
+    }
+
+    fn record_answer(&mut self, now: Timestamp, version: Version, credit_delay: Duration) {
+        (self.progress_at, self.answer_count) = (now, self.answer_count.wrapping_add(1));
+        if self.is_stalled() {
+            (self.state, self.recovery_version) = (FlowState::Open, version);
+        } else if credit_delay.is_zero() && self.queues[WorkClass::New as usize].is_empty() {
+            self.state = FlowState::Open;
+        }
+    }
+
+    fn is_stalled(&self) -> bool {
+        matches!(self.state, FlowState::Stalled { .. })
+    }
+
+    fn needs_credit(&self, class: WorkClass) -> bool {
+        self.state != FlowState::Open || class == WorkClass::Background
+    }
+
+    fn can_release(&self, now: Timestamp, class: WorkClass) -> bool {
+        !self.queues[class as usize].is_empty()
+            && (!self.needs_credit(class)
+                || self.credits.front().is_some_and(|&time| time <= now)
+                || matches!(self.state, FlowState::Stalled { probe_at } if probe_at <= now))
+    }
+}

@@ -1,0 +1,6 @@
+//! The memory budget of a node.
+
+/// Clients' requests. A node has this much as an ingress, and again as a host.
+pub const NEW_REQUEST_BYTES: usize = 4 << 20;
+/// The same for sends and for requests to system cells.
+pub const COMMITTED_REQUEST_BYTES: usize = 1 << 20;
