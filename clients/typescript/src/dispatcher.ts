@@ -106,7 +106,7 @@ export class Dispatcher {
         if (!isTransient(error)) throw error;
         request.hasUnknownOutcome ||= error instanceof UnavailableError;
         this.#originIndex = originIndex = (originIndex + 1) % this.#origins.length;
-        const delayMs = Math.random() * maxDelayMs;
+        const delayMs = (error.details.retry_after_ms ?? 0) + Math.random() * maxDelayMs;
         if (performance.now() + delayMs >= request.deadline) throw error;
         await sleep(delayMs);
       }

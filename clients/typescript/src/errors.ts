@@ -8,6 +8,7 @@ export interface ErrorBody {
   message: string;
   highest_sequence?: number;
   version?: number;
+  retry_after_ms?: number;
 }
 
 export class CellswarmError extends Error {
@@ -72,6 +73,6 @@ export function createError(body: ErrorBody): CellswarmError {
   return new (CLASS_BY_CODE[body.error] ?? CellswarmError)(body);
 }
 
-export function isTransient(error: unknown): boolean {
+export function isTransient(error: unknown): error is OverloadedError | UnavailableError {
   return error instanceof OverloadedError || error instanceof UnavailableError;
 }

@@ -15,6 +15,9 @@ pub struct ErrorBody {
     /// On a sequence error: a committed version of the cell, usable as a new `Cell-Since`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub version: Option<u64>,
+    /// On `overloaded`: the milliseconds to wait before the next attempt.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u32>,
 }
 
 impl From<CellError> for ErrorBody {
@@ -24,6 +27,7 @@ impl From<CellError> for ErrorBody {
             message: error.message,
             highest_sequence: error.sequence.map(|details| details.highest_sequence),
             version: error.sequence.map(|details| details.version),
+            retry_after_ms: error.retry_after_ms,
         }
     }
 }
@@ -35,6 +39,12 @@ impl ErrorBody {
             highest_sequence,
             version: self.version.unwrap_or_default(),
         });
-        CellError { code: self.error, message: self.message, is_duplicate, sequence }
+        CellError {
+            code: self.error,
+            message: self.message,
+            is_duplicate,
+            sequence,
+            retry_after_ms: self.retry_after_ms,
+        }
     }
 }

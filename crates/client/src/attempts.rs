@@ -276,8 +276,11 @@ impl<'a> Schedule<'a> {
         if !is_retryable {
             return Err(error);
         }
+        self.next_attempt_time = match &error {
+            ClientError::Rejected(error) => now + error.get_retry_delay(),
+            _ => now,
+        };
         self.last_error = Some(error.into());
-        self.next_attempt_time = now;
         if !has_node_failed
             || self.attempts.len() > MAX_IMMEDIATE_RETRIES
             || self.select_untried_node().is_none()

@@ -29,7 +29,7 @@ mod pipeline;
 mod router;
 mod sender;
 mod subscription;
-mod throttle;
+
 mod tls;
 
 pub use cellswarm_api as api;

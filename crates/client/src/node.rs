@@ -5,36 +5,26 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_api::paths;
-use cellswarm_types::ErrorCode;
 use hyper::Method;
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
 use crate::health::Health;
 use crate::http::{CONNECT_TIMEOUT, Endpoint};
 use crate::message::CellRequest;
 use crate::pipeline::Pipeline;
-use crate::throttle::Throttle;
 use crate::{ClientError, Protocol, Reply};
 
 pub(crate) struct Node {
     pub endpoint: Endpoint,
     pub health: Arc<Health>,
     protocol: Protocol,
-    throttle: Mutex<Throttle>,
     pipeline: Mutex<Option<Arc<Pipeline>>>,
 }
 
 impl Node {
     pub fn new(endpoint: Endpoint, protocol: Protocol) -> Arc<Self> {
         let health = Arc::new(Health::new_unverified());
-        Arc::new(Self {
-            endpoint,
-            health,
-            protocol,
-            throttle: Mutex::default(),
-            pipeline: Mutex::default(),
-        })
+        Arc::new(Self { endpoint, health, protocol, pipeline: Mutex::default() })
     }
 
     /// Returns true if the node is responsive. Otherwise starts a probe, if one is due.
@@ -55,23 +45,11 @@ impl Node {
         request: CellRequest<'_>,
         timeout: Duration,
     ) -> Result<Reply, ClientError> {
-        if !self.throttle.lock().admit_request(Instant::now(), rand::random()) {
-            let message = format!(
-                "{} is refusing most requests, so this one was not sent; reduce the request rate",
-                self.endpoint.url
-            );
-            return Err(ErrorCode::Overloaded.with_message(message).into());
-        }
-        let cell = request.cell.id();
-        let result = match self.protocol {
+        match self.protocol {
             Protocol::Binary => self.get_pipeline().send_cell_request(request, timeout).await,
             // Boxed, because this future is several times the size of the binary one.
             Protocol::Http => Box::pin(self.endpoint.send_cell_request(request, timeout)).await,
-        };
-        let is_refusal =
-            result.as_ref().is_err_and(|error| error.get_code() == ErrorCode::Overloaded);
-        self.throttle.lock().record_answer(Instant::now(), cell, is_refusal);
-        result
+        }
     }
 
     pub fn is_connecting(&self) -> bool {

@@ -1,5 +1,7 @@
 //! The errors that clients receive.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Version;
@@ -56,7 +58,13 @@ impl ErrorCode {
     }
 
     pub fn with_message(self, message: impl Into<String>) -> CellError {
-        CellError { code: self, message: message.into(), is_duplicate: false, sequence: None }
+        CellError {
+            code: self,
+            message: message.into(),
+            is_duplicate: false,
+            sequence: None,
+            retry_after_ms: None,
+        }
     }
 }
 
@@ -69,6 +77,15 @@ pub struct CellError {
     pub is_duplicate: bool,
     /// Present on `sequence_reused`, `already_applied` and `sequence_expired`.
     pub sequence: Option<SequenceDetails>,
+    /// On `overloaded`: how long to wait before the next attempt, if the node can tell.
+    pub retry_after_ms: Option<u32>,
+}
+
+impl CellError {
+    /// Returns the shortest wait before the next attempt.
+    pub fn get_retry_delay(&self) -> Duration {
+        Duration::from_millis(self.retry_after_ms.unwrap_or(0).into())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -93,9 +93,9 @@ class Dispatcher:
             timeout = max(min(timeout, request.deadline - now), 0.001)
             try:
                 return self._send_attempt(self._pools[url_index], request, timeout)
-            except (OverloadedError, UnavailableError):
+            except (OverloadedError, UnavailableError) as error:
                 self._url_index = url_index = (url_index + 1) % len(self._pools)
-                delay = random.uniform(0, max_delay)
+                delay = error.details.get("retry_after_ms", 0) / 1000 + random.uniform(0, max_delay)
                 if time.monotonic() + delay >= request.deadline:
                     raise
             time.sleep(delay)

@@ -113,6 +113,16 @@ async fn limits_the_retries_to_an_overloaded_swarm() {
     assert!((3000..=3400).contains(&swarm.list_calls().len()));
 }
 
+#[tokio::test]
+async fn waits_for_the_retry_delay_of_an_overloaded_node() {
+    let refusal = CellError { retry_after_ms: Some(400), ..ErrorCode::Overloaded.with_message("") };
+    let swarm = MockSwarm::start(1, [Step::Respond(Err(refusal)), respond_with_version(41)]).await;
+    let (client, start_time) =
+        (Client::new(swarm.config.clone()).unwrap(), std::time::Instant::now());
+    send_call(&client).await.unwrap();
+    assert!(start_time.elapsed().as_millis() >= 400);
+}
+
 /// Sends 4,000 concurrent calls to the nodes of `swarm` and to `live_count` nodes that answer.
 async fn count_failed_calls(swarm: MockSwarm, live_count: usize) -> usize {
     let other_swarm = MockSwarm::start(live_count, [respond_with_version(41)]).await;

@@ -9,8 +9,9 @@ use std::pin::{Pin, pin};
 use std::task::Poll;
 use std::time::Duration;
 
+use cellswarm_types::{RateBucket, Timestamp};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep};
 
 /// Handshakes get one part in this many of the event loop's time.
 const TIME_SHARE_DIVISOR: u32 = 4;
@@ -20,14 +21,14 @@ const BURST_DURATION: Duration = Duration::from_millis(10);
 const MAX_CHARGED_STEP_DURATION: Duration = Duration::from_millis(50);
 
 pub struct HandshakeThrottle {
-    /// The time at which all past steps would have ended, had they run at the permitted share.
+    start_time: Instant,
     /// The lock is fair, so it also queues the steps; the connection limit bounds that queue.
-    scheduled_time: Mutex<Instant>,
+    bucket: Mutex<RateBucket>,
 }
 
 impl Default for HandshakeThrottle {
     fn default() -> Self {
-        Self { scheduled_time: Mutex::new(Instant::now()) }
+        Self { start_time: Instant::now(), bucket: Mutex::default() }
     }
 }
 
@@ -44,15 +45,16 @@ impl HandshakeThrottle {
     }
 
     async fn run_step<F: Future>(&self, mut handshake: Pin<&mut F>) -> Poll<F::Output> {
-        let mut scheduled_time = self.scheduled_time.lock().await;
-        let tolerance = BURST_DURATION * TIME_SHARE_DIVISOR;
-        if *scheduled_time > Instant::now() + tolerance {
-            sleep_until(*scheduled_time - tolerance).await;
+        let mut bucket = self.bucket.lock().await;
+        let to_timestamp = |time| Timestamp(0) + (time - self.start_time);
+        let debt = bucket.get_debt(to_timestamp(Instant::now()));
+        if let Some(delay) = debt.checked_sub(BURST_DURATION * TIME_SHARE_DIVISOR) {
+            sleep(delay).await;
         }
         let start_time = Instant::now();
         let result = poll_fn(|context| Poll::Ready(handshake.as_mut().poll(context))).await;
         let step_duration = start_time.elapsed().min(MAX_CHARGED_STEP_DURATION);
-        *scheduled_time = start_time.max(*scheduled_time) + step_duration * TIME_SHARE_DIVISOR;
+        bucket.charge_cost(to_timestamp(start_time), step_duration * TIME_SHARE_DIVISOR);
         result
     }
 }
