@@ -2,6 +2,7 @@
 //!
 //! This crate performs no I/O. Outside scripts depend on these names: add fields, never rename them.
 
+mod cell_pattern;
 mod cells;
 mod deployments;
 mod error;
@@ -14,6 +15,7 @@ mod status;
 mod swarm;
 mod tokens;
 
+pub use cell_pattern::*;
 pub use cells::*;
 pub use deployments::*;
 pub use error::*;

@@ -49,11 +49,19 @@ pub const MEMBER_MODE: &str = "/v1/members/{name}/mode";
 /// `POST` with [`crate::InitRequest`] returns [`crate::InitResponse`]. Its bearer token is derived
 /// from the swarm key.
 pub const INIT: &str = "/v1/init";
-/// `GET` returns [`crate::TokenList`]. `POST` with [`crate::TokenGrant`] returns
-/// [`crate::CreatedToken`].
+/// `GET` with [`crate::TokenQuery`] returns [`crate::TokenList`]. `POST` with
+/// [`crate::TokenGrant`] returns [`crate::CreatedToken`].
 pub const TOKENS: &str = "/v1/tokens";
 /// `DELETE` revokes the token and returns [`crate::RevokedToken`].
 pub const TOKEN: &str = "/v1/tokens/{id}";
+/// `POST` with [`crate::TokenBatch`] returns [`crate::CreatedTokenList`].
+pub const TOKEN_BATCH: &str = "/v1/token-batch";
+/// `GET` with [`crate::TokenQuery`] returns [`crate::StoredTokenPage`]. `POST` imports such a page.
+pub const TOKEN_BACKUP: &str = "/v1/token-backup";
+/// `GET` returns `AddressList`.
+pub const ADDRESSES: &str = "/v1/addresses";
+/// `PUT` adds and `DELETE` removes the floating addresses `FIRST-LAST`. Both return `AddressChange`.
+pub const ADDRESS_RANGE: &str = "/v1/addresses/{range}";
 /// `GET` returns [`crate::RouteList`].
 pub const ROUTES: &str = "/v1/routes";
 /// `PUT` with [`crate::Route`] returns the same. `DELETE` returns the removed route.

@@ -5,9 +5,14 @@ use std::str::FromStr;
 
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
+
+use crate::CellPattern;
 
 pub const DEFAULT_MAX_REQUEST_RATE: u32 = 2_000;
+pub const MAX_TOKEN_BATCH_LENGTH: usize = 4_000;
+/// The size limit of a [`TokenBatch`] or [`StoredTokenPage`] as JSON.
+pub const MAX_TOKEN_BATCH_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
@@ -52,9 +57,23 @@ pub struct TokenGrant {
     /// The cell types that the scopes apply to. Empty means every type.
     #[serde(default)]
     pub types: Vec<String>,
+    /// The cells that the scopes apply to. Empty means every cell of `types`.
+    #[serde(default)]
+    pub cells: Vec<CellPattern>,
+    /// The methods that the token may call. Empty means every method that the scopes allow.
+    #[serde(default)]
+    pub methods: Vec<String>,
     /// The requests a second that each node accepts with this token. 0 means no limit.
     #[serde(default = "get_default_request_rate")]
     pub max_request_rate: u32,
+}
+
+impl TokenGrant {
+    /// Returns a grant of `scope` for all cells and methods, without a rate limit.
+    pub fn new(name: &str, scope: Scope) -> Self {
+        let (types, cells, methods) = Default::default();
+        Self { name: name.into(), scopes: vec![scope], types, cells, methods, max_request_rate: 0 }
+    }
 }
 
 fn get_default_request_rate() -> u32 {
@@ -78,6 +97,42 @@ pub struct CreatedToken {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TokenList {
     pub tokens: Vec<TokenInfo>,
+    /// The `page` to request next, or null after the last.
+    pub next_page: Option<u8>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct TokenQuery {
+    /// The `next_page` of the previous response.
+    pub page: Option<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TokenBatch {
+    pub grants: Vec<TokenGrant>,
+}
+
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CreatedTokenList {
+    /// In the order of the grants.
+    pub tokens: Vec<CreatedToken>,
+}
+
+/// A token as the swarm and its backups store it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StoredToken {
+    /// The SHA-256 of the secret, in hexadecimal.
+    pub hash: String,
+    pub grant: TokenGrant,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StoredTokenPage {
+    pub tokens: Vec<StoredToken>,
+    /// The `page` to request next, or null after the last. An import ignores it.
+    pub next_page: Option<u8>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -6,22 +6,18 @@
 //! a miss is first confirmed by a quorum read, and is `unavailable` if that read fails. A hit needs
 //! no other node, and its future is ready at the first poll.
 
-use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
-use cellswarm_api::{DeploymentInfo, Scope, TokenGrant};
+use cellswarm_api::{DeploymentInfo, Scope};
 use cellswarm_types::{
     CellError, CellName, DeploymentNumber, ErrorCode, MAX_PAYLOAD_BYTES, MessageId, Operation,
     Request, validate_identifier,
 };
-use parking_lot::Mutex;
 
 use crate::digest::{Digest, compute_digest};
-use crate::rate_limit::RateLimiter;
-use crate::tokens::format_token_key;
-use crate::{Catalog, ClientMemory, Control, Deadline};
+use crate::tokens::{format_token_key, get_token_shard, parse_token_key};
+use crate::{Catalog, ClientMemory, Control, Credential, Deadline, Resource};
 
 /// A message as a client sent it.
 #[derive(Clone, Debug)]
@@ -30,88 +26,6 @@ pub struct Call {
     pub method: String,
     pub payload: Bytes,
     pub message_id: Option<MessageId>,
-}
-
-/// An authenticated token. A connection may keep it, because each use checks for revocation.
-pub struct Credential {
-    catalog_key: String,
-    grant: TokenGrant,
-    rate_limiter: Option<Mutex<RateLimiter>>,
-    pub memory: ClientMemory,
-}
-
-impl Credential {
-    /// Identifies the token without revealing it.
-    pub fn catalog_key(&self) -> &str {
-        &self.catalog_key
-    }
-
-    pub fn covers_type(&self, type_name: &str) -> bool {
-        self.grant.types.is_empty() || self.grant.types.iter().any(|name| name == type_name)
-    }
-
-    fn check_permission(&self, scope: Scope, type_name: Option<&str>) -> Result<(), CellError> {
-        let deficiency = if !self.grant.scopes.iter().any(|granted| granted.includes(scope)) {
-            format!("lacks the scope \"{scope}\"")
-        } else if let Some(type_name) = type_name.filter(|name| !self.covers_type(name)) {
-            format!("does not cover the type \"{type_name:.80}\"")
-        } else {
-            return Ok(());
-        };
-        Err(ErrorCode::Forbidden.with_message(format!(
-            "token \"{}\" {deficiency}; create another with `cellswarm token create`",
-            self.grant.name
-        )))
-    }
-
-    fn check_rate(&self) -> Result<(), CellError> {
-        match &self.rate_limiter {
-            Some(limiter) if !limiter.lock().admit_request(Instant::now()) => {
-                Err(ErrorCode::Overloaded.with_message(format!(
-                    "token \"{}\" exceeds its limit of {} requests a second on this node; retry later",
-                    self.grant.name, self.grant.max_request_rate
-                )))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    fn is_revoked(&self, catalog: &Catalog) -> bool {
-        !catalog.entries.contains(&self.catalog_key)
-    }
-}
-
-/// Shares one credential, with its rate limit and memory, among all uses of a token on this node.
-#[derive(Default)]
-pub(crate) struct CredentialCache {
-    credentials: Mutex<HashMap<Digest, Arc<Credential>>>,
-    node_memory: ClientMemory,
-}
-
-impl CredentialCache {
-    fn find_credential(&self, catalog: &Catalog, token_hash: Digest) -> Option<Arc<Credential>> {
-        let mut credentials = self.credentials.lock();
-        if let Some(credential) = credentials.get(&token_hash) {
-            return Some(credential.clone());
-        }
-        let catalog_key = format_token_key(&token_hash);
-        let grant: TokenGrant = catalog.entries.get(&catalog_key)?;
-        let max_request_rate = grant.max_request_rate.try_into().ok();
-        let rate_limiter =
-            max_request_rate.map(|rate| RateLimiter::new(rate, Instant::now()).into());
-        let memory = if grant.scopes.contains(&Scope::Admin) {
-            self.node_memory.clone()
-        } else {
-            self.node_memory.create_share()
-        };
-        let credential = Arc::new(Credential { catalog_key, grant, rate_limiter, memory });
-        credentials.insert(token_hash, credential.clone());
-        Some(credential)
-    }
-
-    pub fn remove_revoked(&self, catalog: &Catalog) {
-        self.credentials.lock().retain(|_, credential| !credential.is_revoked(catalog));
-    }
 }
 
 impl Catalog {
@@ -153,26 +67,48 @@ impl Control {
         token: &str,
         deadline: Deadline,
     ) -> Result<Arc<Credential>, CellError> {
-        let token_hash = compute_digest(token.as_bytes());
-        self.query_catalog(deadline, |catalog| {
-            self.credentials.find_credential(catalog, token_hash).ok_or_else(create_token_error)
-        })
-        .await
+        self.authenticate_hash(compute_digest(token.as_bytes()), deadline).await
+    }
+
+    /// Returns the credential with a [`Credential::catalog_key`] that a node has stored. The key is
+    /// not secret, so it must never come from a client.
+    pub async fn authenticate_key(
+        &self,
+        catalog_key: &str,
+        deadline: Deadline,
+    ) -> Result<Arc<Credential>, CellError> {
+        let token_hash = parse_token_key(catalog_key).ok_or_else(create_token_error)?;
+        self.authenticate_hash(token_hash, deadline).await
+    }
+
+    async fn authenticate_hash(
+        &self,
+        token_hash: Digest,
+        deadline: Deadline,
+    ) -> Result<Arc<Credential>, CellError> {
+        if let Some(credential) = self.find_credential(token_hash) {
+            return Ok(credential);
+        }
+        let refresh_shard = async {
+            self.refresh_catalog(deadline).await?;
+            self.fetch_listed_shard(get_token_shard(&format_token_key(&token_hash)), deadline).await
+        };
+        Box::pin(refresh_shard).await?;
+        self.find_credential(token_hash).ok_or_else(create_token_error)
     }
 
     /// Checks revocation and permission, and counts one request against the token's rate limit.
-    /// `type_name` is `None` for a request that concerns no single type.
-    pub fn authorize(
+    pub fn authorize<'a>(
         &self,
         credential: &Credential,
         scope: Scope,
-        type_name: Option<&str>,
+        resource: impl Into<Resource<'a>>,
     ) -> Result<(), CellError> {
-        if credential.is_revoked(&self.get_catalog()) {
+        if credential.is_revoked() {
             return Err(create_token_error());
         }
         credential.check_rate()?;
-        credential.check_permission(scope, type_name)
+        credential.check_permission(scope, resource.into())
     }
 
     /// Validates and authorizes `call`, and returns the request to submit to the node.
@@ -184,7 +120,7 @@ impl Control {
     ) -> Result<Request, CellError> {
         let Call { cell, method, payload, message_id } = call;
         let type_name = cell.type_name();
-        self.authorize(credential, Scope::Read, Some(type_name))?;
+        self.authorize(credential, Scope::Read, Resource::Method(&cell, &method))?;
         validate_identifier("method name", &method)?;
         if payload.len() > MAX_PAYLOAD_BYTES {
             return Err(ErrorCode::TooLarge.with_message(format!(
@@ -196,10 +132,29 @@ impl Control {
             .query_catalog(deadline, |catalog| catalog.resolve_method(type_name, &method))
             .await?;
         if !is_read_only {
-            credential.check_permission(Scope::Call, None)?;
+            credential.check_permission(Scope::Call, Resource::Swarm)?;
+        }
+        if cell.instance_name().trim() != cell.instance_name() {
+            Box::pin(self.require_padded_cell(&cell, deadline)).await?;
         }
         let operation = Operation::Call { method, payload, is_read_only, min_deployment };
         Ok(Request { cell, message_id, original_id: None, operation })
+    }
+
+    /// A name with surrounding whitespace is a mistake, unless an earlier version created its cell.
+    async fn require_padded_cell(
+        &self,
+        cell: &CellName,
+        deadline: Deadline,
+    ) -> Result<(), CellError> {
+        match self.submit_operation(cell.clone(), Operation::GetVersion, deadline).await {
+            Ok(response) if response.version > 0 => Ok(()),
+            Err(error) if error.code != ErrorCode::UnknownCell => Err(error),
+            _ => Err(ErrorCode::InvalidRequest.with_message(format!(
+                "cell name \"{}\" must not start or end with whitespace",
+                cell.instance_name()
+            ))),
+        }
     }
 
     /// Fails with `unknown_type` unless `type_name` is deployed.
@@ -210,7 +165,10 @@ impl Control {
 
     /// Returns, with the error to report, when this node learns that the token is revoked.
     pub async fn wait_for_revocation(&self, credential: &Credential) -> CellError {
-        _ = self.watch_catalog().wait_for(|catalog| credential.is_revoked(catalog)).await;
+        _ = self
+            .watch_catalog()
+            .wait_for(|catalog| !catalog.contains_token(credential.catalog_key()))
+            .await;
         create_token_error()
     }
 

@@ -57,12 +57,7 @@ impl Control {
             )));
         }
         self.submit_to_directory(&Operation::GetVersion, directory_count, deadline).await?;
-        let grant = TokenGrant {
-            name: "init".into(),
-            scopes: vec![Scope::Admin],
-            types: Vec::new(),
-            max_request_rate: 0,
-        };
+        let grant = TokenGrant::new("init", Scope::Admin);
         Ok(InitResponse {
             swarm_id: format!("{swarm_id:016x}"),
             replica_count,

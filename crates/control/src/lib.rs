@@ -6,6 +6,7 @@
 mod authorization;
 mod backup;
 mod catalog;
+mod credential;
 mod deadline;
 mod deployments;
 mod digest;
@@ -29,8 +30,9 @@ use std::sync::Arc;
 
 use cellswarm_node::NodeHandle;
 
-pub use authorization::{Call, Credential};
+pub use authorization::Call;
 pub use catalog::{Catalog, CatalogEntries, Committed};
+pub use credential::{Credential, Resource};
 pub use deadline::Deadline;
 pub use key_file::{AuthoritySeed, KeyFile, derive_authority_seed, derive_init_token};
 pub use key_ring::load_stored_keys;
@@ -42,7 +44,7 @@ use peer_service::{PeerService, ServiceId};
 pub struct Control {
     node: NodeHandle,
     catalog: catalog::CatalogCache,
-    credentials: authorization::CredentialCache,
+    credentials: credential::CredentialCache,
     modules: modules::ModuleStore,
     key_file: KeyFile,
     status: status::StatusCache,
@@ -54,7 +56,7 @@ impl Control {
     pub async fn start(node: NodeHandle, key_file: KeyFile) -> Arc<Self> {
         let control = Arc::new(Self {
             catalog: catalog::CatalogCache::default(),
-            credentials: authorization::CredentialCache::default(),
+            credentials: credential::CredentialCache::default(),
             modules: modules::ModuleStore::new(node.clone()),
             status: status::StatusCache::default(),
             node,

@@ -60,19 +60,19 @@ fn parse_query(query: &CellListQuery) -> Result<(Cursor, usize), CellError> {
 }
 
 impl Control {
-    /// Returns one page of the cells whose type matches `query` and passes `is_type_visible`.
+    /// Returns one page of the cells that match `query` and pass `is_visible`.
     /// When half of the time has passed, the page ends early, and can then be empty.
     pub async fn list_cells(
         &self,
         query: &CellListQuery,
-        is_type_visible: impl Fn(&str) -> bool,
+        is_visible: impl Fn(&CellName) -> bool,
         deadline: Deadline,
     ) -> Result<CellList, CellError> {
         let (mut cursor, limit) = parse_query(query)?;
         let is_listed = |name: &CellName| {
             let is_selected =
                 query.type_name.as_ref().is_none_or(|selected| selected == name.type_name());
-            is_selected && !name.is_system() && is_type_visible(name.type_name())
+            is_selected && !name.is_system() && is_visible(name)
         };
         let directory_count = self.get_genesis()?.directory_count;
         let reserved_time = deadline.get_remaining_time() / 2;

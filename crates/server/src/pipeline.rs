@@ -207,7 +207,7 @@ async fn build_request(
     if !call.method.is_empty() {
         return control.build_call(credential, call, deadline).await;
     }
-    control.authorize(credential, Scope::Read, Some(call.cell.type_name()))?;
+    control.authorize(credential, Scope::Read, &call.cell)?;
     control.require_type(call.cell.type_name(), deadline).await?;
     Ok(Request::new(call.cell, Operation::GetVersion))
 }

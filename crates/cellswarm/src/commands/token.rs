@@ -3,9 +3,10 @@
 use anyhow::Result;
 use cellswarm_api::paths::{self, format_path};
 use cellswarm_api::{
-    CreatedToken, DEFAULT_MAX_REQUEST_RATE, RevokedToken, Scope, TokenGrant, TokenInfo, TokenList,
+    CreatedTokenList, DEFAULT_MAX_REQUEST_RATE, MAX_TOKEN_BATCH_BYTES, MAX_TOKEN_BATCH_LENGTH,
+    RevokedToken, Scope, TokenBatch, TokenGrant, TokenInfo, TokenList,
 };
-use cellswarm_client::Method;
+use cellswarm_client::{Client, Method};
 
 use crate::connection::ConnectionArguments;
 use crate::output::{OutputArguments, format_table};
@@ -22,20 +23,8 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Create a token and print its secret, which cannot be shown again
-    Create {
-        /// Label for `token list` and error messages
-        name: String,
-        /// admin, deploy, call or read, separated by commas
-        #[arg(long = "scope", value_name = "SCOPE", value_delimiter = ',', required = true)]
-        scopes: Vec<Scope>,
-        /// Cell types that the token covers, separated by commas [default: all]
-        #[arg(long = "type", value_name = "TYPE", value_delimiter = ',')]
-        types: Vec<String>,
-        /// Requests a second that each node accepts with the token; 0 is unlimited
-        #[arg(long, value_name = "RATE", default_value_t = DEFAULT_MAX_REQUEST_RATE)]
-        max_request_rate: u32,
-    },
+    /// Create a token for each name and print its secret, which cannot be shown again
+    Create(CreateArguments),
     /// List the tokens, without their secrets
     List,
     /// Revoke a token on every node, and end its open streams
@@ -45,16 +34,60 @@ enum Action {
     },
 }
 
+#[derive(clap::Args)]
+struct CreateArguments {
+    /// Label for `token list` and error messages
+    #[arg(value_name = "NAME", required = true)]
+    names: Vec<String>,
+    /// admin, deploy, call or read, separated by commas
+    #[arg(long = "scope", value_name = "SCOPE", value_delimiter = ',', required = true)]
+    scopes: Vec<Scope>,
+    /// Cell types that the token covers, separated by commas [default: all]
+    #[arg(long = "type", value_name = "TYPE", value_delimiter = ',')]
+    types: Vec<String>,
+    /// Cells that the token covers, as TYPE/NAME, where * matches any text and {name} is the
+    /// token's name; repeatable [default: all]
+    #[arg(long = "cell", value_name = "PATTERN")]
+    cells: Vec<String>,
+    /// Method that the token may call; repeatable [default: all]
+    #[arg(long = "method", value_name = "NAME", value_delimiter = ',')]
+    methods: Vec<String>,
+    /// Requests a second that each node accepts with the token; 0 is unlimited
+    #[arg(long, value_name = "RATE", default_value_t = DEFAULT_MAX_REQUEST_RATE)]
+    max_request_rate: u32,
+}
+
+impl CreateArguments {
+    fn build_grant(&self, name: &str) -> Result<TokenGrant> {
+        cellswarm_types::validate_identifier("token name", name)?;
+        let cells = self.cells.iter().map(|pattern| pattern.replace("{name}", name).parse());
+        Ok(TokenGrant {
+            name: name.to_owned(),
+            scopes: self.scopes.clone(),
+            types: self.types.clone(),
+            cells: cells.collect::<Result<_, _>>()?,
+            methods: self.methods.clone(),
+            max_request_rate: self.max_request_rate,
+        })
+    }
+}
+
 pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<()> {
     let client = connection.create_client()?;
     match action {
-        Action::Create { name, scopes, types, max_request_rate } => {
-            let grant = TokenGrant { name, scopes, types, max_request_rate };
-            let created: CreatedToken =
-                client.send_json(Method::POST, paths::TOKENS, &grant).await?;
-            output.print_result(&created, |created| created.token.clone())
+        Action::Create(arguments) => {
+            let created = create_tokens(&client, &arguments).await?;
+            if let [created] = &created.tokens[..] {
+                return output.print_result(created, |created| created.token.clone());
+            }
+            output.print_result(&created, |created| {
+                let pairs = arguments.names.iter().zip(&created.tokens);
+                let lines: Vec<_> =
+                    pairs.map(|(name, created)| format!("{name} {}", created.token)).collect();
+                lines.join("\n")
+            })
         }
-        Action::List => output.print_result(&client.get_json(paths::TOKENS).await?, format_tokens),
+        Action::List => output.print_result(&list_tokens(&client).await?, format_tokens),
         Action::Revoke { id } => {
             let path = format_path(paths::TOKEN, &[&id]);
             let revoked = client.send_bytes(Method::DELETE, &path, Default::default()).await?;
@@ -63,17 +96,60 @@ pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<
     }
 }
 
+async fn create_tokens(client: &Client, arguments: &CreateArguments) -> Result<CreatedTokenList> {
+    let (mut grants, mut max_grant_bytes) = (Vec::new(), 0);
+    for name in &arguments.names {
+        let grant = arguments.build_grant(name)?;
+        max_grant_bytes = max_grant_bytes.max(serde_json::to_vec(&grant)?.len());
+        grants.push(grant);
+    }
+    // The margin covers the separators and the enclosing object.
+    let batch_length = MAX_TOKEN_BATCH_BYTES / (max_grant_bytes + 16);
+    let mut created = CreatedTokenList::default();
+    for grants in grants.chunks(batch_length.clamp(1, MAX_TOKEN_BATCH_LENGTH)) {
+        let batch = TokenBatch { grants: grants.to_vec() };
+        let list: CreatedTokenList =
+            client.send_json(Method::POST, paths::TOKEN_BATCH, &batch).await?;
+        created.tokens.extend(list.tokens);
+    }
+    Ok(created)
+}
+
+async fn list_tokens(client: &Client) -> Result<TokenList> {
+    let mut list = TokenList { tokens: Vec::new(), next_page: Some(0) };
+    while let Some(page) = list.next_page {
+        let TokenList { tokens, next_page } =
+            client.get_json(&format!("{}?page={page}", paths::TOKENS)).await?;
+        list.tokens.extend(tokens);
+        list.next_page = next_page;
+    }
+    list.tokens.sort_by(|left, right| left.grant.name.cmp(&right.grant.name));
+    Ok(list)
+}
+
+/// An empty list of limits allows everything.
+fn format_limits(limits: &[impl ToString]) -> String {
+    let texts: Vec<_> = limits.iter().map(ToString::to_string).collect();
+    if texts.is_empty() { "*".into() } else { texts.join(",") }
+}
+
 fn format_tokens(list: &TokenList) -> String {
     let rows = list.tokens.iter().map(|TokenInfo { id, grant }| {
-        let scopes: Vec<_> = grant.scopes.iter().map(Scope::to_string).collect();
-        let types = if grant.types.is_empty() { "*".into() } else { grant.types.join(",") };
         let rate = match grant.max_request_rate {
             0 => "unlimited".into(),
             rate => format!("{rate}/s"),
         };
-        [id.clone(), grant.name.clone(), scopes.join(","), types, rate]
+        [
+            id.clone(),
+            grant.name.clone(),
+            format_limits(&grant.scopes),
+            format_limits(&grant.types),
+            format_limits(&grant.cells),
+            format_limits(&grant.methods),
+            rate,
+        ]
     });
-    format_table(["ID", "NAME", "SCOPES", "TYPES", "RATE"], rows)
+    format_table(["ID", "NAME", "SCOPES", "TYPES", "CELLS", "METHODS", "RATE"], rows)
 }
 
 fn format_revocation(RevokedToken { token, unconfirmed_members }: &RevokedToken) -> String {

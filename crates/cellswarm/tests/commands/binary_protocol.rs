@@ -81,9 +81,13 @@ async fn carries_large_payloads_and_enforces_scopes() {
 
     let read_token =
         project.run_json_command("token create reader --scope read").await["token"].take();
-    for (token, expected_code) in
-        [(read_token.as_str().unwrap(), ErrorCode::Forbidden), ("wrong", ErrorCode::Unauthorized)]
-    {
+    let arguments = "token create narrow --scope call --cell kv/other";
+    let narrow_token = project.run_json_command(arguments).await["token"].take();
+    for (token, expected_code) in [
+        (narrow_token.as_str().unwrap(), ErrorCode::Forbidden),
+        (read_token.as_str().unwrap(), ErrorCode::Forbidden),
+        ("wrong", ErrorCode::Unauthorized),
+    ] {
         let client = Client::new(ClientConfig::new([cluster.nodes[0].url()], token)).unwrap();
         assert_eq!(
             client.call(&cell, "add", ADD_PAYLOAD).await.unwrap_err().get_code(),

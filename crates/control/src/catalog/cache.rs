@@ -7,7 +7,8 @@ use cellswarm_types::{CellError, ErrorCode, codec};
 use tokio::sync::{Mutex, watch};
 
 use super::refresh::RefreshState;
-use super::{Catalog, CatalogEntries};
+use super::shard::ShardMap;
+use super::{Catalog, CatalogEntries, Shard};
 use crate::Control;
 
 pub(crate) const CATALOG_FILE_NAME: &str = "catalog";
@@ -17,9 +18,9 @@ const PERSIST_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 pub(crate) struct CatalogCache {
     current: watch::Sender<Arc<Catalog>>,
     /// Locked during a write, so that an older revision never replaces a newer one on disk.
-    persisted_revision: Mutex<u64>,
+    persisted_revisions: ShardMap<Mutex<u64>>,
     /// Locked during a commit, so that updates through this node do not conflict with each other.
-    pub(super) commit_lock: Mutex<()>,
+    pub(super) commit_locks: ShardMap<Mutex<()>>,
     pub(super) refresh: RefreshState,
 }
 
@@ -33,38 +34,53 @@ impl Control {
         self.catalog.current.subscribe()
     }
 
-    /// Makes the committed `entries` this node's copy, unless that is already as recent.
-    pub(super) fn adopt_catalog(&self, entries: CatalogEntries) {
-        if entries.get_revision() <= self.get_catalog().revision {
+    /// Makes the committed `entries` this node's copy of `shard`, unless that is already as recent.
+    pub(super) fn adopt_shard(&self, shard: Shard, entries: CatalogEntries) {
+        let revision = entries.get_revision();
+        let is_adopted = self.catalog.current.send_if_modified(|catalog| {
+            let is_newer = revision > catalog.get_shard(shard).get_revision();
+            if is_newer {
+                Arc::make_mut(catalog).set_shard(shard, entries);
+            }
+            is_newer
+        });
+        if !is_adopted {
             return;
         }
-        let catalog = Catalog::from(entries);
-        tracing::debug!(revision = catalog.revision, "adopted a catalog");
-        self.apply_key_ring(&catalog);
+        tracing::debug!(?shard, revision, "adopted a catalog shard");
+        let catalog = self.get_catalog();
         self.credentials.remove_revoked(&catalog);
-        self.node.raise_catalog_version(catalog.revision);
-        self.catalog.current.send_replace(Arc::new(catalog));
+        if shard == Shard::Main {
+            self.apply_key_ring(&catalog);
+            self.node.raise_catalog_version(revision);
+        }
     }
 
     /// A missing or corrupt file is no error, because any peer can replace it.
     pub(crate) async fn load_stored_catalog(&self) {
-        let contents = self.node.read_file(CATALOG_FILE_NAME).await.ok().flatten();
-        if let Some(entries) = contents.and_then(|contents| codec::decode(&contents).ok()) {
-            self.adopt_catalog(entries);
-            *self.catalog.persisted_revision.lock().await = self.get_catalog().revision;
+        for shard in Shard::list_all() {
+            if shard != Shard::Main && self.get_catalog().get_listed_revision(shard) == 0 {
+                continue;
+            }
+            let contents = self.node.read_file(&shard.format_file_name()).await.ok().flatten();
+            let entries = contents.and_then(|bytes| codec::decode::<CatalogEntries>(&bytes).ok());
+            if let Some(entries) = entries {
+                *self.catalog.persisted_revisions[shard].lock().await = entries.get_revision();
+                self.adopt_shard(shard, entries);
+            }
         }
     }
 
-    /// Returns when the current copy, or a later one, is on disk.
-    pub(super) async fn persist_catalog(&self) -> Result<(), CellError> {
-        let mut persisted_revision = self.catalog.persisted_revision.lock().await;
-        let catalog = self.get_catalog();
-        if catalog.revision > *persisted_revision {
-            let contents = codec::encode(&catalog.entries).into();
-            self.node.write_file(CATALOG_FILE_NAME, contents).await.map_err(|error| {
+    /// Returns when the current copy of `shard`, or a later one, is on disk.
+    pub(super) async fn persist_shard(&self, shard: Shard) -> Result<(), CellError> {
+        let mut persisted_revision = self.catalog.persisted_revisions[shard].lock().await;
+        let entries = self.get_catalog().get_shard(shard).clone();
+        if entries.get_revision() > *persisted_revision {
+            let contents = codec::encode(&entries).into();
+            self.node.write_file(&shard.format_file_name(), contents).await.map_err(|error| {
                 ErrorCode::Unavailable.with_message(format!("cannot store the catalog: {error}"))
             })?;
-            *persisted_revision = catalog.revision;
+            *persisted_revision = entries.get_revision();
         }
         Ok(())
     }
@@ -73,9 +89,11 @@ impl Control {
         let mut catalog = self.watch_catalog();
         catalog.mark_changed();
         while catalog.changed().await.is_ok() {
-            while let Err(error) = self.persist_catalog().await {
-                tracing::warn!("{}", error.message);
-                tokio::time::sleep(PERSIST_RETRY_INTERVAL).await;
+            for shard in Shard::list_all() {
+                while let Err(error) = self.persist_shard(shard).await {
+                    tracing::warn!("{}", error.message);
+                    tokio::time::sleep(PERSIST_RETRY_INTERVAL).await;
+                }
             }
         }
     }

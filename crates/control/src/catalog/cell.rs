@@ -1,28 +1,23 @@
-//! Linearizable reads and writes of the system cell that holds the catalog.
+//! Linearizable reads and writes of the system cells that hold the catalog's shards.
 
 use bytes::Bytes;
-use cellswarm_types::{CellError, CellName, ErrorCode, Operation, StatePage, Version};
+use cellswarm_types::{CellError, ErrorCode, Operation, StatePage, Version};
 
+use super::Shard;
 use super::snapshot::{CatalogEntries, REVISION_KEY};
 use crate::{Control, Deadline};
-
-/// Leaves room for the encoding in one message, so that one read returns a consistent catalog.
-const MAX_CATALOG_BYTES: usize = 448 << 10;
-
-fn get_catalog_cell() -> CellName {
-    CellName::new_system("catalog", "main")
-}
 
 impl Control {
     /// Returns the entries with `prefix` and the cell's version, from a quorum read.
     pub(super) async fn read_catalog_cell(
         &self,
+        shard: Shard,
         prefix: &'static str,
         deadline: Deadline,
     ) -> Result<(CatalogEntries, Version), CellError> {
-        let max_bytes = MAX_CATALOG_BYTES as u32 + 1;
+        let max_bytes = shard.get_max_bytes() as u32 + 1;
         let scan = Operation::Scan { prefix: prefix.into(), after: None, max_bytes };
-        match self.submit_operation(get_catalog_cell(), scan, deadline).await {
+        match self.submit_operation(shard.get_cell(), scan, deadline).await {
             Ok(response) => {
                 Ok((response.decode_body::<StatePage>()?.entries.into(), response.version))
             }
@@ -34,15 +29,17 @@ impl Control {
     /// Replaces `stored` with `edited`. Fails with `conflict` if the cell no longer holds `stored`.
     pub(super) async fn swap_catalog_cell(
         &self,
+        shard: Shard,
         stored: &CatalogEntries,
         edited: &CatalogEntries,
         deadline: Deadline,
     ) -> Result<(), CellError> {
-        let byte_count = edited.0.byte_count();
-        if byte_count > MAX_CATALOG_BYTES {
+        let (byte_count, max_bytes) = (edited.count_bytes(), shard.get_max_bytes());
+        if byte_count > max_bytes {
             return Err(ErrorCode::TooLarge.with_message(format!(
-                "the catalog would be {byte_count} bytes, above the limit of {MAX_CATALOG_BYTES}; \
-                 nothing was changed, revoke unused tokens"
+                "catalog shard {} would be {byte_count} bytes, above the limit of {max_bytes}; it \
+                 was not changed, revoke unused tokens",
+                shard.get_cell()
             )));
         }
         let stored_revision = stored.0.get(REVISION_KEY.as_bytes()).map(Bytes::copy_from_slice);
@@ -50,6 +47,6 @@ impl Control {
             conditions: vec![(Bytes::from(REVISION_KEY), stored_revision)],
             writes: edited.list_writes_since(stored),
         };
-        self.submit_operation(get_catalog_cell(), transaction, deadline).await.map(drop)
+        self.submit_operation(shard.get_cell(), transaction, deadline).await.map(drop)
     }
 }

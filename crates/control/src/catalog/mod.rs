@@ -1,23 +1,27 @@
 //! The catalog: the swarm-wide map of deployments, tokens and keys.
 //!
-//! One system cell orders all changes. Every node keeps a full copy in memory and on disk, so a
-//! request that hits the copy does not depend on that cell.
+//! It is divided into shards, and one system cell orders the changes of each. Tokens have their own
+//! shards, so that a change transfers and stores only a 64th of them. The main shard holds all
+//! other entries, and the revisions of the token shards. Every node keeps a full copy in memory and
+//! on disk, so a request that hits the copy does not depend on any of these cells.
 //!
 //! # Invariant
 //!
-//! A node's copy is always a committed state of the cell, and its revision never decreases. That
+//! A node's copy of a shard is a committed state of its cell, whose revision never decreases. That
 //! is why any peer's copy may be adopted. A copy can be stale, so absence from it proves nothing
 //! until `refresh_catalog` has succeeded.
 
 mod cache;
 mod cell;
 mod refresh;
+mod shard;
 mod snapshot;
 mod update;
 
 use std::sync::Arc;
 
 pub(crate) use cache::{CATALOG_FILE_NAME, CatalogCache};
+pub(crate) use shard::{Shard, TOKEN_SHARD_COUNT};
 pub use snapshot::{Catalog, CatalogEntries};
 pub use update::Committed;
 
@@ -29,6 +33,7 @@ impl Control {
         self.register_service(Self::handle_catalog_fetch);
         tokio::spawn(self.clone().serve_refresh_requests());
         tokio::spawn(self.clone().follow_gossiped_revision());
+        tokio::spawn(self.clone().follow_listed_revisions());
         tokio::spawn(self.clone().persist_catalog_changes());
     }
 }

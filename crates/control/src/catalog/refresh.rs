@@ -10,12 +10,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellswarm_types::{CellError, Priority, ReplicaId};
+use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::shard::ShardMap;
 use super::snapshot::REVISION_KEY;
-use super::{Catalog, CatalogEntries};
+use super::{Catalog, CatalogEntries, Shard};
 use crate::{Control, Deadline, PeerService, ServiceId};
 
 /// Limits the whole swarm to 500 quorum reads a second.
@@ -32,8 +34,8 @@ const GOSSIP_REACTION_DELAY: Duration = Duration::from_millis(200);
 pub(super) struct RefreshState {
     requests: Notify,
     last_read: watch::Sender<Option<CompletedRead>>,
-    /// Locked during a fetch, so that concurrent callers transfer the catalog once.
-    fetch_lock: Mutex<()>,
+    /// Locked during a fetch, so that concurrent callers transfer a shard once.
+    fetch_locks: ShardMap<Mutex<()>>,
 }
 
 #[derive(Clone, Copy)]
@@ -44,6 +46,7 @@ struct CompletedRead {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct FetchCatalog {
+    shard: Shard,
     min_revision: u64,
 }
 
@@ -84,8 +87,8 @@ impl Control {
 
     async fn read_latest_catalog(&self) -> Result<(), CellError> {
         let deadline = Deadline::after(READ_TIMEOUT);
-        let (entries, _) = self.read_catalog_cell(REVISION_KEY, deadline).await?;
-        self.fetch_catalog(entries.get_revision()).await
+        let (entries, _) = self.read_catalog_cell(Shard::Main, REVISION_KEY, deadline).await?;
+        self.fetch_shard(Shard::Main, entries.get_revision()).await
     }
 
     pub(super) async fn follow_gossiped_revision(self: Arc<Self>) {
@@ -93,7 +96,7 @@ impl Control {
         while gossiped.wait_for(|&revision| revision > self.get_catalog().revision).await.is_ok() {
             sleep(GOSSIP_REACTION_DELAY).await;
             let revision = *gossiped.borrow();
-            let result = self.fetch_catalog(revision).await;
+            let result = self.fetch_shard(Shard::Main, revision).await;
             if self.get_catalog().revision < revision {
                 tracing::debug!(revision, ?result, "cannot fetch the gossiped catalog revision");
                 sleep(PEER_FETCH_TIMEOUT).await;
@@ -101,27 +104,61 @@ impl Control {
         }
     }
 
+    /// Fetches each token shard that is older than the main shard lists it.
+    pub(super) async fn follow_listed_revisions(self: Arc<Self>) {
+        let mut catalog = self.watch_catalog();
+        catalog.mark_changed();
+        // With a different order on each node, most fetches find the shard at a peer.
+        let mut shards: Vec<_> = Shard::list_all().collect();
+        shards.shuffle(&mut rand::rng());
+        while catalog.changed().await.is_ok() {
+            for &shard in &shards {
+                let revision = self.get_catalog().get_listed_revision(shard);
+                if let Err(error) = self.fetch_shard(shard, revision).await {
+                    tracing::debug!(?shard, ?error, "cannot fetch a catalog shard");
+                    sleep(PEER_FETCH_TIMEOUT).await;
+                    catalog.mark_changed();
+                }
+            }
+        }
+    }
+
+    /// Returns the catalog after bringing `shard` up to the revision that the main shard lists.
+    pub(crate) async fn fetch_listed_shard(
+        &self,
+        shard: Shard,
+        deadline: Deadline,
+    ) -> Result<Arc<Catalog>, CellError> {
+        let fetch = self.fetch_shard(shard, self.get_catalog().get_listed_revision(shard));
+        deadline.run("fetching tokens from another node", fetch).await??;
+        Ok(self.get_catalog())
+    }
+
     /// Adopts a peer's copy of at least `min_revision`, or else the cell's current entries.
-    pub(super) async fn fetch_catalog(&self, min_revision: u64) -> Result<(), CellError> {
-        let is_current = || self.get_catalog().revision >= min_revision;
+    pub(super) async fn fetch_shard(
+        &self,
+        shard: Shard,
+        min_revision: u64,
+    ) -> Result<(), CellError> {
+        let is_current = || self.get_catalog().get_shard(shard).get_revision() >= min_revision;
         if is_current() {
             return Ok(());
         }
-        let _guard = self.catalog.refresh.fetch_lock.lock().await;
+        let _guard = self.catalog.refresh.fetch_locks[shard].lock().await;
         let mut peers = self.sample_live_peers(PEER_FETCH_ATTEMPTS);
         while !is_current() {
             let Some(peer) = peers.pop() else {
-                self.adopt_catalog(
-                    self.read_catalog_cell("", Deadline::after(READ_TIMEOUT)).await?.0,
-                );
+                let (entries, _) =
+                    self.read_catalog_cell(shard, "", Deadline::after(READ_TIMEOUT)).await?;
+                self.adopt_shard(shard, entries);
                 break;
             };
-            let request = FetchCatalog { min_revision };
+            let request = FetchCatalog { shard, min_revision };
             let deadline = Deadline::after(PEER_FETCH_TIMEOUT);
             if let Ok(Some(entries)) =
                 self.call_service(peer, &request, Priority::Live, deadline).await
             {
-                self.adopt_catalog(entries);
+                self.adopt_shard(shard, entries);
             }
         }
         Ok(())
@@ -133,6 +170,7 @@ impl Control {
         request: FetchCatalog,
     ) -> Result<Option<CatalogEntries>, CellError> {
         let catalog = self.get_catalog();
-        Ok((catalog.revision >= request.min_revision).then(|| catalog.entries.clone()))
+        let entries = catalog.get_shard(request.shard);
+        Ok((entries.get_revision() >= request.min_revision).then(|| entries.clone()))
     }
 }

@@ -1,6 +1,7 @@
 //! One immutable state of the catalog, and the difference between two states.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
 use bytes::Bytes;
 use cellswarm_api::DeploymentInfo;
@@ -8,6 +9,7 @@ use cellswarm_types::{KeyState, Table};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::Shard;
 use crate::deployments::DEPLOYMENT_PREFIX;
 
 pub(super) const REVISION_KEY: &str = "revision";
@@ -46,6 +48,10 @@ impl CatalogEntries {
         self.0.set(key.as_bytes(), None);
     }
 
+    pub(crate) fn count_bytes(&self) -> usize {
+        self.0.byte_count()
+    }
+
     pub(super) fn get_revision(&self) -> u64 {
         self.get(REVISION_KEY).unwrap_or(0)
     }
@@ -78,22 +84,49 @@ fn parse_value<T: DeserializeOwned>(key: &str, value: &[u8]) -> Option<T> {
     serde_json::from_slice(value).inspect_err(log_error).ok()
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Catalog {
     /// Rises with each change. It is 0 before the first one.
     pub revision: u64,
+    /// The main shard.
     pub entries: CatalogEntries,
     /// The current deployment of each type, parsed once because every call needs it.
     pub types: BTreeMap<String, DeploymentInfo>,
+    token_shards: BTreeMap<u8, CatalogEntries>,
+}
+
+impl Catalog {
+    pub(crate) fn get_shard(&self, shard: Shard) -> &CatalogEntries {
+        static EMPTY_SHARD: LazyLock<CatalogEntries> = LazyLock::new(CatalogEntries::default);
+        match shard {
+            Shard::Main => &self.entries,
+            Shard::Tokens(index) => self.token_shards.get(&index).unwrap_or(&EMPTY_SHARD),
+        }
+    }
+
+    /// Returns the revision of `shard` that the main shard lists. This copy may have another.
+    pub(super) fn get_listed_revision(&self, shard: Shard) -> u64 {
+        self.entries.get(&shard.format_revision_key()).unwrap_or(0)
+    }
+
+    pub(super) fn set_shard(&mut self, shard: Shard, entries: CatalogEntries) {
+        if let Shard::Tokens(index) = shard {
+            self.token_shards.insert(index, entries);
+            return;
+        }
+        self.types.clear();
+        for (_, deployment) in entries.scan_prefix::<DeploymentInfo>(DEPLOYMENT_PREFIX) {
+            self.types.insert(deployment.type_name.clone(), deployment);
+        }
+        (self.revision, self.entries) = (entries.get_revision(), entries);
+    }
 }
 
 impl From<CatalogEntries> for Catalog {
     fn from(entries: CatalogEntries) -> Self {
-        let mut types = BTreeMap::new();
-        for (_, deployment) in entries.scan_prefix::<DeploymentInfo>(DEPLOYMENT_PREFIX) {
-            types.insert(deployment.type_name.clone(), deployment);
-        }
-        Self { revision: entries.get_revision(), entries, types }
+        let mut catalog = Self::default();
+        catalog.set_shard(Shard::Main, entries);
+        catalog
     }
 }
 

@@ -6,8 +6,10 @@ use std::time::Duration;
 use cellswarm_membership::{Member, Mode};
 use cellswarm_types::{CellError, ErrorCode, KeyState, Priority, ReplicaId};
 use futures_util::future::join_all;
+use futures_util::stream::{self, StreamExt};
 use serde::{Deserialize, Serialize};
 
+use super::Shard;
 use super::snapshot::{CatalogEntries, REVISION_KEY};
 use crate::{Control, Deadline, PeerService, ServiceId};
 
@@ -15,6 +17,9 @@ use crate::{Control, Deadline, PeerService, ServiceId};
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A member that gossip reports down may have just returned, and may already serve clients.
 const DOWN_MEMBER_TIMEOUT: Duration = Duration::from_millis(250);
+/// Members fetch larger changes of token shards from each other, so one link does not carry all.
+const MAX_ANNOUNCED_TOKEN_WRITES: usize = 8;
+const MAX_CONCURRENT_SHARD_COMMITS: usize = 8;
 
 pub struct Committed<T> {
     pub value: T,
@@ -23,7 +28,11 @@ pub struct Committed<T> {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct CatalogChange {
+pub(super) struct CatalogChange(Vec<ShardChange>);
+
+#[derive(Serialize, Deserialize)]
+struct ShardChange {
+    shard: Shard,
     base_revision: u64,
     revision: u64,
     writes: Vec<KeyState>,
@@ -35,7 +44,7 @@ impl PeerService for CatalogChange {
 }
 
 impl Control {
-    /// Applies `edit` atomically to the latest entries. `edit` runs again after a concurrent change.
+    /// Applies `edit` atomically to the main shard. `edit` runs again after a concurrent change.
     ///
     /// An edit that changes nothing is announced too, so that the retry of an update whose outcome
     /// was unknown gives the same guarantee as a first attempt.
@@ -44,37 +53,80 @@ impl Control {
         deadline: Deadline,
         edit: impl Fn(&mut CatalogEntries) -> Result<T, CellError>,
     ) -> Result<Committed<T>, CellError> {
-        let (value, change) = self.commit_edit(deadline, edit).await?;
-        Ok(Committed { value, unconfirmed_members: self.announce_change(&change, deadline).await? })
+        let Committed { value: mut values, unconfirmed_members } =
+            self.update_shards(&[], deadline, |_, entries| edit(entries)).await?;
+        Ok(Committed { value: values.remove(0), unconfirmed_members })
+    }
+
+    /// Applies `edit` to each token shard of `shards`, and then to the main shard. Each shard
+    /// changes atomically, but after an error some may have changed and others not.
+    pub(crate) async fn update_shards<T>(
+        &self,
+        shards: &[Shard],
+        deadline: Deadline,
+        edit: impl Fn(Shard, &mut CatalogEntries) -> Result<T, CellError>,
+    ) -> Result<Committed<Vec<T>>, CellError> {
+        let edit = &edit;
+        let mut commits = Vec::new();
+        for &shard in shards.iter().filter(|&&shard| shard != Shard::Main) {
+            commits.push(self.commit_edit(shard, deadline, move |entries| edit(shard, entries)));
+        }
+        let mut results = stream::iter(commits).buffer_unordered(MAX_CONCURRENT_SHARD_COMMITS);
+        let (mut values, mut changes) = (Vec::new(), Vec::new());
+        while let Some(result) = results.next().await {
+            let (value, change) = result?;
+            values.push(value);
+            changes.push(change);
+        }
+        let edit_main_shard = |entries: &mut CatalogEntries| {
+            for ShardChange { shard, revision, .. } in &changes {
+                let key = shard.format_revision_key();
+                if *revision > entries.get(&key).unwrap_or(0) {
+                    entries.insert(&key, revision);
+                }
+            }
+            edit(Shard::Main, entries)
+        };
+        let (value, main_change) = self.commit_edit(Shard::Main, deadline, edit_main_shard).await?;
+        let write_count: usize = changes.iter().map(|change| change.writes.len()).sum();
+        if write_count > MAX_ANNOUNCED_TOKEN_WRITES {
+            changes.clear();
+        }
+        values.push(value);
+        changes.push(main_change);
+        let unconfirmed_members = self.announce_change(&CatalogChange(changes), deadline).await?;
+        Ok(Committed { value: values, unconfirmed_members })
     }
 
     async fn commit_edit<T>(
         &self,
+        shard: Shard,
         deadline: Deadline,
         edit: impl Fn(&mut CatalogEntries) -> Result<T, CellError>,
-    ) -> Result<(T, CatalogChange), CellError> {
-        let lock = self.catalog.commit_lock.lock();
+    ) -> Result<(T, ShardChange), CellError> {
+        let lock = self.catalog.commit_locks[shard].lock();
         let _guard = deadline.run("waiting for another catalog update", lock).await?;
         loop {
-            let cached = self.get_catalog();
-            let (stored, version) = self.read_catalog_cell("", deadline).await?;
+            let catalog = self.get_catalog();
+            let cached = catalog.get_shard(shard);
+            let (stored, version) = self.read_catalog_cell(shard, "", deadline).await?;
             // Only `recover` can leave the cell behind a copy. This write then restores the loss.
-            let base =
-                if cached.revision > stored.get_revision() { &cached.entries } else { &stored };
+            let base = if cached.get_revision() > stored.get_revision() { cached } else { &stored };
             let base_revision = base.get_revision();
             let mut edited = base.clone();
             let value = edit(&mut edited)?;
             if edited != stored {
                 // The version includes the generation, so no revision is reused after `recover`.
                 edited.insert(REVISION_KEY, &(version.max(base_revision) + 1));
-                match self.swap_catalog_cell(&stored, &edited, deadline).await {
+                match self.swap_catalog_cell(shard, &stored, &edited, deadline).await {
                     Err(error) if error.code == ErrorCode::Conflict => continue,
                     result => result?,
                 }
             }
             let writes = edited.list_writes_since(base);
-            let change = CatalogChange { base_revision, revision: edited.get_revision(), writes };
-            self.adopt_catalog(edited);
+            let change =
+                ShardChange { shard, base_revision, revision: edited.get_revision(), writes };
+            self.adopt_shard(shard, edited);
             return Ok((value, change));
         }
     }
@@ -105,13 +157,15 @@ impl Control {
         _caller: ReplicaId,
         change: CatalogChange,
     ) -> Result<(), CellError> {
-        let catalog = self.get_catalog();
-        if catalog.revision == change.base_revision {
-            let mut entries = catalog.entries.clone();
-            entries.apply_writes(change.writes);
-            self.adopt_catalog(entries);
+        for ShardChange { shard, base_revision, revision, writes } in change.0 {
+            let mut entries = self.get_catalog().get_shard(shard).clone();
+            if entries.get_revision() == base_revision {
+                entries.apply_writes(writes);
+                self.adopt_shard(shard, entries);
+            }
+            self.fetch_shard(shard, revision).await?;
+            self.persist_shard(shard).await?;
         }
-        self.fetch_catalog(change.revision).await?;
-        self.persist_catalog().await
+        Ok(())
     }
 }

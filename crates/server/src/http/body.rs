@@ -72,15 +72,18 @@ impl<const MAX_BYTES: usize> FromRequest<Arc<ServerState>> for LimitedBody<MAX_B
     }
 }
 
-/// A JSON body, whatever its `Content-Type`.
-pub struct JsonBody<T>(pub T);
+/// A JSON body, whatever its `Content-Type`, with or without a byte order mark.
+pub struct JsonBody<T, const MAX_BYTES: usize = MAX_JSON_BYTES>(pub T);
 
-impl<T: DeserializeOwned> FromRequest<Arc<ServerState>> for JsonBody<T> {
+impl<T: DeserializeOwned, const MAX_BYTES: usize> FromRequest<Arc<ServerState>>
+    for JsonBody<T, MAX_BYTES>
+{
     type Rejection = ApiError;
 
     async fn from_request(request: Request, state: &Arc<ServerState>) -> ApiResult<Self> {
-        let body = LimitedBody::<MAX_JSON_BYTES>::from_request(request, state).await?;
-        let result = serde_json::from_slice(&body.bytes);
+        let body = LimitedBody::<MAX_BYTES>::from_request(request, state).await?;
+        let json = body.bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body.bytes);
+        let result = serde_json::from_slice(json);
         result
             .map(Self)
             .map_err(|error| ApiError::new_invalid(format!("invalid JSON body: {error}")))

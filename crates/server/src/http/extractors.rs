@@ -11,7 +11,7 @@ use axum::http::request::Parts;
 use axum::http::{Extensions, HeaderMap, Uri};
 use cellswarm_api::Scope;
 use cellswarm_api::headers::{self, DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS};
-use cellswarm_control::{ClientMemory, Control, Credential, Deadline, build_message_id};
+use cellswarm_control::{ClientMemory, Control, Credential, Deadline, Resource, build_message_id};
 use cellswarm_types::{CellName, ErrorCode, MessageId};
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
@@ -42,15 +42,24 @@ pub struct Caller {
 }
 
 impl Caller {
-    /// Returns the services if the token has `scope`, for `type_name` if there is one.
+    /// Returns the services if the token has `scope`, for all of `type_name` if there is one.
     pub fn authorize(&self, scope: Scope, type_name: Option<&str>) -> ApiResult<&Control> {
-        self.state.control.authorize(&self.credential, scope, type_name)?;
+        self.authorize_resource(scope, type_name)
+    }
+
+    /// Returns the services if the token has `scope` for `resource`.
+    pub fn authorize_resource<'a>(
+        &self,
+        scope: Scope,
+        resource: impl Into<Resource<'a>>,
+    ) -> ApiResult<&Control> {
+        self.state.control.authorize(&self.credential, scope, resource)?;
         Ok(&self.state.control)
     }
 
-    /// Like [`Self::authorize`] for the type of `cell`, which must also be deployed.
+    /// Like [`Self::authorize`] for `cell`, whose type must also be deployed.
     pub async fn authorize_cell(&self, scope: Scope, cell: &CellName) -> ApiResult<&Control> {
-        let control = self.authorize(scope, Some(cell.type_name()))?;
+        let control = self.authorize_resource(scope, cell)?;
         control.require_type(cell.type_name(), self.deadline).await?;
         Ok(control)
     }

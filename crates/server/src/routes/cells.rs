@@ -13,7 +13,7 @@ use cellswarm_api::{
     CellInfo, CellList, CellListQuery, CellVersion, ReplicaInfo, Scope, StateEntry, StateList,
     StateQuery, TimerInfo, headers, paths,
 };
-use cellswarm_control::Call;
+use cellswarm_control::{Call, Resource};
 use cellswarm_types::{
     CellDescription, ErrorCode, MAX_PAYLOAD_BYTES, Operation, ReplicaId, Request, Response,
     StatePage,
@@ -199,17 +199,18 @@ fn convert_state_entry(key: &[u8], value: &[u8]) -> StateEntry {
     }
 }
 
-/// Returns one page of the names of the cells whose types the token covers.
+/// Returns one page of the names of the cells that the token covers.
 #[utoipa::path(get, path = paths::CELLS, params(CellListQuery),
     responses((status = OK, body = CellList)))]
 async fn list_cells(
     caller: Caller,
     QueryString(query): QueryString<CellListQuery>,
 ) -> ApiResult<Json<CellList>> {
-    let control = caller.authorize(Scope::Read, query.type_name.as_deref())?;
+    let resource = query.type_name.as_deref().map_or(Resource::Swarm, Resource::AnyCellOf);
+    let control = caller.authorize_resource(Scope::Read, resource)?;
     if let Some(type_name) = &query.type_name {
         control.require_type(type_name, caller.deadline).await?;
     }
-    let is_type_visible = |type_name: &str| caller.credential.covers_type(type_name);
-    Ok(Json(control.list_cells(&query, is_type_visible, caller.deadline).await?))
+    let is_visible = |cell: &_| caller.credential.covers_cell(cell);
+    Ok(Json(control.list_cells(&query, is_visible, caller.deadline).await?))
 }

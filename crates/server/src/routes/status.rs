@@ -17,7 +17,7 @@ async fn get_status(caller: Caller) -> ApiResult<Json<SwarmStatus>> {
     let control = caller.authorize(Scope::Read, None)?;
     let mut status =
         caller.deadline.run("collecting the status", control.get_swarm_status()).await?;
-    hide_other_types(&caller, &mut status.cells);
+    hide_other_cells(&caller, &mut status.cells);
     status.hottest_cells.retain(|rate| is_visible(&caller, &rate.cell));
     Ok(Json(status))
 }
@@ -32,16 +32,18 @@ async fn predict_failure(
     let control = caller.authorize(Scope::Read, None)?;
     let mut cells =
         caller.deadline.run("counting cells", control.predict_failure(&scenario)).await??;
-    hide_other_types(&caller, &mut cells);
+    hide_other_cells(&caller, &mut cells);
     Ok(Json(cells))
 }
 
-fn hide_other_types(caller: &Caller, cells: &mut CellCounts) {
+fn hide_other_cells(caller: &Caller, cells: &mut CellCounts) {
     for examples in [&mut cells.at_risk_examples, &mut cells.unavailable_examples] {
         examples.retain(|cell| is_visible(caller, cell));
     }
 }
 
 fn is_visible(caller: &Caller, cell: &str) -> bool {
-    cell.split_once('/').is_some_and(|(type_name, _)| caller.credential.covers_type(type_name))
+    // Only a system cell's name fails to parse. Tokens without limits cover those.
+    cell.parse()
+        .map_or(caller.credential.covers_type(cell), |cell| caller.credential.covers_cell(&cell))
 }

@@ -57,7 +57,7 @@ async fn initialize_swarm(
 ) -> ApiResult<Json<InitResponse>> {
     state.control.authenticate_key_holder(parse_bearer_token(request.headers())?)?;
     let deadline = parse_deadline(request.headers())?;
-    let JsonBody(request) = JsonBody::from_request(request, &state).await?;
+    let JsonBody(request) = JsonBody::<InitRequest>::from_request(request, &state).await?;
     Ok(Json(state.control.initialize_swarm(&request, deadline).await?))
 }
 

@@ -1,15 +1,22 @@
-//! `/v1/tokens`: creates, lists and revokes tokens.
+//! `/v1/tokens`: creates, lists, revokes, exports and imports tokens.
 
 use axum::Json;
-use cellswarm_api::{CreatedToken, RevokedToken, Scope, TokenGrant, TokenList, paths};
+use cellswarm_api::{
+    CreatedToken, CreatedTokenList, MAX_TOKEN_BATCH_BYTES, RevokedToken, Scope, StoredTokenPage,
+    TokenBatch, TokenGrant, TokenList, TokenQuery, paths,
+};
 use cellswarm_control::Committed;
 use utoipa_axum::routes;
 
 use super::ApiRouter;
-use crate::http::{ApiResult, Caller, JsonBody, PathSegment};
+use crate::http::{ApiResult, Caller, JsonBody, PathSegment, QueryString};
 
 pub fn create_router() -> ApiRouter {
-    ApiRouter::default().routes(routes!(create_token, list_tokens)).routes(routes!(revoke_token))
+    ApiRouter::default()
+        .routes(routes!(create_token, list_tokens))
+        .routes(routes!(revoke_token))
+        .routes(routes!(create_tokens))
+        .routes(routes!(export_tokens, import_tokens))
 }
 
 /// Creates a token. The response is the only copy of its secret.
@@ -22,11 +29,49 @@ async fn create_token(
     Ok(Json(caller.authorize(Scope::Admin, None)?.create_token(&grant, caller.deadline).await?))
 }
 
-/// Lists the tokens, without their secrets.
-#[utoipa::path(get, path = paths::TOKENS, responses((status = OK, body = TokenList)))]
-async fn list_tokens(caller: Caller) -> ApiResult<Json<TokenList>> {
-    let tokens = caller.authorize(Scope::Admin, None)?.list_tokens(caller.deadline).await?;
-    Ok(Json(TokenList { tokens }))
+/// Creates up to 4,000 tokens. The response is the only copy of their secrets.
+#[utoipa::path(post, path = paths::TOKEN_BATCH, request_body = TokenBatch,
+    responses((status = OK, body = CreatedTokenList)))]
+async fn create_tokens(
+    caller: Caller,
+    JsonBody(batch): JsonBody<TokenBatch, MAX_TOKEN_BATCH_BYTES>,
+) -> ApiResult<Json<CreatedTokenList>> {
+    let control = caller.authorize(Scope::Admin, None)?;
+    let tokens = control.create_tokens(&batch.grants, caller.deadline).await?;
+    Ok(Json(CreatedTokenList { tokens }))
+}
+
+/// Returns one page of the tokens, without their secrets.
+#[utoipa::path(get, path = paths::TOKENS, params(TokenQuery),
+    responses((status = OK, body = TokenList)))]
+async fn list_tokens(
+    caller: Caller,
+    QueryString(query): QueryString<TokenQuery>,
+) -> ApiResult<Json<TokenList>> {
+    let control = caller.authorize(Scope::Admin, None)?;
+    Ok(Json(control.list_tokens(query.page.unwrap_or(0), caller.deadline).await?))
+}
+
+/// Returns one page of the tokens with their hashes, for a backup.
+#[utoipa::path(get, path = paths::TOKEN_BACKUP, params(TokenQuery),
+    responses((status = OK, body = StoredTokenPage)))]
+async fn export_tokens(
+    caller: Caller,
+    QueryString(query): QueryString<TokenQuery>,
+) -> ApiResult<Json<StoredTokenPage>> {
+    let control = caller.authorize(Scope::Admin, None)?;
+    Ok(Json(control.export_tokens(query.page.unwrap_or(0), caller.deadline).await?))
+}
+
+/// Adds one exported page of tokens to the existing ones.
+#[utoipa::path(post, path = paths::TOKEN_BACKUP, request_body = StoredTokenPage,
+    responses((status = OK)))]
+async fn import_tokens(
+    caller: Caller,
+    JsonBody(page): JsonBody<StoredTokenPage, MAX_TOKEN_BATCH_BYTES>,
+) -> ApiResult<Json<()>> {
+    let control = caller.authorize(Scope::Admin, None)?;
+    Ok(Json(control.import_tokens(&page.tokens, caller.deadline).await?))
 }
 
 /// Revokes a token and ends its open streams.
