@@ -109,6 +109,11 @@ impl ClockInstant {
         Self { timeline: TimelineId::DETACHED, max_us: -convert_to_us(elapsed_ms), width_us: None }
     }
 
+    /// Returns `None` for instants on different timelines.
+    pub fn compare_on_timeline(self, other: Self) -> Option<std::cmp::Ordering> {
+        (self.timeline == other.timeline).then(|| self.max_us.cmp(&other.max_us))
+    }
+
     /// Returns a later instant. `duration_ms` must have elapsed already.
     pub fn add_ms(self, duration_ms: u64) -> Self {
         Self { max_us: self.max_us.saturating_add(convert_to_us(duration_ms)), ..self }
