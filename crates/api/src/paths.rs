@@ -66,6 +66,8 @@ pub const ADDRESS_RANGE: &str = "/v1/addresses/{range}";
 pub const ROUTES: &str = "/v1/routes";
 /// `PUT` with [`crate::Route`] returns the same. `DELETE` returns the removed route.
 pub const ROUTE: &str = "/v1/routes/{name}";
+/// `GET` returns [`crate::DropList`].
+pub const MQTT_DROPS: &str = "/v1/mqtt/drops";
 /// `PUT` with [`crate::KeyRotationRequest`] returns [`crate::KeyRotationStatus`].
 pub const KEY: &str = "/v1/key";
 /// `GET` with `Upgrade:` [`crate::frame::UPGRADE_PROTOCOL`] switches to the binary protocol.

@@ -39,7 +39,8 @@ pub use key_ring::load_stored_keys;
 pub use members::{create_unknown_member_error, describe_member};
 pub use memory_budget::{ClientMemory, MemoryBudget, Reservation};
 pub use message_id::build_message_id;
-use peer_service::{PeerService, ServiceId};
+use peer_service::PeerService;
+pub use peer_service::ServiceId;
 
 pub struct Control {
     node: NodeHandle,

@@ -25,7 +25,8 @@ pub(crate) trait PeerService: Serialize + DeserializeOwned + Send + Sync + 'stat
 }
 
 /// The numbers are part of the wire format.
-pub(crate) enum ServiceId {
+pub enum ServiceId {
+    Mqtt = 13,
     ReportStatus = 14,
     CountCells = 15,
     ProposeGenesis = 16,
