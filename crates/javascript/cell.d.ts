@@ -1,6 +1,7 @@
 // The API of JavaScript and TypeScript cells. A module has these exports:
 //
 // - `default`: an object whose functions are the methods, `(cell: Cell, payload) => reply`.
+//   A payload that does not match its type annotation is refused before the method runs.
 // - `readOnly` (optional): the names of the methods that change nothing. They need no disk write.
 // - `textPayload` (optional): the names of the methods that receive their payload as a string,
 //   such as `ON`, instead of parsed JSON.
@@ -27,15 +28,74 @@ interface CellState {
   writeRange(key: string, offset: number, data: Uint8Array): void;
 }
 
-/** At least one of `delayMs` and `periodMs` is required. */
+/** The schedule is exactly one of: `delayMs`, `periodMs` (or both); `at`; `cron`. */
 interface CellTimerOptions {
-  /** The time until the first firing. Defaults to `periodMs`. */
+  /** The real time until the first firing. Defaults to `periodMs`. */
   delayMs?: number;
   /** Repeats the timer until it is cancelled. At least 100. */
   periodMs?: number;
+  /** Fires once, when `Date.now()` reaches this number. */
+  at?: number;
+  /** Fires at each matching local time of the site: `"MINUTE HOUR DAY MONTH WEEKDAY"`. */
+  cron?: string;
+  /** Declares that the timer is safe to run late and out of order, so it is never parked. */
+  retry?: "always";
   /** The method to call. Defaults to the timer's name. */
   method?: string;
   payload?: unknown;
+}
+
+interface CellEventOptions {
+  /** `false` makes the event a one-shot command, which is never replayed as a current value. */
+  retain?: boolean;
+  /** The event is never delivered later than this. Give each "on" command an expiry. */
+  expiresInMs?: number;
+}
+
+interface CellSendOptions {
+  /** The method of this cell that receives a `CellSendReply` if the message takes effect. */
+  onReply?: string;
+  /** The method of this cell that receives a `CellSendError` if the message has no effect. */
+  onError?: string;
+  /** The message never takes effect later than this. */
+  expiresInMs?: number;
+}
+
+interface CellSendReply<Payload = any, Reply = any> {
+  destination: string;
+  method: string;
+  payload: Payload;
+  reply: Reply;
+}
+
+interface CellSendError<Payload = any> {
+  destination: string;
+  method: string;
+  payload: Payload;
+  /** An error code, such as `handler_error` or `expired`. */
+  error: string;
+  message: string;
+}
+
+/** Calendar time in the site's time zone. */
+interface CellLocalTime {
+  year: number;
+  /** 1 to 12. */
+  month: number;
+  /** 1 to 31. */
+  day: number;
+  hour: number;
+  minute: number;
+  second: number;
+  millisecond: number;
+  /** 0 for Sunday to 6 for Saturday. */
+  weekday: number;
+  /** `YYYY-MM-DD`. */
+  date: string;
+  /** Local time minus UTC. */
+  utcOffsetMinutes: number;
+  /** An IANA name, such as `Europe/Amsterdam`. */
+  timeZone: string;
 }
 
 /** The cell that is handling a message. All of a method's changes are discarded if it throws. */
@@ -45,12 +105,16 @@ interface Cell {
   /** The part of `name` after the type. */
   readonly instanceName: string;
   readonly state: CellState;
+  /** False while `Date.now()` may be wrong, such as after an outage of unknown length. */
+  readonly isTimeVerified: boolean;
+  /** Returns the fields of `Date.now()` in the site's time zone. */
+  getLocalTime(): CellLocalTime;
   /** Publishes an event with a JSON payload, after the run has committed. */
-  emit(event: string, payload?: unknown): void;
+  emit(event: string, payload?: unknown, options?: CellEventOptions): void;
   /** Publishes an event whose payload is `text` itself, for devices that do not read JSON. */
-  emitText(event: string, text: string): void;
+  emitText(event: string, text: string, options?: CellEventOptions): void;
   /** Sends a message to the cell `TYPE/NAME`. Messages to one cell take effect once, in order. */
-  send(destination: string, method: string, payload?: unknown): void;
+  send(destination: string, method: string, payload?: unknown, options?: CellSendOptions): void;
   /** Sets a durable timer, replacing any timer with that name. */
   setTimer(name: string, options: CellTimerOptions): void;
   cancelTimer(name: string): void;

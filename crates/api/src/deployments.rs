@@ -21,6 +21,11 @@ pub struct DeploymentInfo {
 pub struct MethodInfo {
     pub name: String,
     pub is_read_only: bool,
+    /// True if a script's method receives its payload as text instead of parsed JSON.
+    #[serde(default)]
+    pub has_text_payload: bool,
+    /// The TypeScript type of the payload, if the method has an annotation.
+    pub payload_type: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -62,7 +62,12 @@ async fn validate_module(module: Bytes) -> Result<Vec<MethodInfo>, CellError> {
     })??;
     let methods = description.methods.into_iter();
     Ok(methods
-        .map(|method| MethodInfo { name: method.name, is_read_only: method.is_read_only })
+        .map(|method| MethodInfo {
+            name: method.name,
+            is_read_only: method.is_read_only,
+            has_text_payload: method.has_text_payload,
+            payload_type: method.payload_type,
+        })
         .collect())
 }
 

@@ -32,10 +32,14 @@ impl Language {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Method {
     pub name: String,
     pub is_read_only: bool,
+    /// True if a script lists the method in `textPayload`.
+    pub has_text_payload: bool,
+    /// The TypeScript annotation of the payload, with its aliases expanded.
+    pub payload_type: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ use cellswarm_types::{CellId, Engine, Invocation, RunOutcome, RunStatus};
 use rustc_hash::FxHashSet;
 
 use crate::inline_quota::InlineQuota;
+use crate::read_log::divert_read_only_lines;
 use crate::registry::{CompiledCode, TypeRegistry};
 use crate::run::{Limits, Run, create_failed_outcome};
 use crate::script::ScriptProcess;
@@ -76,7 +77,10 @@ impl Engine for CellEngine {
             };
         let run = Run { deployment, invocation, limits: self.limits };
         match self.try_run_inline(&run) {
-            Some(outcome) => RunStatus::Finished(outcome),
+            Some(mut outcome) => {
+                divert_read_only_lines(&run.invocation, &mut outcome);
+                RunStatus::Finished(outcome)
+            }
             None => self.defer_run(run),
         }
     }

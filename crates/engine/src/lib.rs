@@ -10,8 +10,10 @@
 mod description;
 mod engine;
 mod inline_quota;
+mod read_log;
 mod registry;
 mod run;
+mod run_queue;
 pub mod script;
 pub mod testing;
 mod wasm;

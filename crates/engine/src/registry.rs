@@ -5,6 +5,7 @@
 //! The estimated memory of all entries stays within [`MAX_REGISTRY_BYTES`]. The least recently
 //! used types are evicted, and are reported as missing when a run needs them again.
 
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -32,6 +33,8 @@ pub(crate) struct Deployment {
     pub module: Bytes,
     /// Set by the first run.
     pub compiled: OnceLock<CompiledCode>,
+    /// The memory of its runs that are queued or executing.
+    pub pending_bytes: AtomicUsize,
 }
 
 impl Deployment {
@@ -72,7 +75,12 @@ impl TypeRegistry {
             return;
         }
         registry.use_count += 1;
-        let deployment = Arc::new(Deployment { number, module, compiled: OnceLock::new() });
+        let deployment = Arc::new(Deployment {
+            number,
+            module,
+            compiled: OnceLock::new(),
+            pending_bytes: 0.into(),
+        });
         let entry = Entry { deployment, last_use: registry.use_count };
         registry.entries.insert(type_name.to_owned(), entry);
         drop(registry);

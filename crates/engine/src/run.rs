@@ -78,6 +78,7 @@ impl Run {
                 let transaction = Transaction::new(
                     self.invocation.clone(),
                     self.deployment.number,
+                    module.method_names.clone(),
                     self.limits.max_state_bytes,
                 );
                 module.run_method(&self.invocation.method, transaction, budget)

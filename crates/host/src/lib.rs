@@ -4,7 +4,11 @@
 //! This crate performs no I/O and reads no clock.
 
 pub mod limits;
+mod local_time;
+mod manual_clock;
 mod state;
 mod transaction;
 
-pub use transaction::Transaction;
+pub use local_time::get_utc_offset_ms;
+pub use manual_clock::ManualClock;
+pub use transaction::{Transaction, parse_destination};

@@ -10,8 +10,10 @@ pub const MAX_KEY_BYTES: usize = 1024;
 /// The limit on the total payload length of a run's events, sends and timers.
 pub const MAX_TOTAL_EFFECT_BYTES: usize = 128 << 10;
 pub const MIN_TIMER_PERIOD_MS: u64 = 100;
-/// Ten years. Keeps due times far from integer overflow.
-pub const MAX_TIMER_DELAY_MS: u64 = 3650 * 24 * 3600 * 1000;
+/// The limit on a delay, period or expiry: ten years, which is far from integer overflow.
+pub const MAX_DURATION_MS: u64 = 3650 * 24 * 3600 * 1000;
+/// The end of the year 8999: the limit on the time of a calendar timer.
+pub const MAX_UNIX_MS: u64 = 221_845_391_999_999;
 /// Longer log lines and error messages are truncated.
 pub const MAX_TEXT_BYTES: usize = 1024;
 /// The limit on a run's Wasm linear memory or JavaScript heap.

@@ -5,17 +5,21 @@
 //! Effects leave only through [`Transaction::finish`] with a successful result. A binding must
 //! fail the run at the first error of any method, so that a handler cannot commit partial effects.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use cellswarm_types::{
     CellError, CellName, CellSend, DeploymentNumber, Effects, EmittedEvent, ErrorCode, Invocation,
-    MAX_EFFECT_PAYLOAD_BYTES, MAX_EFFECTS_PER_RUN, MAX_PAYLOAD_BYTES, RunOutcome, SwarmTime,
-    TimerSchedule, TimerSetting, validate_identifier,
+    MAX_EFFECT_PAYLOAD_BYTES, MAX_EFFECTS_PER_RUN, MAX_PAYLOAD_BYTES, RunOutcome, TimerSchedule,
+    TimerSetting, validate_identifier,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::limits::{
-    MAX_TIMER_DELAY_MS, MAX_TOTAL_EFFECT_BYTES, MIN_TIMER_PERIOD_MS, check_limit, truncate_text,
+    MAX_DURATION_MS, MAX_TOTAL_EFFECT_BYTES, MAX_UNIX_MS, MIN_TIMER_PERIOD_MS, check_limit,
+    truncate_text,
 };
+use crate::local_time::encode_local_time;
 use crate::state::StateOverlay;
 
 /// Calling order: `new`; the migration hook, if [`Self::get_migration_source`] returns a
@@ -23,6 +27,7 @@ use crate::state::StateOverlay;
 pub struct Transaction {
     invocation: Invocation,
     deployment: DeploymentNumber,
+    method_names: Arc<[String]>,
     state: StateOverlay,
     effects: Effects,
     effect_bytes: usize,
@@ -32,15 +37,18 @@ pub struct Transaction {
 }
 
 impl Transaction {
+    /// `method_names` lists the methods of `deployment`.
     pub fn new(
         mut invocation: Invocation,
         deployment: DeploymentNumber,
+        method_names: Arc<[String]>,
         max_state_bytes: usize,
     ) -> Self {
         Self {
             state: StateOverlay::new(std::mem::take(&mut invocation.state), max_state_bytes),
             invocation,
             deployment,
+            method_names,
             effects: Effects::default(),
             effect_bytes: 0,
             log_lines: Vec::new(),
@@ -94,50 +102,35 @@ impl Transaction {
         Ok(())
     }
 
-    pub fn emit_event(&mut self, name: &str, payload: &[u8]) -> Result<(), CellError> {
+    pub fn emit_event(&mut self, event: EmittedEvent) -> Result<(), CellError> {
         self.check_writable("emit an event")?;
-        check_identifier("event name", name)?;
+        check_identifier("event name", &event.name)?;
+        check_duration("the expiry of event", &event.name, event.expires_in_ms.unwrap_or(0), 0)?;
         check_limit("the event count", self.effects.events.len() + 1, MAX_EFFECTS_PER_RUN)?;
-        let payload = self.reserve_payload(payload)?;
-        self.effects.events.push(EmittedEvent::new(name, payload));
+        self.reserve_payload(&event.payload)?;
+        self.effects.events.push(event);
         Ok(())
     }
 
-    pub fn send_message(
-        &mut self,
-        destination: &str,
-        method: &str,
-        payload: &[u8],
-    ) -> Result<(), CellError> {
+    pub fn send_message(&mut self, send: CellSend) -> Result<(), CellError> {
         self.check_writable("send a message")?;
-        let destination = destination.parse().map_err(convert_to_handler_error)?;
-        check_identifier("method name", method)?;
+        check_identifier("method name", &send.method)?;
+        for callback in send.on_reply.iter().chain(&send.on_error) {
+            self.check_method_exists("the send to", send.destination.as_str(), callback)?;
+        }
+        let expires_in_ms = send.expires_in_ms.unwrap_or(0);
+        check_duration("the expiry of the send to", send.destination.as_str(), expires_in_ms, 0)?;
         check_limit("the send count", self.effects.sends.len() + 1, MAX_EFFECTS_PER_RUN)?;
-        let payload = self.reserve_payload(payload)?;
-        self.effects.sends.push(CellSend::new(destination, method, payload));
+        self.reserve_payload(&send.payload)?;
+        self.effects.sends.push(send);
         Ok(())
     }
 
-    pub fn set_timer(
-        &mut self,
-        name: &str,
-        method: &str,
-        payload: &[u8],
-        delay_ms: u64,
-        period_ms: Option<u64>,
-    ) -> Result<(), CellError> {
+    pub fn set_timer(&mut self, name: &str, setting: TimerSetting) -> Result<(), CellError> {
         self.check_timer_change(name)?;
-        check_identifier("method name", method)?;
-        check_duration(name, "delay", delay_ms, 0)?;
-        if let Some(period_ms) = period_ms {
-            check_duration(name, "period", period_ms, MIN_TIMER_PERIOD_MS)?;
-        }
-        let payload = self.reserve_payload(payload)?;
-        let schedule = match period_ms {
-            Some(period_ms) => TimerSchedule::Period { delay_ms, period_ms },
-            None => TimerSchedule::Delay { delay_ms },
-        };
-        let setting = TimerSetting::new(method, payload, schedule);
+        self.check_method_exists("timer", name, &setting.method)?;
+        check_schedule(name, &setting.schedule)?;
+        self.reserve_payload(&setting.payload)?;
         self.effects.timers.push((name.to_owned(), Some(setting)));
         Ok(())
     }
@@ -148,10 +141,20 @@ impl Transaction {
         Ok(())
     }
 
-    /// Returns the swarm time, which is constant during a run.
-    pub fn read_time(&mut self) -> SwarmTime {
+    /// Returns calendar time in Unix milliseconds. It is constant during a run.
+    pub fn read_time(&mut self) -> u64 {
         self.effects.has_read_time = true;
-        self.invocation.time
+        self.invocation.calendar.unix_ms
+    }
+
+    pub fn is_time_verified(&self) -> bool {
+        self.invocation.calendar.is_verified
+    }
+
+    /// Returns the fields of [`Self::read_time`] in the site's time zone, as a JSON object.
+    pub fn read_local_time(&mut self) -> Result<String, CellError> {
+        self.effects.has_read_time = true;
+        encode_local_time(&self.invocation.calendar)
     }
 
     /// Returns the next number of the sequence that the invocation's seed determines.
@@ -213,14 +216,29 @@ impl Transaction {
         check_limit("the timer change count", self.effects.timers.len() + 1, MAX_EFFECTS_PER_RUN)
     }
 
-    fn reserve_payload(&mut self, payload: &[u8]) -> Result<Bytes, CellError> {
+    fn check_method_exists(&self, kind: &str, name: &str, method: &str) -> Result<(), CellError> {
+        if self.method_names.iter().any(|candidate| candidate == method) {
+            return Ok(());
+        }
+        Err(ErrorCode::HandlerError.with_message(format!(
+            "{kind} {name} would call the unknown method \"{method:.80}\"; type {} has: {}",
+            self.cell().type_name(),
+            self.method_names.join(", ")
+        )))
+    }
+
+    fn reserve_payload(&mut self, payload: &[u8]) -> Result<(), CellError> {
         let quantity = "the payload length in bytes of an event, send or timer";
         check_limit(quantity, payload.len(), MAX_EFFECT_PAYLOAD_BYTES)?;
         self.effect_bytes += payload.len();
         let quantity = "the total payload length in bytes of events, sends and timers";
-        check_limit(quantity, self.effect_bytes, MAX_TOTAL_EFFECT_BYTES)?;
-        Ok(Bytes::copy_from_slice(payload))
+        check_limit(quantity, self.effect_bytes, MAX_TOTAL_EFFECT_BYTES)
     }
+}
+
+/// Parses the `TYPE/NAME` of a send.
+pub fn parse_destination(text: &str) -> Result<CellName, CellError> {
+    text.parse().map_err(convert_to_handler_error)
 }
 
 /// An invalid name is the handler's fault, not the client's.
@@ -232,11 +250,27 @@ fn check_identifier(kind: &str, text: &str) -> Result<(), CellError> {
     validate_identifier(kind, text).map_err(convert_to_handler_error)
 }
 
-fn check_duration(timer: &str, kind: &str, value_ms: u64, min_ms: u64) -> Result<(), CellError> {
-    if (min_ms..=MAX_TIMER_DELAY_MS).contains(&value_ms) {
+fn check_schedule(timer: &str, schedule: &TimerSchedule) -> Result<(), CellError> {
+    let result = match *schedule {
+        TimerSchedule::Delay { delay_ms } => {
+            return check_duration("the delay of timer", timer, delay_ms, 0);
+        }
+        TimerSchedule::Period { delay_ms, period_ms } => {
+            check_duration("the period of timer", timer, period_ms, MIN_TIMER_PERIOD_MS)?;
+            return check_duration("the delay of timer", timer, delay_ms, 0);
+        }
+        TimerSchedule::At { unix_ms: ..=MAX_UNIX_MS } => Ok(()),
+        TimerSchedule::At { unix_ms } => Err(format!("{unix_ms} Unix ms is after the year 8999")),
+        TimerSchedule::Cron { ref expression } => cellswarm_calendar::validate_cron(expression),
+    };
+    result.map_err(|cause| ErrorCode::HandlerError.with_message(format!("timer {timer}: {cause}")))
+}
+
+fn check_duration(quantity: &str, name: &str, value_ms: u64, min_ms: u64) -> Result<(), CellError> {
+    if (min_ms..=MAX_DURATION_MS).contains(&value_ms) {
         return Ok(());
     }
     Err(ErrorCode::HandlerError.with_message(format!(
-        "the {kind} of timer {timer} is {value_ms} ms; it must be {min_ms} to {MAX_TIMER_DELAY_MS}"
+        "{quantity} {name} is {value_ms} ms; it must be {min_ms} to {MAX_DURATION_MS}"
     )))
 }

@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use cellswarm_host::Transaction;
 use cellswarm_host::limits::{DEFAULT_MAX_STATE_BYTES, MAX_TEXT_BYTES};
-use cellswarm_types::{CellError, Invocation, MAX_EFFECTS_PER_RUN, Table};
+use cellswarm_host::{Transaction, parse_destination};
+use cellswarm_types::{
+    CellError, CellSend, EmittedEvent, Invocation, MAX_EFFECTS_PER_RUN, Table, TimerSchedule,
+    TimerSetting,
+};
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -20,7 +23,19 @@ fn create_transaction(state: Table, max_state_bytes: usize) -> Transaction {
         state_deployment: 1,
         ..Invocation::new("test/cell".parse().unwrap(), "run", Bytes::new())
     };
-    Transaction::new(invocation, 1, max_state_bytes)
+    Transaction::new(invocation, 1, ["run".to_owned()].into(), max_state_bytes)
+}
+
+fn create_event(name: &str, payload: &[u8]) -> EmittedEvent {
+    EmittedEvent::new(name, Bytes::copy_from_slice(payload))
+}
+
+fn create_send() -> CellSend {
+    CellSend::new("a/b".parse().unwrap(), "c", Bytes::new())
+}
+
+fn create_timer(schedule: TimerSchedule) -> TimerSetting {
+    TimerSetting::new("run", Bytes::new(), schedule)
 }
 
 fn create_table(model: &Model) -> Table {
@@ -73,16 +88,32 @@ fn operations_fail_exactly_at_their_limits() {
     let cases: [(Operation, usize, &str); 12] = [
         (|run, index| run.put_value(&vec![0; 1024 + index], b""), 1, "key length"),
         (|run, index| run.put_value(&index.to_le_bytes(), b""), 16_384, "16385 keys"),
-        (|run, _| run.emit_event("a", b""), 256, "event count"),
-        (|run, _| run.send_message("a/b", "c", b""), 256, "send count"),
+        (|run, _| run.emit_event(create_event("a", b"")), 256, "event count"),
+        (|run, _| run.send_message(create_send()), 256, "send count"),
         (|run, _| run.cancel_timer("a"), 256, "timer change count"),
-        (|run, index| run.emit_event("a", &vec![0; 8192 + index]), 1, "8193"),
-        (|run, _| run.emit_event("a", &[0; 8192]), 16, "total payload length"),
-        (|run, index| run.set_timer("a", "b", b"", 0, Some(100 - index as u64)), 1, "99 ms"),
-        (|run, _| run.set_timer("a", "b", b"", u64::MAX, None), 0, "delay"),
+        (|run, index| run.emit_event(create_event("a", &vec![0; 8192 + index])), 1, "8193"),
+        (|run, _| run.emit_event(create_event("a", &[0; 8192])), 16, "total payload length"),
+        (
+            |run, index| {
+                run.set_timer(
+                    "a",
+                    create_timer(TimerSchedule::Period {
+                        delay_ms: 0,
+                        period_ms: 100 - index as u64,
+                    }),
+                )
+            },
+            1,
+            "99 ms",
+        ),
+        (
+            |run, _| run.set_timer("a", create_timer(TimerSchedule::Delay { delay_ms: u64::MAX })),
+            0,
+            "delay",
+        ),
         (|run, index| run.set_reply(&vec![0; (512 << 10) + index]), 1, "reply length"),
-        (|run, _| run.emit_event("a\nb", b""), 0, "event name"),
-        (|run, _| run.send_message("$directory/0", "a", b""), 0, "type name"),
+        (|run, _| run.emit_event(create_event("a\nb", b"")), 0, "event name"),
+        (|_, _| parse_destination("$directory/0").map(drop), 0, "type name"),
     ];
     for (operation, success_count, expected_text) in cases {
         let mut transaction = create_transaction(Table::default(), DEFAULT_MAX_STATE_BYTES);
@@ -100,9 +131,9 @@ fn read_only_method_has_no_effects() {
         transaction.put_value(b"a", b""),
         transaction.write_range(b"a", 0, b""),
         transaction.delete_value(b"a"),
-        transaction.emit_event("a", b""),
-        transaction.send_message("a/b", "c", b""),
-        transaction.set_timer("a", "b", b"", 0, None),
+        transaction.emit_event(create_event("a", b"")),
+        transaction.send_message(create_send()),
+        transaction.set_timer("a", create_timer(TimerSchedule::Delay { delay_ms: 0 })),
         transaction.cancel_timer("a"),
     ] {
         assert!(result.unwrap_err().message.contains("read-only"));

@@ -1,4 +1,4 @@
-//! The native functions on which `prelude.js` builds the cell API: bindings to [`Transaction`].
+//! The native functions of `prelude/host.d.ts`: bindings to [`Transaction`].
 //!
 //! # Invariant
 //!
@@ -6,45 +6,106 @@
 //! exception, as the corresponding trap does in Wasm.
 
 use std::cell::RefCell;
+use std::fmt;
 use std::rc::Rc;
+use std::sync::Arc;
 
-use cellswarm_host::Transaction;
-use cellswarm_types::CellError;
-use rquickjs::{Ctx, Exception, Function, Object, TypedArray};
+use cellswarm_host::{Transaction, get_utc_offset_ms, parse_destination};
+use cellswarm_types::{CellError, CellSend, EmittedEvent, ErrorCode, TimerSchedule, TimerSetting};
+use rquickjs::{Ctx, Exception, FromJs, Function, Object, TypedArray, Value};
 
-#[derive(Default)]
+use crate::json::{EncodeError, encode_value, format_value};
+
+/// Above every limit of [`Transaction`] with default settings, whose errors are more specific.
+const MAX_JSON_BYTES: usize = 2 << 20;
+
 pub struct HostState {
+    /// The name of the site's time zone.
+    pub zone: Arc<str>,
     /// `None` while the module's top-level code runs.
     pub transaction: Option<Transaction>,
-    pub first_error: Option<CellError>,
+    /// With the stack of the failed call.
+    pub first_error: Option<(CellError, String)>,
 }
 
 pub type SharedHostState = Rc<RefCell<HostState>>;
 
-fn call_host<T>(
+/// Records `error` as the outcome of the run, and throws it.
+pub fn fail_run(context: &Ctx, state: &SharedHostState, error: CellError) -> rquickjs::Error {
+    // Creating an exception can run script code, so `state` must not be borrowed at that point.
+    let exception = Exception::from_message(context.clone(), &error.message);
+    let stack = exception.as_ref().ok().and_then(Exception::stack).unwrap_or_default();
+    state.borrow_mut().first_error.get_or_insert((error, stack));
+    exception.map_or_else(|error| error, Exception::throw)
+}
+
+pub fn call_host<T>(
     context: &Ctx,
     state: &SharedHostState,
     body: impl FnOnce(&mut Transaction) -> Result<T, CellError>,
 ) -> rquickjs::Result<T> {
-    // Throwing can run script code, so `state` must not be borrowed at that point.
     let result = state.borrow_mut().transaction.as_mut().map(body);
-    let message = match result {
-        Some(Ok(value)) => return Ok(value),
-        Some(Err(error)) => state.borrow_mut().first_error.get_or_insert(error).message.clone(),
-        None => "time, random numbers and logging are available only inside a method".to_owned(),
+    let Some(result) = result else {
+        let message = "time, random numbers and logging are available only inside a method";
+        return Err(Exception::throw_message(context, message));
     };
-    Err(Exception::throw_message(context, &message))
+    result.map_err(|error| fail_run(context, state, error))
 }
 
-/// Adds each `fn` to `$host`, with `$transaction` in scope in its body.
+/// Fails the run if JSON would lose a part of `value`. `root` names `value` in that error.
+pub fn encode_json(
+    state: &SharedHostState,
+    value: &Value,
+    root: fmt::Arguments,
+) -> rquickjs::Result<Vec<u8>> {
+    let message = match encode_value(value, MAX_JSON_BYTES) {
+        Ok(json) => return Ok(json),
+        Err(EncodeError::Engine(error)) => return Err(error),
+        Err(EncodeError::Lost(lost_value)) => lost_value.format_message(&root.to_string()),
+        Err(EncodeError::TooLong) => format!("{root} has over {MAX_JSON_BYTES} bytes of JSON"),
+    };
+    Err(fail_run(value.ctx(), state, ErrorCode::HandlerError.with_message(message)))
+}
+
+/// Encodes an omitted payload as empty text, which the receiving method sees as `undefined`.
+fn encode_payload(
+    state: &SharedHostState,
+    payload: &Value,
+    root: fmt::Arguments,
+) -> rquickjs::Result<Vec<u8>> {
+    if payload.is_undefined() { Ok(Vec::new()) } else { encode_json(state, payload, root) }
+}
+
+/// An offset or a length. The conversion to `usize` would accept NaN and fractions.
+struct ByteCount(usize);
+
+impl<'js> FromJs<'js> for ByteCount {
+    fn from_js(context: &Ctx<'js>, value: Value<'js>) -> rquickjs::Result<Self> {
+        match value.as_number() {
+            Some(number) if number >= 0.0 && number.trunc() == number => Ok(Self(number as usize)),
+            _ => {
+                let actual = format_value(&value)?;
+                let message =
+                    format!("an offset or length must be a non-negative integer, got {actual}");
+                Err(Exception::throw_range(context, &message))
+            }
+        }
+    }
+}
+
+/// Adds each `fn` to `$host`. Its body has `$context`, `$state` and the lifetime `'js` in scope.
 macro_rules! define_functions {
-    ($host:ident, $state:ident, |$transaction:ident| {
-        $(fn $name:ident($($parameter:ident: $type:ty),*) $body:block)*
+    ($host:ident, $context:ident, $state:ident, {
+        $(fn $name:ident($($parameter:ident: $type:ty),* $(,)?) $body:block)*
     }) => {{
         $(
-            let state = $state.clone();
-            let function = move |context: Ctx, $($parameter: $type),*| {
-                call_host(&context, &state, |$transaction| $body)
+            let function = {
+                let $state = $state.clone();
+                move |$context: Ctx<'js>, $($parameter: $type),*| -> rquickjs::Result<_> {
+                    #[allow(unused_variables)]
+                    let ($context, $state) = (&$context, &$state);
+                    $body
+                }
             };
             $host.set(stringify!($name), Function::new($host.ctx().clone(), function)?)?;
         )*
@@ -60,85 +121,179 @@ pub fn create_host_object<'js>(
     define_run_functions(&host, state)?;
     define_state_functions(&host, state)?;
     define_effect_functions(&host, state)?;
+    define_pure_functions(&host, state)?;
     Ok(host)
 }
 
-fn define_run_functions(host: &Object, state: &SharedHostState) -> rquickjs::Result<()> {
-    define_functions!(host, state, |transaction| {
-        fn beginMethod(is_read_only: bool) {
-            transaction.begin_method(is_read_only);
-            Ok(())
-        }
-        fn rejectUnknownMethod() {
-            Err::<(), _>(transaction.create_unknown_method_error())
-        }
+fn define_run_functions<'js>(host: &Object<'js>, state: &SharedHostState) -> rquickjs::Result<()> {
+    define_functions!(host, context, state, {
         fn readName() {
-            Ok(transaction.cell().to_string())
-        }
-        fn readPayload() {
-            Ok(String::from_utf8(transaction.payload().to_vec()).ok())
-        }
-        fn setReply(reply: String) {
-            transaction.set_reply(reply.as_bytes())
+            call_host(context, state, |transaction| Ok(transaction.cell().to_string()))
         }
         fn readTime() {
-            Ok(transaction.read_time() as f64)
+            call_host(context, state, |transaction| Ok(transaction.read_time() as f64))
+        }
+        fn isTimeVerified() {
+            call_host(context, state, |transaction| Ok(transaction.is_time_verified()))
+        }
+        fn readLocalTime() {
+            call_host(context, state, Transaction::read_local_time)
         }
         fn generateRandom() {
-            let bits = transaction.generate_random() >> (u64::BITS - f64::MANTISSA_DIGITS);
+            let random =
+                call_host(context, state, |transaction| Ok(transaction.generate_random()))?;
+            let bits = random >> (u64::BITS - f64::MANTISSA_DIGITS);
             Ok(bits as f64 / (1_u64 << f64::MANTISSA_DIGITS) as f64)
         }
         fn writeLog(line: String) {
-            transaction.write_log(&line);
-            Ok(())
+            call_host(context, state, |transaction| {
+                transaction.write_log(&line);
+                Ok(())
+            })
         }
     })
 }
 
-fn define_state_functions(host: &Object, state: &SharedHostState) -> rquickjs::Result<()> {
+fn define_state_functions<'js>(
+    host: &Object<'js>,
+    state: &SharedHostState,
+) -> rquickjs::Result<()> {
     let decode_text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
-    define_functions!(host, state, |transaction| {
+    define_functions!(host, context, state, {
         fn getValue(key: String) {
-            Ok(transaction.get_value(key.as_bytes()).map(decode_text))
+            let json = call_host(context, state, |transaction| {
+                Ok(transaction.get_value(key.as_bytes()).map(decode_text))
+            })?;
+            json.map(|json| context.json_parse(json)).transpose()
         }
-        fn putValue(key: String, value: String) {
-            transaction.put_value(key.as_bytes(), value.as_bytes())
+        fn putValue(key: String, value: Value<'js>) {
+            let json = encode_json(state, &value, format_args!("state[{key:?}]"))?;
+            call_host(context, state, |transaction| transaction.put_value(key.as_bytes(), &json))
         }
         fn deleteValue(key: String) {
-            transaction.delete_value(key.as_bytes())
+            call_host(context, state, |transaction| transaction.delete_value(key.as_bytes()))
         }
         fn listKeys(prefix: String) {
-            let (keys, _) = transaction.list_keys(prefix.as_bytes());
-            Ok(keys.into_iter().map(decode_text).collect::<Vec<_>>())
+            call_host(context, state, |transaction| {
+                let (keys, _) = transaction.list_keys(prefix.as_bytes());
+                Ok(keys.into_iter().map(decode_text).collect::<Vec<_>>())
+            })
         }
         fn getLength(key: String) {
-            Ok(transaction.get_value(key.as_bytes()).map(<[u8]>::len))
+            call_host(context, state, |transaction| {
+                Ok(transaction.get_value(key.as_bytes()).map(<[u8]>::len))
+            })
         }
-        fn readRange(key: String, offset: usize, length: usize) {
-            let value = transaction.get_value(key.as_bytes());
-            Ok(value.map(|value| Vec::from_iter(value.iter().skip(offset).take(length).copied())))
+        fn readRange(key: String, offset: ByteCount, length: ByteCount) {
+            let bytes = call_host(context, state, |transaction| {
+                let copy_range =
+                    |value: &[u8]| value.iter().skip(offset.0).take(length.0).copied().collect();
+                Ok(transaction.get_value(key.as_bytes()).map(copy_range))
+            })?;
+            bytes.map(|bytes: Vec<u8>| TypedArray::new_copy(context.clone(), bytes)).transpose()
         }
-        fn writeRange(key: String, offset: usize, data: TypedArray<u8>) {
-            // SAFETY: no script code runs while the slice exists.
-            let data = unsafe { data.as_bytes() }.unwrap_or_default();
-            transaction.write_range(key.as_bytes(), offset, data)
+        fn writeRange(key: String, offset: ByteCount, data: TypedArray<'js, u8>) {
+            call_host(context, state, |transaction| {
+                // SAFETY: no script code runs while the slice exists.
+                let data = unsafe { data.as_bytes() }.unwrap_or_default();
+                transaction.write_range(key.as_bytes(), offset.0, data)
+            })
         }
     })
 }
 
-fn define_effect_functions(host: &Object, state: &SharedHostState) -> rquickjs::Result<()> {
-    define_functions!(host, state, |transaction| {
-        fn emitEvent(name: String, payload: String) {
-            transaction.emit_event(&name, payload.as_bytes())
+fn define_effect_functions<'js>(
+    host: &Object<'js>,
+    state: &SharedHostState,
+) -> rquickjs::Result<()> {
+    define_functions!(host, context, state, {
+        fn emitEvent(
+            name: String,
+            payload: Value<'js>,
+            is_text: bool,
+            is_retained: bool,
+            expires_in_ms: Option<u64>,
+        ) {
+            let payload = if is_text {
+                payload.get::<String>()?.into()
+            } else {
+                encode_json(state, &payload, format_args!("event {name}: payload"))?.into()
+            };
+            let event = EmittedEvent { name, payload, is_retained, expires_in_ms };
+            call_host(context, state, |transaction| transaction.emit_event(event))
         }
-        fn sendMessage(destination: String, method: String, payload: String) {
-            transaction.send_message(&destination, &method, payload.as_bytes())
+        fn sendMessage(
+            destination: String,
+            method: String,
+            payload: Value<'js>,
+            on_reply: Option<String>,
+            on_error: Option<String>,
+            expires_in_ms: Option<u64>,
+        ) {
+            let payload =
+                encode_payload(state, &payload, format_args!("send to {destination}: payload"))?
+                    .into();
+            call_host(context, state, |transaction| {
+                let destination = parse_destination(&destination)?;
+                let send =
+                    CellSend { destination, method, payload, on_reply, on_error, expires_in_ms };
+                transaction.send_message(send)
+            })
         }
-        fn setTimer(name: String, method: String, json: String, delay: u64, period: Option<u64>) {
-            transaction.set_timer(&name, &method, json.as_bytes(), delay, period)
+        fn setTimer(
+            name: String,
+            method: String,
+            payload: Value<'js>,
+            schedule: Object<'js>,
+            retries_always: bool,
+        ) {
+            let payload =
+                encode_payload(state, &payload, format_args!("timer {name}: payload"))?.into();
+            let setting = TimerSetting {
+                method,
+                payload,
+                schedule: read_schedule(&schedule)?,
+                retries_always,
+            };
+            call_host(context, state, |transaction| transaction.set_timer(&name, setting))
         }
         fn cancelTimer(name: String) {
-            transaction.cancel_timer(&name)
+            call_host(context, state, |transaction| transaction.cancel_timer(&name))
+        }
+    })
+}
+
+fn read_schedule(fields: &Object) -> rquickjs::Result<TimerSchedule> {
+    Ok(if let Some(expression) = fields.get("cron")? {
+        TimerSchedule::Cron { expression }
+    } else if let Some(unix_ms) = fields.get("at")? {
+        TimerSchedule::At { unix_ms }
+    } else if let Some(period_ms) = fields.get("periodMs")? {
+        TimerSchedule::Period { delay_ms: fields.get("delayMs")?, period_ms }
+    } else {
+        TimerSchedule::Delay { delay_ms: fields.get("delayMs")? }
+    })
+}
+
+/// Top-level code may call these too, and a script may catch their exceptions.
+fn define_pure_functions<'js>(host: &Object<'js>, state: &SharedHostState) -> rquickjs::Result<()> {
+    define_functions!(host, context, state, {
+        fn getUtcOffsetMs(unix_ms: f64, zone: Option<String>) {
+            let site_zone = state.borrow().zone.clone();
+            get_utc_offset_ms(unix_ms as i64, zone.as_deref().unwrap_or(&site_zone))
+                .map_err(|error| Exception::throw_range(context, &error.message))
+        }
+        fn formatValue(value: Value<'js>) {
+            format_value(&value)
+        }
+        fn encodeUtf8(text: String) {
+            TypedArray::new_copy(context.clone(), text.as_bytes())
+        }
+        fn decodeUtf8(bytes: TypedArray<'js, u8>, is_fatal: bool) {
+            // SAFETY: no script code runs while the slice exists.
+            let bytes = unsafe { bytes.as_bytes() }.unwrap_or_default();
+            let is_accepted = !is_fatal || str::from_utf8(bytes).is_ok();
+            Ok(is_accepted.then(|| String::from_utf8_lossy(bytes).into_owned()))
         }
     })
 }

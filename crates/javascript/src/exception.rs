@@ -1,13 +1,18 @@
-//! Converts a JavaScript exception to an error that names its line in the original source.
+//! Converts a JavaScript exception to an error that names its stack in the original source.
 
 use cellswarm_host::limits::MAX_MEMORY_BYTES;
 use cellswarm_types::{CellError, ErrorCode, codec};
 use rquickjs::{Coerced, Ctx, Value};
 
+use crate::json::format_value;
 use crate::transpile::LineMap;
 
 /// The file name of the user's module in stack traces.
 pub const SCRIPT_NAME: &str = "cell.js";
+
+/// Leaves room for the stack within the limit on an error message.
+const MAX_MESSAGE_BYTES: usize = 700;
+const MAX_FRAME_COUNT: usize = 6;
 
 pub struct Failure {
     pub error: CellError,
@@ -41,26 +46,42 @@ pub fn describe_exception(context: &Ctx, error: rquickjs::Error, line_map: &[u8]
         "RangeError: Maximum call stack size exceeded" => ErrorCode::HandlerTrapped,
         _ => ErrorCode::HandlerError,
     };
-    let position = find_source_line(&exception, line_map).map(|line| format!(" (line {line})"));
-    code.with_message(format!("{text:.900}{}", position.unwrap_or_default())).into()
+    let stack = exception.as_exception().and_then(|exception| exception.stack());
+    append_stack(code.with_message(text), &stack.unwrap_or_default(), line_map).into()
 }
 
 /// Returns `None` if the conversion itself fails, as it does when the heap is full.
 fn format_exception(exception: &Value) -> Option<String> {
-    if exception.is_object()
+    if exception.as_object().is_some_and(|object| !object.contains_key("stack").unwrap_or(true))
         && !exception.is_error()
-        && let Ok(Some(json)) = exception.ctx().json_stringify(exception)
+        && let Ok(json) = format_value(exception)
     {
-        return json.to_string().ok();
+        return Some(json);
     }
     exception.get::<Coerced<String>>().ok().map(|text| text.0)
 }
 
-/// Maps the innermost frame in the user's module, whose form is `cell.js:LINE:COLUMN`.
-fn find_source_line(exception: &Value, line_map: &[u8]) -> Option<u32> {
-    let stack = exception.as_exception()?.stack()?;
-    let (_, position) = stack.split_once(&format!("{SCRIPT_NAME}:"))?;
-    let mut numbers = position.split(|character: char| !character.is_ascii_digit());
-    let (line, column) = (numbers.next()?.parse().ok()?, numbers.next()?.parse().ok()?);
-    codec::decode::<LineMap>(line_map).ok()?.find_source_line(line, column)
+/// Appends the source line of the innermost frame in the user's module. If the module has several
+/// frames in `stack`, also appends one line for each.
+pub fn append_stack(mut error: CellError, stack: &str, line_map: &[u8]) -> CellError {
+    let line_map = codec::decode(line_map).unwrap_or_default();
+    let frames = stack.lines().filter_map(|frame| parse_frame(frame, &line_map));
+    let mut frames: Vec<_> = frames.take(MAX_FRAME_COUNT).collect();
+    frames.dedup();
+    let message = &mut error.message;
+    message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
+    message.extend(frames.first().map(|(_, line)| format!(" (line {line})")));
+    if frames.len() > 1 {
+        message
+            .extend(frames.iter().map(|(name, line)| format!("\n    at {name:.30} (line {line})")));
+    }
+    error
+}
+
+/// Returns the function name and source line of `at NAME (cell.js:LINE:COLUMN)`.
+fn parse_frame<'a>(frame: &'a str, line_map: &LineMap) -> Option<(&'a str, u32)> {
+    let (name, position) = frame.trim_start().strip_prefix("at ")?.rsplit_once(" (")?;
+    let position = position.strip_prefix(SCRIPT_NAME)?.strip_prefix(':')?.strip_suffix(')')?;
+    let (line, column) = position.split_once(':')?;
+    Some((name, line_map.find_source_line(line.parse().ok()?, column.parse().ok()?)?))
 }

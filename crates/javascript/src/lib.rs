@@ -9,7 +9,11 @@
 mod bindings;
 mod compile;
 mod exception;
+mod exports;
+mod json;
+mod payload_type;
 mod process_limits;
+mod promises;
 mod sandbox;
 mod transpile;
 
@@ -17,9 +21,12 @@ use std::io::{self, BufReader};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 
-use cellswarm_engine::script::protocol::{Request, Task, read_frame, write_frame};
+use cellswarm_engine::script::protocol::{
+    Attempt, Request, RunTask, Task, read_frame, write_frame,
+};
+use cellswarm_types::RunOutcome;
 
-use crate::process_limits::{apply_memory_limits, set_cpu_timer};
+use crate::process_limits::{apply_memory_limits, drop_capabilities, set_cpu_timer};
 use crate::sandbox::Sandbox;
 
 /// The TypeScript declarations of the cell API.
@@ -30,12 +37,11 @@ pub fn serve_requests() -> io::Result<()> {
     // The node attributes an abort to the script. oxc panics when it cannot allocate.
     std::panic::set_hook(Box::new(|_| std::process::abort()));
     apply_memory_limits()?;
+    drop_capabilities()?;
     let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     let mut reader = BufReader::new(&socket);
     let prelude = compile::compile_prelude().map_err(io::Error::other)?;
     loop {
-        // Created before the request and dropped after the response, so neither adds latency.
-        let sandbox = Sandbox::new(&prelude).map_err(io::Error::other)?;
         let request: Request = match read_frame(&mut reader) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(()),
             result => result?,
@@ -43,10 +49,25 @@ pub fn serve_requests() -> io::Result<()> {
         set_cpu_timer(Some(request.cpu_time_limit))?;
         match request.task {
             Task::Compile { source } => {
-                send_response(&socket, compile::compile_script(&source, &sandbox))
+                send_response(&socket, compile::compile_script(&source, &prelude))
             }
-            Task::Run(task) => send_response(&socket, sandbox.run_task(task)),
+            Task::Run(task) => send_response(&socket, run_task(task, &prelude)),
         }?;
+    }
+}
+
+fn run_task(task: RunTask, prelude: &compile::Prelude) -> Attempt {
+    match Sandbox::load_module(prelude, &task.code, task.invocation.calendar.zone.clone()) {
+        Ok(sandbox) => sandbox.run_task(task),
+        Err(failure) => Attempt {
+            outcome: RunOutcome {
+                deployment: task.deployment,
+                result: Err(failure.error),
+                log_lines: Vec::new(),
+            },
+            is_exhausted: false,
+            consumed_fuel: 0,
+        },
     }
 }
 

@@ -4,10 +4,21 @@ use std::io;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities, set_no_new_privs};
 
 /// Bounds the compiler, whose allocations QuickJS's heap limit does not cover.
 const MAX_DATA_BYTES: u64 = 24 << 20;
 const MAX_STACK_BYTES: u64 = 2 << 20;
+
+/// Drops the capabilities of the node, which also clears the ambient set.
+pub fn drop_capabilities() -> io::Result<()> {
+    let empty = CapabilitySet::empty();
+    set_capabilities(
+        None,
+        CapabilitySets { effective: empty, permitted: empty, inheritable: empty },
+    )?;
+    Ok(set_no_new_privs(true)?)
+}
 
 pub fn apply_memory_limits() -> io::Result<()> {
     for (resource, limit) in

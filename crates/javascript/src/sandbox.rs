@@ -1,17 +1,26 @@
-//! A QuickJS runtime for one task. It has no module loader and no I/O.
+//! A QuickJS runtime that has evaluated one module. It has no module loader and no I/O.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
 
 use cellswarm_engine::script::protocol::{Attempt, RunTask};
 use cellswarm_engine::{Language, Method, ModuleDescription};
 use cellswarm_host::Transaction;
 use cellswarm_host::limits::MAX_MEMORY_BYTES;
-use cellswarm_types::codec;
+use cellswarm_types::{ErrorCode, codec};
 use rquickjs::context::intrinsic;
-use rquickjs::convert::List;
-use rquickjs::{Context, Ctx, Function, Module, Object, Persistent, Promise, Runtime};
+use rquickjs::function::This;
+use rquickjs::{Context, Ctx, Function, Module, Object, Persistent, Runtime, Value, qjs};
 
-use crate::bindings::{SharedHostState, create_host_object};
-use crate::compile::ScriptCode;
-use crate::exception::{Failure, describe_exception};
+use crate::bindings::{
+    HostState, SharedHostState, call_host, create_host_object, encode_json, fail_run,
+};
+use crate::compile::{Prelude, ScriptCode};
+use crate::exception::{Failure, append_stack};
+use crate::exports::{Exports, read_exports};
+use crate::payload_type::PayloadTypes;
+use crate::promises::{fail_on_unhandled_rejection, settle_value, track_rejections};
 
 /// Half of the process's stack limit.
 const MAX_STACK_BYTES: usize = 1 << 20;
@@ -28,54 +37,64 @@ type Intrinsics = (
     intrinsic::Promise,
 );
 
+/// `cell` and `exports` must be dropped before `context`.
 pub struct Sandbox {
-    /// The result of the prelude's default export. It must be dropped before `context`.
-    entry_points: Persistent<Object<'static>>,
+    cell: Persistent<Value<'static>>,
+    exports: Exports,
     context: Context,
     state: SharedHostState,
+    payload_types: PayloadTypes,
+    line_map: Vec<u8>,
 }
 
 impl Sandbox {
-    pub fn new(prelude_bytecode: &[u8]) -> rquickjs::Result<Self> {
-        let context = Context::custom::<Intrinsics>(&create_runtime()?)?;
-        let state = SharedHostState::default();
-        let entry_points = context.with(|context| {
-            let initialize: Function =
-                evaluate_module(&context, prelude_bytecode)?.get("default")?;
-            let entry_points: Object = initialize.call((create_host_object(&context, &state)?,))?;
-            rquickjs::Result::Ok(Persistent::save(&context, entry_points))
+    /// Runs the top-level code of `code`, an encoded [`ScriptCode`].
+    pub fn load_module(prelude: &Prelude, code: &[u8], zone: Arc<str>) -> Result<Self, Failure> {
+        let ScriptCode { bytecode, line_map, payload_types } =
+            codec::decode(code).expect("this executable encoded the code");
+        let context = create_runtime()
+            .and_then(|runtime| Context::custom::<Intrinsics>(&runtime))
+            .expect("an empty runtime is within the memory limit");
+        let state = Rc::new(RefCell::new(HostState { zone, transaction: None, first_error: None }));
+        let (cell, exports) = context.with(|context| {
+            let load = || {
+                let cell = Persistent::save(&context, evaluate_prelude(&context, prelude, &state)?);
+                Ok((cell, read_exports(&evaluate_module(&context, bytecode)?)?))
+            };
+            fail_on_unhandled_rejection(&context, line_map, load)
         })?;
-        Ok(Self { entry_points, context, state })
+        Ok(Self { cell, exports, context, state, payload_types, line_map: line_map.to_vec() })
     }
 
-    pub fn describe_exports(&self, code: &ScriptCode) -> Result<ModuleDescription, Failure> {
-        self.call_entry_point("describeExports", code, |function, exports| {
-            let List((methods, has_migration)) =
-                function.call::<_, List<(Vec<List<(String, bool)>>, bool)>>((exports,))?;
-            let methods =
-                methods.into_iter().map(|List((name, is_read_only))| Method { name, is_read_only });
-            Ok(ModuleDescription {
-                language: Language::JavaScript,
-                methods: methods.collect(),
-                has_migration,
-            })
-        })
+    pub fn describe_exports(&self) -> ModuleDescription {
+        let methods = self.exports.methods.iter().map(|(method, _)| Method {
+            payload_type: self.payload_types.format_method_type(&method.name),
+            ..method.clone()
+        });
+        ModuleDescription {
+            language: Language::JavaScript,
+            methods: methods.collect(),
+            has_migration: self.exports.migration_hook.is_some(),
+        }
     }
 
     pub fn run_task(&self, task: RunTask) -> Attempt {
-        let code = codec::decode(&task.code).expect("this executable encoded the code");
         self.context.runtime().set_memory_limit(task.max_memory_bytes);
-        let method = task.invocation.method.clone();
-        let transaction = Transaction::new(task.invocation, task.deployment, task.max_state_bytes);
-        let migration_source = transaction.get_migration_source();
-        let mut unused_transaction = Some(transaction);
-        let result = self.call_entry_point("runMethod", &code, |function, exports| {
-            self.state.borrow_mut().transaction = unused_transaction.take();
-            function.call::<_, Promise>((exports, method, migration_source))?.finish::<()>()
+        let (method, payload) = (task.invocation.method.clone(), task.invocation.payload.clone());
+        let names = self.exports.methods.iter().map(|(method, _)| method.name.clone()).collect();
+        self.state.borrow_mut().transaction =
+            Some(Transaction::new(task.invocation, task.deployment, names, task.max_state_bytes));
+        let result = self.context.with(|context| {
+            fail_on_unhandled_rejection(&context, &self.line_map, || {
+                self.call_method(&context, &method, &payload)
+            })
         });
-        let state = self.state.take();
-        let result = state.first_error.map_or(result, |error| Err(error.into()));
-        let transaction = state.transaction.or(unused_transaction).expect("one of them holds it");
+        let mut state = self.state.borrow_mut();
+        let result = match state.first_error.take() {
+            Some((error, stack)) => Err(append_stack(error, &stack, &self.line_map).into()),
+            None => result,
+        };
+        let transaction = state.transaction.take().expect("it was stored above");
         Attempt {
             is_exhausted: result.as_ref().is_err_and(|failure| failure.is_out_of_memory),
             outcome: transaction.finish(result.map_err(|failure| failure.error)),
@@ -83,21 +102,64 @@ impl Sandbox {
         }
     }
 
-    /// Evaluates `code`, and passes the prelude's function `name` and the exports to `call`.
-    fn call_entry_point<T>(
+    fn call_method(&self, context: &Ctx, name: &str, payload: &[u8]) -> rquickjs::Result<()> {
+        let entry = self.exports.methods.iter().find(|(method, _)| method.name == name);
+        let ((method, function), migration_source) =
+            call_host(context, &self.state, |transaction| {
+                let entry = entry.ok_or_else(|| transaction.create_unknown_method_error())?;
+                Ok((entry, transaction.get_migration_source()))
+            })?;
+        let payload = self.decode_payload(context, method, payload)?.map_err(|cause| {
+            let error = ErrorCode::HandlerError.with_message(format!("invalid payload: {cause}"));
+            fail_run(context, &self.state, error)
+        })?;
+        let cell = self.cell.clone().restore(context)?;
+        if let Some((hook, source)) = self.exports.migration_hook.as_ref().zip(migration_source) {
+            settle_value(hook.clone().restore(context)?.call((&cell, source))?)?;
+        }
+        call_host(context, &self.state, |transaction| {
+            transaction.begin_method(method.is_read_only);
+            Ok(())
+        })?;
+        let this = This(self.exports.default_export.clone().restore(context)?);
+        let reply = settle_value(function.clone().restore(context)?.call((this, cell, payload))?)?;
+        let reply = if reply.is_undefined() {
+            "null".into()
+        } else {
+            encode_json(&self.state, &reply, format_args!("reply"))?
+        };
+        call_host(context, &self.state, |transaction| transaction.set_reply(&reply))
+    }
+
+    /// The inner error describes why the payload is invalid.
+    fn decode_payload<'js>(
         &self,
-        name: &str,
-        code: &ScriptCode,
-        call: impl for<'js> FnOnce(Function<'js>, Object<'js>) -> rquickjs::Result<T>,
-    ) -> Result<T, Failure> {
-        self.context.with(|context| {
-            let entry_points = self.entry_points.clone().restore(&context);
-            entry_points
-                .and_then(|object| {
-                    call(object.get(name)?, evaluate_module(&context, code.bytecode)?)
-                })
-                .map_err(|error| describe_exception(&context, error, code.line_map))
-        })
+        context: &Ctx<'js>,
+        method: &Method,
+        payload: &[u8],
+    ) -> rquickjs::Result<Result<Value<'js>, String>> {
+        let Ok(text) = str::from_utf8(payload) else { return Ok(Err("it is not UTF-8".into())) };
+        let value = match text.strip_prefix('\u{feff}').unwrap_or(text) {
+            _ if method.has_text_payload => {
+                rquickjs::String::from_str(context.clone(), text)?.into()
+            }
+            "" => Value::new_undefined(context.clone()),
+            json => match context.json_parse(json) {
+                Ok(value) => value,
+                Err(rquickjs::Error::Exception) => return catch_syntax_error(context).map(Err),
+                Err(error) => return Ok(Err(error.to_string())),
+            },
+        };
+        self.payload_types.check_payload(&method.name, value)
+    }
+}
+
+/// Returns the message of the pending `SyntaxError`. Throws any other exception again.
+fn catch_syntax_error(context: &Ctx) -> rquickjs::Result<String> {
+    let value = context.catch();
+    match value.as_exception() {
+        Some(error) if error.get::<_, String>("name")? == "SyntaxError" => error.get("message"),
+        _ => Err(context.throw(value)),
     }
 }
 
@@ -105,13 +167,30 @@ pub fn create_runtime() -> rquickjs::Result<Runtime> {
     let runtime = Runtime::new()?;
     runtime.set_memory_limit(MAX_MEMORY_BYTES);
     runtime.set_max_stack_size(MAX_STACK_BYTES);
+    track_rejections(&runtime);
     Ok(runtime)
+}
+
+/// Returns the `Cell`.
+fn evaluate_prelude<'js>(
+    context: &Ctx<'js>,
+    prelude: &Prelude,
+    state: &SharedHostState,
+) -> rquickjs::Result<Value<'js>> {
+    // SAFETY: `context` is alive. rquickjs has no wrapper for `atob` and `btoa`.
+    if unsafe { qjs::JS_AddIntrinsicAToB(context.as_raw().as_ptr()) } != 0 {
+        return Err(rquickjs::Error::Exception);
+    }
+    let host = create_host_object(context, state)?;
+    prelude.iter().try_fold(Value::new_undefined(context.clone()), |_, bytecode| {
+        evaluate_module(context, bytecode)?.get::<_, Function>("default")?.call((host.clone(),))
+    })
 }
 
 /// Runs the top-level code of a module and returns its exports.
 fn evaluate_module<'js>(context: &Ctx<'js>, bytecode: &[u8]) -> rquickjs::Result<Object<'js>> {
     // SAFETY: bytecode comes only from `compile_module` in this executable, never from a client.
     let (module, completion) = unsafe { Module::load(context.clone(), bytecode) }?.eval()?;
-    completion.finish::<()>()?;
+    settle_value(completion.into_value())?;
     module.namespace()
 }

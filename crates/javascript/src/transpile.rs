@@ -13,6 +13,8 @@ use oxc::span::SourceType;
 use oxc::transformer::{TransformOptions, Transformer};
 use serde::{Deserialize, Serialize};
 
+use crate::payload_type::{PayloadTypes, extract_payload_types};
+
 /// Pairs of a generated (line, column) and the source line that starts there, all 1-based, sorted.
 #[derive(Default, Serialize, Deserialize)]
 pub struct LineMap(Vec<((u32, u32), u32)>);
@@ -24,8 +26,14 @@ impl LineMap {
     }
 }
 
-/// Returns JavaScript and its line map, or the first error with its source position.
-pub fn transpile_source(source: &str) -> Result<(String, LineMap), String> {
+pub struct TranspiledSource {
+    pub javascript: String,
+    pub line_map: LineMap,
+    pub payload_types: PayloadTypes,
+}
+
+/// The error is the first diagnostic, with its source position.
+pub fn transpile_source(source: &str) -> Result<TranspiledSource, String> {
     let (allocator, path) = (Allocator::default(), Path::new("cell.ts"));
     let mut parsed = Parser::new(&allocator, source, SourceType::ts().with_module(true)).parse();
     check_diagnostics(source, parsed.diagnostics)?;
@@ -33,6 +41,7 @@ pub fn transpile_source(source: &str) -> Result<(String, LineMap), String> {
         SemanticBuilder::new_compiler().with_enum_eval(true).with_check_syntax_error(true);
     let analyzed = builder.build(&parsed.program);
     check_diagnostics(source, analyzed.diagnostics)?;
+    let payload_types = extract_payload_types(&parsed.program);
     let transformed = Transformer::new(&allocator, path, &TransformOptions::default())
         .build_with_scoping(analyzed.semantic.into_scoping(), &mut parsed.program);
     check_diagnostics(source, transformed.diagnostics)?;
@@ -51,7 +60,7 @@ pub fn transpile_source(source: &str) -> Result<(String, LineMap), String> {
         })
         .collect();
     positions.dedup_by_key(|(_, source_line)| *source_line);
-    Ok((generated.code, LineMap(positions)))
+    Ok(TranspiledSource { javascript: generated.code, line_map: LineMap(positions), payload_types })
 }
 
 /// The transformer has already removed imports of types.

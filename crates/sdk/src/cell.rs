@@ -1,6 +1,6 @@
 //! The API through which a method reads and changes its cell.
 
-use crate::{Decode, Encode, Error, Result, Timer, host};
+use crate::{Decode, Encode, Error, EventOptions, LocalTime, Result, SendOptions, Timer, host};
 
 /// The cell that is handling a message. A read-only method receives it by shared reference.
 ///
@@ -74,28 +74,57 @@ impl Cell {
 
     /// Publishes an event to subscribers and devices, after the run has committed.
     pub fn emit(&mut self, event: &str, payload: &(impl Encode + ?Sized)) {
-        host::emit_event(event, &payload.encode());
+        self.emit_with_options(event, payload, EventOptions::default());
+    }
+
+    pub fn emit_with_options(
+        &mut self,
+        event: &str,
+        payload: &(impl Encode + ?Sized),
+        options: EventOptions,
+    ) {
+        host::emit_event(event, &payload.encode(), options);
     }
 
     /// Sends a message to the cell `destination` (`TYPE/NAME`), after the run has committed.
     /// Messages to one destination take effect once and in order.
     pub fn send(&mut self, destination: &str, method: &str, payload: &(impl Encode + ?Sized)) {
-        host::send_message(destination, method, &payload.encode());
+        self.send_with_options(destination, method, payload, SendOptions::default());
+    }
+
+    pub fn send_with_options(
+        &mut self,
+        destination: &str,
+        method: &str,
+        payload: &(impl Encode + ?Sized),
+        options: SendOptions,
+    ) {
+        host::send_message(destination, method, &payload.encode(), options);
     }
 
     /// Sets the durable timer `name`, replacing any timer with that name.
     pub fn set_timer(&mut self, name: &str, timer: Timer) {
-        let method = timer.method.unwrap_or(name);
-        host::set_timer(name, method, &timer.payload, timer.delay_ms, timer.period_ms);
+        host::set_timer(name, timer.method.unwrap_or(name), timer);
     }
 
     pub fn cancel_timer(&mut self, name: &str) {
         host::cancel_timer(name);
     }
 
-    /// Returns the swarm time in milliseconds. It is constant during a run and never decreases.
+    /// Returns calendar time in Unix milliseconds. It is constant during a run. A correction of the
+    /// date changes it in a step, so use a timer to wait for a duration.
     pub fn get_time_ms(&self) -> u64 {
         host::read_time()
+    }
+
+    /// False after an outage of unknown length, until an operator or wall clocks confirm the time.
+    pub fn is_time_verified(&self) -> bool {
+        host::is_time_verified()
+    }
+
+    /// Returns the fields of [`Self::get_time_ms`] in the site's time zone.
+    pub fn get_local_time(&self) -> LocalTime {
+        LocalTime::decode(&host::read_local_time()).expect("the host encodes every field")
     }
 
     /// Returns a uniformly distributed number that is not suitable for cryptography.

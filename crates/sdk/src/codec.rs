@@ -1,10 +1,12 @@
 //! Conversion of payloads, replies and state values to and from bytes.
 
 use std::borrow::Cow;
+use std::io;
 
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
+use crate::finite::assert_finite;
 
 /// Implemented for every `Deserialize` type, as JSON, and for [`Raw`] and [`NoPayload`].
 pub trait Decode<'a>: Sized {
@@ -13,7 +15,7 @@ pub trait Decode<'a>: Sized {
 
 /// Implemented for every `Serialize` type, as JSON, and for [`Raw`] and [`NoPayload`].
 pub trait Encode {
-    /// Panics if the value has no JSON representation, such as a map with tuples as keys.
+    /// Panics if the value has no JSON representation, such as NaN or a map with tuple keys.
     fn encode(&self) -> Cow<'_, [u8]>;
 }
 
@@ -28,16 +30,34 @@ pub struct NoPayload;
 impl<'a, T: Deserialize<'a>> Decode<'a> for T {
     /// An empty payload is `null`, so that `Option<T>` makes a payload optional.
     fn decode(bytes: &'a [u8]) -> Result<Self> {
+        let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
         Ok(serde_json::from_slice(if bytes.is_empty() { b"null" } else { bytes })?)
     }
 }
 
 impl<T: Serialize + ?Sized> Encode for T {
     fn encode(&self) -> Cow<'_, [u8]> {
-        match serde_json::to_vec(self) {
-            Ok(bytes) => Cow::Owned(bytes),
-            Err(error) => panic!("cannot encode a value as JSON: {error}"),
+        let (mut bytes, mut has_null) = (Vec::with_capacity(128), false);
+        let formatter = NullDetector(&mut has_null);
+        if let Err(error) =
+            self.serialize(&mut serde_json::Serializer::with_formatter(&mut bytes, formatter))
+        {
+            panic!("cannot encode a value as JSON: {error}");
         }
+        if has_null {
+            assert_finite(self);
+        }
+        Cow::Owned(bytes)
+    }
+}
+
+/// Records whether the output has a `null`. Only then can the value have a NaN or an infinity.
+struct NullDetector<'a>(&'a mut bool);
+
+impl serde_json::ser::Formatter for NullDetector<'_> {
+    fn write_null<W: io::Write + ?Sized>(&mut self, writer: &mut W) -> io::Result<()> {
+        *self.0 = true;
+        writer.write_all(b"null")
     }
 }
 

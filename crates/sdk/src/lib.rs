@@ -35,9 +35,14 @@ mod codec;
 mod error;
 #[doc(hidden)]
 pub mod export;
+mod finite;
 #[cfg_attr(target_arch = "wasm32", path = "wasm/mod.rs")]
 #[cfg_attr(not(target_arch = "wasm32"), path = "native.rs")]
 mod host;
+#[doc(hidden)]
+pub mod json_macro;
+mod local_time;
+mod options;
 #[cfg(not(target_arch = "wasm32"))]
 pub mod testing;
 mod timer;
@@ -45,5 +50,7 @@ mod timer;
 pub use cell::Cell;
 pub use codec::{Decode, Encode, NoPayload, Raw};
 pub use error::{Error, Result};
-pub use serde_json::{self, Value, json};
+pub use local_time::LocalTime;
+pub use options::{EventOptions, SendError, SendOptions, SendReply};
+pub use serde_json::{self, Value};
 pub use timer::Timer;

@@ -5,10 +5,12 @@
 use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use cellswarm_host::Transaction;
-use cellswarm_types::{CellError, ErrorCode, RunOutcome};
+use cellswarm_host::{Transaction, parse_destination};
+use cellswarm_types::{
+    CellError, CellSend, EmittedEvent, ErrorCode, RunOutcome, TimerSchedule, TimerSetting,
+};
 
-use crate::Result;
+use crate::{EventOptions, Result, SendOptions, Timer};
 
 thread_local! {
     static TRANSACTION: RefCell<Option<Transaction>> = const { RefCell::new(None) };
@@ -71,16 +73,43 @@ pub fn delete_value(key: &[u8]) {
     call_host(|transaction| transaction.delete_value(key));
 }
 
-pub fn emit_event(name: &str, payload: &[u8]) {
-    call_host(|transaction| transaction.emit_event(name, payload));
+pub fn emit_event(name: &str, payload: &[u8], options: EventOptions) {
+    let EventOptions { is_retained, expires_in_ms } = options;
+    let event = EmittedEvent {
+        name: name.into(),
+        payload: payload.to_vec().into(),
+        is_retained,
+        expires_in_ms,
+    };
+    call_host(|transaction| transaction.emit_event(event));
 }
 
-pub fn send_message(destination: &str, method: &str, payload: &[u8]) {
-    call_host(|transaction| transaction.send_message(destination, method, payload));
+pub fn send_message(destination: &str, method: &str, payload: &[u8], options: SendOptions) {
+    call_host(|transaction| {
+        transaction.send_message(CellSend {
+            on_reply: options.on_reply.map(String::from),
+            on_error: options.on_error.map(String::from),
+            expires_in_ms: options.expires_in_ms,
+            ..CellSend::new(parse_destination(destination)?, method, payload.to_vec().into())
+        })
+    });
 }
 
-pub fn set_timer(name: &str, method: &str, payload: &[u8], delay_ms: u64, period_ms: Option<u64>) {
-    call_host(|transaction| transaction.set_timer(name, method, payload, delay_ms, period_ms));
+pub fn set_timer(name: &str, method: &str, timer: Timer) {
+    let schedule = match timer {
+        Timer { cron: Some(expression), .. } => {
+            TimerSchedule::Cron { expression: expression.into() }
+        }
+        Timer { unix_ms: Some(unix_ms), .. } => TimerSchedule::At { unix_ms },
+        Timer { delay_ms, period_ms: Some(period_ms), .. } => {
+            TimerSchedule::Period { delay_ms, period_ms }
+        }
+        Timer { delay_ms, .. } => TimerSchedule::Delay { delay_ms },
+    };
+    let Timer { payload, retries_always, .. } = timer;
+    let setting =
+        TimerSetting { method: method.into(), payload: payload.into(), schedule, retries_always };
+    call_host(|transaction| transaction.set_timer(name, setting));
 }
 
 pub fn cancel_timer(name: &str) {
@@ -89,6 +118,14 @@ pub fn cancel_timer(name: &str) {
 
 pub fn read_time() -> u64 {
     call_host(|transaction| Ok(transaction.read_time()))
+}
+
+pub fn is_time_verified() -> bool {
+    call_host(|transaction| Ok(transaction.is_time_verified()))
+}
+
+pub fn read_local_time() -> Vec<u8> {
+    call_host(Transaction::read_local_time).into()
 }
 
 pub fn generate_random() -> u64 {

@@ -2,17 +2,13 @@
 //!
 //! Transactions and size limits are the node's own code. Fuel, memory and stack limits do not apply.
 
-use std::collections::BTreeMap;
 use std::mem::take;
 use std::time::Duration;
 
-use cellswarm_host::Transaction;
 use cellswarm_host::limits::DEFAULT_MAX_STATE_BYTES;
-pub use cellswarm_types::{CellError, ErrorCode};
-use cellswarm_types::{
-    CellName, DeploymentNumber, Effects, EmittedEvent, Invocation, SwarmTime, Table, Timer,
-    TimerSchedule,
-};
+use cellswarm_host::{ManualClock, Transaction};
+pub use cellswarm_types::{CalendarTime, CellError, ErrorCode};
+use cellswarm_types::{CellName, DeploymentNumber, Effects, EmittedEvent, Invocation, Table};
 
 use crate::export::{CellType, Method, call_migration_hook};
 use crate::{Decode, Encode, Value, host};
@@ -25,7 +21,7 @@ pub struct SentMessage {
     pub payload: Value,
 }
 
-/// One cell with a manual clock that starts at 0.
+/// One cell with a manual clock that starts at 0, unverified and in UTC.
 ///
 /// Replies and payloads are returned as JSON values; one that is not JSON appears as a string.
 pub struct TestCell {
@@ -34,9 +30,8 @@ pub struct TestCell {
     deployment: DeploymentNumber,
     state_deployment: DeploymentNumber,
     state: Table,
-    time: SwarmTime,
+    clock: ManualClock,
     run_count: u64,
-    timers: BTreeMap<String, Timer>,
     events: Vec<(String, Value)>,
     sends: Vec<SentMessage>,
     log_lines: Vec<String>,
@@ -51,9 +46,8 @@ impl TestCell {
             deployment: 1,
             state_deployment: 0,
             state: Table::default(),
-            time: 0,
+            clock: ManualClock::default(),
             run_count: 0,
-            timers: BTreeMap::new(),
             events: Vec::new(),
             sends: Vec::new(),
             log_lines: Vec::new(),
@@ -76,12 +70,13 @@ impl TestCell {
             is_read_only,
             min_deployment: self.deployment,
             state_deployment: self.state_deployment,
-            time: self.time,
-            calendar: cellswarm_types::CalendarTime { unix_ms: self.time, ..Default::default() },
+            calendar: self.clock.calendar().clone(),
             random_seed: self.run_count,
             ..Invocation::new(self.name.clone(), method, payload.to_vec().into())
         };
-        let transaction = Transaction::new(invocation, self.deployment, DEFAULT_MAX_STATE_BYTES);
+        let names = self.cell_type.methods.iter().map(|method| method.name.into()).collect();
+        let transaction =
+            Transaction::new(invocation, self.deployment, names, DEFAULT_MAX_STATE_BYTES);
         let outcome = host::run_transaction(transaction, || self.run_method(definition, &payload));
         self.log_lines.extend(outcome.log_lines);
         let effects = outcome.result?;
@@ -94,21 +89,16 @@ impl TestCell {
 
     /// Advances the clock and fires the timers that become due, in order. Stops at the first error.
     pub fn advance_time(&mut self, duration: Duration) -> Result<(), CellError> {
-        let end_time = self.time + duration.as_millis() as u64;
-        while let Some((name, timer)) = self.timers.iter().min_by_key(|(_, timer)| timer.due_time)
-            && timer.due_time <= end_time
-        {
-            let (name, timer) = (name.clone(), timer.clone());
-            self.time = timer.due_time;
-            self.timers.remove(&name);
-            if let Some(period_ms) = timer.period_ms {
-                self.timers
-                    .insert(name, Timer { due_time: self.time + period_ms, ..timer.clone() });
-            }
+        let end_ms = self.clock.calendar().unix_ms + duration.as_millis() as u64;
+        while let Some(timer) = self.clock.advance_to_next_timer(end_ms) {
             self.call(&timer.method, &crate::Raw(timer.payload))?;
         }
-        self.time = end_time;
         Ok(())
+    }
+
+    /// Sets calendar time and the site's time zone. Remaining delays do not change.
+    pub fn set_calendar(&mut self, calendar: CalendarTime) {
+        self.clock.set_calendar(calendar);
     }
 
     /// Deploys `cell_type` over the current state, so that the next call runs its migration hook.
@@ -129,7 +119,7 @@ impl TestCell {
 
     /// Returns the time until the timer `name` fires, or `None` if it is not set.
     pub fn get_timer_delay(&self, name: &str) -> Option<Duration> {
-        self.timers.get(name).map(|timer| Duration::from_millis(timer.due_time - self.time))
+        self.clock.get_timer_delay_ms(name).map(Duration::from_millis)
     }
 
     /// Removes and returns the name and payload of each committed event.
@@ -174,21 +164,7 @@ impl TestCell {
             payload: convert_to_value(&send.payload),
         }));
         for (name, setting) in effects.timers {
-            self.timers.remove(&name);
-            let timer = setting.and_then(|setting| {
-                let (delay_ms, period_ms) = match setting.schedule {
-                    TimerSchedule::Delay { delay_ms } => (delay_ms, None),
-                    TimerSchedule::Period { delay_ms, period_ms } => (delay_ms, Some(period_ms)),
-                    TimerSchedule::At { .. } | TimerSchedule::Cron { .. } => return None,
-                };
-                Some(Timer {
-                    due_time: self.time + delay_ms,
-                    period_ms,
-                    method: setting.method,
-                    payload: setting.payload,
-                })
-            });
-            self.timers.extend(timer.map(|timer| (name, timer)));
+            self.clock.set_timer(name, setting);
         }
     }
 }

@@ -12,12 +12,23 @@ pub struct Timer<'a> {
     pub(crate) payload: Vec<u8>,
     pub(crate) delay_ms: u64,
     pub(crate) period_ms: Option<u64>,
+    pub(crate) unix_ms: Option<u64>,
+    pub(crate) cron: Option<&'a str>,
+    pub(crate) retries_always: bool,
 }
 
 impl<'a> Timer<'a> {
     /// Fires once, after `delay`.
     pub fn from_delay(delay: Duration) -> Self {
-        Self { method: None, payload: Vec::new(), delay_ms: convert_to_ms(delay), period_ms: None }
+        Self {
+            method: None,
+            payload: Vec::new(),
+            delay_ms: convert_to_ms(delay),
+            period_ms: None,
+            unix_ms: None,
+            cron: None,
+            retries_always: false,
+        }
     }
 
     /// Fires after each `period`, which must be at least 100 ms, until it is cancelled.
@@ -25,8 +36,26 @@ impl<'a> Timer<'a> {
         Self::from_delay(period).with_period(period)
     }
 
-    /// Repeats after the first firing.
+    /// Fires once, when calendar time reaches `unix_ms`.
+    pub fn from_unix_ms(unix_ms: u64) -> Self {
+        let unix_ms = Some(convert_to_ms(Duration::from_millis(unix_ms)));
+        Self { unix_ms, ..Self::from_delay(Duration::ZERO) }
+    }
+
+    /// Fires at each local time of the site that matches `expression`, such as `0 6 * * *`.
+    pub fn from_cron(expression: &'a str) -> Self {
+        Self { cron: Some(expression), ..Self::from_delay(Duration::ZERO) }
+    }
+
+    /// Declares that the timer is safe to run late and out of order, as the stop of a pump is. It
+    /// is then retried until it succeeds, and never parked.
+    pub fn with_retry_always(self) -> Self {
+        Self { retries_always: true, ..self }
+    }
+
+    /// Repeats after the first firing. Panics for a calendar timer.
     pub fn with_period(self, period: Duration) -> Self {
+        assert!(self.unix_ms.is_none() && self.cron.is_none(), "a calendar timer has no period");
         Self { period_ms: Some(convert_to_ms(period)), ..self }
     }
 
@@ -39,7 +68,7 @@ impl<'a> Timer<'a> {
     }
 }
 
-/// Saturates at `i64::MAX`, because the Wasm import reads a negative period as "none".
-fn convert_to_ms(duration: Duration) -> u64 {
+/// Saturates at `i64::MAX`, because the Wasm imports read a negative number as "none".
+pub(crate) fn convert_to_ms(duration: Duration) -> u64 {
     duration.as_millis().min(i64::MAX as u128) as u64
 }

@@ -31,8 +31,10 @@ static RUST_TEMPLATE: Template = Template {
         ("vendor/Cargo.toml", include_str!("../../../../Cargo.toml")),
     ],
     directories: &[
+        ("vendor/crates/calendar", include_dir!("$CARGO_MANIFEST_DIR/../calendar")),
         ("vendor/crates/host", include_dir!("$CARGO_MANIFEST_DIR/../host")),
         ("vendor/crates/sdk", include_dir!("$CARGO_MANIFEST_DIR/../sdk")),
+        ("vendor/crates/time-zone", include_dir!("$CARGO_MANIFEST_DIR/../time-zone")),
         ("vendor/crates/types", include_dir!("$CARGO_MANIFEST_DIR/../types")),
     ],
     deploy_commands: include_str!("../../templates/rust/commands.txt"),

@@ -160,3 +160,39 @@ fn list_target_indexes(swarm: &Swarm, cell_name: &str) -> Vec<usize> {
     let replicas = Placement::new(&members.collect::<Vec<_>>(), 3).select_replicas(cell.id());
     replicas.iter().map(|replica| replica.0 as usize).collect()
 }
+
+#[tokio::test]
+async fn checks_payloads_and_keeps_the_log_of_a_read_out_of_the_cell() {
+    let source = r#"export const readOnly = ["get"];
+        interface Dose { milliliters: number }
+        export default {
+          dose: (cell: Cell, dose: Dose) => cell.state.put("ratio", 10 / dose.milliliters),
+          get(cell: Cell) { console.log("reading the ratio"); return cell.state.get("ratio"); },
+        };"#;
+    let swarm = Swarm::start(3).await;
+    swarm.deploy_script("app", source);
+    let types = swarm.build_request(1, "GET /v1/types").send().expect_json();
+    assert_eq!(types["types"][0]["methods"][0]["payload_type"], "{ milliliters: number }");
+
+    let call_dose = |payload| swarm.build_call(2, "app/a/dose", payload).send();
+    call_dose(r#"{"milliliters":5}"#).expect_json();
+    for (payload, expected_text) in [
+        (r#"{"mililiters":5}"#, "payload.milliliters is missing"),
+        (r#"{"milliliters":0}"#, r#"state["ratio"] is Infinity"#),
+    ] {
+        let error = call_dose(payload).expect_error(422, "handler_error");
+        assert_contains(error["message"].as_str().unwrap(), expected_text);
+    }
+
+    let reads = [0, 1].map(|index| swarm.build_call(index, "app/a/get", "").send());
+    assert_eq!(reads[1].expect_json(), 2);
+    assert_eq!(
+        reads[0].get_header("Cell-Version").unwrap(),
+        reads[1].get_header("Cell-Version").unwrap()
+    );
+    wait_until(|| {
+        let mut logs =
+            swarm.cluster.nodes.iter().flat_map(|node| std::fs::read_to_string(node.log_path()));
+        logs.any(|log| log.contains("reading the ratio"))
+    });
+}

@@ -1,6 +1,6 @@
 //! Starts, calls and stops one script process, and determines why it failed.
 
-use std::io;
+use std::io::{self, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
@@ -8,15 +8,19 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cellswarm_types::{CellError, ErrorCode};
 use serde::de::DeserializeOwned;
 
 use super::protocol::{Request, Task, WORKER_SUBCOMMAND, read_frame, write_frame};
 
-/// Detects a stopped child. A running one reaches its CPU time limit much earlier.
-const SOCKET_TIMEOUT: Duration = Duration::from_secs(30);
+/// A child that has a task and uses no CPU time in this many checks is stopped or deadlocked.
+/// Counting checks instead of elapsed time tolerates a pause of the whole node.
+const MAX_IDLE_CHECK_COUNT: u32 = 7;
+const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// After a replacement has failed too, tasks fail at once for this long.
+const RESTART_DELAY: Duration = Duration::from_millis(500);
 
 /// Limits the warnings to one per outage, because clients retry each failed run.
 static IS_UNAVAILABLE: AtomicBool = AtomicBool::new(false);
@@ -59,7 +63,11 @@ impl ProcessFailure {
 
 /// A child process that starts on demand and is killed on drop.
 #[derive(Default)]
-pub(crate) struct ScriptProcess(Option<Connection>);
+pub(crate) struct ScriptProcess {
+    connection: Option<Connection>,
+    /// When a child and its replacement last failed.
+    failure_time: Option<Instant>,
+}
 
 impl ScriptProcess {
     pub fn execute_task<T: DeserializeOwned>(
@@ -67,6 +75,9 @@ impl ScriptProcess {
         task: Task,
         cpu_time_limit: Duration,
     ) -> Result<T, ProcessFailure> {
+        if self.failure_time.is_some_and(|time| time.elapsed() < RESTART_DELAY) {
+            return Err(io::Error::other("it has just failed twice").into());
+        }
         let request = Request { cpu_time_limit, task };
         let result = match self.send_request(&request) {
             // An operator or the OOM killer may have ended the process, so a new one retries.
@@ -74,6 +85,7 @@ impl ScriptProcess {
             result => result,
         };
         let is_unavailable = matches!(result, Err(ProcessFailure::Unavailable(_)));
+        self.failure_time = is_unavailable.then(Instant::now);
         let was_unavailable = IS_UNAVAILABLE.swap(is_unavailable, Ordering::Relaxed);
         if let Err(failure) = &result
             && is_unavailable
@@ -88,11 +100,10 @@ impl ScriptProcess {
         &mut self,
         request: &Request,
     ) -> Result<T, ProcessFailure> {
-        let mut connection = self.0.take().map_or_else(Connection::spawn, Ok)?;
-        let socket = &connection.socket;
-        match write_frame(socket, request).and_then(|()| read_frame(socket)) {
+        let mut connection = self.connection.take().map_or_else(Connection::spawn, Ok)?;
+        match write_frame(&mut connection, request).and_then(|()| read_frame(&mut connection)) {
             Ok(response) => {
-                self.0 = Some(connection);
+                self.connection = Some(connection);
                 Ok(response)
             }
             Err(error) => Err(match connection.kill_child()? {
@@ -112,8 +123,8 @@ struct Connection {
 impl Connection {
     fn spawn() -> io::Result<Self> {
         let (socket, child_socket) = UnixStream::pair()?;
-        socket.set_read_timeout(Some(SOCKET_TIMEOUT))?;
-        socket.set_write_timeout(Some(SOCKET_TIMEOUT))?;
+        socket.set_read_timeout(Some(PROGRESS_CHECK_INTERVAL))?;
+        socket.set_write_timeout(Some(PROGRESS_CHECK_INTERVAL))?;
         let child = Command::new(get_worker_program()?)
             .arg0("cellswarm")
             .arg(WORKER_SUBCOMMAND)
@@ -126,10 +137,54 @@ impl Connection {
         Ok(Self { child, socket })
     }
 
+    /// Repeats `operation` after each timeout, for as long as the child makes progress.
+    fn retry_while_running<T>(
+        &self,
+        mut operation: impl FnMut(&UnixStream) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let (mut cpu_time, mut idle_check_count) = (Duration::ZERO, 0);
+        while idle_check_count < MAX_IDLE_CHECK_COUNT {
+            match operation(&self.socket) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return result,
+            }
+            let previous_cpu_time = std::mem::replace(&mut cpu_time, read_cpu_time(&self.child)?);
+            idle_check_count = if cpu_time == previous_cpu_time { idle_check_count + 1 } else { 0 };
+        }
+        Err(io::Error::other("it is stopped or hung"))
+    }
+
     /// Returns the signal that ended the child, which is not `SIGKILL` if it had already ended.
     fn kill_child(&mut self) -> io::Result<Option<i32>> {
         self.child.kill()?;
         Ok(self.child.wait()?.signal())
+    }
+}
+
+fn read_cpu_time(child: &Child) -> io::Result<Duration> {
+    let (mut clock, mut time) = (0, libc::timespec::default());
+    // SAFETY: `clock` and `time` are valid for writes.
+    let is_read = unsafe {
+        libc::clock_getcpuclockid(child.id() as _, &mut clock) == 0
+            && libc::clock_gettime(clock, &mut time) == 0
+    };
+    let cpu_time = is_read.then(|| Duration::new(time.tv_sec as _, time.tv_nsec as _));
+    cpu_time.ok_or_else(|| io::Error::other("its CPU clock cannot be read"))
+}
+
+impl Read for Connection {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.retry_while_running(|mut socket| socket.read(buffer))
+    }
+}
+
+impl Write for Connection {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        self.retry_while_running(|mut socket| socket.write(buffer))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

@@ -1,7 +1,8 @@
 //! The functions that a Wasm module imports from `cellswarm`: bindings to [`Transaction`].
 //!
 //! A byte string is passed as one `i64`: its address in the low half and its length in the high
-//! half. A function with an output buffer copies what fits and returns the full length.
+//! half. A function with an output buffer copies what fits and returns the full length. An absent
+//! optional argument is 0 for a byte string, and negative for a number.
 //!
 //! # Invariant
 //!
@@ -9,8 +10,9 @@
 
 use std::ops::Range;
 
-use cellswarm_host::Transaction;
-use cellswarm_types::{CellError, ErrorCode};
+use bytes::Bytes;
+use cellswarm_host::{Transaction, parse_destination};
+use cellswarm_types::{CellError, CellSend, EmittedEvent, ErrorCode, TimerSchedule, TimerSetting};
 use wasmi::errors::{HostError, LinkerError};
 use wasmi::{Linker, Memory, Module, StoreLimits, TrapCode};
 
@@ -90,6 +92,28 @@ impl GuestMemory<'_> {
         })
     }
 
+    fn copy_bytes(&self, slice: u64) -> Result<Bytes, CellError> {
+        self.read_bytes(slice).map(Bytes::copy_from_slice)
+    }
+
+    fn read_optional_text(&self, slice: u64) -> Result<Option<String>, CellError> {
+        (slice != 0).then(|| self.read_text(slice).map(str::to_owned)).transpose()
+    }
+
+    fn read_event(&self, name: u64, payload: u64) -> Result<EmittedEvent, CellError> {
+        Ok(EmittedEvent::new(self.read_text(name)?, self.copy_bytes(payload)?))
+    }
+
+    fn read_send(
+        &self,
+        destination: u64,
+        method: u64,
+        payload: u64,
+    ) -> Result<CellSend, CellError> {
+        let destination = parse_destination(self.read_text(destination)?)?;
+        Ok(CellSend::new(destination, self.read_text(method)?, self.copy_bytes(payload)?))
+    }
+
     /// Copies as much of `data` as fits into `output`, and returns the length of `data`.
     fn write_output(&mut self, output: u64, data: &[u8]) -> Result<u32, CellError> {
         let range = self.resolve_slice(output)?;
@@ -117,7 +141,7 @@ fn call_host<T>(
 /// Defines each `fn` as an import whose body has `$transaction` and `$memory` in scope.
 macro_rules! define_imports {
     ($linker:ident, |$transaction:pat_param, $memory:pat_param| {
-        $(fn $name:ident($($parameter:ident: $type:ty),*) $body:block)*
+        $(fn $name:ident($($parameter:ident: $type:ty),* $(,)?) $body:block)*
     }) => {{
         $($linker.func_wrap(
             IMPORT_MODULE,
@@ -146,6 +170,7 @@ pub(super) fn create_linker(engine: &wasmi::Engine) -> Result<Linker<HostState>,
     define_failure_imports(&mut linker)?;
     define_state_imports(&mut linker)?;
     define_effect_imports(&mut linker)?;
+    define_timer_imports(&mut linker)?;
     define_scalar_imports(&mut linker)?;
     Ok(linker)
 }
@@ -157,6 +182,9 @@ fn define_run_imports(linker: &mut Linker<HostState>) -> Result<(), LinkerError>
         }
         fn read_name(output: u64) {
             memory.write_output(output, transaction.cell().as_str().as_bytes())
+        }
+        fn read_local_time(output: u64) {
+            memory.write_output(output, transaction.read_local_time()?.as_bytes())
         }
         fn set_reply(reply: u64) {
             transaction.set_reply(memory.read_bytes(reply)?)
@@ -214,17 +242,73 @@ fn define_state_imports(linker: &mut Linker<HostState>) -> Result<(), LinkerErro
 fn define_effect_imports(linker: &mut Linker<HostState>) -> Result<(), LinkerError> {
     define_imports!(linker, |transaction, memory| {
         fn emit_event(name: u64, payload: u64) {
-            transaction.emit_event(memory.read_text(name)?, memory.read_bytes(payload)?)
+            transaction.emit_event(memory.read_event(name, payload)?)
+        }
+        fn emit_event_with_options(name: u64, payload: u64, is_retained: u32, expires_in_ms: i64) {
+            transaction.emit_event(EmittedEvent {
+                is_retained: is_retained != 0,
+                expires_in_ms: expires_in_ms.try_into().ok(),
+                ..memory.read_event(name, payload)?
+            })
         }
         fn send_message(destination: u64, method: u64, payload: u64) {
-            let (destination, method) = (memory.read_text(destination)?, memory.read_text(method)?);
-            transaction.send_message(destination, method, memory.read_bytes(payload)?)
+            transaction.send_message(memory.read_send(destination, method, payload)?)
         }
-        // A negative `period_ms` selects a one-shot timer.
+        fn send_message_with_options(
+            destination: u64,
+            method: u64,
+            payload: u64,
+            on_reply: u64,
+            on_error: u64,
+            expires_in_ms: i64,
+        ) {
+            transaction.send_message(CellSend {
+                on_reply: memory.read_optional_text(on_reply)?,
+                on_error: memory.read_optional_text(on_error)?,
+                expires_in_ms: expires_in_ms.try_into().ok(),
+                ..memory.read_send(destination, method, payload)?
+            })
+        }
+    })
+}
+
+fn create_relative_schedule(delay_ms: u64, period_ms: i64) -> TimerSchedule {
+    match period_ms.try_into() {
+        Ok(period_ms) => TimerSchedule::Period { delay_ms, period_ms },
+        Err(_) => TimerSchedule::Delay { delay_ms },
+    }
+}
+
+fn define_timer_imports(linker: &mut Linker<HostState>) -> Result<(), LinkerError> {
+    define_imports!(linker, |transaction, memory| {
         fn set_timer(name: u64, method: u64, payload: u64, delay_ms: u64, period_ms: i64) {
-            let (name, method) = (memory.read_text(name)?, memory.read_text(method)?);
-            let payload = memory.read_bytes(payload)?;
-            transaction.set_timer(name, method, payload, delay_ms, period_ms.try_into().ok())
+            let (method, payload) = (memory.read_text(method)?, memory.copy_bytes(payload)?);
+            let schedule = create_relative_schedule(delay_ms, period_ms);
+            let setting = TimerSetting::new(method, payload, schedule);
+            transaction.set_timer(memory.read_text(name)?, setting)
+        }
+        // The first of `cron`, `unix_ms` and `delay_ms` that is present selects the schedule.
+        fn set_timer_with_options(
+            name: u64,
+            method: u64,
+            payload: u64,
+            cron: u64,
+            unix_ms: i64,
+            delay_ms: u64,
+            period_ms: i64,
+            retries_always: u32,
+        ) {
+            let (method, payload) = (memory.read_text(method)?, memory.copy_bytes(payload)?);
+            let schedule = match (memory.read_optional_text(cron)?, unix_ms.try_into()) {
+                (Some(expression), _) => TimerSchedule::Cron { expression },
+                (None, Ok(unix_ms)) => TimerSchedule::At { unix_ms },
+                (None, Err(_)) => create_relative_schedule(delay_ms, period_ms),
+            };
+            let setting = TimerSetting {
+                retries_always: retries_always != 0,
+                ..TimerSetting::new(method, payload, schedule)
+            };
+            transaction.set_timer(memory.read_text(name)?, setting)
         }
         fn cancel_timer(name: u64) {
             transaction.cancel_timer(memory.read_text(name)?)
@@ -236,6 +320,9 @@ fn define_scalar_imports(linker: &mut Linker<HostState>) -> Result<(), LinkerErr
     define_imports!(linker, |transaction, _| {
         fn read_time() {
             Ok(transaction.read_time())
+        }
+        fn is_time_verified() {
+            Ok(u32::from(transaction.is_time_verified()))
         }
         fn generate_random() {
             Ok(transaction.generate_random())

@@ -8,6 +8,8 @@ mod instance;
 mod rewrite;
 mod snapshot;
 
+use std::sync::Arc;
+
 use cellswarm_host::Transaction;
 use cellswarm_types::CellError;
 use parking_lot::Mutex;
@@ -29,6 +31,7 @@ const CODE_EXPANSION_FACTOR: usize = 6;
 pub(crate) struct WasmModule {
     module: Module,
     linker: Linker<HostState>,
+    pub method_names: Arc<[String]>,
     memory_bytes: usize,
     is_resettable: bool,
     /// An instance in its initial state. A run that finds none creates one.
@@ -55,7 +58,9 @@ impl WasmModule {
         let linker = imports::create_linker(&engine).map_err(create_module_error)?;
         let idle_instance = Mutex::new(Some(Box::new(WasmInstance::new(&module, &linker)?)));
         let is_resettable = !properties.has_irreversible_instruction;
-        Ok(Self { module, linker, memory_bytes, is_resettable, idle_instance })
+        let methods = module.exports().filter_map(|export| parse_method_export(export.name()));
+        let method_names = methods.map(|method| method.name).collect();
+        Ok(Self { module, linker, method_names, memory_bytes, is_resettable, idle_instance })
     }
 
     /// An upper estimate of the memory that the module occupies between runs.
@@ -91,7 +96,11 @@ impl WasmModule {
 
 fn parse_method_export(export_name: &str) -> Option<crate::Method> {
     let (kind @ ("call" | "read"), name) = export_name.split_once(':')? else { return None };
-    Some(crate::Method { name: name.to_owned(), is_read_only: kind == "read" })
+    Some(crate::Method {
+        name: name.to_owned(),
+        is_read_only: kind == "read",
+        ..Default::default()
+    })
 }
 
 fn create_config() -> Config {

@@ -3,7 +3,7 @@
 use cellswarm_engine::inspect_module;
 use cellswarm_engine::testing::{EngineDriver, assert_error};
 use cellswarm_host::limits::DEFAULT_MAX_STATE_BYTES;
-use cellswarm_types::{ErrorCode, TimerSchedule};
+use cellswarm_types::{CellSend, EmittedEvent, ErrorCode, TimerSchedule};
 
 use crate::load_example;
 
@@ -101,15 +101,14 @@ fn high_ph_reading_starts_a_timed_dose() {
         let payload = str::from_utf8(&send.payload).unwrap();
         effects = driver.run_method(&send.method, payload).result.unwrap();
     }
-    assert_eq!(
-        effects.events,
-        [cellswarm_types::EmittedEvent::new("pump", r#"{"on":true,"dose_id":1}"#.into())]
-    );
+    let event = EmittedEvent::new("pump", r#"{"on":true,"dose_id":1}"#.into());
+    assert_eq!(effects.events, [EmittedEvent { expires_in_ms: Some(1000), ..event }]);
     let timer = effects.timers.pop().unwrap().1.unwrap();
     assert_eq!(
         (&*timer.method, timer.schedule),
         ("stop_dose", TimerSchedule::Delay { delay_ms: 1000 })
     );
+    assert!(timer.retries_always);
     assert!(bed.call_method("get_status", "").unwrap().contains(r#"{"ph":{"count":1,"#));
 }
 
@@ -123,4 +122,32 @@ fn climate_zone_reads_the_time_and_sets_a_periodic_timer() {
         effects.timers[0].1.as_ref().unwrap().schedule,
         TimerSchedule::Period { delay_ms: 60_000, period_ms: 60_000 }
     );
+}
+
+/// Modules that were built with the SDK of 0.2.0 use the imports without options.
+#[test]
+fn imports_with_and_without_options_produce_their_effects() {
+    let module = wat::parse_str(
+        r#"(module
+          (import "cellswarm" "emit_event" (func $emit (param i64 i64)))
+          (import "cellswarm" "send_message" (func $send (param i64 i64 i64)))
+          (import "cellswarm" "set_timer" (func $set_timer (param i64 i64 i64 i64 i64)))
+          (import "cellswarm" "set_timer_with_options"
+            (func $set_calendar_timer (param i64 i64 i64 i64 i64 i64 i64 i32)))
+          (memory (export "memory") 1)
+          (data (i32.const 0) "a/b0 6 * * *")
+          (global $a i64 (i64.const 0x100000000))
+          (func (export "call:a") (param i32)
+            (call $emit (global.get $a) (global.get $a))
+            (call $send (i64.const 0x300000000) (global.get $a) (global.get $a))
+            (call $set_timer (global.get $a) (global.get $a) (global.get $a) (i64.const 5) (i64.const -1))
+            (call $set_calendar_timer (global.get $a) (global.get $a) (global.get $a)
+              (i64.const 0x900000003) (i64.const -1) (i64.const 0) (i64.const -1) (i32.const 0))))"#,
+    );
+    let effects = EngineDriver::new(module.unwrap()).run_method("a", "").result.unwrap();
+    assert_eq!(effects.events, [EmittedEvent::new("a", "a".into())]);
+    assert_eq!(effects.sends, [CellSend::new("a/b".parse().unwrap(), "a", "a".into())]);
+    let schedules = effects.timers.into_iter().map(|(_, setting)| setting.unwrap().schedule);
+    let cron = TimerSchedule::Cron { expression: "0 6 * * *".into() };
+    assert_eq!(Vec::from_iter(schedules), [TimerSchedule::Delay { delay_ms: 5 }, cron]);
 }

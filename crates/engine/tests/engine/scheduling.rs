@@ -45,10 +45,12 @@ fn a_burst_of_expensive_runs_is_deferred_until_the_quota_refills() {
 fn infinite_loops_do_not_delay_another_type() {
     let mut driver = create_compiled_driver();
     let spin = driver.create_invocation("spin", "");
-    let deferred_count = (0..100)
-        .take_while(|_| matches!(driver.engine.run_handler(spin.clone()), RunStatus::Deferred))
-        .count();
+    let spin = Invocation { payload: vec![b' '; 64 << 10].into(), ..spin };
+    let mut is_deferred =
+        |invocation| matches!(driver.engine.run_handler(invocation), RunStatus::Deferred);
+    let deferred_count = (0..100).take_while(|_| is_deferred(spin.clone())).count();
     assert!(deferred_count < 100, "the queue is bounded");
+    assert!(is_deferred(Invocation { is_committed_work: true, ..spin }), "timers have a reserve");
 
     driver.registry.install("kv", 1, load_example("kv").into());
     let get = Invocation {

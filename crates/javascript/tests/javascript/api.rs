@@ -18,6 +18,7 @@ fn typescript_method_commits_every_kind_of_effect() {
             cell.send("kv/usage", "add", { key: cell.instanceName, amount: milliliters });
             return { total: cell.state.get("total") };
           },
+          stop() {},
         };"#,
     );
     driver.call_method("dose", r#"{"milliliters": 2}"#).unwrap();
@@ -30,7 +31,11 @@ fn typescript_method_commits_every_kind_of_effect() {
     let periodic = TimerSetting::new("stop", "[1]".into(), schedule);
     let expected_timers = [("stop", Some(once)), ("poll", Some(periodic)), ("flush", None)];
     assert_eq!(effects.timers, expected_timers.map(|(name, setting)| (name.into(), setting)));
-    assert_error(driver.call_method("dose", "{}"), ErrorCode::HandlerError, "got NaN (line 5)");
+    assert_error(
+        driver.call_method("dose", "{}"),
+        ErrorCode::HandlerError,
+        "milliliters is missing",
+    );
     assert_error(driver.call_method("dose", "ON"), ErrorCode::HandlerError, "invalid payload");
     assert_error(driver.call_method("toString", ""), ErrorCode::UnknownMethod, "toString");
 }
@@ -107,8 +112,9 @@ fn exceptions_name_the_line_in_the_original_source() {
         };";
     for source in [source.to_owned(), source.replace('\n', "\r\n")] {
         let mut driver = create_driver(&source);
+        let expected_message = "Error: High (line 6)\n    at check (line 6)\n    at run (line 9)";
         let code = ErrorCode::HandlerError;
-        assert_error(driver.call_method("run", r#"{"level":1}"#), code, "Error: High (line 6)");
-        assert_error(driver.call_method("run", "{}"), code, "of undefined (line 11)");
+        assert_error(driver.call_method("run", r#"{"level":1}"#), code, expected_message);
+        assert_error(driver.call_method("run", r#"{"level":0}"#), code, "of undefined (line 11)");
     }
 }

@@ -9,11 +9,19 @@ use crate::inspect_script;
 #[test]
 fn lists_methods_with_read_only_flags() {
     let source = r#"import type { Unit } from "./units";
-        export const readOnly = ["get"];
+        export const readOnly = ["get"], textPayload = ["get"];
         export function migrate() {}
         export default { put(_: Cell, unit: Unit) {}, get() {}, limit: 5 };"#;
-    let methods = [("get", true), ("put", false)]
-        .map(|(name, is_read_only)| Method { name: name.into(), is_read_only });
+    let get = Method {
+        name: "get".into(),
+        is_read_only: true,
+        has_text_payload: true,
+        payload_type: None,
+    };
+    let methods = [
+        get,
+        Method { name: "put".into(), payload_type: Some("Unit".into()), ..Method::default() },
+    ];
     let expected = ModuleDescription {
         language: Language::JavaScript,
         methods: methods.into(),

@@ -17,7 +17,7 @@ fn no_data_passes_between_runs() {
           const observed = [moduleVariable, globalThis.a, [].b, cell.c, cell.state.get('job')];
           moduleVariable = globalThis.a = Object.prototype.b = cell.c = 1;
           (async () => { for (let i = 0; i < 9; i++) await i; moduleVariable = 2; })();
-          return observed;
+          return observed.map((value) => value ?? null);
         } };",
     );
     for _ in 0..3 {
@@ -38,7 +38,9 @@ fn failed_runs_change_nothing_and_later_runs_succeed() {
         ("JSON.parse('['.repeat(1e6))", HandlerTrapped, "stack size"),
         ("try { cell.state.put('a', 'x'.repeat(3e5)); } catch {}", StateTooLarge, "262144"),
         ("await new Promise(() => {})", HandlerError, "never settled"),
+        ("(async () => { await 1; throw Error('not awaited'); })()", HandlerError, "not awaited"),
         ("await import('os')", HandlerError, "os"),
+        ("try { await Promise.reject(1); } catch {} throw 2", HandlerError, "2"),
         ("throw { code: 7 }", HandlerError, r#"{"code":7}"#),
         ("cell.state.put(1, 1)", HandlerError, "string"),
     ] {

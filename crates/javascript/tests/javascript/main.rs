@@ -3,6 +3,11 @@
 mod api;
 mod deploy;
 mod limits;
+mod options;
+mod payload_types;
+mod scheduling;
+mod time;
+mod values;
 
 use cellswarm_engine::testing::EngineDriver;
 use cellswarm_engine::{ModuleDescription, inspect_module, script};
@@ -18,4 +23,12 @@ fn inspect_script(source: impl AsRef<[u8]>) -> Result<ModuleDescription, CellErr
 fn create_driver(source: &str) -> EngineDriver {
     inspect_script(source).unwrap();
     EngineDriver::new(source)
+}
+
+/// The method `run` evaluates its payload, in which `cell` is in scope. `stop` does nothing.
+fn create_evaluator() -> EngineDriver {
+    create_driver(
+        "export const textPayload = ['run'];
+        export default { run: (cell, source) => eval(source), stop() {} };",
+    )
 }

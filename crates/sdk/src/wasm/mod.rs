@@ -2,7 +2,7 @@
 
 mod allocator;
 
-use crate::Result;
+use crate::{EventOptions, Result, SendOptions, Timer};
 
 /// The result of `read_value` for an absent key.
 const ABSENT: usize = usize::MAX;
@@ -16,16 +16,39 @@ mod imports {
     unsafe extern "C" {
         pub unsafe fn read_payload(output: u64) -> usize;
         pub unsafe fn read_name(output: u64) -> usize;
+        pub unsafe fn read_local_time(output: u64) -> usize;
         pub unsafe fn read_value(key: u64, offset: usize, output: u64) -> usize;
         pub unsafe fn list_keys(prefix: u64, output: u64) -> usize;
         pub safe fn put_value(key: u64, value: u64);
         pub safe fn write_range(key: u64, offset: usize, data: u64);
         pub safe fn delete_value(key: u64);
-        pub safe fn emit_event(name: u64, payload: u64);
-        pub safe fn send_message(destination: u64, method: u64, payload: u64);
-        pub safe fn set_timer(name: u64, method: u64, payload: u64, delay_ms: u64, period_ms: i64);
+        pub safe fn emit_event_with_options(
+            name: u64,
+            payload: u64,
+            is_retained: bool,
+            expires_in_ms: i64,
+        );
+        pub safe fn send_message_with_options(
+            destination: u64,
+            method: u64,
+            payload: u64,
+            on_reply: u64,
+            on_error: u64,
+            expires_in_ms: i64,
+        );
+        pub safe fn set_timer_with_options(
+            name: u64,
+            method: u64,
+            payload: u64,
+            cron: u64,
+            unix_ms: i64,
+            delay_ms: u64,
+            period_ms: i64,
+            retries_always: bool,
+        );
         pub safe fn cancel_timer(name: u64);
         pub safe fn read_time() -> u64;
+        pub safe fn is_time_verified() -> bool;
         pub safe fn generate_random() -> u64;
         pub safe fn write_log(line: u64);
         pub safe fn set_reply(reply: u64);
@@ -34,7 +57,7 @@ mod imports {
     }
 }
 
-pub use imports::{generate_random, read_time};
+pub use imports::{generate_random, is_time_verified, read_time};
 
 fn pack_slice(address: *const u8, length: usize) -> u64 {
     address.expose_provenance() as u64 | (length as u64) << 32
@@ -42,6 +65,14 @@ fn pack_slice(address: *const u8, length: usize) -> u64 {
 
 fn pack_input(input: &(impl AsRef<[u8]> + ?Sized)) -> u64 {
     pack_slice(input.as_ref().as_ptr(), input.as_ref().len())
+}
+
+fn pack_optional_text(text: Option<&str>) -> u64 {
+    text.map_or(0, pack_input)
+}
+
+fn pack_optional_number(number: Option<u64>) -> i64 {
+    number.map_or(-1, u64::cast_signed)
 }
 
 /// Returns up to `max_length` bytes of the output of `import`, which must copy as much as fits
@@ -94,6 +125,12 @@ pub fn read_name() -> String {
     String::from_utf8(name).expect("cell names are UTF-8")
 }
 
+pub fn read_local_time() -> Vec<u8> {
+    // SAFETY: `read_output` passes a buffer that it owns.
+    let import = |output| unsafe { imports::read_local_time(output) };
+    read_output(INITIAL_OUTPUT_BYTES, usize::MAX, import).unwrap_or_default()
+}
+
 pub fn read_range(key: &[u8], offset: usize, length: usize) -> Option<Vec<u8>> {
     // SAFETY: `read_output` passes a buffer that it owns.
     let import = |output| unsafe { imports::read_value(pack_input(key), offset, output) };
@@ -131,17 +168,37 @@ pub fn delete_value(key: &[u8]) {
     imports::delete_value(pack_input(key));
 }
 
-pub fn emit_event(name: &str, payload: &[u8]) {
-    imports::emit_event(pack_input(name), pack_input(payload));
+pub fn emit_event(name: &str, payload: &[u8], options: EventOptions) {
+    imports::emit_event_with_options(
+        pack_input(name),
+        pack_input(payload),
+        options.is_retained,
+        pack_optional_number(options.expires_in_ms),
+    );
 }
 
-pub fn send_message(destination: &str, method: &str, payload: &[u8]) {
-    imports::send_message(pack_input(destination), pack_input(method), pack_input(payload));
+pub fn send_message(destination: &str, method: &str, payload: &[u8], options: SendOptions) {
+    imports::send_message_with_options(
+        pack_input(destination),
+        pack_input(method),
+        pack_input(payload),
+        pack_optional_text(options.on_reply),
+        pack_optional_text(options.on_error),
+        pack_optional_number(options.expires_in_ms),
+    );
 }
 
-pub fn set_timer(name: &str, method: &str, payload: &[u8], delay_ms: u64, period_ms: Option<u64>) {
-    let (name, method, payload) = (pack_input(name), pack_input(method), pack_input(payload));
-    imports::set_timer(name, method, payload, delay_ms, period_ms.map_or(-1, u64::cast_signed));
+pub fn set_timer(name: &str, method: &str, timer: Timer) {
+    imports::set_timer_with_options(
+        pack_input(name),
+        pack_input(method),
+        pack_input(&timer.payload),
+        pack_optional_text(timer.cron),
+        pack_optional_number(timer.unix_ms),
+        timer.delay_ms,
+        pack_optional_number(timer.period_ms),
+        timer.retries_always,
+    );
 }
 
 pub fn cancel_timer(name: &str) {

@@ -3,13 +3,15 @@
 
 use std::time::Duration;
 
-use cellswarm_sdk::{Cell, NoPayload, Result, Timer, export_cell};
-use farm_messages::Reading;
+use cellswarm_sdk::{Cell, EventOptions, NoPayload, Result, Timer, export_cell};
+use farm_messages::{Reading, TEMPERATURE};
 use serde::{Deserialize, Serialize};
 
 const DEFAULT_MAX_TEMPERATURE: f64 = 26.0;
 const HYSTERESIS: f64 = 1.0;
-const SENSOR_TIMEOUT_MS: u64 = 60_000;
+const CHECK_PERIOD: Duration = Duration::from_secs(60);
+/// An "on" command expires after this time. Each check renews it.
+const COMMAND_LIFETIME: Duration = Duration::from_secs(180);
 
 #[derive(Default, Serialize, Deserialize)]
 struct Status {
@@ -21,31 +23,40 @@ struct Status {
 }
 
 fn set_max_temperature(cell: &mut Cell, max_temperature: f64) -> Result {
-    cell.put("max_temperature", &max_temperature);
+    cell.put("max_temperature", &TEMPERATURE.check_value(max_temperature)?);
     Ok(())
 }
 
 fn record_temperature(cell: &mut Cell, reading: Reading) -> Result<Status> {
+    let temperature = TEMPERATURE.check_value(reading.value())?;
     let mut status = get_status(cell, NoPayload)?;
-    if status.temperature.replace(reading.value()).is_none() {
-        cell.set_timer(
-            "check_sensor",
-            Timer::from_period(Duration::from_millis(SENSOR_TIMEOUT_MS)),
-        );
+    if status.temperature.replace(temperature).is_none() {
+        cell.set_timer("check_sensor", Timer::from_period(CHECK_PERIOD));
     }
     status.reading_time_ms = cell.get_time_ms();
     status.reading_count += 1;
     let max_temperature = cell.get("max_temperature")?.unwrap_or(DEFAULT_MAX_TEMPERATURE);
     let threshold = if status.is_fan_on { max_temperature - HYSTERESIS } else { max_temperature };
-    Ok(set_fan(cell, status, reading.value() > threshold))
+    if status.is_fan_on != (temperature > threshold) {
+        status.is_fan_on = !status.is_fan_on;
+        emit_fan_command(cell, status.is_fan_on);
+    }
+    cell.put("status", &status);
+    Ok(status)
 }
 
+/// Counts readings instead of comparing times, because calendar time can be corrected.
 fn check_sensor(cell: &mut Cell, _: NoPayload) -> Result {
-    let status = get_status(cell, NoPayload)?;
-    if cell.get_time_ms() >= status.reading_time_ms + SENSOR_TIMEOUT_MS {
-        cell.cancel_timer("check_sensor");
+    let mut status = get_status(cell, NoPayload)?;
+    let is_silent = cell.get("checked_reading_count")? == Some(status.reading_count);
+    cell.put("checked_reading_count", &status.reading_count);
+    if is_silent && status.temperature.take().is_some() {
         cell.emit("alarm", "the temperature sensor stopped reporting");
-        set_fan(cell, Status { temperature: None, ..status }, true);
+        status.is_fan_on = true;
+        cell.put("status", &status);
+    }
+    if status.is_fan_on {
+        emit_fan_command(cell, true);
     }
     Ok(())
 }
@@ -59,18 +70,14 @@ export_cell! {
     read_only: [get_status],
 }
 
-/// Stores `status` with the new fan state, and emits an event if that state has changed.
-fn set_fan(cell: &mut Cell, status: Status, is_fan_on: bool) -> Status {
+fn emit_fan_command(cell: &mut Cell, on: bool) {
     #[derive(Serialize)]
     struct FanCommand {
         on: bool,
     }
-    if status.is_fan_on != is_fan_on {
-        cell.emit("fan", &FanCommand { on: is_fan_on });
-    }
-    let status = Status { is_fan_on, ..status };
-    cell.put("status", &status);
-    status
+    let options = EventOptions::default();
+    let options = if on { options.with_expiry(COMMAND_LIFETIME) } else { options };
+    cell.emit_with_options("fan", &FanCommand { on }, options);
 }
 
 #[cfg(test)]
@@ -102,6 +109,8 @@ mod tests {
 
         zone.advance_time(Duration::from_secs(60)).unwrap();
         assert_eq!(zone.take_events().pop(), Some(("fan".into(), json!({"on": true}))));
-        assert_eq!(zone.get_timer_delay("check_sensor"), None);
+        zone.call("record_temperature", &-127).unwrap_err();
+        zone.advance_time(CHECK_PERIOD).unwrap();
+        assert_eq!(zone.take_events(), [("fan".into(), json!({"on": true}))]);
     }
 }

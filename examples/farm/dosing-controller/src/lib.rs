@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use cellswarm_sdk::{Cell, NoPayload, Result, Timer, ensure, export_cell};
-use farm_messages::{Dose, MAX_DOSE_MS, Reading};
+use cellswarm_sdk::{Cell, NoPayload, Result, SendOptions, Timer, ensure, export_cell};
+use farm_messages::{Dose, MAX_DOSE_MS, PH, Reading};
 use serde::{Deserialize, Serialize};
 
 /// The time after the end of a dose within which the pump must confirm it.
@@ -48,27 +48,28 @@ struct Status {
 fn configure(cell: &mut Cell, settings: Settings) -> Result<Settings> {
     let dose_ms = settings.dose_ms;
     ensure!(dose_ms <= MAX_DOSE_MS, "dose_ms is {dose_ms}, above the limit of {MAX_DOSE_MS}");
+    PH.check_value(settings.max_ph)?;
     cell.put("settings", &settings);
     Ok(settings)
 }
 
 fn regulate_ph(cell: &mut Cell, reading: Reading) -> Result<Status> {
+    let ph = PH.check_value(reading.value())?;
     update_status(cell, |cell, settings, status| {
         status.reading_count += 1;
-        if status.phase != Phase::Idle || reading.value() <= settings.max_ph {
+        if status.phase != Phase::Idle || ph <= settings.max_ph {
             return;
         }
         status.phase = Phase::Dosing;
         status.dose_count += 1;
         let (dose_id, duration_ms) = (status.dose_count, settings.dose_ms);
         let pump = settings.pump.unwrap_or_else(|| format!("pump/{}", cell.instance_name()));
-        cell.send(
-            &pump,
-            "start_dose",
-            &Dose { dose_id, duration_ms, controller: Some(cell.name()) },
-        );
+        let dose = Dose { dose_id, duration_ms, controller: Some(cell.name()) };
+        // The dose must not start after this cell has stopped waiting for it.
+        let options = SendOptions::default().with_expiry(PUMP_TIMEOUT);
+        cell.send_with_options(&pump, "start_dose", &dose, options);
         let timeout = Duration::from_millis(duration_ms) + PUMP_TIMEOUT;
-        cell.set_timer(PHASE_TIMER, Timer::from_delay(timeout));
+        cell.set_timer(PHASE_TIMER, Timer::from_delay(timeout).with_retry_always());
     })
 }
 
@@ -78,7 +79,7 @@ fn finish_dose(cell: &mut Cell, dose_id: u64) -> Result<Status> {
         if status.phase == Phase::Dosing && dose_id == status.dose_count {
             status.phase = Phase::Mixing;
             let mixing_time = Duration::from_millis(settings.mixing_ms.into());
-            cell.set_timer(PHASE_TIMER, Timer::from_delay(mixing_time));
+            cell.set_timer(PHASE_TIMER, Timer::from_delay(mixing_time).with_retry_always());
         }
     })
 }
@@ -118,6 +119,7 @@ mod tests {
     #[test]
     fn doses_again_only_after_mixing() {
         let mut controller = TestCell::new(CELL_TYPE, "dosing-controller/a");
+        controller.call("regulate_ph", &99).unwrap_err();
         for ph in [6.0, 7.0, 7.0] {
             controller.call("regulate_ph", &ph).unwrap();
         }

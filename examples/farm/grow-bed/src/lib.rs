@@ -2,12 +2,14 @@
 //! controller, which by default has the bed's instance name.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::time::Duration;
 
-use cellswarm_sdk::{Cell, NoPayload, Result, ensure, export_cell};
-use farm_messages::Reading;
+use cellswarm_sdk::{Cell, NoPayload, Result, SendOptions, export_cell};
+use farm_messages::{MOISTURE, PH, Quantity, Reading, TEMPERATURE};
 use serde::{Deserialize, Serialize};
 
+/// The controller must not dose because of a reading that is older than this.
+const READING_LIFETIME: Duration = Duration::from_secs(300);
 const SENSOR_PREFIX: &str = "sensor/";
 
 #[derive(Deserialize)]
@@ -37,16 +39,17 @@ fn configure(cell: &mut Cell, settings: Settings) -> Result {
 fn record_ph(cell: &mut Cell, reading: Reading) -> Result<SensorStatistics> {
     let get_default = || format!("dosing-controller/{}", cell.instance_name());
     let controller = cell.get("controller")?.unwrap_or_else(get_default);
-    cell.send(&controller, "regulate_ph", &reading.value());
-    record_reading(cell, "ph", reading.value(), 0..=14)
+    let options = SendOptions::default().with_expiry(READING_LIFETIME);
+    cell.send_with_options(&controller, "regulate_ph", &reading.value(), options);
+    record_reading(cell, PH, reading)
 }
 
 fn record_temperature(cell: &mut Cell, reading: Reading) -> Result<SensorStatistics> {
-    record_reading(cell, "temperature", reading.value(), -40..=80)
+    record_reading(cell, TEMPERATURE, reading)
 }
 
 fn record_moisture(cell: &mut Cell, reading: Reading) -> Result<SensorStatistics> {
-    record_reading(cell, "moisture", reading.value(), 0..=100)
+    record_reading(cell, MOISTURE, reading)
 }
 
 fn get_status(cell: &Cell, _: NoPayload) -> Result<Status> {
@@ -65,14 +68,11 @@ export_cell! {
 
 fn record_reading(
     cell: &mut Cell,
-    sensor: &str,
-    value: f64,
-    valid_range: RangeInclusive<i32>,
+    quantity: Quantity,
+    reading: Reading,
 ) -> Result<SensorStatistics> {
-    let (min, max) = valid_range.into_inner();
-    let is_valid = value >= min.into() && value <= max.into();
-    ensure!(is_valid, "{sensor} reading {value} is outside the range {min} to {max}");
-    let key = format!("{SENSOR_PREFIX}{sensor}");
+    let value = quantity.check_value(reading.value())?;
+    let key = format!("{SENSOR_PREFIX}{}", quantity.name);
     let mut statistics: SensorStatistics = cell.get(&key)?.unwrap_or_default();
     statistics.count += 1;
     statistics.latest = value;

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use cellswarm_sdk::{Cell, NoPayload, Result, Timer, bail, ensure, export_cell};
+use cellswarm_sdk::{Cell, EventOptions, NoPayload, Result, Timer, bail, ensure, export_cell};
 use farm_messages::{Dose, MAX_DOSE_MS};
 use serde::Serialize;
 
@@ -29,8 +29,11 @@ fn start_dose(cell: &mut Cell, dose: Dose) -> Result<Status> {
     let dose_count = get_status(cell, NoPayload)?.dose_count + 1;
     cell.put("dose_count", &dose_count);
     cell.put("dose", &dose);
-    cell.emit("pump", &RelayCommand { on: true, dose_id });
-    cell.set_timer("stop_dose", Timer::from_delay(Duration::from_millis(duration_ms)));
+    // A late "on" would dose again, whereas a late "off" is always safe.
+    let duration = Duration::from_millis(duration_ms);
+    let options = EventOptions::default().with_expiry(duration);
+    cell.emit_with_options("pump", &RelayCommand { on: true, dose_id }, options);
+    cell.set_timer("stop_dose", Timer::from_delay(duration).with_retry_always());
     Ok(Status { on: true, dose_count })
 }
 
@@ -43,7 +46,7 @@ fn stop_dose(cell: &mut Cell, _: NoPayload) -> Result<Status> {
         if let Some(controller) = controller {
             // A send can fail the run, so a separate run confirms the dose.
             let timer = Timer::from_delay(Duration::ZERO).with_payload(&(controller, dose_id));
-            cell.set_timer("confirm_dose", timer);
+            cell.set_timer("confirm_dose", timer.with_retry_always());
         }
     }
     get_status(cell, NoPayload)

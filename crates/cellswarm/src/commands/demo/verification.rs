@@ -86,6 +86,7 @@ async fn wait_for_last_dose(client: &Client, bed: &Bed, timeout: Duration) -> Re
 }
 
 /// Reads the pump's events over HTTP, which is independent of their delivery over MQTT.
+/// The "on" commands have expired by now, so each is inferred from the "off" that ended its dose.
 async fn read_committed_commands(
     client: &Client,
     pump: &CellName,
@@ -93,9 +94,14 @@ async fn read_committed_commands(
 ) -> Result<Vec<RelayCommand>> {
     let mut subscription = client.subscribe_to_events(pump, Some(FencingToken::default()));
     let mut commands = Vec::new();
-    while commands.len() as u64 + u64::from(status.on) < 2 * status.dose_count {
+    while commands.len() as u64 + 2 * u64::from(status.on) < 2 * status.dose_count {
         match subscription.receive_notification().await? {
-            Notification::Event(event) => commands.push(serde_json::from_slice(&event.payload)?),
+            Notification::Event(event) => {
+                let command: RelayCommand = serde_json::from_slice(&event.payload)?;
+                if !command.on {
+                    commands.extend([RelayCommand { on: true, ..command }, command]);
+                }
+            }
             Notification::Gap => bail!("{pump} no longer stores all of its events"),
         }
     }

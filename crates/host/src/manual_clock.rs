@@ -1,0 +1,80 @@
+//! The clock and the timers of one cell in a unit test.
+
+use std::collections::BTreeMap;
+
+use cellswarm_calendar::find_next_cron_time;
+use cellswarm_types::{CalendarTime, TimerSchedule, TimerSetting};
+
+#[derive(Clone, Default)]
+pub struct ManualClock {
+    calendar: CalendarTime,
+    /// The due time in Unix milliseconds and the setting of each timer.
+    timers: BTreeMap<String, (u64, TimerSetting)>,
+}
+
+impl ManualClock {
+    pub fn calendar(&self) -> &CalendarTime {
+        &self.calendar
+    }
+
+    /// Changes calendar time without changing the remaining delays.
+    pub fn set_calendar(&mut self, calendar: CalendarTime) {
+        let previous_ms = std::mem::replace(&mut self.calendar, calendar).unix_ms;
+        let CalendarTime { unix_ms, zone, .. } = &self.calendar;
+        for (due_ms, setting) in self.timers.values_mut() {
+            *due_ms = match &setting.schedule {
+                TimerSchedule::At { .. } => *due_ms,
+                TimerSchedule::Cron { expression } => {
+                    find_next_cron_time(expression, zone, previous_ms).unwrap_or(u64::MAX)
+                }
+                _ => unix_ms + due_ms.saturating_sub(previous_ms),
+            };
+        }
+    }
+
+    /// `None` cancels the timer.
+    pub fn set_timer(&mut self, name: String, setting: Option<TimerSetting>) {
+        self.timers.remove(&name);
+        let Some(setting) = setting else { return };
+        let CalendarTime { unix_ms, zone, .. } = &self.calendar;
+        let due_ms = match &setting.schedule {
+            TimerSchedule::Delay { delay_ms } | TimerSchedule::Period { delay_ms, .. } => {
+                unix_ms + delay_ms
+            }
+            TimerSchedule::At { unix_ms } => *unix_ms,
+            TimerSchedule::Cron { expression } => {
+                find_next_cron_time(expression, zone, *unix_ms).unwrap_or(u64::MAX)
+            }
+        };
+        self.timers.insert(name, (due_ms, setting));
+    }
+
+    pub fn get_timer_delay_ms(&self, name: &str) -> Option<u64> {
+        self.timers.get(name).map(|(due_ms, _)| due_ms.saturating_sub(self.calendar.unix_ms))
+    }
+
+    /// Advances to the first timer that is due by `end_ms`, removes or reschedules it, and returns
+    /// its setting. If there is none, advances to `end_ms`.
+    pub fn advance_to_next_timer(&mut self, end_ms: u64) -> Option<TimerSetting> {
+        let due_timers = self.timers.iter().filter(|(_, (due_ms, _))| *due_ms <= end_ms);
+        let Some((name, (due_ms, setting))) = due_timers.min_by_key(|(_, (due_ms, _))| *due_ms)
+        else {
+            self.calendar.unix_ms = end_ms;
+            return None;
+        };
+        self.calendar.unix_ms = self.calendar.unix_ms.max(*due_ms);
+        let (name, setting) = (name.clone(), setting.clone());
+        let next_schedule = match setting.schedule {
+            TimerSchedule::Delay { .. } | TimerSchedule::At { .. } => None,
+            TimerSchedule::Period { period_ms, .. } => {
+                Some(TimerSchedule::Period { delay_ms: period_ms, period_ms })
+            }
+            TimerSchedule::Cron { .. } => Some(setting.schedule.clone()),
+        };
+        self.set_timer(
+            name,
+            next_schedule.map(|schedule| TimerSetting { schedule, ..setting.clone() }),
+        );
+        Some(setting)
+    }
+}

@@ -1,0 +1,61 @@
+//! Reads and validates the exports of a module, which `cell.d.ts` lists.
+
+use cellswarm_engine::Method;
+use rquickjs::{Exception, Function, Object, Persistent, Value};
+
+use crate::json::format_value;
+
+pub struct Exports {
+    /// The `this` of each method.
+    pub default_export: Persistent<Object<'static>>,
+    pub methods: Vec<(Method, Persistent<Function<'static>>)>,
+    pub migration_hook: Option<Persistent<Function<'static>>>,
+}
+
+pub fn read_exports(namespace: &Object) -> rquickjs::Result<Exports> {
+    let context = namespace.ctx();
+    let Some(default_export) =
+        namespace.get::<_, Value>("default")?.into_object().filter(|object| !object.is_function())
+    else {
+        let message = "the default export must be an object whose functions are the methods";
+        return Err(Exception::throw_type(context, message));
+    };
+    let migration_hook: Option<Function> = namespace
+        .get("migrate")
+        .map_err(|_| Exception::throw_type(context, "the export migrate must be a function"))?;
+    let mut functions = Vec::new();
+    for property in default_export.props::<String, Value>() {
+        let (name, value) = property?;
+        functions.extend(value.into_function().map(|function| (name, function)));
+    }
+    let read_only = read_method_list(namespace, "readOnly", &functions)?;
+    let text_payload = read_method_list(namespace, "textPayload", &functions)?;
+    let methods = functions.into_iter().map(|(name, function)| {
+        let (is_read_only, has_text_payload) =
+            (read_only.contains(&name), text_payload.contains(&name));
+        let method = Method { name, is_read_only, has_text_payload, payload_type: None };
+        (method, Persistent::save(context, function))
+    });
+    Ok(Exports {
+        default_export: Persistent::save(context, default_export),
+        methods: methods.collect(),
+        migration_hook: migration_hook.map(|hook| Persistent::save(context, hook)),
+    })
+}
+
+fn read_method_list(
+    namespace: &Object,
+    export_name: &str,
+    functions: &[(String, Function)],
+) -> rquickjs::Result<Vec<String>> {
+    let list: Value = namespace.get(export_name)?;
+    let is_method = |name: &String| functions.iter().any(|(candidate, _)| candidate == name);
+    match list.get::<Option<Vec<String>>>().map(Option::unwrap_or_default) {
+        Ok(names) if names.iter().all(is_method) => Ok(names),
+        _ => {
+            let message =
+                format!("{export_name} must be an array of method names: {}", format_value(&list)?);
+            Err(Exception::throw_type(namespace.ctx(), &message))
+        }
+    }
+}

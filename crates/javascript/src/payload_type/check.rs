@@ -1,0 +1,190 @@
+//! Checks a parsed payload against its method's type.
+
+use rquickjs::{Array, Object, Value};
+
+use super::{Field, PayloadTypes, Type};
+use crate::json::{MAX_DEPTH, PathSegment, format_path, format_value};
+
+enum CheckFailure<'a, 'js> {
+    Mismatch(Mismatch<'a, 'js>),
+    TooDeep,
+    Engine(rquickjs::Error),
+}
+
+impl From<rquickjs::Error> for CheckFailure<'_, '_> {
+    fn from(error: rquickjs::Error) -> Self {
+        Self::Engine(error)
+    }
+}
+
+struct Mismatch<'a, 'js> {
+    /// The innermost segment is first.
+    path: Vec<PathSegment>,
+    expected: &'a Type,
+    actual: Value<'js>,
+}
+
+impl Mismatch<'_, '_> {
+    /// The member of a union with the highest rank is the one that the sender probably meant. A
+    /// different literal is usually the discriminant of another member.
+    fn get_rank(&self) -> (usize, bool) {
+        let is_literal = matches!(
+            self.expected,
+            Type::BooleanLiteral(_) | Type::NumberLiteral(_) | Type::StringLiteral(_)
+        );
+        (self.path.len(), !is_literal)
+    }
+}
+
+type CheckResult<'a, 'js> = Result<(), CheckFailure<'a, 'js>>;
+
+#[derive(Clone, Copy)]
+struct Checker<'a> {
+    types: &'a PayloadTypes,
+    depth: usize,
+    /// True directly inside `Partial`, where every field is optional.
+    is_partial: bool,
+}
+
+impl PayloadTypes {
+    /// Returns the argument for `method`, or the description of the first mismatch.
+    ///
+    /// Clients write an absent payload as `null`, so an optional payload accepts it as `undefined`.
+    pub fn check_payload<'js>(
+        &self,
+        method: &str,
+        payload: Value<'js>,
+    ) -> rquickjs::Result<Result<Value<'js>, String>> {
+        let Some(expected) = self.methods.get(method) else { return Ok(Ok(payload)) };
+        let checker = Checker { types: self, depth: 0, is_partial: false };
+        let Mismatch { path, expected: inner_type, actual } = match checker
+            .check_value(expected, &payload)
+        {
+            Ok(()) => return Ok(Ok(payload)),
+            Err(CheckFailure::Mismatch(mismatch)) => mismatch,
+            Err(CheckFailure::Engine(error)) => return Err(error),
+            Err(CheckFailure::TooDeep) => {
+                return Ok(Err(format!("it or its type is nested over {MAX_DEPTH} levels deep")));
+            }
+        };
+        let undefined = Value::new_undefined(payload.ctx().clone());
+        if payload.is_null() && checker.check_value(expected, &undefined).is_ok() {
+            return Ok(Ok(undefined));
+        }
+        let actual = if actual.is_undefined() { "missing".into() } else { format_value(&actual)? };
+        let (path, expected) = (format_path("payload", &path), self.format_type(inner_type));
+        Ok(Err(format!("{path} is {actual:.80}, expected {expected}")))
+    }
+}
+
+impl<'a> Checker<'a> {
+    fn check_value<'js>(self, expected: &'a Type, value: &Value<'js>) -> CheckResult<'a, 'js> {
+        let is_match = match expected {
+            Type::Unchecked(_) => true,
+            Type::Undefined => value.is_undefined(),
+            Type::Null => value.is_null(),
+            Type::Boolean => value.is_bool(),
+            Type::Number => value.as_number().is_some_and(f64::is_finite),
+            Type::String => value.is_string(),
+            Type::BooleanLiteral(literal) => value.as_bool() == Some(*literal),
+            Type::NumberLiteral(literal) => value.as_number() == Some(*literal),
+            Type::StringLiteral(literal) => value
+                .as_string()
+                .is_some_and(|text| text.to_string().is_ok_and(|text| text == *literal)),
+            Type::Union(members) => return self.check_union(expected, members, value),
+            Type::Intersection(members) => {
+                return members.iter().try_for_each(|member| self.check_value(member, value));
+            }
+            Type::Array(element) if let Some(array) = value.as_array() => {
+                return self.check_elements(std::iter::repeat(&**element), array);
+            }
+            Type::Tuple(elements)
+                if let Some(array) = value.as_array()
+                    && (array.len() == elements.len() || self.is_partial) =>
+            {
+                return self.check_elements(elements.iter(), array);
+            }
+            Type::Object { fields, value_type }
+                if let Some(object) = value.as_object()
+                    && !value.is_array() =>
+            {
+                return self.check_object(fields, value_type.as_deref(), object);
+            }
+            Type::Array(_) | Type::Tuple(_) | Type::Object { .. } => false,
+            Type::Partial(inner) => {
+                return Self { is_partial: true, ..self }.check_value(inner, value);
+            }
+            Type::Reference(_) if self.depth == MAX_DEPTH => return Err(CheckFailure::TooDeep),
+            Type::Reference(index) => {
+                let checker = Self { depth: self.depth + 1, ..self };
+                return checker.check_value(&self.types.definitions[*index].1, value);
+            }
+        };
+        if is_match {
+            return Ok(());
+        }
+        Err(CheckFailure::Mismatch(Mismatch { path: Vec::new(), expected, actual: value.clone() }))
+    }
+
+    fn check_union<'js>(
+        self,
+        expected: &'a Type,
+        members: &'a [Type],
+        value: &Value<'js>,
+    ) -> CheckResult<'a, 'js> {
+        let mut closest = Mismatch { path: Vec::new(), expected, actual: value.clone() };
+        for member in members {
+            match self.check_value(member, value) {
+                Err(CheckFailure::Mismatch(mismatch)) => {
+                    closest = std::cmp::max_by_key(mismatch, closest, Mismatch::get_rank);
+                }
+                result => return result,
+            }
+        }
+        Err(CheckFailure::Mismatch(closest))
+    }
+
+    fn check_elements<'js>(
+        self,
+        element_types: impl Iterator<Item = &'a Type>,
+        array: &Array<'js>,
+    ) -> CheckResult<'a, 'js> {
+        for (index, (expected, element)) in element_types.zip(array.iter()).enumerate() {
+            self.check_child(expected, &element?, || PathSegment::Index(index))?;
+        }
+        Ok(())
+    }
+
+    fn check_object<'js>(
+        self,
+        fields: &'a [Field],
+        value_type: Option<&'a Type>,
+        object: &Object<'js>,
+    ) -> CheckResult<'a, 'js> {
+        for Field { name, is_optional, value_type } in fields {
+            let value: Value = object.get(name.as_str())?;
+            if !(value.is_undefined() && (*is_optional || self.is_partial)) {
+                self.check_child(value_type, &value, || PathSegment::Key(name.clone()))?;
+            }
+        }
+        let Some(value_type) = value_type else { return Ok(()) };
+        for property in object.props::<String, Value>() {
+            let (name, value) = property?;
+            self.check_child(value_type, &value, || PathSegment::Key(name))?;
+        }
+        Ok(())
+    }
+
+    fn check_child<'js>(
+        self,
+        expected: &'a Type,
+        value: &Value<'js>,
+        create_segment: impl FnOnce() -> PathSegment,
+    ) -> CheckResult<'a, 'js> {
+        let mut result = Self { is_partial: false, ..self }.check_value(expected, value);
+        if let Err(CheckFailure::Mismatch(mismatch)) = &mut result {
+            mismatch.path.push(create_segment());
+        }
+        result
+    }
+}

@@ -1,0 +1,165 @@
+//! The TypeScript annotations of a module's payloads, in a form that can be checked at run time.
+//!
+//! # Invariant
+//!
+//! A JSON value that TypeScript would accept for an annotation passes its check. Every annotation
+//! that is not understood becomes [`Type::Unchecked`].
+
+mod check;
+mod convert;
+mod declarations;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::convert::extract_payload_types;
+
+/// The text of a type is truncated at this length.
+const MAX_TYPE_TEXT_BYTES: usize = 400;
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Type {
+    /// Accepts every value. Holds the source text.
+    Unchecked(String),
+    Undefined,
+    Null,
+    Boolean,
+    Number,
+    String,
+    BooleanLiteral(bool),
+    NumberLiteral(f64),
+    StringLiteral(String),
+    Union(Vec<Type>),
+    Intersection(Vec<Type>),
+    Array(Box<Type>),
+    Tuple(Vec<Type>),
+    Object {
+        fields: Vec<Field>,
+        /// The type of every field, from a string index signature or `Record`.
+        value_type: Option<Box<Type>>,
+    },
+    Partial(Box<Type>),
+    /// An index into [`PayloadTypes::definitions`].
+    Reference(usize),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Field {
+    name: String,
+    is_optional: bool,
+    value_type: Type,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct PayloadTypes {
+    /// The payload type of each method that has an annotation.
+    methods: BTreeMap<String, Type>,
+    /// The name and type of each alias, interface and enum that `methods` uses.
+    definitions: Vec<(String, Type)>,
+}
+
+impl PayloadTypes {
+    /// Returns the payload type of `method` in TypeScript syntax, with its aliases expanded.
+    pub fn format_method_type(&self, method: &str) -> Option<String> {
+        self.methods.get(method).map(|payload_type| self.format_type(payload_type))
+    }
+
+    fn format_type(&self, payload_type: &Type) -> String {
+        let mut writer = TypeWriter { types: self, text: String::new(), expanding: Vec::new() };
+        writer.write_type(payload_type);
+        let mut text = writer.text;
+        if text.len() > MAX_TYPE_TEXT_BYTES {
+            text.replace_range(text.floor_char_boundary(MAX_TYPE_TEXT_BYTES).., "...");
+        }
+        text
+    }
+}
+
+struct TypeWriter<'a> {
+    types: &'a PayloadTypes,
+    text: String,
+    /// The indexes of the definitions that enclose the current position.
+    expanding: Vec<usize>,
+}
+
+impl TypeWriter<'_> {
+    /// Returns true if the text needs parentheses as an operand.
+    fn write_type(&mut self, payload_type: &Type) -> bool {
+        if self.text.len() > MAX_TYPE_TEXT_BYTES {
+            return false;
+        }
+        match payload_type {
+            Type::Unchecked(source) => self.text += source,
+            Type::Undefined => self.text += "undefined",
+            Type::Null => self.text += "null",
+            Type::Boolean => self.text += "boolean",
+            Type::Number => self.text += "number",
+            Type::String => self.text += "string",
+            Type::BooleanLiteral(value) => self.text += &value.to_string(),
+            Type::NumberLiteral(value) => self.text += &value.to_string(),
+            Type::StringLiteral(value) => self.text += &format!("{value:?}"),
+            Type::Union(members) => return self.write_list("", members, " | ", ""),
+            Type::Intersection(members) => return self.write_list("", members, " & ", ""),
+            Type::Tuple(elements) => _ = self.write_list("[", elements, ", ", "]"),
+            Type::Array(element) => {
+                self.write_operand(element);
+                self.text += "[]";
+            }
+            Type::Object { fields, value_type } => self.write_object(fields, value_type.as_deref()),
+            Type::Partial(inner) => {
+                self.write_list("Partial<", std::slice::from_ref(inner), "", ">");
+            }
+            Type::Reference(index) => return self.write_definition(*index),
+        }
+        false
+    }
+
+    fn write_operand(&mut self, operand: &Type) {
+        let start = self.text.len();
+        if self.write_type(operand) {
+            self.text.insert(start, '(');
+            self.text += ")";
+        }
+    }
+
+    fn write_list(&mut self, prefix: &str, types: &[Type], separator: &str, suffix: &str) -> bool {
+        self.text += prefix;
+        for (index, member) in types.iter().enumerate() {
+            self.text += if index == 0 { "" } else { separator };
+            if separator == " & " {
+                self.write_operand(member);
+            } else {
+                self.write_type(member);
+            }
+        }
+        self.text += suffix;
+        types.len() > 1
+    }
+
+    fn write_object(&mut self, fields: &[Field], value_type: Option<&Type>) {
+        let fields =
+            fields.iter().map(|field| (&*field.name, field.is_optional, &field.value_type));
+        let signature = value_type.map(|value_type| ("[key: string]", false, value_type));
+        self.text += "{";
+        for (index, (name, is_optional, value_type)) in fields.chain(signature).enumerate() {
+            self.text += if index == 0 { " " } else { "; " };
+            self.text += name;
+            self.text += if is_optional { "?: " } else { ": " };
+            self.write_type(value_type);
+        }
+        self.text += " }";
+    }
+
+    fn write_definition(&mut self, index: usize) -> bool {
+        let (name, definition) = &self.types.definitions[index];
+        if self.expanding.contains(&index) {
+            self.text += name;
+            return false;
+        }
+        self.expanding.push(index);
+        let needs_parentheses = self.write_type(definition);
+        self.expanding.pop();
+        needs_parentheses
+    }
+}
