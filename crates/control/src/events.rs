@@ -1,34 +1,48 @@
-//! Reads a cell's events for the subscriptions of every client protocol.
+//! Reads a cell's events one page at a time, through a subscription that lasts for one page.
 
 use std::time::Duration;
 
 use cellswarm_types::{
-    CellError, CellName, ErrorCode, EventPage, EventStream, FencingToken, Operation,
+    CellError, CellName, CellSelector, ErrorCode, EventPage, EventPosition, EventStream,
+    FencingToken, Interest, UpdateKind,
 };
 
 use crate::{Control, Deadline};
 
-/// A cell that does not exist yet has no host on which a poll could wait.
-const ABSENT_CELL_POLL_INTERVAL: Duration = Duration::from_millis(500);
-
 impl Control {
-    /// Submits [`Operation::ReadEvents`] without authorization. An absent cell yields an empty page.
+    /// Performs no authorization. An absent cell yields an empty page.
     pub async fn read_events(
         &self,
         cell: &CellName,
         stream: EventStream,
         after: Option<FencingToken>,
         wait_ms: u32,
-        deadline: Deadline,
+        _deadline: Deadline,
     ) -> Result<EventPage, CellError> {
-        let operation = Operation::ReadEvents { stream, after, wait_ms };
-        match self.submit_operation(cell.clone(), operation, deadline).await {
-            Err(error) if error.code == ErrorCode::UnknownCell => {
-                let wait_time = Duration::from_millis(wait_ms.into());
-                tokio::time::sleep(wait_time.min(ABSENT_CELL_POLL_INTERVAL)).await;
-                Ok(EventPage { cursor: after.unwrap_or_default(), ..EventPage::default() })
-            }
-            result => result?.decode_body(),
+        let mut subscriber = self.node.create_subscriber();
+        let includes_current_values = stream == EventStream::LatestEvents;
+        subscriber.subscribe(Interest {
+            stream: if includes_current_values { EventStream::Events } else { stream },
+            start: after.map_or(EventPosition::Now, EventPosition::After),
+            includes_current_values,
+            ..Interest::new(CellSelector::Cell(cell.clone()))
+        });
+        let convert_update = |kind| match kind {
+            UpdateKind::Batch(batch) => Ok(EventPage {
+                events: batch.current_values.unwrap_or(batch.events),
+                has_gap: batch.gap.is_some() && !includes_current_values,
+                cursor: batch.cursor,
+            }),
+            _ => Err(ErrorCode::Unavailable.with_message(format!("cell {cell} is unavailable"))),
+        };
+        let page = convert_update(subscriber.receive_update().await?.kind)?;
+        if page.has_gap || !page.events.is_empty() || wait_ms == 0 {
+            return Ok(page);
+        }
+        let wait_time = Duration::from_millis(wait_ms.into());
+        match tokio::time::timeout(wait_time, subscriber.receive_update()).await {
+            Ok(update) => convert_update(update?.kind),
+            Err(_) => Ok(page),
         }
     }
 }

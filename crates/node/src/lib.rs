@@ -13,6 +13,7 @@ mod lifecycle;
 mod recovery;
 mod shared;
 mod socket;
+mod subscriber;
 
 pub use cellswarm_protocol::ReplicaSummary;
 pub use cellswarm_runtime::{DiskHealth, MAX_CALL_BYTES};
@@ -22,3 +23,4 @@ pub use error::NodeError;
 pub use event_loop::pause::wait_for_pause_end;
 pub use handle::{NodeHandle, NodeStatistics, TaggedResult};
 pub use lifecycle::{run_blocking, start_node};
+pub use subscriber::Subscriber;

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use cellswarm_types::codec::encode_into;
 use cellswarm_types::{
-    CellId, ErrorCode, Invocation, LogPosition, PeerStatus, Priority, RateBucket, ReplicaId,
-    RunOutcome, RunStatus, Timestamp,
+    CellId, CellResult, ErrorCode, Invocation, LogPosition, PeerStatus, Priority, RateBucket,
+    ReplicaId, RunOutcome, RunStatus, Timestamp,
 };
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -25,6 +25,7 @@ use crate::ingress::Submission;
 use crate::message::{Message, get_cell_transfer_key};
 use crate::peer_monitor::PeerMonitor;
 use crate::scheduler::Scheduler;
+use crate::subscription::Notice;
 use crate::{Environment, Settings, Statistics};
 
 /// The delay before a run that the engine did not take is offered again.
@@ -93,6 +94,10 @@ pub(crate) struct NodeState {
     pub local_messages: VecDeque<Message>,
     /// Requests that this node's cells and ingress make.
     pub submissions: VecDeque<Submission>,
+    /// What this node's hosts have for subscribers.
+    pub notices: Vec<Notice>,
+    /// The results of subscriptions' reads, by read ID.
+    pub event_read_results: Vec<(u64, CellResult)>,
     pub scheduler: Scheduler,
     pub cell_schedule: Schedule<CellId>,
     pub deferred_runs: FxHashMap<u64, RunOwner>,

@@ -25,7 +25,8 @@ const MEMORY_CREDIT_DELAY_MS: u16 = 100;
 const MAX_RELAY_COUNT: usize = 3;
 
 pub(crate) fn classify_request(request: &Request, origin: Origin) -> WorkClass {
-    if origin != Origin::External || request.cell.is_system() {
+    let is_event_read = matches!(request.operation, Operation::ReadEvents { .. });
+    if origin != Origin::External || request.cell.is_system() || is_event_read {
         WorkClass::Committed
     } else {
         WorkClass::New
@@ -52,11 +53,6 @@ fn count_payload_bytes(request: &Request) -> usize {
             .sum(),
         _ => 0,
     }
-}
-
-/// True if `request` may wait at the host for much longer than other requests.
-pub fn is_subscription(request: &Request) -> bool {
-    matches!(request.operation, Operation::ReadEvents { wait_ms: 1.., .. })
 }
 
 /// The text names no cell, so that the binary protocol sends a repeat of it in three bytes. With a
@@ -139,10 +135,6 @@ impl Delivery {
 
     pub fn get_deadline(&self) -> Timestamp {
         self.received_at + Duration::from_millis(self.forwarded.timeout_ms.into())
-    }
-
-    pub fn is_subscription(&self) -> bool {
-        is_subscription(&self.forwarded.request)
     }
 
     /// True if `replica` has already passed this request on, as a relay or as the ingress.

@@ -58,6 +58,9 @@ pub trait Environment: Engine {
 
     fn list_live_peers(&self) -> Vec<ReplicaId>;
 
+    /// Counts the members in the placement, this node and those that are briefly down included.
+    fn count_members(&self) -> usize;
+
     /// Returns the target of `cell`, which is shorter than the replica count if members are too few.
     fn select_replicas(&self, cell: CellId) -> ReplicaSet;
 

@@ -27,6 +27,7 @@ mod replica_table;
 mod scheduler;
 mod snapshot;
 mod statistics;
+mod subscription;
 mod takeover;
 mod transitions;
 
@@ -39,3 +40,4 @@ pub use message::{Message, RegisterMessage};
 pub use protocol::Protocol;
 pub use scheduler::SharedPool;
 pub use statistics::{ReplicaSummary, Statistics};
+pub use subscription::SubscriptionMessage;

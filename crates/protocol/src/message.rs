@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use crate::batching::Batch;
 use crate::snapshot::SnapshotPatch;
+use crate::subscription::SubscriptionMessage;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -40,6 +41,7 @@ pub enum Message {
         name: CellName,
         config: Config,
     },
+    Subscription(Box<SubscriptionMessage>),
     Batch(Box<Batch>),
     /// Votes for each request of the batch `id` whose bit in `missing_bits` is clear.
     Votes {
@@ -269,6 +271,7 @@ impl Message {
                 _ => Priority::Control,
             },
             Self::Ping { .. } | Self::Pong { .. } | Self::Votes { .. } => Priority::Control,
+            Self::Subscription(message) => message.get_priority(),
             Self::Batch(batch) if !batch.is_write() => Priority::Control,
             _ => Priority::Live,
         }
@@ -277,6 +280,7 @@ impl Message {
     pub(crate) fn get_transfer_key(&self) -> u64 {
         match self {
             Self::Register { cell, .. } => get_cell_transfer_key(*cell, self.get_priority()),
+            Self::Subscription(message) => message.get_transfer_key(),
             Self::Request(request) => request.number.get_request_transfer_key(),
             Self::Reply(reply) => reply.number.get_reply_transfer_key(),
             _ => 0,

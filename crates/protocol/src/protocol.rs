@@ -5,7 +5,7 @@ use std::time::Duration;
 use cellswarm_types::codec::decode;
 use cellswarm_types::{
     CellId, CellName, Config, LogPosition, RecordHeader, ReplicaId, Request, RunOutcome,
-    StoredCell, Timestamp, Value,
+    StoredCell, SubscriberId, SubscriptionCommand, Timestamp, Update, Value,
 };
 
 use crate::context::{Context, NodeState, RunOwner};
@@ -15,6 +15,7 @@ use crate::maintenance::Maintenance;
 use crate::message::{Message, Origin};
 use crate::replica::Replica;
 use crate::replica_table::ReplicaTable;
+use crate::subscription::Subscriptions;
 use crate::{Environment, ReplicaSummary, RequestId, Settings, Statistics};
 
 /// The protocol state of one node.
@@ -31,6 +32,7 @@ struct Components {
     ingress: Ingress,
     replicas: ReplicaTable,
     maintenance: Maintenance,
+    subscriptions: Subscriptions,
 }
 
 impl Protocol {
@@ -41,6 +43,7 @@ impl Protocol {
             ingress: Ingress::new(&settings),
             replicas,
             maintenance: Maintenance::default(),
+            subscriptions: Subscriptions::default(),
         };
         Self { settings, node: NodeState::default(), components }
     }
@@ -73,6 +76,20 @@ impl Protocol {
             deadline: context.now + timeout,
         };
         components.ingress.submit(context, &components.replicas, submission);
+    }
+
+    pub fn handle_subscription_command(
+        &mut self,
+        environment: &mut dyn Environment,
+        command: SubscriptionCommand,
+    ) {
+        let (components, context) = &mut self.split(environment);
+        components.subscriptions.handle_command(context, command);
+    }
+
+    /// Returns the answers to [`SubscriptionCommand::RequestUpdates`]. Call it after `advance`.
+    pub fn take_deliveries(&mut self) -> Vec<(SubscriberId, Vec<Update>)> {
+        std::mem::take(&mut self.components.subscriptions.deliveries)
     }
 
     /// Handles a message from the authenticated peer `from`. A malformed one is dropped.
@@ -151,12 +168,14 @@ impl Protocol {
         components.ingress.handle_timeouts(context, &components.replicas);
         let next_tick_at = components.maintenance.advance(context, &mut components.replicas);
         components.process_ready_work(context);
+        let subscription_time = components.advance_subscriptions(context);
         context.close_batches();
         components.replicas.evict_values(context);
         let timeouts = [
             context.node.scheduler.has_ready_cells().then_some(context.now),
             components.ingress.get_next_timeout(context.now),
             context.node.cell_schedule.get_next_time(),
+            subscription_time,
         ];
         timeouts.into_iter().flatten().fold(next_tick_at, Timestamp::min)
     }
@@ -217,6 +236,7 @@ impl Protocol {
             queue_delay: self.node.scheduler.load.get_delay(),
             window_size: ingress.get_window_size().into(),
             is_shedding_load: ingress.is_shedding() || self.node.scheduler.load.is_overloaded(),
+            subscription_count: self.components.subscriptions.count_subscriptions() as u64,
             ..self.node.statistics.clone()
         }
     }
@@ -273,6 +293,9 @@ impl Components {
                 ingress.handle_location(context, replicas, cell, config)
             }
             Message::Create { name, config } => replicas.create_cell(context, name, config),
+            Message::Subscription(message) => {
+                self.subscriptions.handle_message(context, replicas, from, *message)
+            }
             Message::Batch(batch) => context.answer_batch(from, *batch, |context, request| {
                 self.dispatch_message(context, from, request)
             }),
@@ -284,6 +307,14 @@ impl Components {
                     .for_each(|vote| self.dispatch_message(context, from, vote))
             }
         }
+    }
+
+    /// Returns the time at which subscriptions have more work.
+    fn advance_subscriptions(&mut self, context: &mut Context) -> Option<Timestamp> {
+        let next_time = self.subscriptions.advance(context, &self.replicas);
+        self.process_ready_work(context);
+        let is_idle = context.node.notices.is_empty() && context.node.event_read_results.is_empty();
+        if is_idle { next_time } else { Some(context.now) }
     }
 
     /// Cells are polled last, so that one poll sees all the inputs that are waiting.

@@ -19,6 +19,7 @@ use crate::host::Host;
 use crate::message::{Message, RegisterMessage, ReplyStatus};
 use crate::record::Record;
 use crate::replica::{Replica, request_snapshot, unpack_snapshot};
+use crate::subscription::Notice;
 
 /// Bounds the work of one eviction pass, in which every value may be in use.
 const MAX_EVICTION_STEPS: usize = 512;
@@ -37,6 +38,8 @@ struct Entry {
     is_in_eviction_queue: bool,
     /// Set by each request; gives the value a second chance in the eviction queue.
     is_recently_used: bool,
+    /// True if subscribers were last told that this node hosts the cell.
+    is_announced: bool,
 }
 
 impl Entry {
@@ -49,7 +52,15 @@ impl Entry {
             answer_bytes: 0,
             is_in_eviction_queue: false,
             is_recently_used: false,
+            is_announced: false,
         })
+    }
+
+    fn report_release(&mut self, context: &mut Context) {
+        let is_hosting = self.replica.get_host().is_some_and(|host| host.event_gate.is_open());
+        if std::mem::replace(&mut self.is_announced, is_hosting) && !is_hosting {
+            context.node.notices.push(Notice::Released(self.replica.record.cell));
+        }
     }
 
     fn account_for_memory(&mut self, context: &mut Context) {
@@ -133,6 +144,7 @@ impl ReplicaTable {
             entry.replica.poll(context);
             entry.replica.record.evict_value();
         }
+        entry.report_release(context);
         entry.account_for_memory(context);
         if let Some(config) = tombstone {
             self.entries.remove(&cell);
@@ -169,6 +181,7 @@ impl ReplicaTable {
             entry.scheduled_at = Some(time);
             context.node.cell_schedule.insert(time, cell);
         }
+        entry.report_release(context);
         entry.account_for_memory(context);
     }
 

@@ -15,6 +15,7 @@ pub struct Statistics {
     pub pending_request_count: u64,
     /// The requests that this node's replicas have admitted and not answered or relayed.
     pub held_request_count: u64,
+    pub subscription_count: u64,
     pub resident_value_bytes: u64,
     /// The last sample of the load signal.
     pub queue_delay: Duration,

@@ -136,6 +136,10 @@ impl<E: Engine> Environment for Context<E> {
         self.membership.list_live_peers()
     }
 
+    fn count_members(&self) -> usize {
+        self.membership.list_members().filter(|member| member.is_in_placement()).count()
+    }
+
     /// A partial member table gives no target, so that it neither places nor moves a cell.
     fn select_replicas(&self, cell: CellId) -> ReplicaSet {
         if self.has_member_table {

@@ -1,17 +1,11 @@
-//! Open-loop clients that retry and hedge through random nodes, and subscribers that poll for
-//! events. Everything that they send and receive goes into the checker's history.
+//! Open-loop clients that retry and hedge through random nodes. Everything that they send and
+//! receive goes into the checker's history.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellswarm_checker::{
-    Attempt, Command, Delivery, History, Message, NodeIndex, Outcome, Workload,
-};
-use cellswarm_types::codec::decode;
-use cellswarm_types::{
-    CellName, CellResult, EventPage, EventStream, FencingToken, MessageId, Operation, Request,
-    SenderId, Timestamp,
-};
+use cellswarm_checker::{Attempt, Command, History, Message, NodeIndex, Outcome, Workload};
+use cellswarm_types::{CellResult, MessageId, Operation, Request, SenderId, Timestamp};
 
 use crate::engine::{create_cell_name, pad_json};
 use crate::node::{Input, Node};
@@ -27,7 +21,6 @@ const ANONYMOUS_PROBABILITY: f64 = 0.2;
 enum Task {
     GenerateMessage,
     SendMessage(usize),
-    PollEvents(usize),
 }
 
 struct PendingAttempt {
@@ -37,16 +30,9 @@ struct PendingAttempt {
     timeout: Duration,
 }
 
-pub(crate) struct Subscriber {
-    pub cell: CellName,
-    pub deliveries: Vec<Delivery>,
-    cursor: FencingToken,
-}
-
 pub(crate) struct Clients {
     pub parameters: LoadParameters,
     pub history: History,
-    pub subscribers: Vec<Subscriber>,
     /// The result of the last request outside the history.
     pub unrecorded_result: Option<CellResult>,
     padding_bytes: usize,
@@ -64,15 +50,9 @@ pub(crate) struct Clients {
 
 impl Clients {
     pub fn new(parameters: &Parameters, mut random: Random) -> Self {
-        let subscribers = (0..parameters.load.subscriber_count).map(|index| Subscriber {
-            cell: create_cell_name(index / 2),
-            deliveries: Vec::new(),
-            cursor: FencingToken::default(),
-        });
         Self {
             parameters: parameters.load,
             history: History::default(),
-            subscribers: subscribers.collect(),
             unrecorded_result: None,
             padding_bytes: parameters.engine.padding_bytes,
             workload: Workload::new(random.draw_seed()),
@@ -86,12 +66,9 @@ impl Clients {
         }
     }
 
-    /// No subscriber may have a poll in progress.
     pub fn start_load(&mut self, now: Timestamp) {
         self.is_load_running = true;
         self.schedule_task(now, Duration::ZERO, Task::GenerateMessage);
-        (0..self.subscribers.len())
-            .for_each(|index| self.schedule_task(now, MAX_RETRY_DELAY, Task::PollEvents(index)));
     }
 
     pub fn stop_load(&mut self) {
@@ -191,12 +168,6 @@ impl Clients {
             None | Some(Task::GenerateMessage) => {
                 self.unrecorded_result = result;
             }
-            Some(Task::PollEvents(index)) => {
-                if let Some(Ok(response)) = result {
-                    self.subscribers[index]
-                        .accept_page(response.decode_body().expect("the body is an event page"));
-                }
-            }
             Some(Task::SendMessage(index)) => {
                 let Message { command, id, attempts } = &mut self.history.messages[index];
                 let outcome = result
@@ -270,7 +241,6 @@ impl Clients {
         let request = match task {
             Task::GenerateMessage => unreachable!("generating a message is not an attempt"),
             Task::SendMessage(index) => self.requests[index].clone(),
-            Task::PollEvents(index) => self.subscribers[index].create_request(timeout / 2),
         };
         let attempt = PendingAttempt { task: Some(task), start_time: now, timeout };
         self.submit_request(nodes, ingress, request, attempt);
@@ -293,27 +263,5 @@ impl Clients {
             now + Duration::from_micros(1),
             Input::Request { request_id, request, timeout },
         );
-    }
-}
-
-impl Subscriber {
-    fn create_request(&self, wait: Duration) -> Request {
-        let operation = Operation::ReadEvents {
-            stream: EventStream::Events,
-            after: Some(self.cursor),
-            wait_ms: wait.as_millis() as u32,
-        };
-        Request::new(self.cell.clone(), operation)
-    }
-
-    /// Unlike the client library, this filters nothing, so the checker sees what the host sent.
-    fn accept_page(&mut self, page: EventPage) {
-        self.deliveries.extend(page.has_gap.then_some(Delivery::Gap));
-        for event in page.events {
-            assert_eq!(event.name, "appended", "events: {} reported {event:?}", self.cell);
-            let id = decode(&event.payload).expect("the payload is an effect ID");
-            self.deliveries.push(Delivery::Event { token: event.token, id });
-        }
-        self.cursor = page.cursor;
     }
 }

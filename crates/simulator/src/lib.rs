@@ -18,6 +18,7 @@ mod parameters;
 mod random;
 mod runner;
 mod simulation;
+mod subscribers;
 
 pub use disk::Corruption;
 pub use network::LinkState;

@@ -2,12 +2,16 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::codec::{DecodeError, decode, decode_next};
+use crate::mutation::is_mutation_active;
 use crate::{
-    CellError, ErrorCode, GENERATION_SHIFT, UnixTime, Version, get_generation, get_generation_start,
+    CellError, CellName, ClockInstant, ClockReading, ErrorCode, GENERATION_SHIFT, ReplicaSet,
+    SwarmTime, UnixTime, Version, get_generation, get_generation_start,
 };
 
 /// Orders the events of one cell. Its text form is `GENERATION-VERSION-INDEX`.
@@ -16,6 +20,13 @@ pub struct FencingToken {
     /// The version that committed the event, including the generation.
     pub version: Version,
     pub index: u16,
+}
+
+impl FencingToken {
+    /// Returns the token that follows every event of `version`.
+    pub fn at_end_of(version: Version) -> Self {
+        Self { version, index: u16::MAX }
+    }
 }
 
 impl fmt::Display for FencingToken {
@@ -48,22 +59,121 @@ impl FromStr for FencingToken {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Event {
     pub token: FencingToken,
+    /// The calendar time of the run that emitted the event.
     pub time: UnixTime,
     pub name: String,
     pub payload: Bytes,
+    pub swarm_time: SwarmTime,
+    /// False for a one-shot command, which is never a current value.
+    pub is_retained: bool,
+    /// Boxed, because most events have none.
+    pub expiry: Option<Box<Expiry>>,
+}
+
+impl Event {
+    /// Returns a retained event without an expiry. `time` also serves as its swarm time.
+    pub fn new(token: FencingToken, time: UnixTime, name: String, payload: Bytes) -> Self {
+        Self { token, time, name, payload, swarm_time: time, is_retained: true, expiry: None }
+    }
+
+    /// Decodes an entry of a cell's value. Those of disk formats 1 and 2 end after `payload`.
+    pub fn decode_entry(entry: &[u8]) -> Result<Self, DecodeError> {
+        decode(entry).or_else(|error| {
+            let mut remainder = entry;
+            let (token, time, name, payload) = decode_next(&mut remainder)?;
+            remainder.is_empty().then(|| Self::new(token, time, name, payload)).ok_or(error)
+        })
+    }
+
+    /// Returns the time for which the event may still be delivered, if that is limited.
+    pub fn get_remaining_lifetime(&self, clock: &ClockReading) -> Option<Duration> {
+        let Expiry { start, lifetime_ms } = **self.expiry.as_ref()?;
+        let elapsed_ms = if is_mutation_active("expire_by_lower_bound") {
+            clock.get_min_elapsed_ms(start)
+        } else {
+            clock.get_max_elapsed_ms(start).unwrap_or(u64::MAX)
+        };
+        Some(Duration::from_millis(lifetime_ms.saturating_sub(elapsed_ms)))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum EventStream {
-    /// The most recent events.
-    Events,
-    /// The last event of each name, however old: the current command of each device.
-    LatestEvents,
-    /// The most recent log lines, as events named `log`.
-    Logs,
+pub struct Expiry {
+    pub start: ClockInstant,
+    pub lifetime_ms: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum EventStream {
+    Events,
+    /// Log lines, as events named `log`.
+    Logs,
+    /// For `Control::read_events` only: the current values.
+    LatestEvents,
+}
+
+impl EventStream {
+    pub const ALL: [Self; 2] = [Self::Events, Self::Logs];
+}
+
+/// Where a reader starts in a cell's stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EventPosition {
+    /// After all committed events.
+    Now,
+    /// The default token selects all stored events.
+    After(FencingToken),
+    /// At the first event of the cell's present generation that has this time or a later one.
+    Since(SwarmTime),
+}
+
+impl EventPosition {
+    /// Returns the cursor of a reader that has read from this position at `version`.
+    pub fn get_cursor_at(self, version: Version) -> FencingToken {
+        match self {
+            Self::After(token) => token.max(FencingToken::at_end_of(version)),
+            Self::Now | Self::Since(_) => FencingToken::at_end_of(version),
+        }
+    }
+}
+
+/// When a read returns [`EventBatch::current_values`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CurrentValues {
+    Never,
+    AfterGap,
+    Always,
+}
+
+/// The next part of one cell's stream.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EventBatch {
+    pub cell: CellName,
+    /// In token order. Events that had expired when they were read are omitted.
+    pub events: Vec<Event>,
+    /// The last event of each name at `cursor`, in token order, unless it is not retained, has
+    /// expired, or is withheld because a one-shot timer of its run may be overdue.
+    pub current_values: Option<Vec<Event>>,
+    /// Set if events before `events` are no longer stored. None of them has a higher token.
+    pub gap: Option<FencingToken>,
+    /// The token after which the stream continues.
+    pub cursor: FencingToken,
+}
+
+impl EventBatch {
+    /// Returns a batch without events.
+    pub fn new(cell: CellName, cursor: FencingToken) -> Self {
+        Self { cell, events: Vec::new(), current_values: None, gap: None, cursor }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LocatedBatch {
+    pub batch: EventBatch,
+    pub replicas: ReplicaSet,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct EventPage {
     /// In token order.
     pub events: Vec<Event>,

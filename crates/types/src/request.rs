@@ -5,8 +5,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CellError, CellId, CellName, Config, DeploymentNumber, ErrorCode, EventStream, FencingToken,
-    KeyState, MessageId, ReplicaId, SwarmTime, Version, codec,
+    CellError, CellId, CellName, Config, CurrentValues, DeploymentNumber, ErrorCode, EventPosition,
+    EventStream, KeyState, MessageId, ReplicaId, SwarmTime, Version, codec,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,9 +46,8 @@ pub enum Operation {
     Transact { conditions: Vec<KeyState>, writes: Vec<KeyState> },
     /// Clears state, timers and events. Versions, deduplication and committed sends carry on.
     Delete,
-    /// Returns [`EventPage`]: the events after `after`, or none and the current cursor if `after`
-    /// is `None`. Waits up to `wait_ms`, which must be below the request's timeout, for an event.
-    ReadEvents { stream: EventStream, after: Option<FencingToken>, wait_ms: u32 },
+    /// Returns [`crate::LocatedBatch`]: the stored events from `start` on.
+    ReadEvents { stream: EventStream, start: EventPosition, current_values: CurrentValues },
     /// The response body is the whole encoded [`crate::Value`].
     Export,
     /// Replaces the whole value and moves the version into `generation`. Does nothing if the

@@ -7,6 +7,7 @@
 mod output;
 pub mod pause;
 mod shutdown;
+mod subscribers;
 
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -29,6 +30,7 @@ use crate::shared::{Job, Receivers, Responder, Shared, Submission};
 use crate::socket::DatagramPort;
 use crate::{NodeConfig, NodeError, NodeStatistics};
 use shutdown::Shutdown;
+use subscribers::Subscribers;
 
 const MAX_REQUESTS_PER_ITERATION: usize = 128;
 /// Datagrams complete admitted requests, so an iteration takes more of them than of new requests.
@@ -62,6 +64,7 @@ pub struct EventLoop {
     call_responders: FxHashMap<CallId, oneshot::Sender<Result<Bytes, CellError>>>,
     /// When the socket's receive buffer was last empty.
     socket_drain_time: Instant,
+    subscribers: Subscribers,
     shutdown: Option<Shutdown>,
 }
 
@@ -103,6 +106,7 @@ impl EventLoop {
             responders: FxHashMap::default(),
             call_responders: FxHashMap::default(),
             socket_drain_time: Instant::now(),
+            subscribers: Subscribers::default(),
             shutdown: None,
         };
         // Handles see the stored genesis record and member table from the start.
@@ -168,6 +172,7 @@ impl EventLoop {
         let now = self.to_timestamp(batch_time);
         port.send_datagrams(context, now, |datagram| self.runtime.poll_transmit(datagram));
         self.dispatch_events();
+        self.deliver_updates(batch_time);
         pause::schedule_pause(batch_time, now, port, self.runtime.get_last_commit());
         if has_more_requests || has_more_datagrams || self.is_stopped() {
             return Poll::Ready(());

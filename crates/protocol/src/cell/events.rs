@@ -2,60 +2,66 @@
 
 use std::ops::Bound;
 
-use bytes::Bytes;
-use cellswarm_types::{Event, EventPage, EventStream, FencingToken, Section, get_generation};
+use cellswarm_types::{
+    CurrentValues, EmittedEvent, Event, EventBatch, EventPosition, EventStream, Expiry,
+    FencingToken, Section, SwarmTime, Version, get_generation, get_generation_start,
+};
 
-use super::{MetadataKey, Transaction, decode_entry};
+use super::{MetadataKey, Transaction};
+use crate::subscription::Segment;
 
 /// A section that keeps the most recent events, keyed by token.
 struct EventBuffer {
+    stream: EventStream,
     section: Section,
     last_dropped_key: MetadataKey,
+    /// Holds the swarm time of the last dropped event.
+    drop_time_key: MetadataKey,
     max_count: usize,
     max_bytes: usize,
 }
 
 const EVENTS: EventBuffer = EventBuffer {
+    stream: EventStream::Events,
     section: Section::Events,
     last_dropped_key: MetadataKey::LastDroppedEvent,
+    drop_time_key: MetadataKey::DroppedEventTime,
     max_count: 256,
     max_bytes: 64 << 10,
 };
 const LOGS: EventBuffer = EventBuffer {
+    stream: EventStream::Logs,
     section: Section::Logs,
     last_dropped_key: MetadataKey::LastDroppedLog,
+    drop_time_key: MetadataKey::DroppedLogTime,
     max_count: 64,
     max_bytes: 16 << 10,
 };
-const MAX_EVENT_NAMES: usize = 256;
-const MAX_LATEST_EVENT_BYTES: usize = 256 << 10;
 
 pub(super) fn get_key(token: FencingToken) -> Vec<u8> {
     [&token.version.to_be_bytes()[..], &token.index.to_be_bytes()].concat()
 }
 
+pub(super) fn decode_event(entry: &[u8]) -> Event {
+    Event::decode_entry(entry).expect("events are written or validated by this module")
+}
+
 impl Transaction<'_> {
-    pub(super) fn publish_event(&mut self, name: String, payload: Bytes) {
-        let event = self.append_event(&EVENTS, name, payload);
-        self.put_encoded(Section::LatestEvents, event.name.as_bytes(), &event);
-        loop {
-            let latest = &self.value[Section::LatestEvents];
-            if latest.len() <= MAX_EVENT_NAMES && latest.byte_count() <= MAX_LATEST_EVENT_BYTES {
-                return;
-            }
-            let oldest = self.list_latest_events().swap_remove(0);
-            self.set(Section::LatestEvents, oldest.name.as_bytes(), None);
-        }
+    pub(super) fn publish_event(&mut self, emitted: EmittedEvent) {
+        let event = self.create_event(&EVENTS, emitted);
+        self.supersede_current_value(&event);
+        self.append_event(&EVENTS, event);
     }
 
     pub(super) fn append_log_line(&mut self, line: String) {
-        self.append_event(&LOGS, "log".to_owned(), line.into());
+        let event = self.create_event(&LOGS, EmittedEvent::new("log", line.into()));
+        self.append_event(&LOGS, event);
     }
 
     /// Makes the failure of a timer or send, which has no caller, visible as an event and a log line.
     pub(super) fn report_failure(&mut self, event_name: &str, details: &serde_json::Value) {
         self.append_log_line(format!("{event_name}: {details}"));
-        self.publish_event(event_name.to_owned(), details.to_string().into());
+        self.publish_event(EmittedEvent::new(event_name, details.to_string().into()));
     }
 
     pub(super) fn clear_events(&mut self) {
@@ -65,57 +71,127 @@ impl Transaction<'_> {
         self.clear_section(Section::LatestEvents);
     }
 
+    /// Returns what the transaction has for subscribers, once it is committed.
+    pub fn take_segments(&mut self) -> Vec<Segment> {
+        if get_generation(self.version()) > get_generation(self.base_version) {
+            // An import has replaced the history, so every subscriber must read it.
+            return EventStream::ALL
+                .map(|stream| self.create_segment(stream, self.version()))
+                .into();
+        }
+        std::mem::take(&mut self.segments)
+    }
+
     pub(super) fn read_events(
         &self,
         stream: EventStream,
-        after: Option<FencingToken>,
-    ) -> EventPage {
-        let cursor = FencingToken { version: self.base_version, index: u16::MAX };
-        let Some(after) = after else { return EventPage { cursor, ..EventPage::default() } };
-        let cursor = cursor.max(after);
-        let buffer = match stream {
-            EventStream::Events => EVENTS,
-            EventStream::Logs => LOGS,
-            EventStream::LatestEvents => {
-                let mut events = self.list_latest_events();
-                events.retain(|event| event.token > after);
-                return EventPage { events, has_gap: false, cursor };
+        start: EventPosition,
+        current_values: CurrentValues,
+    ) -> EventBatch {
+        let buffer = if stream == EventStream::Logs { LOGS } else { EVENTS };
+        let (mut events, gap) = match start {
+            EventPosition::Now => (Vec::new(), None),
+            // The reader saw no cell, so events that a restore brought preceded its subscription.
+            EventPosition::After(token) if token == FencingToken::at_end_of(0) => {
+                self.read_events_since(&buffer, 0)
             }
+            EventPosition::After(token) => self.read_events_after(&buffer, token),
+            EventPosition::Since(time) => self.read_events_since(&buffer, time),
         };
-        let entries = self.value[buffer.section].iter_from(Bound::Excluded(&get_key(after)));
-        let events = entries.map(|(_, entry)| decode_entry(entry)).collect();
-        // A new generation may have discarded events that followed the reader's token.
-        let has_new_generation =
-            after.version > 0 && get_generation(after.version) < get_generation(self.base_version);
-        let has_gap = has_new_generation || after < self.get_metadata(buffer.last_dropped_key);
-        EventPage { events, has_gap, cursor }
+        events.retain(|event| !self.has_event_expired(event));
+        let includes_current_values = match current_values {
+            CurrentValues::Never => false,
+            CurrentValues::AfterGap => gap.is_some(),
+            CurrentValues::Always => true,
+        };
+        EventBatch {
+            cell: self.name.clone(),
+            events,
+            current_values: includes_current_values.then(|| self.list_current_values()),
+            gap,
+            cursor: start.get_cursor_at(self.base_version),
+        }
     }
 
-    fn list_latest_events(&self) -> Vec<Event> {
-        let mut events: Vec<Event> = self.value[Section::LatestEvents]
-            .iter()
-            .map(|(_, entry)| decode_entry(entry))
-            .collect();
-        events.sort_by_key(|event| event.token);
-        events
+    /// Returns the highest token that an event from before the last restore or recovery can have.
+    pub(super) fn get_generation_token(&self) -> FencingToken {
+        FencingToken::at_end_of(get_generation_start(get_generation(self.base_version)))
     }
 
-    fn append_event(&mut self, buffer: &EventBuffer, name: String, payload: Bytes) -> Event {
-        let last_entry = self.value[buffer.section].iter().next_back();
-        let last_token = last_entry.map(|(_, entry)| decode_entry::<Event>(entry).token);
-        let version = self.new_version;
-        let index =
-            last_token.filter(|token| token.version == version).map_or(0, |token| token.index + 1);
-        let event = Event {
-            token: FencingToken { version, index },
+    /// Returns the stored events after `token`, and the gap before them.
+    fn read_events_after(
+        &self,
+        buffer: &EventBuffer,
+        token: FencingToken,
+    ) -> (Vec<Event>, Option<FencingToken>) {
+        let entries = self.value[buffer.section].iter_from(Bound::Excluded(&get_key(token)));
+        let mut last_lost: FencingToken = self.get_metadata(buffer.last_dropped_key);
+        if token.version > 0 {
+            // A new generation may have discarded events that followed the reader's token.
+            last_lost = last_lost.max(self.get_generation_token());
+        }
+        (
+            entries.map(|(_, entry)| decode_event(entry)).collect(),
+            (token < last_lost).then_some(last_lost),
+        )
+    }
+
+    /// Returns the stored events of this generation from `time` on, and the gap before them.
+    fn read_events_since(
+        &self,
+        buffer: &EventBuffer,
+        time: SwarmTime,
+    ) -> (Vec<Event>, Option<FencingToken>) {
+        let (mut events, mut gap) = self.read_events_after(buffer, FencingToken::default());
+        if self.get_metadata::<SwarmTime>(buffer.drop_time_key) < time {
+            gap = None;
+            events = events.into_iter().skip_while(|event| event.swarm_time < time).collect();
+        }
+        let generation_token = self.get_generation_token();
+        if events.extract_if(.., |event| event.token <= generation_token).count() > 0 {
+            gap = Some(generation_token);
+        }
+        (events, gap)
+    }
+
+    fn create_segment(&self, stream: EventStream, base_version: Version) -> Segment {
+        Segment { cell: self.name.clone(), stream, base_version, events: Vec::new() }
+    }
+
+    /// Returns the segment that holds this transaction's events of `buffer`.
+    fn open_segment(&mut self, buffer: &EventBuffer) -> &mut Segment {
+        let index = self.segments.iter().position(|segment| segment.stream == buffer.stream);
+        let index = index.unwrap_or_else(|| {
+            // The token is the first field of the encoding, so the rest need not be decoded.
+            let last_token: FencingToken = match self.value[buffer.section].iter().next_back() {
+                Some((_, entry)) => super::decode_entry(entry),
+                None => self.get_metadata(buffer.last_dropped_key),
+            };
+            self.segments.push(self.create_segment(buffer.stream, last_token.version));
+            self.segments.len() - 1
+        });
+        &mut self.segments[index]
+    }
+
+    fn create_event(&mut self, buffer: &EventBuffer, emitted: EmittedEvent) -> Event {
+        let EmittedEvent { name, payload, is_retained, expires_in_ms } = emitted;
+        let index = self.open_segment(buffer).events.len() as u16;
+        let create_expiry = |lifetime_ms| Expiry { start: self.clock.get_instant(), lifetime_ms };
+        Event {
+            token: FencingToken { version: self.new_version, index },
             time: self.clock.calendar.unix_ms,
             name,
             payload,
-        };
+            swarm_time: self.clock.swarm_time,
+            is_retained,
+            expiry: expires_in_ms.map(create_expiry).map(Box::new),
+        }
+    }
+
+    fn append_event(&mut self, buffer: &EventBuffer, event: Event) {
         self.put_encoded(buffer.section, &get_key(event.token), &event);
         self.drop_excess_events(buffer);
-        self.has_published = true;
-        event
+        self.open_segment(buffer).events.push(event);
     }
 
     fn drop_excess_events(&mut self, buffer: &EventBuffer) {
@@ -124,9 +200,10 @@ impl Transaction<'_> {
             let is_over_limit =
                 table.len() > buffer.max_count || table.byte_count() > buffer.max_bytes;
             let Some((_, entry)) = table.iter().next().filter(|_| is_over_limit) else { return };
-            let oldest: Event = decode_entry(entry);
+            let oldest = decode_event(entry);
             self.set(buffer.section, &get_key(oldest.token), None);
             self.set_metadata(buffer.last_dropped_key, oldest.token);
+            self.set_metadata(buffer.drop_time_key, oldest.swarm_time);
         }
     }
 }

@@ -50,6 +50,7 @@ impl Transaction<'_> {
         }
         self.check_outbox_capacity(&effects.sends, origin)?;
         self.check_timer_capacity(&effects.timers)?;
+        self.reserve_event_capacity(&effects.events)?;
 
         self.set_metadata(MetadataKey::StateDeployment, outcome.deployment);
         if effects.has_read_time {
@@ -59,7 +60,7 @@ impl Transaction<'_> {
             self.set_metadata(MetadataKey::Time, self.time);
         }
         effects.writes.into_iter().for_each(|(key, entry)| self.set(Section::State, &key, entry));
-        effects.events.into_iter().for_each(|event| self.publish_event(event.name, event.payload));
+        effects.events.into_iter().for_each(|event| self.publish_event(event));
         effects.sends.into_iter().for_each(|send| self.enqueue_send(send));
         effects.timers.into_iter().for_each(|(name, setting)| self.set_timer(&name, setting));
         Ok(effects.reply)

@@ -4,6 +4,7 @@
 //! withholds the result until the transaction's version is committed.
 
 mod calendar;
+mod current_values;
 mod deduplication;
 pub(crate) mod directory;
 mod events;
@@ -26,6 +27,8 @@ pub(crate) use operations::{Answer, Step};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::subscription::Segment;
+
 /// The keys of [`Section::Metadata`]. The discriminants are stored.
 #[derive(Clone, Copy)]
 enum MetadataKey {
@@ -44,6 +47,8 @@ enum MetadataKey {
     Suspension = 8,
     /// The latest calendar time that a writing handler has read.
     CalendarFloor = 9,
+    DroppedEventTime = 24,
+    DroppedLogTime = 25,
     TransientSenderCount = 32,
     TransientSenderHorizon = 33,
     SessionSenderCount = 34,
@@ -74,7 +79,8 @@ pub(crate) struct Transaction<'a> {
     time: SwarmTime,
     pub clock: ClockReading,
     is_changed: bool,
-    has_published: bool,
+    /// The events and log lines that the transaction has added.
+    segments: Vec<Segment>,
 }
 
 impl<'a> Transaction<'a> {
@@ -98,7 +104,7 @@ impl<'a> Transaction<'a> {
             time,
             clock,
             is_changed: false,
-            has_published: false,
+            segments: Vec::new(),
         };
         transaction.time = time.max(transaction.get_metadata(MetadataKey::Time));
         transaction.apply_calendar_floor();
@@ -113,11 +119,6 @@ impl<'a> Transaction<'a> {
     /// The swarm time, raised to the latest that the cell has observed.
     pub fn time(&self) -> SwarmTime {
         self.time
-    }
-
-    /// True if the transaction added an event or a log line.
-    pub fn has_published(&self) -> bool {
-        self.has_published
     }
 
     fn set(&mut self, section: Section, key: &[u8], entry: Option<Bytes>) {

@@ -1,14 +1,13 @@
 //! Executes each [`Operation`] against a cell's value.
 
 use std::ops::Bound;
-use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_types::codec::encode;
 use cellswarm_types::{
-    CellDescription, CellError, CellResult, ErrorCode, Invocation, KeyState, Operation, ReplicaId,
-    Request, Response, RunOutcome, Section, StatePage, Value, Version, get_generation,
-    get_generation_start,
+    CellDescription, CellError, CellResult, ErrorCode, Invocation, KeyState, LocatedBatch,
+    Operation, ReplicaId, Request, Response, RunOutcome, Section, StatePage, Value, Version,
+    get_generation, get_generation_start,
 };
 use serde::Serialize;
 
@@ -41,8 +40,6 @@ pub(crate) enum Step {
     Answer(Answer),
     /// Run the handler, then call [`Transaction::finish_request`] before any other change.
     Run(Invocation),
-    /// Start the request again when the cell publishes, or after the duration.
-    AwaitEvents(Duration),
     /// Drop the request, whose predecessor has not arrived.
     AwaitPredecessor,
 }
@@ -52,8 +49,7 @@ fn encode_body(body: impl Serialize) -> Bytes {
 }
 
 impl Transaction<'_> {
-    /// `age` is the time since the request reached this node.
-    pub fn start_request(&mut self, request: &Request, origin: Origin, age: Duration) -> Step {
+    pub fn start_request(&mut self, request: &Request, origin: Origin) -> Step {
         if request.cell != *self.name {
             return Step::Answer(
                 self.create_answer(Err(create_collision_error(&request.cell, self.name))),
@@ -81,13 +77,12 @@ impl Transaction<'_> {
                     *min_deployment,
                 ));
             }
-            Operation::ReadEvents { stream, after, wait_ms } => {
-                let page = self.read_events(*stream, *after);
-                let wait = Duration::from_millis((*wait_ms).into()).saturating_sub(age);
-                if after.is_some() && page.events.is_empty() && !page.has_gap && !wait.is_zero() {
-                    return Step::AwaitEvents(wait);
-                }
-                Ok(encode_body(page))
+            Operation::ReadEvents { stream, start, current_values } => {
+                let batch = self.read_events(*stream, *start, *current_values);
+                Ok(encode_body(LocatedBatch {
+                    batch,
+                    replicas: self.header.config.members.clone(),
+                }))
             }
             Operation::GetVersion => Ok(Bytes::new()),
             Operation::Inspect => Ok(encode_body(self.describe_cell())),

@@ -49,7 +49,7 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
             key.len() == 16
                 && decode::<OutboxEntry>(entry).is_ok_and(|send| send.version <= version)
         }
-        Section::Events | Section::LatestEvents | Section::Logs => decode::<Event>(entry)
+        Section::Events | Section::LatestEvents | Section::Logs => Event::decode_entry(entry)
             .is_ok_and(|event| {
                 event.token.version <= version
                     && if section == Section::LatestEvents {

@@ -56,7 +56,7 @@ impl Host {
         }
         let continue_at = self.run_steps(context, record, queue);
         if !self.senders.is_empty() {
-            self.transact(context, record, queue, |transaction| transaction.store_sender_entries());
+            self.transact(context, record, |transaction| transaction.store_sender_entries());
         }
         continue_at
     }
@@ -133,21 +133,19 @@ impl Host {
             self.record_run_duration(context.now - started_at);
             return self.finish_job(context, record, queue, job, outcome);
         } else if self.pending_work.is_none() {
-            self.transact(context, record, queue, |_| {});
+            self.transact(context, record, |_| {});
         } else if let Some((key, error)) =
             self.outbox.as_mut().and_then(|outbox| outbox.take_finished_send(self.version + 1))
         {
-            self.transact(context, record, queue, |transaction| {
-                transaction.finish_send(key, error)
-            });
+            self.transact(context, record, |transaction| transaction.finish_send(key, error));
         } else if self.is_timer_due(context)
             // Timers and requests alternate, so that a slow periodic timer cannot starve requests.
             && (queue.is_empty() || !self.was_last_job_timer)
             && let Some(timer) = record.get_value().and_then(find_next_timer)
         {
             self.was_last_job_timer = true;
-            let invocation = self
-                .transact(context, record, queue, |transaction| transaction.start_timer(&timer.1));
+            let invocation =
+                self.transact(context, record, |transaction| transaction.start_timer(&timer.1));
             return self.start_job(context, record, queue, Job::Timer(timer), invocation);
         } else if let Some(delivery) = queue.pop_front() {
             self.was_last_job_timer = false;
@@ -163,10 +161,10 @@ impl Host {
         queue: &mut VecDeque<Delivery>,
         delivery: Delivery,
     ) -> Result<(), Blocked> {
-        let (previous_version, age) = (self.version, context.now - delivery.received_at);
+        let previous_version = self.version;
         let forwarded = &delivery.forwarded;
-        let step = self.transact(context, record, queue, |transaction| {
-            transaction.start_request(&forwarded.request, forwarded.origin, age)
+        let step = self.transact(context, record, |transaction| {
+            transaction.start_request(&forwarded.request, forwarded.origin)
         });
         match step {
             Step::Run(invocation) => {
@@ -174,9 +172,6 @@ impl Host {
             }
             Step::Answer(answer) => {
                 self.withhold_answer(context, delivery, answer, self.version > previous_version)
-            }
-            Step::AwaitEvents(duration) => {
-                self.subscribers.push((context.now + duration, delivery))
             }
             Step::AwaitPredecessor => delivery.reply(context, ReplyStatus::Pending),
         }
@@ -246,13 +241,13 @@ impl Host {
         match job {
             Job::Request(delivery) => {
                 let (request, origin) = (&delivery.forwarded.request, delivery.forwarded.origin);
-                let answer = self.transact(context, record, queue, |transaction| {
+                let answer = self.transact(context, record, |transaction| {
                     transaction.finish_request(request, origin, outcome)
                 });
                 self.withhold_answer(context, delivery, answer, self.version > previous_version);
             }
             Job::Timer(timer) => {
-                self.transact(context, record, queue, |transaction| {
+                self.transact(context, record, |transaction| {
                     transaction.finish_timer(timer, outcome)
                 });
                 self.message_count += 1;
@@ -290,7 +285,6 @@ impl Host {
         &mut self,
         context: &mut Context,
         record: &mut Record,
-        queue: &mut VecDeque<Delivery>,
         body: impl FnOnce(&mut Transaction) -> T,
     ) -> T {
         let (header, value) = record.load_value(context).expect("`execute` has loaded the value");
@@ -307,9 +301,7 @@ impl Host {
         if transaction.time() > swarm_time {
             context.environment.raise_swarm_time(transaction.time());
         }
-        if transaction.has_published() {
-            queue.extend(self.subscribers.drain(..).map(|(_, delivery)| delivery));
-        }
+        self.event_gate.withhold_segments(transaction.take_segments());
         if transaction.version() > self.version || self.pending_work.is_none() {
             self.version = transaction.version();
             let has_sends = !value[Section::Outbox].is_empty();

@@ -70,9 +70,9 @@ impl Host {
             max_delay /= context.node.deferred_runs.len().max(1) as u32;
         }
         self.mean_run_duration * queue.len() as u32 > max_delay
-            || queue.front().is_some_and(|oldest| {
-                context.now - oldest.received_at > MAX_QUEUE_DELAY && !oldest.is_subscription()
-            })
+            || queue
+                .front()
+                .is_some_and(|oldest| context.now - oldest.received_at > MAX_QUEUE_DELAY)
     }
 
     pub fn create_refusal_feedback(&mut self, now: Timestamp) -> Feedback {
@@ -86,7 +86,7 @@ impl Host {
             && scheduler.hosted_usage.is_above_share(delivery.forwarded.request.cell.id().0);
         Feedback {
             is_congested: scheduler.load.is_congested()
-                || (now - delivery.received_at > 2 * TARGET_DELAY && !delivery.is_subscription()),
+                || now - delivery.received_at > 2 * TARGET_DELAY,
             credit_delay_ms: self.credit_delay.update_delay(now, has_excess),
         }
     }

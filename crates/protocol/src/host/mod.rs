@@ -5,6 +5,7 @@
 //! A host exists only while its record has promised the host's ballot. It proposes nothing after
 //! a seal, and starts no read after one.
 
+mod event_gate;
 mod execution;
 mod intake;
 mod outbox_sender;
@@ -19,6 +20,7 @@ use cellswarm_types::{
     Ballot, CellResult, Config, DeltaBuilder, ReplicaId, RunOutcome, SwarmTime, Timestamp, ValueId,
     ValueStatus, Version,
 };
+use event_gate::EventGate;
 use execution::{DeferredJob, Job};
 use intake::CreditDelay;
 use outbox_sender::OutboxSender;
@@ -76,8 +78,7 @@ pub(crate) struct Host {
     was_last_job_timer: bool,
     /// The longest recent reply. It decays with each shorter one.
     peak_answer_bytes: u32,
-    /// Requests that wait for an event, with the end of their wait.
-    subscribers: Vec<(Timestamp, Delivery)>,
+    pub event_gate: EventGate,
     handover: Option<Handover>,
 }
 
@@ -101,7 +102,7 @@ impl Host {
             credit_delay: CreditDelay::default(),
             was_last_job_timer: false,
             peak_answer_bytes: 0,
-            subscribers: Vec::new(),
+            event_gate: EventGate::new(adopted.version),
             handover: None,
         }
     }
@@ -115,11 +116,13 @@ impl Host {
     ) -> Option<Timestamp> {
         let now = context.now;
         self.handover.take_if(|handover| handover.ends_at <= now);
-        queue.extend(
-            self.subscribers
-                .extract_if(.., |(ends_at, _)| *ends_at <= now)
-                .map(|(_, delivery)| delivery),
-        );
+        if let Some(committed) = self.replication.committed() {
+            self.event_gate.release_segments(
+                &record.header().name,
+                committed,
+                &mut context.node.notices,
+            );
+        }
         // This makes room for further answers.
         self.gate.release_answers(context, self.replication.committed());
         let is_open = record.get_next_config().is_none() || is_mutation_active("serve_after_seal");
@@ -131,7 +134,6 @@ impl Host {
             self.gate.confirm_reads(context, record, &self.replication),
             self.replication.retransmit(context, record),
             self.submit_sends(context, record),
-            self.subscribers.iter().map(|(ends_at, _)| *ends_at).min(),
             self.handover.as_ref().map(|handover| handover.ends_at),
         ];
         poll_times.into_iter().flatten().min()
@@ -255,7 +257,7 @@ impl Host {
         if self.is_idle() {
             self.gate.release_memory();
             self.replication.release_memory();
-            self.subscribers.shrink_to_fit();
+            self.event_gate.release_memory();
             self.outbox.take_if(|_| self.pending_work.is_some_and(|work| !work.has_sends));
         }
     }
@@ -266,10 +268,7 @@ impl Host {
             Job::Request(delivery) => Some(delivery),
             Job::Timer(_) => None,
         });
-        self.gate
-            .into_deliveries()
-            .chain(running)
-            .chain(self.subscribers.into_iter().map(|(_, delivery)| delivery))
+        self.gate.into_deliveries().chain(running)
     }
 
     fn is_idle(&self) -> bool {

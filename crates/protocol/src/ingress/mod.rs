@@ -27,9 +27,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cell::outbox::OutboxKey;
 use crate::context::{Context, Schedule};
-use crate::delivery::{
-    classify_request, create_overload_error, get_request_bytes, is_subscription,
-};
+use crate::delivery::{classify_request, create_overload_error, get_request_bytes};
 use crate::message::Origin;
 use crate::replica_table::ReplicaTable;
 use crate::scheduler::RequestMemory;
@@ -60,6 +58,8 @@ pub(crate) enum Caller {
     },
     /// The counter of the request whose cell this one looks up in the directory.
     Discovery(u64),
+    /// The ID of a subscription's read.
+    Subscription(u64),
 }
 
 pub(crate) struct Submission {
@@ -197,7 +197,8 @@ impl Ingress {
                 kind: SenderKind::Node { issued_at_s: context.environment.get_swarm_time() / 1000 },
             })
         });
-        let skips_admission = is_admitted || is_subscription(request);
+        // Subscriptions pace their own reads.
+        let skips_admission = is_admitted || matches!(submission.caller, Caller::Subscription(_));
         let now = context.now;
         let pending = PendingRequest {
             submission,
@@ -323,6 +324,9 @@ impl Ingress {
                 context.environment.complete_request(request_id, result);
             }
             Caller::Outbox { source, key } => self.send_results.push((source, key, result)),
+            Caller::Subscription(read_id) => {
+                context.node.event_read_results.push((read_id, result))
+            }
             Caller::Discovery(counter) => {
                 self.handle_directory_result(context, replicas, counter, result)
             }

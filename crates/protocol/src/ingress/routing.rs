@@ -6,7 +6,7 @@ use cellswarm_types::{CellId, CellResult, Config, ErrorCode, ReplicaId, ReplicaS
 
 use super::{Caller, Ingress, PROGRESS_TIMEOUT, PendingRequest, Stage};
 use crate::context::Context;
-use crate::delivery::{create_overload_error, is_subscription};
+use crate::delivery::create_overload_error;
 use crate::message::{
     ForwardedReply, ForwardedRequest, Message, ReplyStatus, RequestNumber, ReturnPath,
 };
@@ -17,8 +17,6 @@ const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(30);
 const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// The longest interval between two copies of a request that its destination already holds.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(400);
-/// The interval at which a waiting subscription checks that its host still holds it.
-const SUBSCRIPTION_CHECK_INTERVAL: Duration = Duration::from_millis(800);
 /// Leaves 40 random bits.
 const SEQUENCE_JUMP_SHIFT: u32 = 24;
 /// The pause after every replica has been tried.
@@ -35,7 +33,7 @@ const RETRIES_PER_ANSWER: u32 = 2;
 
 impl PendingRequest {
     pub(super) fn is_slow(&self, now: Timestamp) -> bool {
-        self.get_age(now) >= SLOW_REQUEST_AGE && !is_subscription(&self.submission.request)
+        self.get_age(now) >= SLOW_REQUEST_AGE
     }
 }
 
@@ -233,12 +231,8 @@ impl Ingress {
                 let now = context.now;
                 pending.progress_deadline =
                     now + context.scale_peer_timeout(from, PROGRESS_TIMEOUT);
-                let check_delay = if is_subscription(&pending.submission.request) {
-                    SUBSCRIPTION_CHECK_INTERVAL
-                } else {
-                    context
-                        .scale_peer_timeout(from, MAX_CHECK_INTERVAL.min(pending.get_age(now) / 4))
-                };
+                let check_delay = context
+                    .scale_peer_timeout(from, MAX_CHECK_INTERVAL.min(pending.get_age(now) / 4));
                 pending.resend_at = pending.resend_at.max(now + check_delay);
                 return;
             }
@@ -275,9 +269,9 @@ impl Ingress {
                 if response.host != context.local_replica() {
                     self.routes.set_host(pending.cell, Some(response.host));
                 }
-                if !is_subscription(&pending.submission.request) {
-                    self.latency.record_sample(pending.get_age(context.now));
-                }
+
+                self.latency.record_sample(pending.get_age(context.now));
+
                 // A client that sent no ID cannot have retried.
                 response.is_duplicate &= !has_assigned_id;
             }

@@ -1,18 +1,12 @@
 //! The effects that commit with a handler's state change.
 
-use cellswarm_types::{EventPage, EventStream, FencingToken, Operation, PeerStatus, Section};
+use cellswarm_types::{EventBatch, EventPosition, FencingToken, PeerStatus, Section};
 
 use crate::cluster::*;
+use crate::subscriber::read_batch;
 
-fn submit_subscription(cluster: &mut ScriptedCluster, after: FencingToken) -> RequestHandle {
-    let operation =
-        Operation::ReadEvents { stream: EventStream::Events, after: Some(after), wait_ms: 4000 };
-    cluster.submit_request(8, create_request(CELL, operation))
-}
-
-fn read_events(cluster: &mut ScriptedCluster, after: FencingToken) -> EventPage {
-    let subscription = submit_subscription(cluster, after);
-    cluster.wait_for_result(subscription).unwrap().decode_body().unwrap()
+fn read_events(cluster: &mut ScriptedCluster, after: FencingToken) -> EventBatch {
+    read_batch(cluster, EventPosition::After(after))
 }
 
 #[test]
@@ -51,24 +45,11 @@ fn sends_take_effect_once_and_in_order_through_loss_and_failover() {
 fn failed_send_becomes_an_event() {
     let mut cluster = ScriptedCluster::with_active_host();
     cluster.call(0, "forward_failure", "").unwrap();
+    cluster.run_for(4000);
     let page = read_events(&mut cluster, FencingToken::default());
     assert_eq!(
         page.events.iter().map(|event| &event.name[..]).collect::<Vec<_>>(),
         ["send_failed"]
-    );
-}
-
-#[test]
-fn subscription_follows_a_failover() {
-    let mut cluster = ScriptedCluster::with_active_host();
-    let subscription = submit_subscription(&mut cluster, FencingToken::default());
-    cluster.run_for(500);
-    cluster.nodes[0].is_running = false;
-    cluster.call(7, "emit", "on").unwrap();
-    let page: EventPage = cluster.wait_for_result(subscription).unwrap().decode_body().unwrap();
-    assert_eq!(
-        (page.events.len(), &page.events[0].payload[..], page.has_gap),
-        (1, &b"on"[..], false)
     );
 }
 
@@ -79,8 +60,8 @@ fn reader_of_dropped_events_is_told_of_the_gap() {
         cluster.call(0, "emit", "").unwrap();
     }
     let page = read_events(&mut cluster, FencingToken::default());
-    assert_eq!((page.events.len(), page.has_gap), (256, true));
-    assert!(!read_events(&mut cluster, page.events[0].token).has_gap);
+    assert_eq!((page.events.len(), page.gap.is_some()), (256, true));
+    assert!(read_events(&mut cluster, page.events[0].token).gap.is_none());
 }
 
 #[test]

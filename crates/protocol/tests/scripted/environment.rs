@@ -77,6 +77,7 @@ impl Engine for TestEnvironment {
             effects.writes.push(("text".into(), Some(text)));
         }
         match method.as_str() {
+            "apply_effects" => effects = codec::decode(&payload).unwrap(),
             "append_quietly" => effects.reply = Bytes::new(),
             "emit" => effects.events.push(EmittedEvent::new("changed", payload)),
             "forward" | "forward_failure" => effects.sends.push(CellSend::new(
@@ -160,6 +161,10 @@ impl Environment for TestEnvironment {
             .filter(|(_, status)| status.is_alive())
             .map(|(&peer, _)| peer)
             .collect()
+    }
+
+    fn count_members(&self) -> usize {
+        self.statuses.len()
     }
 
     fn select_replicas(&self, _: CellId) -> ReplicaSet {

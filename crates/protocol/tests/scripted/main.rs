@@ -15,4 +15,6 @@ mod register;
 mod relay;
 mod repair;
 mod reply_memory;
+mod subscriber;
+mod subscriptions;
 mod takeover;

@@ -6,6 +6,7 @@ mod gossip;
 mod persistence;
 mod receive;
 mod recovery;
+mod subscriptions;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;

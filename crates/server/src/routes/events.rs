@@ -147,7 +147,7 @@ mod tests {
         ];
         for (payload, expected) in cases {
             let token = FencingToken { version: 5, index: 1 };
-            let event = Event { token, time: 0, name: "pump".into(), payload: payload.into() };
+            let event = Event::new(token, 0, "pump".into(), payload.into());
             assert_eq!(format_event(&event), format!("id: 0-5-1\n{expected}"));
         }
     }

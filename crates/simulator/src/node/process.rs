@@ -9,7 +9,8 @@ use cellswarm_protocol::OverloadPolicy;
 use cellswarm_runtime::{Event, Runtime, Settings, StateFile, StoredState};
 use cellswarm_storage::{Command, StorageEvent, StorageResult};
 use cellswarm_types::{
-    CellResult, LogRecord, RecordUpdate, Request, RunOutcome, Timestamp, ValueStatus,
+    CellResult, LogRecord, RecordUpdate, Request, RunOutcome, SubscriptionCommand, Timestamp,
+    ValueStatus,
 };
 
 use super::clock::Clock;
@@ -28,6 +29,7 @@ const MAX_OVERDUE_BATCH_COUNT: u32 = 1000;
 pub(crate) enum Input {
     Datagram(Datagram),
     Request { request_id: u64, request: Box<Request>, timeout: Duration },
+    Subscription(SubscriptionCommand),
     Storage(StorageEvent),
     FileWritten(StateFile, StorageResult<()>),
     RunOutcome(u64, Box<RunOutcome>),
@@ -135,6 +137,7 @@ impl Process {
             Input::Request { request_id, request, timeout } => {
                 self.runtime.submit_request(request_id, *request, timeout, OverloadPolicy::Refuse)
             }
+            Input::Subscription(command) => self.runtime.handle_subscription_command(command),
             Input::Storage(event) => self.runtime.handle_storage_event(event),
             Input::FileWritten(file, result) => self.runtime.handle_file_written(file, result),
             Input::RunOutcome(run_id, outcome) => self.runtime.handle_run_outcome(run_id, *outcome),

@@ -40,6 +40,7 @@ impl Simulation {
         self.nodes[node].crash_process(crash);
         self.clients.history.node_outages.push(NodeOutage { node, interval: self.now..self.now });
         self.clients.handle_crash(self.now, node);
+        self.subscribers.handle_crash(node);
     }
 
     /// Stops `node` permanently.

@@ -18,6 +18,7 @@ use crate::clients::Clients;
 use crate::network::{Network, get_node_index};
 use crate::node::{Input, Node, Outputs, Process};
 use crate::random::Random;
+use crate::subscribers::Subscribers;
 use crate::{Crash, Parameters};
 
 /// The timeout of a scripted attempt: the promised failover time.
@@ -29,6 +30,7 @@ pub struct Simulation {
     pub(crate) nodes: Vec<Node>,
     pub(crate) network: Network,
     pub(crate) clients: Clients,
+    subscribers: Subscribers,
     /// The node that last logged a step of an activation, a transfer or a reconfiguration.
     pub(crate) transitioning_node: Option<NodeIndex>,
     random: Random,
@@ -46,6 +48,7 @@ impl Simulation {
             nodes: Vec::new(),
             network: Network::new(random.split_generator()),
             clients: Clients::new(&parameters, random.split_generator()),
+            subscribers: Subscribers::new(Random::new(!parameters.seed)),
             transitioning_node: None,
             random,
             exit_errors: Vec::new(),
@@ -78,6 +81,7 @@ impl Simulation {
     pub fn start_load(&mut self) {
         self.network.parameters = self.parameters.network;
         self.clients.start_load(self.now);
+        self.subscribers.start_subscribers(self.parameters.load.subscriber_count);
     }
 
     pub fn set_message_interval(&mut self, mean_interval: Duration) {
@@ -230,6 +234,8 @@ impl Simulation {
         let Outputs { results, has_transition } =
             process.run_batch(self.now, node.is_disk_stalled, &mut self.network);
         let stop_reason = process.runtime.get_stop_reason().cloned();
+        self.subscribers.receive_updates(self.now, process);
+        self.subscribers.connect_subscribers(self.now, &mut self.nodes);
         if has_transition {
             self.transitioning_node = Some(index);
         }

@@ -13,6 +13,7 @@ use crate::engine::{check_effects, list_emitted_ids};
 
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(90);
 const CONVERGENCE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
 const STARTING_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What a run without a violation did.
@@ -93,14 +94,17 @@ impl Simulation {
 
     fn record_event_histories(&mut self, states: &BTreeMap<CellName, Table>) {
         for (cell, state) in states {
-            let subscribers =
-                self.clients.subscribers.iter().filter(|subscriber| subscriber.cell == *cell);
+            if let Some(&last_id) = list_emitted_ids(state).last() {
+                let has_arrived = self.run_until(DELIVERY_TIMEOUT, |simulation| {
+                    simulation.subscribers.has_received(cell, last_id)
+                });
+                assert!(has_arrived, "liveness: a subscriber lacks event {last_id} of {cell}");
+            }
+            let deliveries = self.subscribers.list_deliveries(cell);
             self.clients.history.events.push(EventHistory {
                 cell: cell.clone(),
                 committed_ids: list_emitted_ids(state),
-                subscriptions: subscribers
-                    .map(|subscriber| subscriber.deliveries.clone())
-                    .collect(),
+                subscriptions: deliveries.into_iter().map(Vec::from).collect(),
             });
         }
     }

@@ -1,0 +1,133 @@
+//! The handle through which a connection follows the events of cells.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::task::{Context, Poll, ready};
+use std::time::Instant;
+
+use cellswarm_types::{
+    CellError, ClockReading, Event, Interest, SubscriberId, SubscriptionCommand, SubscriptionId,
+    Update,
+};
+use tokio::sync::oneshot;
+
+use crate::NodeHandle;
+use crate::shared::create_stopped_error;
+
+static NEXT_SUBSCRIBER_ID: AtomicU32 = AtomicU32::new(0);
+
+pub(crate) struct Delivery {
+    pub updates: Vec<Update>,
+    /// The swarm's clocks, and when they were read.
+    pub clock: (ClockReading, Instant),
+}
+
+/// Any number of subscriptions with one reader. Dropping it ends them.
+///
+/// Updates wait in the node until they are polled. If the node's queues are full, the slowest
+/// subscriber continues from the events that its cells still store, and is told of any gap.
+pub struct Subscriber {
+    node: NodeHandle,
+    id: SubscriberId,
+    subscriptions: BTreeSet<SubscriptionId>,
+    /// `None` before the first subscription.
+    last_index: Option<u32>,
+    updates: VecDeque<Update>,
+    clock: Option<(ClockReading, Instant)>,
+    pending_delivery: Option<oneshot::Receiver<Delivery>>,
+}
+
+impl NodeHandle {
+    pub fn create_subscriber(&self) -> Subscriber {
+        Subscriber {
+            node: self.clone(),
+            id: SubscriberId(NEXT_SUBSCRIBER_ID.fetch_add(1, Ordering::Relaxed)),
+            subscriptions: BTreeSet::new(),
+            last_index: None,
+            updates: VecDeque::new(),
+            clock: None,
+            pending_delivery: None,
+        }
+    }
+}
+
+impl Subscriber {
+    /// Performs no authorization.
+    pub fn subscribe(&mut self, interest: Interest) -> SubscriptionId {
+        let subscriber = self.id;
+        if self.last_index.is_none() {
+            self.node.queue_job(move |event_loop| event_loop.open_subscriber(subscriber));
+        }
+        let index = self.last_index.map_or(0, |index| index.wrapping_add(1));
+        self.last_index = Some(index);
+        let id = SubscriptionId::new(subscriber, index, &interest.cells);
+        self.subscriptions.insert(id);
+        self.send_command(SubscriptionCommand::Subscribe(id, Box::new(interest)));
+        id
+    }
+
+    /// No update of `id` is returned after this.
+    pub fn unsubscribe(&mut self, id: SubscriptionId) {
+        if self.subscriptions.remove(&id) {
+            self.send_command(SubscriptionCommand::Unsubscribe(id));
+        }
+    }
+
+    /// Fails once the node has stopped or retired its replica ID, which ends all subscriptions.
+    pub fn poll_update(&mut self, context: &mut Context<'_>) -> Poll<Result<Update, CellError>> {
+        loop {
+            if let Some(update) = self.take_received_update() {
+                return Poll::Ready(Ok(update));
+            }
+            if self.subscriptions.is_empty() {
+                return Poll::Pending;
+            }
+            let receiver = self.pending_delivery.get_or_insert_with(|| {
+                let (id, (sender, receiver)) = (self.id, oneshot::channel());
+                self.node.queue_job(move |event_loop| event_loop.request_updates(id, sender));
+                receiver
+            });
+            let result = ready!(Pin::new(receiver).poll(context));
+            self.pending_delivery = None;
+            let Delivery { updates, clock } = result.map_err(|_| create_stopped_error())?;
+            (self.updates, self.clock) = (updates.into(), Some(clock));
+        }
+    }
+
+    /// Cancellation loses no update.
+    pub async fn receive_update(&mut self) -> Result<Update, CellError> {
+        poll_fn(|context| self.poll_update(context)).await
+    }
+
+    /// Returns the next update if it arrived together with the last one.
+    pub fn take_received_update(&mut self) -> Option<Update> {
+        while let Some(update) = self.updates.pop_front() {
+            if self.subscriptions.contains(&update.subscription) {
+                return Some(update);
+            }
+        }
+        self.updates.shrink_to_fit();
+        None
+    }
+
+    /// Returns the time from which the received `event` must not be written to a socket.
+    pub fn get_expiry_time(&self, event: &Event) -> Option<Instant> {
+        let (clock, read_at) = self.clock.as_ref()?;
+        read_at.checked_add(event.get_remaining_lifetime(clock)?)
+    }
+
+    fn send_command(&self, command: SubscriptionCommand) {
+        self.node.queue_job(|event_loop| event_loop.runtime.handle_subscription_command(command));
+    }
+}
+
+impl Drop for Subscriber {
+    fn drop(&mut self) {
+        let (id, subscriptions) = (self.id, std::mem::take(&mut self.subscriptions));
+        if self.last_index.is_some() {
+            self.node.queue_job(move |event_loop| event_loop.close_subscriber(id, subscriptions));
+        }
+    }
+}

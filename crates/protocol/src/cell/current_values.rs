@@ -1,0 +1,98 @@
+//! The current value of each event name: the command that a device receives when it subscribes.
+//!
+//! # Invariant
+//!
+//! A retained event is removed only by a newer event of its name, by its expiry, or with its cell.
+//! It is not replayed while a one-shot timer of its run may be overdue. Otherwise a relay would be
+//! switched on again after an outage that outlasted its `stop` timer.
+
+use std::collections::BTreeMap;
+
+use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{CellError, EmittedEvent, ErrorCode, Event, Section};
+
+use super::Transaction;
+use super::events::decode_event;
+
+const MAX_RETAINED_NAMES: usize = 256;
+/// A run that adds a name must stay within this total of payloads. Other runs may reach twice as
+/// much, so that a full cell can still replace a command with a longer one.
+const MAX_RETAINED_BYTES: usize = 256 << 10;
+
+impl Transaction<'_> {
+    /// Fails if the retained events would exceed their limits after `events`, even without the
+    /// expired ones, which it then removes.
+    pub(super) fn reserve_event_capacity(
+        &mut self,
+        events: &[EmittedEvent],
+    ) -> Result<(), CellError> {
+        self.check_event_capacity(events).or_else(|_| {
+            for event in self.list_retained_events() {
+                if self.has_event_expired(&event) {
+                    self.set(Section::LatestEvents, event.name.as_bytes(), None);
+                }
+            }
+            self.check_event_capacity(events)
+        })
+    }
+
+    pub(super) fn supersede_current_value(&mut self, event: &Event) {
+        let key = event.name.as_bytes();
+        if event.is_retained || is_mutation_active("retain_one_shot_event") {
+            self.put_encoded(Section::LatestEvents, key, event);
+        } else if !is_mutation_active("keep_superseded_event") {
+            self.set(Section::LatestEvents, key, None);
+        }
+    }
+
+    /// An event with a pending timer expires when that is due, in case it waits in a queue.
+    pub(super) fn list_current_values(&self) -> Vec<Event> {
+        let mut events = self.list_retained_events();
+        events.retain(|event| !self.has_event_expired(event));
+        events.sort_by_key(|event| event.token);
+        events
+    }
+
+    /// A restore or a recovery counts as an outage of unknown length.
+    pub(super) fn has_event_expired(&self, event: &Event) -> bool {
+        let is_restored = event.token <= self.get_generation_token()
+            && !is_mutation_active("expiry_survives_restore");
+        event
+            .get_remaining_lifetime(&self.clock)
+            .is_some_and(|lifetime| lifetime.is_zero() || is_restored)
+    }
+
+    fn list_retained_events(&self) -> Vec<Event> {
+        self.value[Section::LatestEvents].iter().map(|(_, entry)| decode_event(entry)).collect()
+    }
+
+    fn check_event_capacity(&self, events: &[EmittedEvent]) -> Result<(), CellError> {
+        let retained = &self.value[Section::LatestEvents];
+        let (mut name_count, mut byte_count) = (retained.len(), retained.byte_count());
+        let last_events: BTreeMap<_, _> = events.iter().map(|event| (&event.name, event)).collect();
+        for (name, event) in last_events {
+            if let Some(entry) = retained.get(name.as_bytes()) {
+                name_count -= 1;
+                byte_count -= name.len() + entry.len();
+            }
+            if event.is_retained {
+                name_count += 1;
+                byte_count += name.len() + event.payload.len();
+            }
+        }
+        let is_within_limits = if name_count > retained.len() {
+            name_count <= MAX_RETAINED_NAMES && byte_count <= MAX_RETAINED_BYTES
+        } else {
+            byte_count <= retained.byte_count().max(2 * MAX_RETAINED_BYTES)
+        };
+        if is_within_limits || is_mutation_active("retain_without_limit") {
+            return Ok(());
+        }
+        Err(ErrorCode::StateTooLarge.with_message(format!(
+            "cell {} would retain events of {name_count} names and {byte_count} bytes, above the \
+             limit of {MAX_RETAINED_NAMES} names or {MAX_RETAINED_BYTES} bytes; nothing was changed; \
+             an event with `retain: false` takes no name, and frees its own",
+            self.name
+        )))
+    }
+}

@@ -1,0 +1,184 @@
+//! Schedules the quorum reads of the subscriptions that pushes alone cannot serve at present.
+//!
+//! Only such a subscription has a [`CatchUp`], so an idle one pays for none of this.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use cellswarm_types::{CellId, CellName, EventPosition, SubscriptionId, Timestamp, Version};
+
+use super::queues::SharedBatch;
+
+/// The limit on running reads that started within [`SLOW_READ_DURATION`]. Older ones do not count,
+/// so reads of unavailable cells delay others only briefly.
+const MAX_RECENT_READS: usize = 128;
+const SLOW_READ_DURATION: Duration = Duration::from_millis(100);
+const MAX_READS: usize = 1024;
+/// Retries start only below this number of running reads.
+const MAX_READS_FOR_RETRY: usize = 128;
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+pub(super) type CatchUpKey = (SubscriptionId, CellId);
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Queued,
+    /// With the ID of the read.
+    Running(u64),
+    AwaitingRetry,
+    /// Waits until the subscriber has emptied its queue.
+    Paused,
+}
+
+pub(super) struct CatchUp {
+    pub name: CellName,
+    /// Where to read from while the subscription has no cursor for the cell.
+    pub start: EventPosition,
+    /// The highest version that a segment has shown to be committed.
+    pub committed_version: Version,
+    /// The segments that arrived during the read, with their base versions.
+    pub segments: Vec<(Version, SharedBatch)>,
+    /// The cursor after which a read found a gap, and the time until which pushes may still fill it.
+    pub gap_deadline: Option<(Version, Timestamp)>,
+    /// The start of the first of the reads that have failed in a row.
+    pub failing_since: Option<Timestamp>,
+    pub is_reported_unavailable: bool,
+    created_at: Timestamp,
+    state: State,
+}
+
+impl CatchUp {
+    pub fn is_running(&self) -> bool {
+        matches!(self.state, State::Running(_))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct CatchUps {
+    entries: BTreeMap<CatchUpKey, CatchUp>,
+    /// This and `retries` may also hold keys whose state has changed since.
+    queue: VecDeque<CatchUpKey>,
+    retries: VecDeque<(Timestamp, CatchUpKey)>,
+    /// The key and start time of each running read, by ID and thus by time.
+    reads: BTreeMap<u64, (CatchUpKey, Timestamp)>,
+    last_read_id: u64,
+}
+
+fn get_key_range(id: SubscriptionId) -> RangeInclusive<CatchUpKey> {
+    (id, CellId(0))..=(id, CellId(u64::MAX))
+}
+
+impl CatchUps {
+    pub fn contains(&self, key: CatchUpKey) -> bool {
+        self.entries.contains_key(&key)
+    }
+
+    pub fn get_max_age(&self, now: Timestamp, id: SubscriptionId) -> Duration {
+        let entries = self.entries.range(get_key_range(id));
+        entries.map(|(_, catch_up)| now - catch_up.created_at).max().unwrap_or_default()
+    }
+
+    /// Queues a read, unless one is queued, running or paused.
+    pub fn request_read(
+        &mut self,
+        now: Timestamp,
+        id: SubscriptionId,
+        name: &CellName,
+    ) -> &mut CatchUp {
+        let key = (id, name.id());
+        let catch_up = self.entries.entry(key).or_insert_with(|| CatchUp {
+            name: name.clone(),
+            start: EventPosition::Now,
+            committed_version: 0,
+            segments: Vec::new(),
+            gap_deadline: None,
+            failing_since: None,
+            is_reported_unavailable: false,
+            created_at: now,
+            state: State::AwaitingRetry,
+        });
+        if catch_up.state == State::AwaitingRetry {
+            catch_up.state = State::Queued;
+            self.queue.push_back(key);
+        }
+        catch_up
+    }
+
+    /// Discards the result of any running read of `key`, and starts none before `resume_reads`.
+    pub fn pause_reads(&mut self, key: CatchUpKey) {
+        if let Some(catch_up) = self.entries.get_mut(&key) {
+            (catch_up.state, catch_up.segments) = (State::Paused, Vec::new());
+        }
+    }
+
+    pub fn resume_reads(&mut self, key: CatchUpKey) {
+        if let Some(catch_up) = self.entries.get_mut(&key)
+            && catch_up.state == State::Paused
+        {
+            catch_up.state = State::Queued;
+            self.queue.push_back(key);
+        }
+    }
+
+    pub fn remove_subscription(&mut self, id: SubscriptionId) {
+        self.entries.extract_if(get_key_range(id), |_, _| true).for_each(drop);
+    }
+
+    pub fn discard_segments(&mut self) {
+        self.entries.values_mut().for_each(|catch_up| catch_up.segments = Vec::new());
+    }
+
+    pub fn release_memory(&mut self) {
+        self.queue.retain(|key| self.entries.contains_key(key));
+        self.retries.retain(|(_, key)| self.entries.contains_key(key));
+        self.queue.shrink_to_fit();
+        self.retries.shrink_to_fit();
+    }
+
+    /// Returns the next catch-up whose read may start. Call `start_read` or `pause_reads` for it.
+    pub fn poll_read(&mut self, now: Timestamp) -> Option<CatchUpKey> {
+        loop {
+            let oldest_recent_read = self.reads.values().nth_back(MAX_RECENT_READS - 1);
+            if self.reads.len() >= MAX_READS
+                || oldest_recent_read.is_some_and(|&(_, time)| now - time < SLOW_READ_DURATION)
+            {
+                return None;
+            }
+            let (key, expected_state) = match self.queue.pop_front() {
+                Some(key) => (key, State::Queued),
+                None if self.reads.len() >= MAX_READS_FOR_RETRY => return None,
+                None => {
+                    (self.retries.pop_front_if(|(time, _)| *time <= now)?.1, State::AwaitingRetry)
+                }
+            };
+            if self.entries.get(&key).is_some_and(|catch_up| catch_up.state == expected_state) {
+                return Some(key);
+            }
+        }
+    }
+
+    /// Returns the ID of the read.
+    pub fn start_read(&mut self, now: Timestamp, key: CatchUpKey) -> (u64, &CatchUp) {
+        let catch_up = self.entries.get_mut(&key).expect("`poll_read` has returned the key");
+        self.last_read_id += 1;
+        self.reads.insert(self.last_read_id, (key, now));
+        catch_up.state = State::Running(self.last_read_id);
+        (self.last_read_id, catch_up)
+    }
+
+    /// Removes the catch-up that waits for `read_id`, and returns it with the read's start time.
+    pub fn finish_read(&mut self, read_id: u64) -> Option<(CatchUpKey, CatchUp, Timestamp)> {
+        let (key, started_at) = self.reads.remove(&read_id)?;
+        if self.entries.get(&key)?.state != State::Running(read_id) {
+            return None;
+        }
+        Some((key, self.entries.remove(&key)?, started_at))
+    }
+
+    pub fn schedule_retry(&mut self, now: Timestamp, key: CatchUpKey, catch_up: CatchUp) {
+        let catch_up = CatchUp { state: State::AwaitingRetry, segments: Vec::new(), ..catch_up };
+        self.entries.insert(key, catch_up);
+        self.retries.push_back((now + RETRY_DELAY, key));
+    }
+}

@@ -1,0 +1,213 @@
+//! Advances the cursors of subscriptions, from pushed segments and from quorum reads.
+//!
+//! # Invariant
+//!
+//! A cursor passes an event only by queueing it or by reporting a gap. A segment that does not
+//! continue at the cursor therefore causes a read, whatever became of the segments before it.
+
+use std::time::Duration;
+
+use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{
+    CellResult, CurrentValues, ErrorCode, EventBatch, EventPosition, FencingToken, LocatedBatch,
+    Operation, Request, SubscriptionId, Timestamp, UpdateKind, Version, get_generation,
+};
+
+use super::Subscriptions;
+use super::catch_ups::{CatchUp, CatchUpKey};
+use super::queues::{PreviousPosition, QueuedBatch, SharedBatch};
+use crate::context::Context;
+use crate::ingress::{Caller, Submission};
+use crate::message::Origin;
+
+/// A cell is reported unavailable after its reads have failed for this long.
+const READ_TIMEOUT: Duration = Duration::from_secs(4);
+/// A read can overtake the pushes of a burst that the cell no longer stores. So a gap is reported
+/// only after the cursor has not moved for this long.
+const GAP_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_SEGMENTS_PER_READ: usize = 256;
+/// The reads of a subscriber with more queued updates wait until it has taken them.
+const MAX_UPDATES_FOR_READ: usize = 4096;
+
+/// A recovery can discard committed events, so only a read crosses into a new generation.
+fn is_continuation(cursor: Version, base_version: Version, end_version: Version) -> bool {
+    let has_same_generation = cursor == 0 || get_generation(cursor) == get_generation(end_version);
+    (base_version <= cursor && has_same_generation) || is_mutation_active("push_without_base_check")
+}
+
+impl Subscriptions {
+    /// Gives the subscription `id` the events of `batch`, which follow `base_version`.
+    pub(super) fn offer_segment(
+        &mut self,
+        now: Timestamp,
+        id: SubscriptionId,
+        base_version: Version,
+        batch: &SharedBatch,
+    ) {
+        let Some(filter) = self.registry.get_filter(id) else { return };
+        let EventBatch { cell, events, cursor: end, .. } = &batch.value;
+        match self.registry.get_cursor(id, cell.id()) {
+            Some(cursor) if end.version <= cursor => {}
+            Some(cursor) if is_continuation(cursor, base_version, end.version) => {
+                self.registry.set_cursor(id, cell.id(), Some(end.version));
+                if events.iter().any(|event| filter.matches_name(&event.name)) {
+                    self.queues.push_batch(QueuedBatch {
+                        subscription: id,
+                        filter,
+                        previous: PreviousPosition::Cursor(cursor),
+                        batch: batch.clone(),
+                        queued_at: now,
+                    });
+                }
+            }
+            _ => {
+                let catch_up = self.catch_ups.request_read(now, id, cell);
+                catch_up.committed_version = catch_up.committed_version.max(end.version);
+                if catch_up.is_running() && catch_up.segments.len() < MAX_SEGMENTS_PER_READ {
+                    catch_up.segments.push((base_version, batch.clone()));
+                }
+            }
+        }
+    }
+
+    pub(super) fn start_reads(&mut self, context: &mut Context) {
+        while let Some(key @ (id, cell)) = self.catch_ups.poll_read(context.now) {
+            let Some(filter) = self.registry.get_filter(id) else { continue };
+            if self.queues.count_updates(id) > MAX_UPDATES_FOR_READ {
+                self.pause_reads(key);
+                continue;
+            }
+            let (read_id, catch_up) = self.catch_ups.start_read(context.now, key);
+            let (start, mut current_values) = match self.registry.get_cursor(id, cell) {
+                Some(cursor) => {
+                    (EventPosition::After(FencingToken::at_end_of(cursor)), CurrentValues::AfterGap)
+                }
+                None => (catch_up.start, CurrentValues::Always),
+            };
+            if !filter.includes_current_values {
+                current_values = CurrentValues::Never;
+            }
+            let operation = Operation::ReadEvents { stream: filter.stream, start, current_values };
+            context.node.submissions.push_back(Submission {
+                caller: Caller::Subscription(read_id),
+                request: Request::new(catch_up.name.clone(), operation),
+                origin: Origin::External,
+                deadline: context.now + READ_TIMEOUT,
+            });
+        }
+    }
+
+    pub(super) fn handle_read_result(
+        &mut self,
+        context: &mut Context,
+        read_id: u64,
+        result: CellResult,
+    ) {
+        let Some((key @ (id, cell), mut catch_up, started_at)) =
+            self.catch_ups.finish_read(read_id)
+        else {
+            return;
+        };
+        let host = result.as_ref().ok().map(|response| response.host);
+        let page = match result.and_then(|response| response.decode_body()) {
+            Ok(page) => page,
+            Err(error) if error.code == ErrorCode::UnknownCell => LocatedBatch {
+                batch: EventBatch::new(catch_up.name.clone(), catch_up.start.get_cursor_at(0)),
+                replicas: context.environment.select_replicas(cell),
+            },
+            Err(_) => {
+                if context.now - *catch_up.failing_since.get_or_insert(started_at) >= READ_TIMEOUT
+                    && !std::mem::replace(&mut catch_up.is_reported_unavailable, true)
+                {
+                    let cell = Some(catch_up.name.clone());
+                    self.queues.push_status(id, UpdateKind::Unavailable { cell });
+                }
+                return self.catch_ups.schedule_retry(context.now, key, catch_up);
+            }
+        };
+        self.registry.register_cell(context, id, &page.replicas, host);
+        catch_up.failing_since = None;
+        self.apply_page(context.now, key, catch_up, page.batch);
+    }
+
+    /// Evicts queued batches until the rest fit the budget, and moves their cursors back.
+    pub(super) fn enforce_budget(&mut self, now: Timestamp) {
+        if self.queues.is_over_budget() {
+            self.catch_ups.discard_segments();
+        }
+        while self.queues.is_over_budget()
+            && let Some(batches) = self.queues.evict_batches()
+        {
+            for QueuedBatch { subscription: id, previous, batch, .. } in batches.into_iter().rev() {
+                if self.registry.get_filter(id).is_none() {
+                    continue;
+                }
+                let cell = &batch.value.cell;
+                let catch_up = self.catch_ups.request_read(now, id, cell);
+                let cursor = match previous {
+                    PreviousPosition::Start(start) => {
+                        catch_up.start = start;
+                        None
+                    }
+                    PreviousPosition::Cursor(version) => Some(version),
+                };
+                catch_up.gap_deadline = cursor.map(|version| (version, now));
+                if !is_mutation_active("evict_without_rewind") {
+                    self.registry.set_cursor(id, cell.id(), cursor);
+                }
+                self.pause_reads((id, cell.id()));
+            }
+        }
+    }
+
+    fn apply_page(
+        &mut self,
+        now: Timestamp,
+        key @ (id, cell): CatchUpKey,
+        mut catch_up: CatchUp,
+        mut batch: EventBatch,
+    ) {
+        let Some(filter) = self.registry.get_filter(id) else { return };
+        // Segments may have advanced the cursor during the read.
+        let cursor = self.registry.get_cursor(id, cell);
+        if let Some(cursor) = cursor {
+            batch.cursor = batch.cursor.max(FencingToken::at_end_of(cursor));
+            batch.events.retain(|event| event.token.version > cursor);
+            batch.gap.take_if(|gap| gap.version <= cursor);
+            if batch.gap.is_none() {
+                batch.current_values = None;
+            } else {
+                catch_up.gap_deadline.take_if(|(version, _)| *version != cursor);
+                if now < catch_up.gap_deadline.get_or_insert((cursor, now + GAP_TIMEOUT)).1 {
+                    return self.catch_ups.schedule_retry(now, key, catch_up);
+                }
+            }
+        }
+        self.registry.set_cursor(id, cell, Some(batch.cursor.version));
+        batch.events.retain(|event| filter.matches_name(&event.name));
+        let is_empty = batch.events.is_empty() && batch.gap.is_none();
+        if !is_empty || cursor.is_none() || catch_up.is_reported_unavailable {
+            batch.events.shrink_to_fit();
+            self.queues.push_batch(QueuedBatch {
+                subscription: id,
+                filter,
+                previous: cursor
+                    .map_or(PreviousPosition::Start(catch_up.start), PreviousPosition::Cursor),
+                batch: self.queues.share_batch(batch),
+                queued_at: now,
+            });
+        }
+        for (base_version, batch) in &catch_up.segments {
+            self.offer_segment(now, id, *base_version, batch);
+        }
+        let cursor = self.registry.get_cursor(id, cell);
+        if cursor.is_some_and(|cursor| cursor < catch_up.committed_version) {
+            self.catch_ups.request_read(now, id, &catch_up.name);
+        }
+    }
+
+    fn pause_reads(&mut self, key: CatchUpKey) {
+        self.catch_ups.pause_reads(key);
+        self.queues.record_paused_read(key);
+    }
+}

@@ -1,0 +1,205 @@
+//! The publishing end of links: stores other nodes' interests, and pushes notices to them.
+//!
+//! # Invariant
+//!
+//! A link receives every notice that matches its interests, or is closed. Its subscribing node then
+//! registers again, and reads what it missed from the cells.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellswarm_types::codec::{decode, encode};
+use cellswarm_types::{CellId, CellPattern, EventStream, ReplicaId, SubscriptionId, Timestamp};
+
+use super::channel::Channel;
+use super::memory::MemoryCounter;
+use super::message::{
+    Frame, InterestChange, LinkId, NOTICE_TRANSFER_KEY, Notice, SubscriptionMessage,
+};
+use crate::context::Context;
+use crate::replica::Replica;
+use crate::replica_table::ReplicaTable;
+
+/// Above this total of unacknowledged notices, the link with the most of them is closed.
+const MAX_QUEUED_BYTES: usize = 4 << 20;
+/// A link whose subscribing node is silent for this long is closed.
+pub(super) const LINK_TIMEOUT: Duration = Duration::from_secs(15);
+
+struct Link {
+    channel: Channel,
+    received_at: Timestamp,
+}
+
+#[derive(Default)]
+pub(super) struct Publisher {
+    links: BTreeMap<ReplicaId, Link>,
+    /// The links that may have a frame to send.
+    active_peers: BTreeSet<ReplicaId>,
+    cells: BTreeSet<(CellId, EventStream, ReplicaId)>,
+    patterns: BTreeMap<(ReplicaId, SubscriptionId), (CellPattern, EventStream)>,
+    memory: MemoryCounter,
+}
+
+/// Returns the notice that `replica` hosts its cell, if it does.
+fn announce_host(replica: &Replica, stream: EventStream) -> Option<Notice> {
+    let gate = &replica.get_host()?.event_gate;
+    gate.create_announcement(&replica.record.header().name, stream).map(Notice::Segment)
+}
+
+impl Publisher {
+    pub fn handle_frame(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        peer: ReplicaId,
+        frame: Frame,
+    ) {
+        let LinkId { subscriber_nonce, publisher_nonce } = frame.link;
+        let known_id = self.links.get(&peer).map(|link| link.channel.id);
+        if publisher_nonce.is_some() && known_id != Some(frame.link) {
+            return context.send(peer, SubscriptionMessage::Reset(frame.link).into());
+        }
+        if known_id.is_some_and(|id| id.subscriber_nonce != subscriber_nonce) {
+            self.close_link(context, peer);
+        }
+        let link = self.links.entry(peer).or_insert_with(|| {
+            let id = LinkId { subscriber_nonce, publisher_nonce: Some(context.draw_random()) };
+            Link { channel: Channel::new(id), received_at: context.now }
+        });
+        link.received_at = context.now;
+        self.active_peers.insert(peer);
+        for item in link.channel.handle_frame(frame) {
+            if let Ok(change) = decode(&item) {
+                self.apply_change(context, replicas, peer, change);
+            }
+        }
+    }
+
+    /// Queues the notices of this node's hosts for the links whose interests they match.
+    pub fn publish_notices(&mut self, context: &mut Context) {
+        for notice in std::mem::take(&mut context.node.notices) {
+            let peers = self.find_interested_peers(&notice);
+            if !peers.is_empty() {
+                self.queue_notice(&peers, &notice);
+            }
+        }
+        while self.memory.get_byte_count() > MAX_QUEUED_BYTES
+            && let Some((&peer, link)) =
+                self.links.iter().max_by_key(|(_, link)| link.channel.queued_bytes())
+            && link.channel.queued_bytes() > 0
+        {
+            self.close_link(context, peer);
+        }
+    }
+
+    pub fn close_silent_links(&mut self, context: &mut Context) {
+        while let Some((&peer, _)) =
+            self.links.iter().find(|(_, link)| context.now - link.received_at >= LINK_TIMEOUT)
+        {
+            self.close_link(context, peer);
+        }
+    }
+
+    pub fn poll_messages(
+        &mut self,
+        context: &Context,
+        messages: &mut Vec<(ReplicaId, SubscriptionMessage)>,
+    ) {
+        self.active_peers.retain(|&peer| {
+            let Some(Link { channel, .. }) = self.links.get_mut(&peer) else { return false };
+            let frame = channel.poll_frame(context, peer, NOTICE_TRANSFER_KEY);
+            messages.extend(frame.map(|frame| (peer, SubscriptionMessage::Notices(frame))));
+            channel.get_resend_time().is_some()
+        });
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Timestamp> {
+        let links = self.active_peers.iter().filter_map(|peer| self.links.get(peer));
+        links.filter_map(|link| link.channel.get_resend_time()).min()
+    }
+
+    fn apply_change(
+        &mut self,
+        context: &Context,
+        replicas: &ReplicaTable,
+        peer: ReplicaId,
+        change: InterestChange,
+    ) {
+        match change {
+            InterestChange::AddCell { cell, stream, expects_host } => {
+                self.cells.insert((cell, stream, peer));
+                match replicas.get(cell).and_then(|replica| announce_host(replica, stream)) {
+                    Some(notice) => self.queue_notice(&[peer], &notice),
+                    None if expects_host => self.queue_notice(&[peer], &Notice::Released(cell)),
+                    None => {}
+                }
+            }
+            InterestChange::RemoveCell { cell, stream } => {
+                self.cells.remove(&(cell, stream, peer));
+            }
+            InterestChange::AddPattern { id, pattern, stream } => {
+                for replica in replicas.iter() {
+                    let header = replica.record.header();
+                    if !pattern.matches_cell(&header.name) {
+                        continue;
+                    }
+                    if let Some(notice) = announce_host(replica, stream) {
+                        self.queue_notice(&[peer], &notice);
+                    } else if !context.is_alive(header.promised.proposer) {
+                        self.queue_notice(&[peer], &Notice::Unhosted(header.name.clone()));
+                    }
+                }
+                self.queue_notice(&[peer], &Notice::Listed(id));
+                self.patterns.insert((peer, id), (pattern, stream));
+            }
+            InterestChange::RemovePattern { id } => {
+                self.patterns.remove(&(peer, id));
+            }
+        }
+    }
+
+    fn find_interested_peers(&self, notice: &Notice) -> Vec<ReplicaId> {
+        let list_cell_peers = |cell, stream| {
+            let range = (cell, stream, ReplicaId(0))..=(cell, stream, ReplicaId(u64::MAX));
+            self.cells.range(range).map(|&(_, _, peer)| peer)
+        };
+        let mut peers: Vec<_> = match notice {
+            Notice::Segment(segment) => self
+                .patterns
+                .iter()
+                .filter(|(_, (pattern, stream))| {
+                    *stream == segment.stream && pattern.matches_cell(&segment.cell)
+                })
+                .map(|(&(peer, _), _)| peer)
+                .chain(list_cell_peers(segment.cell.id(), segment.stream))
+                .collect(),
+            Notice::Released(cell) => {
+                EventStream::ALL.iter().flat_map(|&stream| list_cell_peers(*cell, stream)).collect()
+            }
+            Notice::Unhosted(_) | Notice::Listed(_) => Vec::new(),
+        };
+        peers.sort_unstable();
+        peers.dedup();
+        peers
+    }
+
+    fn queue_notice(&mut self, peers: &[ReplicaId], notice: &Notice) {
+        let encoding = encode(notice);
+        let heap_bytes = encoding.capacity() + peers.len() * size_of::<Bytes>();
+        let item = Bytes::from_owner(self.memory.track_value(encoding, heap_bytes));
+        for peer in peers {
+            if let Some(link) = self.links.get_mut(peer) {
+                link.channel.push_item(item.clone());
+                self.active_peers.insert(*peer);
+            }
+        }
+    }
+
+    fn close_link(&mut self, context: &mut Context, peer: ReplicaId) {
+        let Some(link) = self.links.remove(&peer) else { return };
+        self.cells.retain(|&(_, _, other)| other != peer);
+        self.patterns.retain(|&(other, _), _| other != peer);
+        context.send(peer, SubscriptionMessage::Reset(link.channel.id).into());
+    }
+}

@@ -1,0 +1,195 @@
+//! The updates that wait for each subscriber.
+//!
+//! Subscribers share each batch, and all queues share one budget. Above it, the subscriber that has
+//! waited longest loses its batches, and later reads them from the cells, as far as they are stored.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use cellswarm_types::{
+    Event, EventBatch, EventPosition, SubscriberId, SubscriptionId, Timestamp, Update, UpdateKind,
+    Version,
+};
+
+use super::catch_ups::CatchUpKey;
+use super::memory::{MemoryCounter, Tracked};
+use super::registry::Filter;
+
+const MAX_QUEUED_BYTES: usize = 4 << 20;
+/// One delivery takes updates until it has this size.
+const DELIVERY_BYTES: usize = 16 << 10;
+
+pub(super) type SharedBatch = Arc<Tracked<EventBatch>>;
+
+/// Where a subscription was in a cell before a batch.
+#[derive(Clone, Copy)]
+pub(super) enum PreviousPosition {
+    Start(EventPosition),
+    Cursor(Version),
+}
+
+pub(super) struct QueuedBatch {
+    pub subscription: SubscriptionId,
+    pub filter: Filter,
+    pub previous: PreviousPosition,
+    pub batch: SharedBatch,
+    pub queued_at: Timestamp,
+}
+
+enum Entry {
+    Batch(QueuedBatch),
+    Status(Box<Update>),
+}
+
+#[derive(Default)]
+struct Queue {
+    entries: VecDeque<Entry>,
+    paused_reads: BTreeSet<CatchUpKey>,
+}
+
+#[derive(Default)]
+pub(super) struct Queues {
+    /// A subscriber has a queue only while it has updates or paused reads.
+    queues: BTreeMap<SubscriberId, Queue>,
+    waiting_subscribers: BTreeSet<SubscriberId>,
+    /// The waiting subscribers that may have a queue.
+    ready_subscribers: BTreeSet<SubscriberId>,
+    entry_count: usize,
+    memory: MemoryCounter,
+}
+
+fn count_batch_bytes(batch: &EventBatch) -> usize {
+    let events = batch.events.iter().chain(batch.current_values.iter().flatten());
+    events.map(|event| size_of::<Event>() + event.name.len() + event.payload.len()).sum()
+}
+
+impl QueuedBatch {
+    fn into_update(self) -> Update {
+        let EventBatch { cell, events, current_values, gap, cursor } = &self.batch.value;
+        let select_events = |events: &[Event]| -> Vec<Event> {
+            events.iter().filter(|event| self.filter.matches_name(&event.name)).cloned().collect()
+        };
+        let first_index = match self.previous {
+            PreviousPosition::Start(_) => 0,
+            PreviousPosition::Cursor(version) => {
+                events.partition_point(|event| event.token.version <= version)
+            }
+        };
+        let batch = EventBatch {
+            cell: cell.clone(),
+            events: select_events(&events[first_index..]),
+            current_values: current_values.as_deref().map(select_events),
+            gap: *gap,
+            cursor: *cursor,
+        };
+        Update { subscription: self.subscription, kind: UpdateKind::Batch(batch) }
+    }
+}
+
+impl Queue {
+    fn get_oldest_batch_time(&self) -> Option<Timestamp> {
+        self.entries.iter().find_map(|entry| match entry {
+            Entry::Batch(queued) => Some(queued.queued_at),
+            Entry::Status(_) => None,
+        })
+    }
+}
+
+impl Queues {
+    pub fn share_batch(&self, batch: EventBatch) -> SharedBatch {
+        let heap_bytes = count_batch_bytes(&batch);
+        Arc::new(self.memory.track_value(batch, heap_bytes))
+    }
+
+    pub fn push_batch(&mut self, batch: QueuedBatch) {
+        self.push_entry(batch.subscription.subscriber(), Entry::Batch(batch));
+    }
+
+    pub fn push_status(&mut self, subscription: SubscriptionId, kind: UpdateKind) {
+        let update = Box::new(Update { subscription, kind });
+        self.push_entry(subscription.subscriber(), Entry::Status(update));
+    }
+
+    /// Counts the queued updates of the subscriber that owns `subscription`.
+    pub fn count_updates(&self, subscription: SubscriptionId) -> usize {
+        self.queues.get(&subscription.subscriber()).map_or(0, |queue| queue.entries.len())
+    }
+
+    pub fn record_paused_read(&mut self, key: CatchUpKey) {
+        self.open_queue(key.0.subscriber()).paused_reads.insert(key);
+    }
+
+    pub fn request_updates(&mut self, subscriber: SubscriberId) {
+        self.waiting_subscribers.insert(subscriber);
+        self.ready_subscribers.insert(subscriber);
+    }
+
+    pub fn remove_subscriber(&mut self, subscriber: SubscriberId) {
+        self.waiting_subscribers.remove(&subscriber);
+        self.entry_count -= self.queues.remove(&subscriber).map_or(0, |queue| queue.entries.len());
+    }
+
+    /// Adds the updates of waiting subscribers to `deliveries`. Returns the reads to resume.
+    pub fn deliver_updates(
+        &mut self,
+        deliveries: &mut Vec<(SubscriberId, Vec<Update>)>,
+    ) -> Vec<CatchUpKey> {
+        let mut resumed_reads = Vec::new();
+        while let Some(subscriber) = self.ready_subscribers.pop_first() {
+            let Some(queue) = self.queues.get_mut(&subscriber) else { continue };
+            let (mut updates, mut byte_count) = (Vec::new(), 0);
+            while let Some(entry) = queue.entries.pop_front_if(|_| byte_count < DELIVERY_BYTES) {
+                byte_count += size_of::<Update>();
+                updates.push(match entry {
+                    Entry::Batch(queued) => {
+                        byte_count += count_batch_bytes(&queued.batch.value);
+                        queued.into_update()
+                    }
+                    Entry::Status(update) => *update,
+                });
+            }
+            if queue.entries.is_empty() {
+                resumed_reads.extend(&queue.paused_reads);
+                self.queues.remove(&subscriber);
+            }
+            if !updates.is_empty() {
+                self.entry_count -= updates.len();
+                self.waiting_subscribers.remove(&subscriber);
+                deliveries.push((subscriber, updates));
+            }
+        }
+        resumed_reads
+    }
+
+    pub fn is_over_budget(&self) -> bool {
+        self.memory.get_byte_count() + self.entry_count * size_of::<Entry>() > MAX_QUEUED_BYTES
+    }
+
+    /// Removes and returns the batches of the subscriber whose first batch is the oldest.
+    pub fn evict_batches(&mut self) -> Option<Vec<QueuedBatch>> {
+        let queues = self.queues.values_mut();
+        let queues = queues.filter_map(|queue| Some((queue.get_oldest_batch_time()?, queue)));
+        let (_, queue) = queues.min_by_key(|(time, _)| *time)?;
+        let mut batches = Vec::new();
+        for entry in std::mem::take(&mut queue.entries) {
+            match entry {
+                Entry::Batch(batch) => batches.push(batch),
+                status => queue.entries.push_back(status),
+            }
+        }
+        self.entry_count -= batches.len();
+        Some(batches)
+    }
+
+    fn push_entry(&mut self, subscriber: SubscriberId, entry: Entry) {
+        self.entry_count += 1;
+        self.open_queue(subscriber).entries.push_back(entry);
+    }
+
+    fn open_queue(&mut self, subscriber: SubscriberId) -> &mut Queue {
+        if self.waiting_subscribers.contains(&subscriber) {
+            self.ready_subscribers.insert(subscriber);
+        }
+        self.queues.entry(subscriber).or_default()
+    }
+}

@@ -1,0 +1,281 @@
+//! Pushed subscriptions through faults, and their bounds on traffic and memory.
+
+use std::ops::Range;
+
+use cellswarm_protocol::{Message, RegisterMessage};
+use cellswarm_types::mutation::set_active_mutation;
+use cellswarm_types::*;
+
+use crate::cluster::*;
+use crate::subscriber::*;
+
+const SELECTORS: [&str; 2] = [CELL, "test/*"];
+
+fn subscribe(cluster: &mut ScriptedCluster, cells: &str) -> TestSubscriber {
+    let subscriber = TestSubscriber::subscribe(cluster, 8, 0, create_interest(cells));
+    cluster.run_for(50);
+    subscriber
+}
+
+fn list_numbers(range: Range<usize>) -> Vec<String> {
+    range.map(|number| number.to_string()).collect()
+}
+
+/// Submits the events of `range`, with payloads of `payload_bytes`, in runs of 250.
+fn submit_burst(cluster: &mut ScriptedCluster, range: Range<usize>, payload_bytes: usize) {
+    for numbers in list_numbers(range).chunks(250) {
+        let events =
+            numbers.iter().map(|text| create_event("tick", format!("{text:payload_bytes$}")));
+        cluster.submit_request(0, create_emit_call(CELL, events));
+    }
+}
+
+fn drop_pushes_of_first_node(cluster: &mut ScriptedCluster) {
+    cluster.set_filter(|from, _, message| match message {
+        Message::Subscription(_) if from == 0 => Action::Drop,
+        _ => Action::Deliver,
+    });
+}
+
+#[test]
+fn event_committed_just_before_its_host_dies_arrives() {
+    for cells in SELECTORS {
+        let mut cluster = ScriptedCluster::with_active_host();
+        let mut subscriber = subscribe(&mut cluster, cells);
+        drop_pushes_of_first_node(&mut cluster);
+        cluster.call(0, "emit", "off").unwrap();
+        cluster.nodes[0].is_running = false;
+        // A subscription to one cell does not wait for gossip.
+        if cells != CELL {
+            cluster.set_status(0, PeerStatus::Down);
+        }
+        subscriber.read_for(&mut cluster, 2000);
+        assert_eq!(subscriber.list_payloads(), ["off"], "{cells}");
+    }
+}
+
+#[test]
+fn push_of_a_new_host_does_not_overtake_a_missed_event() {
+    for cells in SELECTORS {
+        let mut cluster = ScriptedCluster::with_active_host();
+        let mut subscriber = subscribe(&mut cluster, cells);
+        drop_pushes_of_first_node(&mut cluster);
+        cluster.call(0, "emit", "on").unwrap();
+        cluster.nodes[0].is_running = false;
+        cluster.call(7, "emit", "off").unwrap();
+        subscriber.read_for(&mut cluster, 300);
+        assert_eq!(subscriber.list_payloads(), ["on", "off"], "{cells}");
+
+        // The paused host resumes, and pushes its old event.
+        cluster.isolate_nodes(&[]);
+        cluster.nodes[0].is_running = true;
+        subscriber.read_for(&mut cluster, 3000);
+        assert_eq!(subscriber.list_payloads(), ["on", "off"], "{cells}");
+    }
+}
+
+#[test]
+fn uncommitted_event_is_not_pushed() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let mut subscriber = subscribe(&mut cluster, CELL);
+    cluster.isolate_nodes(&[0, 1, 8]);
+    cluster.submit_request(0, create_call(CELL, "emit", "on"));
+    subscriber.read_for(&mut cluster, 500);
+    assert!(subscriber.list_payloads().is_empty());
+}
+
+#[test]
+fn burst_beyond_the_stored_events_arrives_through_packet_loss() {
+    for cells in SELECTORS {
+        let mut cluster = ScriptedCluster::new();
+        let mut subscriber = subscribe(&mut cluster, cells);
+        let mut message_count = 0;
+        cluster.set_filter(move |_, _, message| {
+            let is_push = matches!(message, Message::Subscription(_));
+            message_count += usize::from(is_push);
+            if is_push && message_count % 3 == 0 { Action::Drop } else { Action::Deliver }
+        });
+        submit_burst(&mut cluster, 0..2000, 100);
+        subscriber.read_for(&mut cluster, 3000);
+        assert_eq!(subscriber.list_payloads(), list_numbers(0..2000), "{cells}");
+    }
+}
+
+#[test]
+fn subscription_follows_its_cell_to_other_replicas() {
+    for cells in SELECTORS {
+        let mut cluster = ScriptedCluster::with_active_host();
+        let mut subscriber = subscribe(&mut cluster, cells);
+        cluster.set_target([9, 5, 6, 7, 8]);
+        for number in 0..100 {
+            cluster.call(7, "emit", number.to_string()).unwrap();
+            subscriber.read_for(&mut cluster, 100);
+            assert_eq!(subscriber.list_payloads(), list_numbers(0..number + 1), "{cells}");
+        }
+        assert!((0..5).all(|index| cluster.get_record(index).is_none()));
+    }
+}
+
+#[test]
+fn subscription_survives_a_restart_of_all_replicas() {
+    for cells in SELECTORS {
+        let mut cluster = ScriptedCluster::with_active_host();
+        let mut subscriber = subscribe(&mut cluster, cells);
+        (0..5).for_each(|index| cluster.restart_node(index));
+        cluster.call(7, "emit", "off").unwrap();
+        subscriber.read_for(&mut cluster, 4500);
+        assert_eq!(subscriber.list_payloads(), ["off"], "{cells}");
+    }
+}
+
+#[test]
+fn subscriber_beside_an_isolated_idle_host_is_told_and_recovers() {
+    for cells in SELECTORS {
+        let mut cluster = ScriptedCluster::with_active_host();
+        let mut subscriber = subscribe(&mut cluster, cells);
+        cluster.isolate_nodes(&[0, 8]);
+        cluster.call(7, "emit", "off").unwrap();
+        subscriber.read_for(&mut cluster, 9000);
+        let expected =
+            UpdateKind::Unavailable { cell: (cells == CELL).then(|| CELL.parse().unwrap()) };
+        assert_eq!(subscriber.updates.last(), Some(&expected));
+
+        // The other nodes close their links.
+        subscriber.read_for(&mut cluster, 10_000);
+        cluster.isolate_nodes(&[]);
+        subscriber.read_for(&mut cluster, 2000);
+        assert_eq!(subscriber.list_payloads(), ["off"], "{cells}");
+    }
+}
+
+#[test]
+fn events_are_relayed_around_a_broken_link_to_the_host() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let mut subscriber = subscribe(&mut cluster, CELL);
+    cluster.set_filter(|from, to, _| match (from, to) {
+        (0, 8) | (8, 0) => Action::Drop,
+        _ => Action::Deliver,
+    });
+    for number in 0..10 {
+        cluster.call(0, "emit", number.to_string()).unwrap();
+        subscriber.read_for(&mut cluster, 2500);
+        assert_eq!(subscriber.list_payloads(), list_numbers(0..number + 1));
+    }
+}
+
+#[test]
+fn stalled_subscriber_gets_a_gap_and_delays_no_other() {
+    const EVENT_COUNT: usize = 6000;
+    let mut cluster = ScriptedCluster::with_active_host();
+    let mut stalled = subscribe(&mut cluster, CELL);
+    let mut reader = TestSubscriber::subscribe(&mut cluster, 8, 1, create_interest(CELL));
+    for start in (0..EVENT_COUNT).step_by(250) {
+        submit_burst(&mut cluster, start..start + 250, 1000);
+        reader.read_for(&mut cluster, 50);
+    }
+    assert_eq!(reader.list_payloads(), list_numbers(0..EVENT_COUNT));
+
+    stalled.read_for(&mut cluster, 50);
+    let payloads = stalled.list_payloads();
+    assert_eq!(payloads[0], "gap");
+    assert!(payloads.len() > 50, "{payloads:?}");
+    assert_eq!(payloads[1..], list_numbers(EVENT_COUNT + 1 - payloads.len()..EVENT_COUNT));
+}
+
+#[test]
+fn stalled_subscriber_loses_nothing_that_its_cells_store() {
+    const CELL_COUNT: usize = 100;
+    let mut cluster = ScriptedCluster::new();
+    let mut subscriber = subscribe(&mut cluster, "test/*");
+    for index in 0..CELL_COUNT {
+        let events = (0..7).map(|number| create_event("tick", format!("{number:8000}")));
+        cluster.execute_request(0, create_emit_call(&format!("test/{index}"), events)).unwrap();
+    }
+    subscriber.read_for(&mut cluster, 1000);
+    let payloads: Vec<_> = subscriber.group_payloads().into_values().collect();
+    assert_eq!(payloads, vec![list_numbers(0..7); CELL_COUNT]);
+}
+
+#[test]
+fn pattern_filters_events_and_resumes_from_its_checkpoint() {
+    let mut cluster = ScriptedCluster::new();
+    let emit = |cluster: &mut ScriptedCluster, cell, payload| {
+        let events = [create_event("alarm", payload), create_event("reading", 0)];
+        cluster.execute_request(0, create_emit_call(cell, events)).unwrap();
+    };
+    emit(&mut cluster, CELL, "before");
+    let interest = Interest { event_name: Some("alarm".into()), ..create_interest("test/*") };
+    let mut first = TestSubscriber::subscribe(&mut cluster, 8, 0, interest.clone());
+    let UpdateKind::Checkpoint { resume_time } = first.updates[0] else {
+        panic!("{:?}", first.updates)
+    };
+    for cell in [CELL, OTHER_CELL, "unmatched/cell"] {
+        emit(&mut cluster, cell, "after");
+    }
+    let interest = Interest { start: EventPosition::Since(resume_time), ..interest };
+    let mut resumed = TestSubscriber::subscribe(&mut cluster, 9, 0, interest.clone());
+    for subscriber in [&mut first, &mut resumed] {
+        subscriber.read_for(&mut cluster, 100);
+        let expected = [CELL, OTHER_CELL].map(|cell| (cell.to_owned(), vec!["after".to_owned()]));
+        assert_eq!(subscriber.group_payloads(), expected.into());
+    }
+
+    submit_burst(&mut cluster, 0..500, 1);
+    cluster.run_for(100);
+    let mut late = TestSubscriber::subscribe(&mut cluster, 7, 0, interest);
+    late.read_for(&mut cluster, 100);
+    assert_eq!(late.list_payloads(), ["gap"]);
+}
+
+#[test]
+fn idle_subscriptions_take_no_request_and_little_memory_or_traffic() {
+    const CELL_COUNT: usize = 3000;
+    let mut cluster = ScriptedCluster::new();
+    for index in 0..CELL_COUNT {
+        let cell = format!("test/relay-{index:05}");
+        if index % 10 == 0 {
+            cluster.execute_request(0, create_call(&cell, "emit", "off")).unwrap();
+        }
+        TestSubscriber::subscribe(&mut cluster, 8, index as u32, create_interest(&cell));
+    }
+    cluster.run_for(6000);
+    cluster.set_filter(|_, _, message| {
+        let is_read =
+            matches!(message, Message::Register { body: RegisterMessage::Confirm { .. }, .. });
+        assert!(!is_read && !matches!(message, Message::Request(_)), "{message:?}");
+        Action::Deliver
+    });
+    let start_bytes = cluster.delivered_bytes;
+    cluster.run_for(10_000);
+    let idle_bytes = cluster.delivered_bytes - start_bytes;
+    assert!(idle_bytes < CELL_COUNT, "{idle_bytes} bytes in 10 s");
+
+    let protocol = cluster.nodes.swap_remove(8).protocol;
+    let statistics = protocol.get_statistics();
+    assert_eq!(
+        (statistics.pending_request_count, statistics.subscription_count),
+        (0, CELL_COUNT as u64)
+    );
+    let freed_bytes = -allocation_counter::measure(|| drop(protocol)).bytes_current as usize;
+    println!(
+        "{} bytes per subscription; {idle_bytes} bytes sent in 10 s",
+        freed_bytes / CELL_COUNT
+    );
+    // The subscriber's handle adds about 30 bytes.
+    assert!(freed_bytes / CELL_COUNT < 170);
+}
+
+#[test]
+fn scenarios_catch_mutations() {
+    let cases: [(&str, fn()); 5] = [
+        ("host_without_announcement", event_committed_just_before_its_host_dies_arrives),
+        ("push_without_base_check", push_of_a_new_host_does_not_overtake_a_missed_event),
+        ("push_before_commit", uncommitted_event_is_not_pushed),
+        ("push_without_retransmission", burst_beyond_the_stored_events_arrives_through_packet_loss),
+        ("evict_without_rewind", stalled_subscriber_loses_nothing_that_its_cells_store),
+    ];
+    for (mutation, scenario) in cases {
+        set_active_mutation(Some(mutation));
+        assert!(std::panic::catch_unwind(scenario).is_err(), "{mutation} was not caught");
+    }
+}

@@ -1,0 +1,24 @@
+//! Passes subscribers' commands to the protocol, and their updates back.
+
+use cellswarm_protocol::Protocol;
+use cellswarm_types::{Engine, SubscriberId, SubscriptionCommand, Update};
+
+use super::Runtime;
+
+impl<E: Engine> Runtime<E> {
+    pub fn is_initialized(&self) -> bool {
+        self.protocol.is_some()
+    }
+
+    /// Ignores `command` unless [`Self::is_initialized`] holds.
+    pub fn handle_subscription_command(&mut self, command: SubscriptionCommand) {
+        if let Some(protocol) = &mut self.protocol {
+            protocol.handle_subscription_command(&mut self.context, command);
+        }
+    }
+
+    /// Returns the answers to [`SubscriptionCommand::RequestUpdates`]. Call it after each batch.
+    pub fn take_deliveries(&mut self) -> Vec<(SubscriberId, Vec<Update>)> {
+        self.protocol.as_mut().map(Protocol::take_deliveries).unwrap_or_default()
+    }
+}

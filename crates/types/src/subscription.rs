@@ -1,0 +1,125 @@
+//! What a subscriber asks of its node, and what it receives.
+
+use std::ops::RangeInclusive;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    CellError, CellId, CellName, CellPattern, EventBatch, EventPosition, EventStream, FencingToken,
+    SwarmTime,
+};
+
+/// One reader of updates, such as a connection. It is unique among a node's open subscribers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SubscriberId(pub u32);
+
+/// Ordered by cell first, so that a node needs no second index to find a cell's subscriptions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SubscriptionId {
+    cell: CellId,
+    subscriber: SubscriberId,
+    index: u32,
+}
+
+impl SubscriptionId {
+    /// `index` must be unique among the subscriptions of `subscriber`.
+    pub fn new(subscriber: SubscriberId, index: u32, cells: &CellSelector) -> Self {
+        let cell = match cells {
+            CellSelector::Cell(name) => name.id(),
+            CellSelector::Pattern(_) => CellId(0),
+        };
+        Self { cell, subscriber, index }
+    }
+
+    pub fn subscriber(self) -> SubscriberId {
+        self.subscriber
+    }
+
+    /// Returns the range of the IDs of all subscriptions to `cell` alone.
+    pub fn get_cell_range(cell: CellId) -> RangeInclusive<Self> {
+        let create_bound = |number| Self { cell, subscriber: SubscriberId(number), index: number };
+        create_bound(0)..=create_bound(u32::MAX)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CellSelector {
+    Cell(CellName),
+    Pattern(CellPattern),
+}
+
+impl FromStr for CellSelector {
+    type Err = CellError;
+
+    fn from_str(text: &str) -> Result<Self, CellError> {
+        if text.contains('*') {
+            text.parse().map(Self::Pattern)
+        } else {
+            text.parse().map(Self::Cell)
+        }
+    }
+}
+
+/// The cells need not exist yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Interest {
+    pub cells: CellSelector,
+    pub stream: EventStream,
+    /// If set, only events of this name are delivered.
+    pub event_name: Option<String>,
+    pub start: EventPosition,
+    /// The cells that start after a token of their own instead of at `start`.
+    pub cursors: Vec<(CellId, FencingToken)>,
+    /// Asks for [`EventBatch::current_values`] in the first batch of each cell that has earlier
+    /// events, and after each gap.
+    pub includes_current_values: bool,
+}
+
+impl Interest {
+    /// Selects all new events of `cells`.
+    pub fn new(cells: CellSelector) -> Self {
+        Self {
+            cells,
+            stream: EventStream::Events,
+            event_name: None,
+            start: EventPosition::Now,
+            cursors: Vec::new(),
+            includes_current_values: false,
+        }
+    }
+
+    pub fn get_start(&self, cell: CellId) -> EventPosition {
+        let cursor = self.cursors.iter().find(|(other, _)| *other == cell);
+        cursor.map_or(self.start, |&(_, token)| EventPosition::After(token))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum SubscriptionCommand {
+    Subscribe(SubscriptionId, Box<Interest>),
+    /// Updates that are already queued are still delivered.
+    Unsubscribe(SubscriptionId),
+    /// Asks for one delivery of updates, as soon as there is an update.
+    RequestUpdates(SubscriberId),
+    /// Discards the updates of a subscriber that has no subscriptions left.
+    Close(SubscriberId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Update {
+    pub subscription: SubscriptionId,
+    pub kind: UpdateKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum UpdateKind {
+    /// A subscription to one cell starts with the batch of a quorum read, which may be empty.
+    Batch(EventBatch),
+    /// The subscription continues: a batch follows once `cell` is available. Without a cell, the
+    /// node reaches too few nodes to serve a pattern, and a checkpoint follows once it does.
+    Unavailable { cell: Option<CellName> },
+    /// For a pattern: a subscription from [`EventPosition::Since`] this time would repeat every event
+    /// that has not been delivered. The first one follows the registration at all live nodes.
+    Checkpoint { resume_time: SwarmTime },
+}
