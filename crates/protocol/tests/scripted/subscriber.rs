@@ -44,7 +44,11 @@ pub fn read_batch(cluster: &mut ScriptedCluster, start: EventPosition) -> EventB
     response.decode_body::<LocatedBatch>().unwrap().batch
 }
 
-fn send_command(cluster: &mut ScriptedCluster, node_index: usize, command: SubscriptionCommand) {
+pub fn send_command(
+    cluster: &mut ScriptedCluster,
+    node_index: usize,
+    command: SubscriptionCommand,
+) {
     let TestNode { protocol, environment, .. } = &mut cluster.nodes[node_index];
     protocol.handle_subscription_command(environment, command);
 }

@@ -227,18 +227,33 @@ fn pattern_filters_events_and_resumes_from_its_checkpoint() {
     assert_eq!(late.list_payloads(), ["gap"]);
 }
 
-#[test]
-fn idle_subscriptions_take_no_request_and_little_memory_or_traffic() {
-    const CELL_COUNT: usize = 3000;
+/// Node 8 subscribes to `cell_count` cells, and then unsubscribes if `is_unsubscribed`.
+fn create_idle_cluster(cell_count: usize, is_unsubscribed: bool) -> ScriptedCluster {
     let mut cluster = ScriptedCluster::new();
-    for index in 0..CELL_COUNT {
+    for index in 0..cell_count {
         let cell = format!("test/relay-{index:05}");
         if index % 10 == 0 {
             cluster.execute_request(0, create_call(&cell, "emit", "off")).unwrap();
         }
-        TestSubscriber::subscribe(&mut cluster, 8, index as u32, create_interest(&cell));
+        let id =
+            TestSubscriber::subscribe(&mut cluster, 8, index as u32, create_interest(&cell)).id;
+        if is_unsubscribed {
+            send_command(&mut cluster, 8, SubscriptionCommand::Unsubscribe(id));
+        }
     }
     cluster.run_for(6000);
+    cluster
+}
+
+fn measure_protocol_bytes(mut cluster: ScriptedCluster) -> usize {
+    let protocol = cluster.nodes.swap_remove(8).protocol;
+    -allocation_counter::measure(|| drop(protocol)).bytes_current as usize
+}
+
+#[test]
+fn idle_subscriptions_take_no_request_and_little_memory_or_traffic() {
+    const CELL_COUNT: usize = 3000;
+    let mut cluster = create_idle_cluster(CELL_COUNT, false);
     cluster.set_filter(|_, _, message| {
         let is_read =
             matches!(message, Message::Register { body: RegisterMessage::Confirm { .. }, .. });
@@ -250,13 +265,15 @@ fn idle_subscriptions_take_no_request_and_little_memory_or_traffic() {
     let idle_bytes = cluster.delivered_bytes - start_bytes;
     assert!(idle_bytes < CELL_COUNT, "{idle_bytes} bytes in 10 s");
 
-    let protocol = cluster.nodes.swap_remove(8).protocol;
-    let statistics = protocol.get_statistics();
+    let statistics = cluster.nodes[8].protocol.get_statistics();
     assert_eq!(
         (statistics.pending_request_count, statistics.subscription_count),
         (0, CELL_COUNT as u64)
     );
-    let freed_bytes = -allocation_counter::measure(|| drop(protocol)).bytes_current as usize;
+    // The baseline is the route cache, which any request to the cells also fills.
+    let baseline_bytes = measure_protocol_bytes(create_idle_cluster(CELL_COUNT, true));
+    let freed_bytes = measure_protocol_bytes(cluster) - baseline_bytes;
+    assert!(baseline_bytes / CELL_COUNT < 50, "{baseline_bytes} bytes remain");
     println!(
         "{} bytes per subscription; {idle_bytes} bytes sent in 10 s",
         freed_bytes / CELL_COUNT
