@@ -2,6 +2,7 @@
 //!
 //! This crate performs no I/O. Outside scripts depend on these names: add fields, never rename them.
 
+mod addresses;
 mod cell_pattern;
 mod cells;
 mod deployments;
@@ -15,6 +16,7 @@ mod status;
 mod swarm;
 mod tokens;
 
+pub use addresses::*;
 pub use cell_pattern::*;
 pub use cells::*;
 pub use deployments::*;

@@ -1,0 +1,39 @@
+//! Orders the nodes for each address by rendezvous hashing.
+
+use std::net::Ipv4Addr;
+
+use cellswarm_types::ReplicaId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A member of the swarm that is in placement, whether alive or not.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Candidate {
+    pub replica: ReplicaId,
+    pub name: String,
+    pub power: Option<String>,
+    pub rack: Option<String>,
+    /// The gossiped liveness. A recent reply to a probe overrides it.
+    pub is_alive: bool,
+}
+
+impl Candidate {
+    pub(crate) fn shares_domain(&self, other: &Self) -> bool {
+        (self.power.is_some() && self.power == other.power)
+            || (self.rack.is_some() && self.rack == other.rack)
+    }
+}
+
+/// Returns the indexes of the `candidates` that precede `local_name` for `address`, best first.
+pub(crate) fn list_predecessors(
+    candidates: &[Candidate],
+    local_name: &str,
+    address: Ipv4Addr,
+) -> Box<[u16]> {
+    let compute_score = |name: &str| xxh3_64_with_seed(name.as_bytes(), address.to_bits().into());
+    let local_score = compute_score(local_name);
+    let scores = candidates.iter().map(|candidate| compute_score(&candidate.name));
+    let mut ranking: Vec<_> =
+        scores.zip(0..=u16::MAX).filter(|&(score, _)| score > local_score).collect();
+    ranking.sort_unstable();
+    ranking.into_iter().rev().map(|(_, index)| index).collect()
+}

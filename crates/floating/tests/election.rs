@@ -1,0 +1,204 @@
+//! Runs the elections of many nodes against each other in simulated time, without gossip.
+
+use std::net::Ipv4Addr;
+use std::time::{Duration, Instant};
+
+use cellswarm_floating::timing::{HOLD_DOWN_DURATION, PROBE_TIMEOUT};
+use cellswarm_floating::{Candidate, ConnectionRegistry, Election, Subnet};
+use cellswarm_types::ReplicaId;
+
+const STEP: Duration = Duration::from_millis(50);
+const STRIP_COUNT: usize = 6;
+const NODE_COUNT: usize = 60;
+const SUBNET: Subnet = Subnet {
+    interface_address: Ipv4Addr::new(198, 18, 0, 1),
+    netmask: Ipv4Addr::new(255, 255, 255, 0),
+};
+
+struct Node {
+    election: Election,
+    connections: ConnectionRegistry,
+    /// Nodes reach each other if their sides are equal. `None` is a node without power.
+    side: Option<usize>,
+    /// The due time of each timeout, with its peer, or `None` for a quorum check.
+    timeouts: Vec<(Instant, Option<ReplicaId>)>,
+}
+
+struct Site {
+    now: Instant,
+    nodes: Vec<Node>,
+    pool: Vec<Ipv4Addr>,
+    tickled_ports: Vec<u16>,
+    probe_count: usize,
+}
+
+impl Site {
+    fn start() -> Self {
+        let now = Instant::now();
+        let pool: Vec<_> = (200..240).map(|host| Ipv4Addr::new(198, 18, 0, host)).collect();
+        let create_candidate = |index: usize| Candidate {
+            replica: ReplicaId(index as u64),
+            name: format!("node-{index}"),
+            power: Some((index % STRIP_COUNT).to_string()),
+            rack: None,
+            is_alive: true,
+        };
+        let candidates: Vec<_> = (0..NODE_COUNT).map(create_candidate).collect();
+        let create_node = |candidate: &Candidate| {
+            let connections = ConnectionRegistry::default();
+            let mut election = Election::new(
+                now,
+                candidate.name.clone(),
+                connections.clone(),
+                candidate.replica.0,
+            );
+            election.set_configuration(now, pool.clone(), candidates.clone());
+            election.set_subnets(vec![SUBNET]);
+            Node { election, connections, side: Some(0), timeouts: Vec::new() }
+        };
+        let nodes = candidates.iter().map(create_node).collect();
+        let mut site = Self { now, nodes, pool, tickled_ports: Vec::new(), probe_count: 0 };
+        site.run_for(HOLD_DOWN_DURATION + Duration::from_secs(1));
+        site
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        let end_time = self.now + duration;
+        while self.now < end_time {
+            self.now += STEP;
+            (0..NODE_COUNT).for_each(|index| self.advance_node(index));
+        }
+    }
+
+    fn advance_node(&mut self, index: usize) {
+        let (now, node) = (self.now, &mut self.nodes[index]);
+        let side @ Some(_) = node.side else { return };
+        for (_, peer) in node.timeouts.extract_if(.., |&mut (time, _)| time <= now) {
+            match peer {
+                Some(peer) => node.election.handle_probe_result(now, peer, None),
+                None => node.election.handle_quorum_result(now, false),
+            }
+        }
+        let output = node.election.advance(now);
+        self.tickled_ports
+            .extend(output.changes.tickled.iter().map(|connection| connection.client.port()));
+        self.probe_count += output.probes.len();
+        for (peer, probe) in output.probes {
+            let callee = &mut self.nodes[peer.0 as usize];
+            if callee.side == side {
+                let reply = callee.election.handle_probe(now, probe);
+                self.nodes[index].election.handle_probe_result(now, peer, Some(reply));
+            } else {
+                self.nodes[index].timeouts.push((now + PROBE_TIMEOUT, Some(peer)));
+            }
+        }
+        if let Some(check) = output.quorum_check {
+            let replies =
+                check.peers.iter().filter(|peer| self.nodes[peer.0 as usize].side == side);
+            if replies.count() >= check.required_count {
+                self.nodes[index].election.handle_quorum_result(now, true);
+            } else {
+                self.nodes[index].timeouts.push((now + PROBE_TIMEOUT, None));
+            }
+        }
+    }
+
+    /// Returns the holder of each address, and panics unless exactly one running node holds it.
+    #[track_caller]
+    fn expect_single_holders(&self) -> Vec<usize> {
+        let mut holders = Vec::new();
+        for address in &self.pool {
+            let is_holder = |node: &Node| {
+                node.side.is_some() && node.election.list_held_addresses().contains(address)
+            };
+            let indexes: Vec<_> =
+                (0..NODE_COUNT).filter(|&index| is_holder(&self.nodes[index])).collect();
+            assert_eq!(indexes.len(), 1, "{address} is held by {indexes:?}");
+            holders.push(indexes[0]);
+        }
+        holders
+    }
+
+    fn set_strip_side(&mut self, strip: usize, side: Option<usize>) {
+        self.nodes.iter_mut().skip(strip).step_by(STRIP_COUNT).for_each(|node| node.side = side);
+    }
+}
+
+#[test]
+fn moves_only_the_addresses_of_a_failed_strip_and_returns_them() {
+    let mut site = Site::start();
+    let original = site.expect_single_holders();
+    for strip in 0..STRIP_COUNT {
+        site.set_strip_side(strip, None);
+        site.run_for(Duration::from_millis(1100));
+        for (&before, after) in original.iter().zip(site.expect_single_holders()) {
+            assert_eq!(before != after, before % STRIP_COUNT == strip);
+        }
+        site.run_for(Duration::from_secs(2));
+        site.set_strip_side(strip, Some(0));
+        site.run_for(HOLD_DOWN_DURATION + Duration::from_secs(1));
+        assert_eq!(site.expect_single_holders(), original);
+    }
+}
+
+#[test]
+fn a_minority_releases_its_addresses_and_acquires_none() {
+    let mut site = Site::start();
+    let original = site.expect_single_holders();
+    let count_minority_addresses = |site: &Site| -> usize {
+        let minority = site.nodes.iter().filter(|node| node.side == Some(1));
+        minority.map(|node| node.election.list_held_addresses().len()).sum()
+    };
+    site.set_strip_side(0, Some(1));
+    let mut previous_count = count_minority_addresses(&site);
+    assert!(previous_count > 0);
+    for _ in 0..400 {
+        site.run_for(STEP);
+        let count = count_minority_addresses(&site);
+        assert!(count <= previous_count);
+        previous_count = count;
+    }
+    assert_eq!(previous_count, 0);
+    site.expect_single_holders();
+    site.set_strip_side(0, Some(0));
+    site.run_for(HOLD_DOWN_DURATION + Duration::from_secs(2));
+    assert_eq!(site.expect_single_holders(), original);
+}
+
+#[test]
+fn the_only_capable_node_holds_every_address() {
+    let mut site = Site::start();
+    site.nodes[1..].iter_mut().for_each(|node| node.election.set_subnets(Vec::new()));
+    site.run_for(Duration::from_secs(130));
+    assert_eq!(site.expect_single_holders(), vec![0; site.pool.len()]);
+}
+
+#[test]
+fn tickles_every_open_connection_and_few_closed_ones() {
+    let mut site = Site::start();
+    let (address, holder) = (site.pool[0], site.expect_single_holders()[0]);
+    let registry = site.nodes[holder].connections.clone();
+    let open_connection =
+        |port| registry.track_socket(-1, (address, 1883).into(), ([198, 18, 0, 9], port).into());
+    let _open_sockets: Vec<_> = (0..200).map(open_connection).collect();
+    for first_port in (1000..3000).step_by(20) {
+        let _short_lived_sockets: Vec<_> =
+            (first_port..first_port + 20).map(open_connection).collect();
+        site.run_for(4 * STEP);
+    }
+    site.run_for(Duration::from_secs(1));
+    site.nodes[holder].side = None;
+    site.run_for(Duration::from_millis(1100));
+    site.tickled_ports.sort_unstable();
+    site.tickled_ports.dedup();
+    assert!(site.tickled_ports.starts_with(&Vec::from_iter(0..200)));
+    assert!(site.tickled_ports.len() < 500, "{} ports", site.tickled_ports.len());
+}
+
+#[test]
+fn an_address_costs_under_twenty_probes_a_second() {
+    let mut site = Site::start();
+    site.probe_count = 0;
+    site.run_for(Duration::from_secs(10));
+    assert!(site.probe_count < 10 * 20 * site.pool.len(), "{} probes", site.probe_count);
+}
