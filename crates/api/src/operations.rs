@@ -48,6 +48,26 @@ pub struct RestoreState {
 pub struct RestoreQuery {
     /// The number of the type's deployment in the backup.
     pub source_deployment: u32,
+    /// For a cell: a revision of the catalog that has every type of the backup.
+    #[serde(default)]
+    pub catalog_revision: u64,
+    /// For a cell: the latest swarm time that any cell of the backup has observed.
+    #[serde(default)]
+    pub source_time: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RestoredType {
+    /// A revision of the catalog that has the type.
+    pub catalog_revision: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct BackupId {
+    /// The snapshots that cells export for one number are consistent with each other.
+    pub backup: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -37,12 +37,14 @@ pub const STOP_CHECK: &str = "/v1/stop-check";
 /// `POST` with [`crate::RecoveryRequest`] returns [`crate::RecoveryPage`].
 pub const RECOVERY: &str = "/v1/recovery";
 /// `PUT` with [`crate::RestoreState`] starts a restore and returns the same. `DELETE` finishes it.
+pub const BACKUPS: &str = "/v1/backups";
 pub const RESTORE: &str = "/v1/restore";
 /// `GET` returns a type's module. `PUT` with [`crate::RestoreQuery`] restores it.
 pub const MODULE: &str = "/v1/modules/{type}";
 /// `GET` returns a cell's version and value. `PUT` with [`crate::RestoreQuery`] restores the value.
 pub const VALUE: &str = "/v1/values/{type}/{name}";
 /// `DELETE` resumes the timers and sends of a restored cell.
+pub const VALUE_SNAPSHOT: &str = "/v1/values/{type}/{name}/snapshot";
 pub const VALUE_SUSPENSION: &str = "/v1/values/{type}/{name}/suspension";
 /// `PUT` with [`crate::ModeSetting`] returns the same.
 pub const MEMBER_MODE: &str = "/v1/members/{name}/mode";

@@ -1,5 +1,6 @@
 //! The backup file: a magic string, the format version, a [`Manifest`], its modules, its cells, and
 //! the SHA-256 of all these. Each record is a 32-bit little-endian length and a postcard encoding.
+//! Each cell is an `Option`, and `None` follows the last. Format 1 has a cell count instead.
 //!
 //! # Invariant
 //!
@@ -13,8 +14,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use cellswarm_api::DeploymentInfo;
-use cellswarm_types::{CellName, Version, codec};
+use cellswarm_types::{CellName, DeploymentNumber, Version, codec};
 use ring::digest::{self, SHA256, SHA256_OUTPUT_LEN};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -23,17 +23,36 @@ use tempfile::NamedTempFile;
 use crate::progress::create_progress_bar;
 
 const MAGIC: [u8; 16] = *b"cellswarm-backup";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const HEADER_BYTES: u64 = (MAGIC.len() + size_of::<u32>()) as u64;
 const MAX_RECORD_BYTES: usize = 16 << 20;
 
-/// The first record. A module for each type follows it, and then `cell_count` cells.
+/// The first record. A module for each type follows it.
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
-    pub types: Vec<DeploymentInfo>,
+    pub types: Vec<TypeRecord>,
     /// The JSON text of each MQTT route, by name.
     pub routes: BTreeMap<String, String>,
-    pub cell_count: u64,
+    /// The IANA name of the site's time zone. Format 1 has none.
+    pub time_zone: Option<String>,
+    /// The JSON text of each page of token hashes. Format 1 has none.
+    pub token_pages: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct Format1Manifest {
+    types: Vec<(TypeRecord, Format1TypeDetails)>,
+    routes: BTreeMap<String, String>,
+    cell_count: u64,
+}
+
+/// The module's hash and length, its methods, and the deployment that it rolled back to.
+type Format1TypeDetails = (String, u64, Vec<(String, bool)>, Option<u32>);
+
+#[derive(Serialize, Deserialize)]
+pub struct TypeRecord {
+    pub type_name: String,
+    pub deployment: DeploymentNumber,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -91,6 +110,9 @@ impl BackupWriter {
 
 pub struct BackupReader {
     file: BufReader<File>,
+    version: u32,
+    /// The number of unread cells in a file of format 1.
+    remaining_cell_count: u64,
     /// In hexadecimal.
     pub checksum: String,
 }
@@ -107,8 +129,8 @@ impl BackupReader {
         );
         let version = u32::from_le_bytes(read_array(&mut file)?);
         ensure!(
-            version == FORMAT_VERSION,
-            "its format version is {version}, but this release reads version {FORMAT_VERSION}"
+            (1..=FORMAT_VERSION).contains(&version),
+            "its format version is {version}, but this release reads versions 1 to {FORMAT_VERSION}"
         );
         file.rewind()?;
         let checksum = compute_checksum(&mut file, content_length)?;
@@ -116,13 +138,33 @@ impl BackupReader {
             read_array::<SHA256_OUTPUT_LEN>(&mut file)? == checksum.as_ref(),
             "its checksum does not match, so it is truncated or corrupt"
         );
-        Ok(Self { file, checksum: hex::encode(checksum) })
+        Ok(Self { file, version, remaining_cell_count: 0, checksum: hex::encode(checksum) })
     }
 
     /// Restarts reading at the first record.
     pub fn read_manifest(&mut self) -> Result<Manifest> {
         self.file.seek(SeekFrom::Start(HEADER_BYTES))?;
-        self.read_record()
+        if self.version > 1 {
+            return self.read_record();
+        }
+        let Format1Manifest { types, routes, cell_count } = self.read_record()?;
+        self.remaining_cell_count = cell_count;
+        Ok(Manifest {
+            types: types.into_iter().map(|(record, _)| record).collect(),
+            routes,
+            time_zone: None,
+            token_pages: Vec::new(),
+        })
+    }
+
+    /// Returns `None` once, after the last cell.
+    pub fn read_cell(&mut self) -> Result<Option<CellRecord>> {
+        if self.version > 1 {
+            return self.read_record();
+        }
+        let Some(count) = self.remaining_cell_count.checked_sub(1) else { return Ok(None) };
+        self.remaining_cell_count = count;
+        self.read_record().map(Some)
     }
 
     pub fn read_record<T: DeserializeOwned>(&mut self) -> Result<T> {

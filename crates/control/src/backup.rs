@@ -3,13 +3,15 @@
 //! # Invariant
 //!
 //! From the start of a restore to its end, the catalog names its file and calls are refused.
-//! Otherwise an import could overwrite an acknowledged write, or two backups could be mixed.
+//! Otherwise two backups could be mixed. If a node with a stale catalog still admits a call, the
+//! cell refuses its import.
 
 use bytes::Bytes;
-use cellswarm_api::{CellListQuery, MAX_RESTORE_GENERATION, RestoreState};
-use cellswarm_protocol::prepare_restored_value;
+use cellswarm_api::{
+    BackupId, CellListQuery, MAX_RESTORE_GENERATION, RestoreQuery, RestoreState, RestoredType,
+};
 use cellswarm_types::{
-    CellError, CellName, CellResult, DeploymentNumber, ErrorCode, Operation, Value,
+    CellError, CellName, CellResult, DeploymentNumber, ErrorCode, ImportSettings, Operation,
 };
 
 use crate::{Catalog, CatalogEntries, Control, Deadline};
@@ -17,7 +19,7 @@ use crate::{Catalog, CatalogEntries, Control, Deadline};
 const RESTORE_KEY: &str = "restore";
 
 impl Catalog {
-    pub(crate) fn check_no_restore(&self) -> Result<(), CellError> {
+    pub fn check_no_restore(&self) -> Result<(), CellError> {
         if self.entries.contains(RESTORE_KEY) {
             return Err(ErrorCode::Unavailable.with_message(
                 "a restore is in progress; if it was interrupted, run `cellswarm restore` again",
@@ -28,6 +30,12 @@ impl Catalog {
 }
 
 impl Control {
+    /// Returns the number under which a new backup exports the cells. This changes nothing.
+    pub async fn start_backup(&self, deadline: Deadline) -> Result<BackupId, CellError> {
+        self.refresh_catalog(deadline).await?.check_no_restore()?;
+        Ok(BackupId { backup: self.node.read_clock().swarm_time })
+    }
+
     /// Returns the module of the type's current deployment.
     pub async fn export_module(
         &self,
@@ -69,8 +77,8 @@ impl Control {
     pub async fn import_cell(
         &self,
         cell: CellName,
-        value: &[u8],
-        source_deployment: DeploymentNumber,
+        value: Bytes,
+        RestoreQuery { source_deployment, catalog_revision, source_time }: RestoreQuery,
         deadline: Deadline,
     ) -> CellResult {
         let read_settings = |catalog: &Catalog| {
@@ -80,19 +88,22 @@ impl Control {
             })?;
             let key = format_type_key(cell.type_name());
             let deployment = catalog.entries.get(&key).or((source_deployment == 0).then_some(0));
-            let deployment = deployment.ok_or_else(|| {
-                ErrorCode::Conflict
-                    .with_message(format!("the type of cell {cell} is not restored yet"))
+            let deployment = deployment.filter(|_| catalog_revision <= catalog.revision).ok_or_else(|| {
+                ErrorCode::Conflict.with_message(format!(
+                    "the type of cell {cell} is not restored yet in catalog revision {catalog_revision}"
+                ))
             })?;
-            Ok((state.generation, deployment))
+            let generation = state.generation;
+            Ok(ImportSettings {
+                generation,
+                source_deployment,
+                deployment,
+                catalog_revision,
+                source_time,
+            })
         };
-        let (generation, deployment) = self.query_catalog(deadline, read_settings).await?;
-        let mut value = Value::decode(value).map_err(|error| {
-            ErrorCode::InvalidRequest.with_message(format!("cannot import cell {cell}: {error}"))
-        })?;
-        prepare_restored_value(&mut value, source_deployment, deployment);
-        let operation = Operation::Import { generation, value: { value }.encode() };
-        self.submit_operation(cell, operation, deadline).await
+        let settings = Box::new(self.query_catalog(deadline, read_settings).await?);
+        self.submit_operation(cell, Operation::Import { value, settings }, deadline).await
     }
 
     /// Deploys `module` under a number of at least `source_deployment`, and records that number for
@@ -103,13 +114,14 @@ impl Control {
         module: Bytes,
         source_deployment: DeploymentNumber,
         deadline: Deadline,
-    ) -> Result<(), CellError> {
+    ) -> Result<RestoredType, CellError> {
         let deployed = self.deploy_module(type_name, module, source_deployment, deadline).await?;
         let record_number = |entries: &mut CatalogEntries| {
             entries.insert(&format_type_key(type_name), &deployed.deployment);
             Ok(())
         };
-        self.update_catalog(deadline, record_number).await.map(drop)
+        self.update_catalog(deadline, record_number).await?;
+        Ok(RestoredType { catalog_revision: self.get_catalog().revision })
     }
 
     /// Also makes the cells that are created later start in the restore's generation.

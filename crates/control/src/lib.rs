@@ -32,6 +32,7 @@ use cellswarm_node::NodeHandle;
 
 pub use authorization::Call;
 pub use catalog::{Catalog, CatalogEntries, Committed};
+pub use cellswarm_protocol::get_observed_time;
 pub use credential::{Credential, Resource};
 pub use deadline::Deadline;
 pub use key_file::{AuthoritySeed, KeyFile, derive_authority_seed, derive_init_token};

@@ -67,14 +67,21 @@ impl CellEngine {
 }
 
 impl Engine for CellEngine {
+    fn get_catalog_revision(&self) -> u64 {
+        self.registry.get_deployment_revision()
+    }
+
     fn run_handler(&mut self, invocation: Invocation) -> RunStatus {
         let type_name = invocation.cell.type_name();
-        let deployment =
-            match self.registry.request_deployment(type_name, invocation.min_deployment) {
-                Ok(Some(deployment)) => deployment,
-                Ok(None) => return RunStatus::NotReady,
-                Err(error) => return RunStatus::Finished(create_failed_outcome(0, error)),
-            };
+        let deployment = match self.registry.request_deployment(
+            type_name,
+            invocation.min_deployment,
+            invocation.min_catalog_revision,
+        ) {
+            Ok(Some(deployment)) => deployment,
+            Ok(None) => return RunStatus::NotReady,
+            Err(error) => return RunStatus::Finished(create_failed_outcome(0, error)),
+        };
         let run = Run { deployment, invocation, limits: self.limits };
         match self.try_run_inline(&run) {
             Some(mut outcome) => {

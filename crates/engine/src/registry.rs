@@ -60,6 +60,11 @@ struct Registry {
     /// The time at which each type was marked as unknown.
     unknown_types: FxHashMap<String, Instant>,
     missing_handler: Option<MissingHandler>,
+    catalog_revision: u64,
+    /// The deployments of `catalog_revision`, which may not be installed yet.
+    catalog_deployments: FxHashMap<String, DeploymentNumber>,
+    /// The first revision in which this node saw `catalog_deployments`.
+    deployment_revision: u64,
 }
 
 /// The latest installed deployment of each cell type. Clones share their contents.
@@ -85,6 +90,26 @@ impl TypeRegistry {
         registry.entries.insert(type_name.to_owned(), entry);
         drop(registry);
         self.evict_excess();
+    }
+
+    /// Reports a copy of the catalog. The caller installs its deployments only afterwards.
+    pub fn set_catalog(
+        &self,
+        revision: u64,
+        deployments: impl Iterator<Item = (String, DeploymentNumber)>,
+    ) {
+        let (deployments, mut registry) = (deployments.collect(), self.0.lock());
+        if revision > registry.catalog_revision {
+            registry.catalog_revision = revision;
+            if registry.catalog_deployments != deployments {
+                (registry.catalog_deployments, registry.deployment_revision) =
+                    (deployments, revision);
+            }
+        }
+    }
+
+    pub(crate) fn get_deployment_revision(&self) -> u64 {
+        self.0.lock().deployment_revision
     }
 
     pub fn get_deployment(&self, type_name: &str) -> Option<DeploymentNumber> {
@@ -113,10 +138,19 @@ impl TypeRegistry {
     pub(crate) fn request_deployment(
         &self,
         type_name: &str,
-        min_deployment: DeploymentNumber,
+        mut min_deployment: DeploymentNumber,
+        min_catalog_revision: u64,
     ) -> Result<Option<Arc<Deployment>>, CellError> {
         let missing_handler = {
             let registry = &mut *self.0.lock();
+            if registry.catalog_revision < min_catalog_revision {
+                // No catalog has this deployment, so the missing handler reads the latest one.
+                min_deployment = DeploymentNumber::MAX;
+            } else if min_catalog_revision > 0
+                && let Some(&number) = registry.catalog_deployments.get(type_name)
+            {
+                min_deployment = min_deployment.max(number);
+            }
             if let Some(entry) = registry.entries.get_mut(type_name)
                 && entry.deployment.number >= min_deployment
             {

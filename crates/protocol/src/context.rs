@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use cellswarm_types::codec::encode_into;
 use cellswarm_types::{
-    CellId, CellResult, ErrorCode, Invocation, LogPosition, PeerStatus, Priority, RateBucket,
-    ReplicaId, RunOutcome, RunStatus, Timestamp,
+    BackupNumber, CellId, CellResult, ErrorCode, Invocation, LogPosition, PeerStatus, Priority,
+    RateBucket, ReplicaId, RunOutcome, RunStatus, Timestamp,
 };
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -105,6 +105,9 @@ pub(crate) struct NodeState {
     pub resident_cells: VecDeque<CellId>,
     /// The length of the replies that wait for a commit or a confirmation.
     pub withheld_answer_bytes: usize,
+    /// From the engine, after the last run that sent something.
+    pub catalog_revision: u64,
+    pub latest_backup: BackupNumber,
     synced_position: LogPosition,
     awaiting_sync: VecDeque<(LogPosition, ReplicaId, Message)>,
     last_id: u64,

@@ -45,6 +45,7 @@ pub(crate) fn get_request_bytes(request: &Request) -> usize {
 fn count_payload_bytes(request: &Request) -> usize {
     match &request.operation {
         Operation::Call { payload, .. } => payload.len(),
+        Operation::Send(send) => send.content.payload.len(),
         Operation::Import { value, .. } => value.len(),
         Operation::Transact { conditions, writes } => conditions
             .iter()

@@ -84,10 +84,13 @@ pub struct Settings {
     pub seed: u64,
     /// The memory budget for the values of hosted cells.
     pub value_cache_bytes: usize,
+    /// The size of a cell's inbox from which the sends of further sources wait for an eviction.
+    pub max_inbox_bytes: usize,
 }
 
 impl Settings {
     pub const DEFAULT_VALUE_CACHE_BYTES: usize = 8 << 20;
+    pub const DEFAULT_MAX_INBOX_BYTES: usize = 256 << 10;
 
     pub fn new(
         replica: ReplicaId,
@@ -97,6 +100,14 @@ impl Settings {
         seed: u64,
     ) -> Self {
         let value_cache_bytes = Self::DEFAULT_VALUE_CACHE_BYTES;
-        Self { replica, replica_count, directory_count, boot_count, seed, value_cache_bytes }
+        Self {
+            replica,
+            replica_count,
+            directory_count,
+            boot_count,
+            seed,
+            value_cache_bytes,
+            max_inbox_bytes: Self::DEFAULT_MAX_INBOX_BYTES,
+        }
     }
 }

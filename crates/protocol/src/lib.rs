@@ -32,7 +32,7 @@ mod takeover;
 mod transitions;
 
 pub use cell::directory::{insert_directory_entry, list_directory_entries};
-pub use cell::restoration::prepare_restored_value;
+pub use cell::restoration::get_observed_time;
 pub use delivery::create_overload_error;
 pub use environment::{Environment, RequestId, Settings};
 pub use ingress::OverloadPolicy;

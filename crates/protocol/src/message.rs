@@ -193,8 +193,8 @@ pub struct RequestNumber {
 pub enum Origin {
     /// A client, a timer or the node itself.
     External,
-    /// A cell's committed send. `predecessor` is a sequence of that cell that must take effect first.
-    Outbox { predecessor: Option<u64> },
+    /// A cell's committed send, or a read that its delivery needs.
+    Outbox,
 }
 
 /// The nodes that a request passed before its last sender, the ingress first.

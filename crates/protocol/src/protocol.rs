@@ -326,8 +326,9 @@ impl Components {
                 self.ingress.submit(context, &self.replicas, submission);
             } else if let Some((source, key, result)) = self.ingress.send_results.pop() {
                 self.replicas.update(context, source, |replica, context| {
+                    let cell = replica.record.header().name.clone();
                     if let Some(host) = replica.get_host_mut() {
-                        host.handle_send_result(context.now, key, result);
+                        host.handle_send_result(context, &cell, key, result);
                     }
                 });
             } else if let Some(cell) =

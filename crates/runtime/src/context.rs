@@ -61,6 +61,10 @@ impl<E: Engine> Engine for Context<E> {
     fn run_handler(&mut self, invocation: Invocation) -> RunStatus {
         self.engine.run_handler(invocation)
     }
+
+    fn get_catalog_revision(&self) -> u64 {
+        self.engine.get_catalog_revision()
+    }
 }
 
 impl<E: Engine> Environment for Context<E> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use cellswarm_checker::{Attempt, Command, History, Message, NodeIndex, Outcome, Workload};
 use cellswarm_types::{CellResult, MessageId, Operation, Request, SenderId, Timestamp};
 
+use crate::backup::BackupClient;
 use crate::engine::{create_cell_name, pad_json};
 use crate::node::{Input, Node};
 use crate::random::Random;
@@ -21,6 +22,7 @@ const ANONYMOUS_PROBABILITY: f64 = 0.2;
 enum Task {
     GenerateMessage,
     SendMessage(usize),
+    AdvanceBackup,
 }
 
 struct PendingAttempt {
@@ -38,6 +40,7 @@ pub(crate) struct Clients {
     padding_bytes: usize,
     random: Random,
     workload: Workload,
+    backup: BackupClient,
     is_load_running: bool,
     /// The request of each message of the history.
     requests: Vec<Request>,
@@ -57,6 +60,7 @@ impl Clients {
             padding_bytes: parameters.engine.padding_bytes,
             workload: Workload::new(random.draw_seed()),
             random,
+            backup: BackupClient::new(parameters.directory_count),
             is_load_running: false,
             requests: Vec::new(),
             last_sequences: BTreeMap::new(),
@@ -69,6 +73,9 @@ impl Clients {
     pub fn start_load(&mut self, now: Timestamp) {
         self.is_load_running = true;
         self.schedule_task(now, Duration::ZERO, Task::GenerateMessage);
+        if self.parameters.has_backups {
+            self.schedule_task(now, MAX_RETRY_DELAY, Task::AdvanceBackup);
+        }
     }
 
     pub fn stop_load(&mut self) {
@@ -168,6 +175,9 @@ impl Clients {
             None | Some(Task::GenerateMessage) => {
                 self.unrecorded_result = result;
             }
+            Some(Task::AdvanceBackup) => {
+                result.into_iter().for_each(|result| self.backup.handle_result(result))
+            }
             Some(Task::SendMessage(index)) => {
                 let Message { command, id, attempts } = &mut self.history.messages[index];
                 let outcome = result
@@ -241,6 +251,10 @@ impl Clients {
         let request = match task {
             Task::GenerateMessage => unreachable!("generating a message is not an attempt"),
             Task::SendMessage(index) => self.requests[index].clone(),
+            Task::AdvanceBackup => {
+                let process = nodes[ingress].process.as_ref().expect("the ingress is running");
+                self.backup.create_request(process.runtime.read_clock().swarm_time)
+            }
         };
         let attempt = PendingAttempt { task: Some(task), start_time: now, timeout };
         self.submit_request(nodes, ingress, request, attempt);

@@ -9,8 +9,8 @@ use std::sync::mpsc::Sender;
 use bytes::Bytes;
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::{
-    CellName, CellSend, Effects, EmittedEvent, Engine, ErrorCode, Invocation, RunOutcome,
-    RunStatus, Table, TimerSchedule, TimerSetting,
+    CellName, CellSend, Effects, EmittedEvent, Engine, ErrorCode, Invocation,
+    MAX_EFFECT_PAYLOAD_BYTES, RunOutcome, RunStatus, Table, TimerSchedule, TimerSetting,
 };
 use serde::Deserialize;
 use serde_json::json;
@@ -19,6 +19,10 @@ use crate::EngineParameters;
 use crate::random::Random;
 
 const EMITTED_KEY: &str = "list-emitted";
+/// Starts the key of the IDs of the sends to one destination whose `onReply` has run.
+const CONFIRMED_PREFIX: &str = "confirmed:";
+/// The probability that a node learns a further revision of the catalog before a run.
+const DEPLOYMENT_PROBABILITY: f64 = 0.02;
 const FIRED_KEY: &str = "list-fired";
 /// The fraction of states, requests and replies that get new padding.
 const PADDING_PROBABILITY: f64 = 0.1;
@@ -26,6 +30,7 @@ const PADDING_PROBABILITY: f64 = 0.1;
 pub(crate) struct NativeEngine {
     pub parameters: EngineParameters,
     pub random: Random,
+    pub catalog_revision: u64,
     /// Receives the run ID and outcome of each deferred run.
     pub deferred_outcomes: Sender<(u64, RunOutcome)>,
 }
@@ -36,10 +41,29 @@ struct Arguments {
     amount: Option<u64>,
     value: Option<u64>,
     expected: Option<u64>,
+    /// The revision of the catalog that introduces the method.
+    #[serde(default)]
+    revision: u64,
+}
+
+#[derive(Deserialize)]
+struct CallbackArguments {
+    destination: CellName,
+    payload: Arguments,
+    reply: serde_json::Value,
 }
 
 impl Engine for NativeEngine {
+    fn get_catalog_revision(&self) -> u64 {
+        self.catalog_revision
+    }
+
     fn run_handler(&mut self, invocation: Invocation) -> RunStatus {
+        if self.catalog_revision < invocation.min_catalog_revision {
+            self.catalog_revision = invocation.min_catalog_revision;
+            return RunStatus::NotReady;
+        }
+        self.catalog_revision += u64::from(self.random.draw_bool(DEPLOYMENT_PROBABILITY));
         let is_deferred = self.random.draw_bool(self.parameters.deferral_probability);
         let result = match self.random.draw_bool(self.parameters.refusal_probability) {
             true if is_deferred => {
@@ -48,6 +72,10 @@ impl Engine for NativeEngine {
             true => return RunStatus::NotReady,
             false if invocation.method == "fail" => {
                 Err(ErrorCode::HandlerError.with_message("failed"))
+            }
+            false if invocation.method == "confirm" => Ok(confirm_send(&invocation)),
+            false if invocation.method == "record" && !self.has_method(&invocation) => {
+                Err(ErrorCode::UnknownMethod.with_message("the catalog is stale"))
             }
             false => Ok(self.compute_effects(&invocation)),
         };
@@ -63,6 +91,11 @@ impl Engine for NativeEngine {
 }
 
 impl NativeEngine {
+    fn has_method(&self, invocation: &Invocation) -> bool {
+        let arguments = serde_json::from_slice::<Arguments>(&invocation.payload);
+        arguments.is_ok_and(|arguments| arguments.revision <= self.catalog_revision)
+    }
+
     fn generate_bytes(&mut self, byte_count: usize) -> Bytes {
         let mut bytes = vec![0; byte_count];
         self.random.fill_bytes(&mut bytes);
@@ -75,8 +108,10 @@ impl NativeEngine {
         let mut numbers = read_numbers(state, &arguments.key);
         let reply = apply_operation(method, &arguments, &mut numbers).to_string().into_bytes();
         let padding_bytes = self.parameters.padding_bytes;
+        let max_reply_padding =
+            if method == "record" { MAX_EFFECT_PAYLOAD_BYTES / 2 } else { usize::MAX };
         let mut effects = Effects {
-            reply: pad_json(&mut self.random, reply, padding_bytes),
+            reply: pad_json(&mut self.random, reply, padding_bytes.min(max_reply_padding)),
             ..Effects::default()
         };
         if *is_read_only {
@@ -94,7 +129,8 @@ impl NativeEngine {
         {
             let emitted_ids = [list_emitted_ids(state), vec![id]].concat();
             effects.writes.push((EMITTED_KEY.into(), Some(encode(&emitted_ids).into())));
-            add_outputs(&mut effects, cell, id, delay.as_millis() as u64);
+            effects.sends.push(create_send(cell, id, self.catalog_revision));
+            add_outputs(&mut effects, id, delay.as_millis() as u64);
         }
         effects
     }
@@ -125,17 +161,37 @@ fn apply_operation(
     json!({ "value": value, "swapped": is_swapped })
 }
 
-fn add_outputs(effects: &mut Effects, source: &CellName, id: u64, delay_ms: u64) {
+fn add_outputs(effects: &mut Effects, id: u64, delay_ms: u64) {
     let create_payload = |key: &str| Bytes::from(json!({ "key": key, "value": id }).to_string());
     effects.events.push(EmittedEvent::new("appended", encode(&id).into()));
-    effects.sends.push(CellSend::new(
-        get_destination(id),
-        "record",
-        create_payload(source.as_str()),
-    ));
     let timer =
         TimerSetting::new("record", create_payload(FIRED_KEY), TimerSchedule::Delay { delay_ms });
     effects.timers.push((id.to_string(), Some(timer)));
+}
+
+fn has_callback(id: u64) -> bool {
+    id.is_multiple_of(3)
+}
+
+fn create_send(source: &CellName, id: u64, revision: u64) -> CellSend {
+    let payload = json!({ "key": source, "value": id, "revision": revision }).to_string();
+    let send = CellSend::new(get_destination(id), "record", payload.into());
+    CellSend { on_reply: has_callback(id).then(|| "confirm".into()), ..send }
+}
+
+fn confirm_send(Invocation { payload, state, .. }: &Invocation) -> Effects {
+    let CallbackArguments { destination, payload, reply } =
+        serde_json::from_slice(payload).expect("the argument of a callback is JSON");
+    let index = list_sent_ids(state, &destination).iter().position(|&id| Some(id) == payload.value);
+    assert_eq!(
+        reply["length"],
+        json!(index.map(|index| index + 1)),
+        "sends: wrong reply of {destination}"
+    );
+    let key = format!("{CONFIRMED_PREFIX}{destination}");
+    let mut ids = read_numbers(state, &key);
+    ids.extend(payload.value);
+    Effects { writes: vec![(key.into(), Some(encode(&ids).into()))], ..Effects::default() }
 }
 
 /// Sometimes appends `padding_bytes` of whitespace to `json`.
@@ -166,20 +222,35 @@ pub(crate) fn list_emitted_ids(state: &Table) -> Vec<u64> {
     read_numbers(state, EMITTED_KEY)
 }
 
+pub(crate) fn list_destinations() -> [CellName; 2] {
+    [0, 1].map(get_destination)
+}
+
+pub(crate) fn list_sent_ids(state: &Table, destination: &CellName) -> Vec<u64> {
+    let parity = u64::from(*destination != get_destination(0));
+    list_emitted_ids(state).into_iter().filter(|id| id % 2 == parity).collect()
+}
+
+pub(crate) fn list_received_ids(state: &Table, source: &CellName) -> Vec<u64> {
+    read_numbers(state, source.as_str())
+}
+
 /// Asserts that each timer fired once, and that each send arrived once and in order.
 pub(crate) fn check_effects(states: &BTreeMap<CellName, Table>) {
     for (source, state) in states {
         let mut emitted_ids = list_emitted_ids(state);
-        for destination in [0, 1].map(get_destination) {
+        for destination in list_destinations() {
             let received_ids = states
                 .get(&destination)
-                .map_or(Vec::new(), |state| read_numbers(state, source.as_str()));
-            let mut sent_ids = emitted_ids.clone();
-            sent_ids.retain(|&id| get_destination(id) == destination);
+                .map_or(Vec::new(), |state| list_received_ids(state, source));
+            let mut sent_ids = list_sent_ids(state, &destination);
             assert_eq!(
                 received_ids, sent_ids,
                 "sends: {destination} did not receive what {source} committed"
             );
+            sent_ids.retain(|&id| has_callback(id));
+            let confirmed_ids = read_numbers(state, &format!("{CONFIRMED_PREFIX}{destination}"));
+            assert_eq!(confirmed_ids, sent_ids, "sends: {source} did not run each callback once");
         }
         let mut fired_ids = read_numbers(state, FIRED_KEY);
         fired_ids.sort_unstable();

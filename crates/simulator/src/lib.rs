@@ -7,6 +7,7 @@
 //! randomly seeded map. A violation is a panic, so the simulator's checks and the assertions of
 //! the production code fail in the same way.
 
+mod backup;
 mod clients;
 mod convergence;
 mod disk;

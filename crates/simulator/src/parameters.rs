@@ -53,6 +53,7 @@ pub struct LoadParameters {
     pub cell_count: usize,
     pub sender_count: usize,
     pub subscriber_count: usize,
+    pub has_backups: bool,
     pub mean_message_interval: Duration,
     /// A node with this many unanswered attempts gets no new message.
     pub max_pending_per_node: usize,
@@ -86,6 +87,7 @@ impl Default for Parameters {
                 cell_count: 4,
                 sender_count: 8,
                 subscriber_count: 2,
+                has_backups: false,
                 mean_message_interval: Duration::from_millis(25),
                 max_pending_per_node: 16,
                 max_attempt_count: 4,
@@ -158,6 +160,7 @@ impl Parameters {
                 cell_count: random.draw_element(&[1, 1, 2, 3, 6]),
                 sender_count: random.draw_element(&[1, 4, 30]),
                 subscriber_count: random.draw_index(3),
+                has_backups: random.draw_bool(0.5),
                 mean_message_interval: random.draw_milliseconds(&[10, 25, 25, 100, 600]),
                 max_pending_per_node: random.draw_element(&[2, 4]),
                 max_attempt_count: random.draw_element(&[1, 3, 5]),

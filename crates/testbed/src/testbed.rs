@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use cellswarm_checker::{Command, Limits, NodeIndex, Operation, Report, Workload, check_history};
-use cellswarm_client::Client;
+use cellswarm_client::{Client, ClientConfig};
 use cellswarm_examples::{FAULTY, KV, TICKER};
 use cellswarm_fault_disk::{DiskFault, FaultDisk};
 use cellswarm_launcher::{ClusterOptions, LocalCluster, NodeOptions, NodeProcess};
@@ -202,7 +202,11 @@ impl Testbed {
 
     /// Returns a client with default settings and the URLs of all nodes.
     pub fn create_library_client(&self) -> Result<Client> {
-        Ok(Client::new(self.cluster.build_client_config())?)
+        Ok(Client::new(self.build_client_config())?)
+    }
+
+    pub fn build_client_config(&self) -> ClientConfig {
+        self.cluster.build_client_config()
     }
 
     pub fn list_all_cells(&self) -> Vec<CellName> {

@@ -49,6 +49,7 @@ define_error_codes! {
     NotFound = ("not_found", 404),
     OutboxFull = ("outbox_full", 422),
     MethodNotAllowed = ("method_not_allowed", 405),
+    Expired = ("expired", 410),
 }
 
 impl ErrorCode {

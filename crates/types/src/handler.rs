@@ -15,6 +15,9 @@ pub const MAX_EFFECTS_PER_RUN: usize = 256;
 /// Runs handlers. A run has no side effects, so the protocol may repeat or discard it.
 pub trait Engine {
     fn run_handler(&mut self, invocation: Invocation) -> RunStatus;
+
+    /// Returns a revision of the catalog that has every deployment that this node knows.
+    fn get_catalog_revision(&self) -> u64;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +32,8 @@ pub struct Invocation {
     pub is_read_only: bool,
     /// The engine runs its latest deployment of the type, provided that it is at least this one.
     pub min_deployment: DeploymentNumber,
+    /// That deployment must also be at least the type's deployment in this revision of the catalog.
+    pub min_catalog_revision: u64,
     /// The deployment that last wrote `state`, or 0. If it is earlier than the one that runs, the
     /// engine first runs the type's migration hook, in the same transaction.
     pub state_deployment: DeploymentNumber,
@@ -51,6 +56,7 @@ impl Invocation {
             state: Table::default(),
             is_read_only: false,
             min_deployment: 0,
+            min_catalog_revision: 0,
             state_deployment: 0,
             time: 0,
             calendar: CalendarTime::default(),

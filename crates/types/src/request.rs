@@ -5,8 +5,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CellError, CellId, CellName, Config, CurrentValues, DeploymentNumber, ErrorCode, EventPosition,
-    EventStream, KeyState, MessageId, ReplicaId, SwarmTime, Version, codec,
+    BackupNumber, CellError, CellId, CellName, Config, CurrentValues, DeploymentNumber, ErrorCode,
+    EventPosition, EventStream, KeyState, MessageId, ReplicaId, SendAttempt, SwarmTime, Version,
+    codec,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,11 +49,18 @@ pub enum Operation {
     Delete,
     /// Returns [`crate::LocatedBatch`]: the stored events from `start` on.
     ReadEvents { stream: EventStream, start: EventPosition, current_values: CurrentValues },
-    /// The response body is the whole encoded [`crate::Value`].
-    Export,
-    /// Replaces the whole value and moves the version into `generation`. Does nothing if the
-    /// cell is not empty and is already in that generation or a later one.
-    Import { generation: u64, value: Bytes },
+    /// Delivers another cell's send. Returns [`crate::SendReceipt`].
+    Send(Box<SendAttempt>),
+    /// Returns [`crate::SourceProgress`] of the cell's sends to `destination`.
+    GetSourceProgress { destination: CellId },
+    /// The response body is the encoded [`crate::Value`] of the cell's snapshot for `backup`. The
+    /// cell takes it now, unless a send has made it do so earlier, and keeps it for a retry.
+    Export { backup: BackupNumber },
+    /// Drops the cell's snapshot for `backup`.
+    ReleaseSnapshot { backup: BackupNumber },
+    /// Stores `value` with its timers and sends suspended. Does nothing if it is repeated, and
+    /// otherwise fails with `conflict` unless the cell is empty.
+    Import { value: Bytes, settings: Box<ImportSettings> },
     /// On a directory cell: inserts `name` if absent, then acts as `Lookup`.
     Register { name: CellName, config: Config },
     /// On a directory cell: returns `Option<Config>`.
@@ -65,11 +73,27 @@ pub enum Operation {
     Resume,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportSettings {
+    /// The generation into which the cell's version moves.
+    pub generation: u64,
+    /// The numbers of the type's restored code in the backup and in this swarm.
+    pub source_deployment: DeploymentNumber,
+    pub deployment: DeploymentNumber,
+    /// A revision of this swarm's catalog that has every restored type.
+    pub catalog_revision: u64,
+    /// A time that the clock of the backup's swarm had reached.
+    pub source_time: SwarmTime,
+}
+
 impl Operation {
     pub fn creates_cell(&self) -> bool {
         matches!(
             self,
-            Self::Call { is_read_only: false, .. } | Self::Transact { .. } | Self::Import { .. }
+            Self::Call { is_read_only: false, .. }
+                | Self::Transact { .. }
+                | Self::Import { .. }
+                | Self::Send(_)
         )
     }
 

@@ -1,17 +1,23 @@
-//! `cellswarm backup`: copies every cell, type and MQTT route of a running swarm to a file.
+//! `cellswarm backup`: copies the cells, types, tokens and settings of a running swarm to a file.
+//!
+//! # Invariant
+//!
+//! The backup ends with a listing, taken after every snapshot in the file, that shows no further
+//! cell with a snapshot. So it has each cell with which those snapshots have exchanged a send.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use cellswarm_api::RouteList;
+use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
-use cellswarm_client::{CellName, Client};
-use cellswarm_types::codec;
+use cellswarm_api::{BackupId, RouteList, StoredTokenPage};
+use cellswarm_client::{CellName, Client, Method};
+use cellswarm_types::{Value, codec};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use serde::Serialize;
 
 use super::cell::list_all_cells;
-use crate::backup_file::{BackupWriter, CellRecord, Manifest};
+use crate::backup_file::{BackupWriter, CellRecord, Manifest, TypeRecord};
 use crate::progress::create_progress_bar;
 pub use crate::transfer::TransferArguments as Arguments;
 use crate::transfer::{MAX_CONCURRENT_CELLS, Pacer};
@@ -39,11 +45,17 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 async fn write_backup(arguments: &Arguments) -> Result<Report> {
     let (client, pacer) = (arguments.create_client()?, arguments.create_pacer());
     let mut writer = BackupWriter::create(&arguments.file)?;
-    let names = list_all_cells(&client, None).await.context("cannot list every cell")?;
+    let id = client.send_bytes(Method::POST, paths::BACKUPS, Bytes::new()).await?;
+    let deployments = client.list_types().await?.types;
+    let types = deployments.iter().map(|current| TypeRecord {
+        type_name: current.type_name.clone(),
+        deployment: current.deployment,
+    });
     let manifest = Manifest {
-        types: client.list_types().await?.types,
+        types: types.collect(),
         routes: export_routes(&client).await?,
-        cell_count: names.len() as u64,
+        time_zone: None,
+        token_pages: export_tokens(&client).await.context("cannot read the tokens")?,
     };
     writer.write_record(&manifest)?;
     for deployment in &manifest.types {
@@ -52,23 +64,13 @@ async fn write_backup(arguments: &Arguments) -> Result<Report> {
         writer.write_record(&module)?;
         pacer.charge_value(module.len()).await;
     }
-    let progress = create_progress_bar("Copying cells", manifest.cell_count);
-    let exports = stream::iter(&names).map(|name| export_cell(&client, &pacer, name));
-    let mut records = exports.buffer_unordered(MAX_CONCURRENT_CELLS);
-    while let Some(record) = records.try_next().await? {
-        writer.write_record(&record)?;
-        progress.inc(1);
-    }
+    let cell_count = export_cells(&client, &pacer, id, &mut writer).await?;
     // A cell that has run a later deployment would refuse the module in the file.
     ensure!(
-        client.list_types().await?.types == manifest.types,
+        client.list_types().await?.types == deployments,
         "a type was deployed during the backup; run it again"
     );
-    Ok(Report {
-        cell_count: manifest.cell_count,
-        type_count: manifest.types.len(),
-        file_bytes: writer.commit_file()?,
-    })
+    Ok(Report { cell_count, type_count: manifest.types.len(), file_bytes: writer.commit_file()? })
 }
 
 async fn export_routes(client: &Client) -> Result<BTreeMap<String, String>> {
@@ -76,11 +78,68 @@ async fn export_routes(client: &Client) -> Result<BTreeMap<String, String>> {
     routes.into_iter().map(|(name, route)| Ok((name, serde_json::to_string(&route)?))).collect()
 }
 
-async fn export_cell(client: &Client, pacer: &Pacer, name: &str) -> Result<CellRecord> {
+async fn export_tokens(client: &Client) -> Result<Vec<String>> {
+    let (mut pages, mut next_index) = (Vec::new(), Some(0));
+    while let Some(index) = next_index {
+        let page: StoredTokenPage =
+            client.get_json(&format!("{}?page={index}", paths::TOKEN_BACKUP)).await?;
+        next_index = page.next_page;
+        if !page.tokens.is_empty() {
+            pages.push(serde_json::to_string(&page)?);
+        }
+    }
+    Ok(pages)
+}
+
+/// Writes the cells, and returns their number.
+async fn export_cells(
+    client: &Client,
+    pacer: &Pacer,
+    id: BackupId,
+    writer: &mut BackupWriter,
+) -> Result<u64> {
+    let progress = create_progress_bar("Copying cells", 0);
+    let (mut listed_names, mut cell_count) = (BTreeSet::new(), 0);
+    loop {
+        let mut names = list_all_cells(client, None).await.context("cannot list every cell")?;
+        names.retain(|name| listed_names.insert(name.clone()));
+        progress.inc_length(names.len() as u64);
+        let exports = stream::iter(&names).map(|name| export_cell(client, pacer, id, name));
+        let (mut records, previous_count) =
+            (exports.buffer_unordered(MAX_CONCURRENT_CELLS), cell_count);
+        while let Some(record) = records.try_next().await? {
+            if record.is_some() {
+                writer.write_record(&record)?;
+                cell_count += 1;
+            }
+            progress.inc(1);
+        }
+        if cell_count == previous_count {
+            writer.write_record(&None::<CellRecord>)?;
+            return Ok(cell_count);
+        }
+    }
+}
+
+/// Returns `None` if the cell was empty at its snapshot.
+async fn export_cell(
+    client: &Client,
+    pacer: &Pacer,
+    BackupId { backup }: BackupId,
+    name: &str,
+) -> Result<Option<CellRecord>> {
     let name: CellName = name.parse()?;
-    let path = format_path(paths::VALUE, &[name.type_name(), name.instance_name()]);
-    let body = client.get_bytes(&path).await.with_context(|| format!("cannot read cell {name}"))?;
+    let [value_path, snapshot_path] = [paths::VALUE, paths::VALUE_SNAPSHOT].map(|template| {
+        format!(
+            "{}?backup={backup}",
+            format_path(template, &[name.type_name(), name.instance_name()])
+        )
+    });
+    let body =
+        client.get_bytes(&value_path).await.with_context(|| format!("cannot read cell {name}"))?;
+    // A snapshot that is not released expires.
+    _ = client.send_bytes::<()>(Method::DELETE, &snapshot_path, Bytes::new()).await;
     pacer.charge_value(body.len()).await;
-    let (version, value) = codec::decode(&body)?;
-    Ok(CellRecord { name, version, value })
+    let (version, value): (_, Bytes) = codec::decode(&body)?;
+    Ok((value != Value::default().encode()).then_some(CellRecord { name, version, value }))
 }

@@ -1,12 +1,13 @@
 //! `cellswarm restore`: loads a backup into a swarm without user cells. Each step is idempotent, so
 //! running the command again resumes it.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use cellswarm_api::RestoreState;
 use cellswarm_api::paths::{self, format_path};
+use cellswarm_api::{RestoreState, RestoredType};
 use cellswarm_client::{CellName, Client, Method};
-use cellswarm_types::{Value, get_generation};
+use cellswarm_control::get_observed_time;
+use cellswarm_types::{SwarmTime, Value, get_generation};
 use futures_util::stream::{self, TryStreamExt};
 use serde::de::IgnoredAny;
 use serde_json::json;
@@ -20,6 +21,9 @@ pub struct Arguments {
     /// Lowest generation to use. Set it above that of any recovery or restore since the backup
     #[arg(long, value_name = "NUMBER", default_value = "1")]
     min_generation: u64,
+    /// Also restore the backup's tokens, including any that were revoked after it
+    #[arg(long)]
+    keep_tokens: bool,
     #[command(flatten)]
     transfer: TransferArguments,
 }
@@ -28,15 +32,22 @@ pub struct Arguments {
 struct VerifiedBackup {
     reader: BackupReader,
     cell_count: u64,
+    has_tokens: bool,
     highest_generation: u64,
+    latest_time: SwarmTime,
     cells_with_pending_work: Vec<CellName>,
 }
 
-pub async fn run(Arguments { min_generation, transfer }: Arguments) -> Result<()> {
+pub async fn run(Arguments { min_generation, keep_tokens, transfer }: Arguments) -> Result<()> {
     let client = transfer.create_client()?;
     let backup = BackupReader::open(&transfer.file).and_then(verify_records);
     let mut backup =
         backup.with_context(|| format!("cannot restore {}", transfer.file.display()))?;
+    ensure!(
+        backup.has_tokens || !keep_tokens,
+        "{} is from a release before 0.3.0 and has no tokens; restore it without --keep-tokens",
+        transfer.file.display()
+    );
     let request = RestoreState {
         checksum: backup.reader.checksum.clone(),
         generation: min_generation.max(backup.highest_generation + 1),
@@ -44,7 +55,9 @@ pub async fn run(Arguments { min_generation, transfer }: Arguments) -> Result<()
     let RestoreState { generation, .. } =
         client.send_json(Method::PUT, paths::RESTORE, &request).await?;
     let restoration = async {
-        import_records(&client, &transfer.create_pacer(), &mut backup.reader).await?;
+        let manifest = backup.reader.read_manifest()?;
+        import_types_and_cells(&client, &transfer.create_pacer(), &manifest, &mut backup).await?;
+        import_settings(&client, manifest, keep_tokens).await?;
         finish_restore(&client, &backup.cells_with_pending_work).await
     };
     restoration.await.context("the restore is incomplete; run the same command to resume it")?;
@@ -57,48 +70,78 @@ pub async fn run(Arguments { min_generation, transfer }: Arguments) -> Result<()
 }
 
 fn verify_records(mut reader: BackupReader) -> Result<VerifiedBackup> {
-    let Manifest { types, cell_count, .. } = reader.read_manifest()?;
+    let Manifest { types, token_pages, .. } = reader.read_manifest()?;
     for _ in types {
         reader.read_record::<Bytes>()?;
     }
-    let (mut highest_generation, mut cells_with_pending_work) = (0, Vec::new());
-    for _ in 0..cell_count {
-        let CellRecord { name, version, value } = reader.read_record()?;
-        highest_generation = highest_generation.max(get_generation(version));
-        if Value::decode(&value)?.has_pending_work() {
-            cells_with_pending_work.push(name);
+    let mut backup = VerifiedBackup {
+        reader,
+        cell_count: 0,
+        has_tokens: !token_pages.is_empty(),
+        highest_generation: 0,
+        latest_time: 0,
+        cells_with_pending_work: Vec::new(),
+    };
+    while let Some(CellRecord { name, version, value }) = backup.reader.read_cell()? {
+        let value = Value::decode(&value)?;
+        backup.cell_count += 1;
+        backup.highest_generation = backup.highest_generation.max(get_generation(version));
+        backup.latest_time = backup.latest_time.max(get_observed_time(&value));
+        if value.has_pending_work() {
+            backup.cells_with_pending_work.push(name);
         }
     }
-    Ok(VerifiedBackup { reader, cell_count, highest_generation, cells_with_pending_work })
+    Ok(backup)
 }
 
-async fn import_records(client: &Client, pacer: &Pacer, reader: &mut BackupReader) -> Result<()> {
-    let Manifest { types, routes, cell_count } = reader.read_manifest()?;
-    let upload_record = async |template, type_name: &str, instance_name: &str, body: Bytes| {
-        let source = types.iter().find(|deployment| deployment.type_name == type_name);
+/// The reader of `backup` must be at the end of `manifest`.
+async fn import_types_and_cells(
+    client: &Client,
+    pacer: &Pacer,
+    manifest: &Manifest,
+    backup: &mut VerifiedBackup,
+) -> Result<()> {
+    let format_import_path = |template, type_name: &str, instance_name: &str| {
+        let source = manifest.types.iter().find(|source| source.type_name == type_name);
         let number = source.map_or(0, |source| source.deployment);
-        let path = format_path(template, &[type_name, instance_name]);
-        pacer.charge_value(body.len()).await;
-        client
-            .send_bytes::<()>(Method::PUT, &format!("{path}?source_deployment={number}"), body)
-            .await
+        format!("{}?source_deployment={number}", format_path(template, &[type_name, instance_name]))
     };
-    for type_name in types.iter().map(|deployment| &deployment.type_name) {
-        let upload = upload_record(paths::MODULE, type_name, "", reader.read_record()?);
-        upload.await.with_context(|| format!("cannot restore type {type_name}"))?;
+    let mut catalog_revision = 0;
+    for type_name in manifest.types.iter().map(|source| &source.type_name) {
+        let (path, module) = (
+            format_import_path(paths::MODULE, type_name, ""),
+            backup.reader.read_record::<Bytes>()?,
+        );
+        pacer.charge_value(module.len()).await;
+        let upload = client.send_bytes::<RestoredType>(Method::PUT, &path, module);
+        let restored = upload.await.with_context(|| format!("cannot restore type {type_name}"))?;
+        catalog_revision = restored.catalog_revision;
     }
-    for (name, route) in routes {
+    let query = format!("&catalog_revision={catalog_revision}&source_time={}", backup.latest_time);
+    let import_cell = async |CellRecord { name, value, .. }| {
+        let path =
+            format_import_path(paths::VALUE, name.type_name(), name.instance_name()) + &query;
+        pacer.charge_value(value.len()).await;
+        let upload = client.send_bytes::<()>(Method::PUT, &path, value);
+        upload.await.with_context(|| format!("cannot restore cell {name}"))
+    };
+    let progress = create_progress_bar("Restoring cells", backup.cell_count);
+    let records = progress.wrap_iter(std::iter::from_fn(|| backup.reader.read_cell().transpose()));
+    stream::iter(records.fuse()).try_for_each_concurrent(MAX_CONCURRENT_CELLS, import_cell).await
+}
+
+async fn import_settings(client: &Client, manifest: Manifest, keeps_tokens: bool) -> Result<()> {
+    for (name, route) in manifest.routes {
         let path = format_path(paths::ROUTE, &[&name]);
         let upload = client.send_bytes::<IgnoredAny>(Method::PUT, &path, route.into());
         upload.await.with_context(|| format!("cannot restore route {name}"))?;
     }
-    let progress = create_progress_bar("Restoring cells", cell_count);
-    let import_cell = async |CellRecord { name, value, .. }| {
-        let upload = upload_record(paths::VALUE, name.type_name(), name.instance_name(), value);
-        upload.await.with_context(|| format!("cannot restore cell {name}"))
-    };
-    let records = progress.wrap_iter(0..cell_count).map(|_| reader.read_record());
-    stream::iter(records).try_for_each_concurrent(MAX_CONCURRENT_CELLS, import_cell).await
+    for page in manifest.token_pages.into_iter().filter(|_| keeps_tokens) {
+        let upload =
+            client.send_bytes::<IgnoredAny>(Method::POST, paths::TOKEN_BACKUP, page.into());
+        upload.await.context("cannot restore the tokens")?;
+    }
+    Ok(())
 }
 
 /// Starts the timers and sends, now that each destination exists, and admits calls.

@@ -12,5 +12,6 @@ mod overload;
 mod partitions;
 mod power_loss;
 mod replacement;
+mod sends;
 mod stale_host;
 mod timers;

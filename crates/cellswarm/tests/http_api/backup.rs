@@ -125,7 +125,7 @@ async fn refuses_damaged_files_and_keeps_the_previous_backup_after_a_failure() {
     };
     for (contents, expected_message) in [
         (Vec::new(), "not a cellswarm backup"),
-        (flip_byte(16), "format version is 3"),
+        (flip_byte(16), "format version is 0"),
         (flip_byte(backup.len() / 2), "checksum does not match"),
         (backup[..backup.len() - 1].to_vec(), "checksum does not match"),
     ] {
@@ -143,4 +143,72 @@ async fn refuses_damaged_files_and_keeps_the_previous_backup_after_a_failure() {
         "no backup was written",
     );
     assert!(std::fs::read(swarm.directory.path().join("site.backup")).unwrap() == backup);
+}
+
+/// A timer sends doses to a pump. Every fourth goes through a new cell.
+const DOSER_SOURCE: &str = r#"
+function count(cell) { cell.state.put("count", (cell.state.get("count") ?? 0) + 1); return cell.state.get("count"); }
+export default {
+  count,
+  start(cell, pump) { cell.setTimer("dose", { periodMs: 200, payload: pump }); },
+  dose(cell, pump) {
+    const number = count(cell);
+    if (number % 4 == 0) cell.send(`${pump}-${number}`, "forward", pump); else cell.send(pump, "count", 0);
+  },
+  forward(cell, pump) { cell.send(pump, "count", 0); },
+  stop(cell) { cell.cancelTimer("dose"); return cell.state.get("count") ?? 0; },
+};"#;
+
+#[tokio::test]
+async fn backup_under_traffic_neither_repeats_nor_loses_a_send() {
+    const PUMP_COUNT: usize = 50;
+    let source = Swarm::start(3).await;
+    source.deploy_script("device", DOSER_SOURCE);
+    for index in 0..PUMP_COUNT {
+        let payload = format!(r#""device/pump-{index}""#);
+        source.build_call(0, &format!("device/doser-{index}/start"), &payload).send().expect_json();
+    }
+    let backup = create_backup(&source);
+    drop(source);
+
+    let swarm = Swarm::start(3).await;
+    swarm.write_file("site.backup", backup);
+    swarm.run_command("restore site.backup --max-rate 9999").unwrap();
+    let stop_device = |name: String| {
+        swarm
+            .build_call(0, &format!("device/{name}/stop"), "0")
+            .send()
+            .expect_json()
+            .as_u64()
+            .unwrap()
+    };
+    let stop_all = |kind: &str| -> Vec<_> {
+        (0..PUMP_COUNT).map(|index| stop_device(format!("{kind}-{index}"))).collect()
+    };
+    let dose_counts = stop_all("doser");
+    wait_until(|| {
+        std::iter::zip(stop_all("pump"), &dose_counts).all(|(received, &sent)| received >= sent)
+    });
+    assert_eq!(stop_all("pump"), dose_counts);
+}
+
+#[tokio::test]
+async fn restores_the_tokens_only_on_request() {
+    let source = Swarm::start(3).await;
+    let (_, token) = source.create_token("--scope call");
+    let backup = create_backup(&source);
+    drop(source);
+
+    let swarm = Swarm::start(3).await;
+    swarm.write_file("site.backup", backup);
+    for (command, expected_status) in
+        [("restore site.backup", 401), ("restore site.backup --keep-tokens", 200)]
+    {
+        swarm.run_command(command).unwrap();
+        assert_eq!(
+            swarm.build_call(1, "kv/a/add", ADD_ONE).with_token(&token).send().status,
+            expected_status
+        );
+    }
+    swarm.build_call(1, "kv/a/add", ADD_ONE).send().expect_json();
 }

@@ -9,6 +9,7 @@ mod keys;
 mod limits;
 mod maintenance;
 mod recovery;
+mod sends;
 mod startup;
 mod support;
 mod tokens;

@@ -2,6 +2,7 @@
 
 #![cfg(target_os = "linux")]
 
+mod backup_format;
 mod discovery;
 mod disk_format;
 mod imaged_site;

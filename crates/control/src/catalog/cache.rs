@@ -52,6 +52,9 @@ impl Control {
         self.credentials.remove_revoked(&catalog);
         if shard == Shard::Main {
             self.apply_key_ring(&catalog);
+            let deployments =
+                catalog.types.iter().map(|(name, current)| (name.clone(), current.deployment));
+            self.node.get_type_registry().set_catalog(catalog.revision, deployments);
             self.node.raise_catalog_version(revision);
         }
     }

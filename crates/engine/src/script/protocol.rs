@@ -26,6 +26,7 @@ pub struct Request {
 }
 
 #[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "nearly every task is a run, and none is stored")]
 pub enum Task {
     /// The response is `Result<CompiledScript, CellError>`.
     Compile { source: String },

@@ -8,8 +8,8 @@
 use bytes::Bytes;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellError, ErrorCode, MessageId, Operation, Request, Section, SenderKind, SequenceDetails,
-    codec,
+    CellError, ErrorCode, MessageId, Operation, Request, Section, SendAttempt, SenderId,
+    SenderKind, SequenceDetails, codec,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -85,6 +85,23 @@ impl Transaction<'_> {
         self.create_answer(result)
     }
 
+    /// Returns the outcome that a release with disk format 1 or 2 has stored for `send`.
+    pub(super) fn find_outcome_under_client_id(
+        &mut self,
+        send: &SendAttempt,
+    ) -> Option<Result<Bytes, CellError>> {
+        if !send.content.has_client_id {
+            return None;
+        }
+        let id = MessageId::new(SenderId(!send.source.id().0), send.sequence);
+        let index = self.load_sender_entry(&id)?;
+        let entry = &self.senders.0[index].entry;
+        match entry.find_reply(send.sequence) {
+            Some(reply) => Some(reply.to_answer().result),
+            None => entry.is_settled(send.sequence).then(|| Ok(Bytes::new())),
+        }
+    }
+
     /// Returns the cache index of the entry of the sender of `id`, if it has an entry.
     fn load_sender_entry(&mut self, id: &MessageId) -> Option<usize> {
         let (entries, key) = (&mut self.senders.0, get_sender_key(id));
@@ -96,7 +113,7 @@ impl Transaction<'_> {
     }
 
     /// True if the message `sequence` of the sender of `id` can no longer take effect.
-    pub(super) fn is_sequence_settled(&mut self, id: &MessageId, sequence: u64) -> bool {
+    fn is_sequence_settled(&mut self, id: &MessageId, sequence: u64) -> bool {
         self.load_sender_entry(id)
             .is_some_and(|index| self.senders.0[index].entry.is_settled(sequence))
     }

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use cellswarm_types::{CellError, DeploymentNumber, Invocation, RunOutcome, Section};
 
+use super::outbox_quota::RunKind;
 use super::{MetadataKey, Transaction};
-use crate::message::Origin;
 
 /// Error messages are stored in replies and events, so they are truncated to this length.
 const MAX_ERROR_MESSAGE_BYTES: usize = 2048;
@@ -33,7 +33,7 @@ impl Transaction<'_> {
     pub(super) fn apply_outcome(
         &mut self,
         outcome: RunOutcome,
-        origin: Origin,
+        kind: RunKind,
         is_read_only: bool,
     ) -> Result<Bytes, CellError> {
         // A read or a failure also shows a deployment to the client, so the cell may not go back.
@@ -48,7 +48,7 @@ impl Transaction<'_> {
         if is_read_only {
             return Ok(effects.reply);
         }
-        self.check_outbox_capacity(&effects.sends, origin)?;
+        let refusals = self.check_outbox_capacity(&effects.sends, kind)?;
         self.check_timer_capacity(&effects.timers)?;
         self.reserve_event_capacity(&effects.events)?;
 
@@ -61,7 +61,8 @@ impl Transaction<'_> {
         }
         effects.writes.into_iter().for_each(|(key, entry)| self.set(Section::State, &key, entry));
         effects.events.into_iter().for_each(|event| self.publish_event(event));
-        effects.sends.into_iter().for_each(|send| self.enqueue_send(send));
+        std::iter::zip(effects.sends, refusals)
+            .for_each(|(send, error)| self.enqueue_send(send, error));
         effects.timers.into_iter().for_each(|(name, setting)| self.set_timer(&name, setting));
         Ok(effects.reply)
     }

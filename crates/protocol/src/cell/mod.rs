@@ -3,24 +3,29 @@
 //! This module knows nothing of ballots or messages. The host gives it a [`Transaction`], and
 //! withholds the result until the transaction's version is committed.
 
+pub(crate) mod backup_snapshot;
 mod calendar;
 mod current_values;
 mod deduplication;
 pub(crate) mod directory;
 mod events;
 mod handler;
+pub(crate) mod inbox;
 mod operations;
 pub(crate) mod outbox;
+mod outbox_quota;
 pub(crate) mod restoration;
 mod sender_compaction;
 mod sender_entry;
 pub(crate) mod timers;
 mod validation;
 
+use backup_snapshot::SnapshotState;
 use bytes::Bytes;
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::{
-    CellName, ClockReading, DeltaBuilder, RecordHeader, Section, SwarmTime, Value, Version,
+    BackupNumber, CellName, ClockReading, DeltaBuilder, RecordHeader, Section, SwarmTime, Value,
+    Version,
 };
 pub(crate) use deduplication::SenderCache;
 pub(crate) use operations::{Answer, Step};
@@ -59,12 +64,39 @@ enum MetadataKey {
     CompactedBytes = 37,
     /// The swarm time of that compaction, in seconds.
     CompactionTime = 38,
+    /// The total size of the inbox entries.
+    InboxBytes = 39,
+    /// The highest version that a send of an evicted source has created.
+    InboxHorizon = 40,
+    /// The generation of the restore that imported the cell.
+    ImportGeneration = 41,
+    /// The latest backup for which the cell has taken its snapshot.
+    Backup = 42,
+    SnapshotState = 43,
+    /// The first byte of the key of an inbox entry.
+    InboxEntry = 44,
+    /// The first byte of a key of the undo log. A section and a key of that section follow.
+    UndoEntry = 45,
 }
 
 /// Decodes an entry of a section that only this module writes.
 fn decode_entry<'a, T: Deserialize<'a>>(entry: &'a [u8]) -> T {
     decode(entry)
         .expect("entries are written or validated by this module, and protected by checksums")
+}
+
+fn get_metadata<T: DeserializeOwned + Default>(value: &Value, key: MetadataKey) -> T {
+    value[Section::Metadata].get(&[key as u8]).map_or_else(T::default, decode_entry)
+}
+
+/// What a transaction knows of its node.
+#[derive(Clone, Copy)]
+pub(crate) struct NodeView {
+    /// Has every deployment that the transaction's handler may have seen.
+    pub catalog_revision: u64,
+    /// The highest backup number of the cells that this node has hosted.
+    pub latest_backup: BackupNumber,
+    pub max_inbox_bytes: usize,
 }
 
 /// One atomic step of a cell. It creates a version if it changes anything.
@@ -78,6 +110,8 @@ pub(crate) struct Transaction<'a> {
     new_version: Version,
     time: SwarmTime,
     pub clock: ClockReading,
+    node: NodeView,
+    snapshot_state: SnapshotState,
     is_changed: bool,
     /// The events and log lines that the transaction has added.
     segments: Vec<Segment>,
@@ -91,11 +125,13 @@ impl<'a> Transaction<'a> {
         senders: &'a mut SenderCache,
         version: Version,
         clock: ClockReading,
+        node: NodeView,
     ) -> Self {
         let time = clock.swarm_time;
         let mut transaction = Self {
             header,
             name: &header.name,
+            snapshot_state: get_metadata(value, MetadataKey::SnapshotState),
             value,
             changes,
             senders,
@@ -103,6 +139,7 @@ impl<'a> Transaction<'a> {
             new_version: version + 1,
             time,
             clock,
+            node,
             is_changed: false,
             segments: Vec::new(),
         };
@@ -122,6 +159,9 @@ impl<'a> Transaction<'a> {
     }
 
     fn set(&mut self, section: Section, key: &[u8], entry: Option<Bytes>) {
+        if self.snapshot_state == SnapshotState::Logging {
+            self.log_change(section, key, entry.as_deref());
+        }
         self.changes.set(self.value, section, key, entry);
         self.is_changed = true;
     }
@@ -137,7 +177,7 @@ impl<'a> Transaction<'a> {
     }
 
     fn get_metadata<T: DeserializeOwned + Default>(&self, key: MetadataKey) -> T {
-        self.value[Section::Metadata].get(&[key as u8]).map_or_else(T::default, decode_entry)
+        get_metadata(self.value, key)
     }
 
     fn set_metadata<T: DeserializeOwned + Serialize + Default + PartialEq>(

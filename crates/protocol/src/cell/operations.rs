@@ -6,16 +6,15 @@ use bytes::Bytes;
 use cellswarm_types::codec::encode;
 use cellswarm_types::{
     CellDescription, CellError, CellResult, ErrorCode, Invocation, KeyState, LocatedBatch,
-    Operation, ReplicaId, Request, Response, RunOutcome, Section, StatePage, Value, Version,
-    get_generation, get_generation_start,
+    Operation, ReplicaId, Request, Response, RunOutcome, Section, StatePage, Version,
+    get_generation_start,
 };
 use serde::Serialize;
 
 use super::directory::create_collision_error;
+use super::outbox_quota::RunKind;
 use super::timers::list_timers;
-use super::validation::decode_untrusted_value;
 use super::{MetadataKey, Transaction};
-use crate::message::Origin;
 
 /// The state limit for `Transact`. The engine enforces the limit for handlers.
 const MAX_SYSTEM_STATE_BYTES: usize = (2 << 20) + (64 << 10);
@@ -49,7 +48,7 @@ fn encode_body(body: impl Serialize) -> Bytes {
 }
 
 impl Transaction<'_> {
-    pub fn start_request(&mut self, request: &Request, origin: Origin) -> Step {
+    pub fn start_request(&mut self, request: &Request) -> Step {
         if request.cell != *self.name {
             return Step::Answer(
                 self.create_answer(Err(create_collision_error(&request.cell, self.name))),
@@ -58,14 +57,14 @@ impl Transaction<'_> {
         if let Some(step) = self.deduplicate_request(request) {
             return step;
         }
-        if let Some(id) = &request.message_id
-            && let Origin::Outbox { predecessor: Some(sequence) } = origin
-            && !self.is_sequence_settled(id, sequence)
-        {
-            return Step::AwaitPredecessor;
+        if matches!(
+            request.operation,
+            Operation::Call { is_read_only: false, .. } | Operation::Send(_)
+        ) {
+            self.exclude_new_cell_from_backup();
         }
         // Some other operations read or replace the whole value.
-        if !matches!(request.operation, Operation::Call { .. }) {
+        if !matches!(request.operation, Operation::Call { .. } | Operation::Send(_)) {
             self.store_sender_entries();
         }
         let result = match &request.operation {
@@ -104,9 +103,17 @@ impl Transaction<'_> {
                 self.raise_generation(*generation);
                 Ok(Bytes::new())
             }
-            Operation::Export => Ok(self.value.encode()),
-            Operation::Import { generation, value } => {
-                self.import_value(*generation, value).map(|()| Bytes::new())
+            Operation::Send(send) => return self.start_incoming_send(send),
+            Operation::GetSourceProgress { destination } => {
+                Ok(encode_body(self.get_source_progress(*destination)))
+            }
+            Operation::Export { backup } => self.export_snapshot(*backup),
+            Operation::ReleaseSnapshot { backup } => {
+                self.release_snapshot(*backup);
+                Ok(Bytes::new())
+            }
+            Operation::Import { value, settings } => {
+                self.import_value(value, settings).map(|()| Bytes::new())
             }
             _ if !self.name.is_directory() => Err(ErrorCode::InvalidRequest
                 .with_message(format!("cell {} is not a directory cell", self.name))),
@@ -121,21 +128,12 @@ impl Transaction<'_> {
         Step::Answer(self.record_result(request, result))
     }
 
-    pub fn finish_request(
-        &mut self,
-        request: &Request,
-        origin: Origin,
-        outcome: RunOutcome,
-    ) -> Answer {
-        let is_read_only = matches!(request.operation, Operation::Call { is_read_only: true, .. });
-        let result = self.apply_outcome(outcome, origin, is_read_only);
-        // A committed send must not be lost to backpressure, so its refusal is not recorded, and its
-        // source repeats it.
-        if origin != Origin::External
-            && result.as_ref().is_err_and(|error| error.code == ErrorCode::OutboxFull)
-        {
-            return self.create_answer(result);
+    pub fn finish_request(&mut self, request: &Request, outcome: RunOutcome) -> Answer {
+        if let Operation::Send(send) = &request.operation {
+            return self.finish_incoming_send(send, outcome);
         }
+        let is_read_only = matches!(request.operation, Operation::Call { is_read_only: true, .. });
+        let result = self.apply_outcome(outcome, RunKind::Call, is_read_only);
         self.record_result(request, result)
     }
 
@@ -213,26 +211,7 @@ impl Transaction<'_> {
         self.set_metadata(MetadataKey::StateDeployment, 0u32);
     }
 
-    fn import_value(&mut self, generation: u64, encoded_value: &[u8]) -> Result<(), CellError> {
-        if get_generation(self.base_version) >= generation && *self.value != Value::default() {
-            return Ok(());
-        }
-        let imported = decode_untrusted_value(encoded_value, get_generation_start(generation))
-            .map_err(|error| {
-                ErrorCode::InvalidRequest
-                    .with_message(format!("cannot import cell {}: {error}", self.name))
-            })?;
-        for section in Section::ALL {
-            self.clear_section(section);
-            imported[section].iter().for_each(|(key, entry)| {
-                self.set(section, key, Some(Bytes::copy_from_slice(entry)))
-            });
-        }
-        self.raise_generation(generation);
-        Ok(())
-    }
-
-    fn raise_generation(&mut self, generation: u64) {
+    pub(super) fn raise_generation(&mut self, generation: u64) {
         self.new_version = self.new_version.max(get_generation_start(generation));
         self.is_changed = true;
     }

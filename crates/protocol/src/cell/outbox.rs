@@ -1,21 +1,27 @@
-//! The stored sends of a cell. An entry stays until its destination has answered it.
+//! The stored sends of a cell. An entry stays until its outcome is known.
+//!
+//! # Invariant
+//!
+//! The removal of a send commits together with the scheduling of its callback, so that runs once.
 
 use bytes::Bytes;
 use cellswarm_types::{
-    CellError, CellId, CellName, CellSend, ErrorCode, Section, SwarmTime, Value, Version,
-    get_generation, get_generation_start,
+    CellError, CellId, CellName, CellSend, ErrorCode, Section, SendContent, SourceProgress,
+    SwarmTime, Value, Version, get_generation, get_generation_start,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::restoration::is_suspended;
 use super::{MetadataKey, Transaction, decode_entry};
-use crate::message::Origin;
 
-const MAX_OUTBOX_ENTRIES: usize = 1024;
-const MAX_OUTBOX_BYTES: usize = 256 << 10;
+const MAX_PENDING_ACTIVATIONS: usize = 1024;
 /// The creator of a cell normally activates it within this time, and the directory only checks.
 const ACTIVATION_DELAY_MS: u64 = 1000;
+/// Starts the timer name of a callback. No name that a handler can use does.
+const CALLBACK_PREFIX: &str = "$send-";
+/// Above this size of pending callbacks, a send that needs another stays in the outbox.
+const MAX_CALLBACK_BYTES: usize = 128 << 10;
 
 /// Entries sort by `sequence`. The destination is part of the key so that scans decode nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,11 +31,11 @@ pub(crate) struct OutboxKey {
 }
 
 impl OutboxKey {
-    fn encode(self) -> [u8; 16] {
+    pub fn encode(self) -> [u8; 16] {
         (u128::from(self.sequence) << 64 | u128::from(self.destination.0)).to_be_bytes()
     }
 
-    fn decode(key: &[u8]) -> Self {
+    pub fn decode(key: &[u8]) -> Self {
         let number = u128::from_be_bytes(decode_entry(key));
         Self { sequence: (number >> 64) as u64, destination: CellId(number as u64) }
     }
@@ -43,9 +49,11 @@ pub(crate) struct OutboxEntry {
     pub content: OutboxContent,
 }
 
+/// The variants are stored, so new ones go last.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum OutboxContent {
-    Call {
+    /// A send of disk format 1 or 2.
+    Format2Send {
         method: String,
         payload: Bytes,
     },
@@ -53,6 +61,41 @@ pub(crate) enum OutboxContent {
     Activation {
         due_time: SwarmTime,
     },
+    Send(StoredSend),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredSend {
+    pub content: SendContent,
+    pub on_reply: Option<String>,
+    pub on_error: Option<String>,
+}
+
+impl OutboxContent {
+    /// Returns `None` for an activation.
+    pub fn into_send(self) -> Option<StoredSend> {
+        match self {
+            Self::Format2Send { method, payload } => {
+                let content = SendContent {
+                    method,
+                    payload,
+                    catalog_revision: 0,
+                    expiry: None,
+                    needs_reply: false,
+                    has_client_id: true,
+                };
+                Some(StoredSend { content, on_reply: None, on_error: None })
+            }
+            Self::Activation { .. } => None,
+            Self::Send(send) => Some(send),
+        }
+    }
+}
+
+impl StoredSend {
+    fn select_callback(&self, result: &Result<Bytes, CellError>) -> Option<&String> {
+        if result.is_ok() { self.on_reply.as_ref() } else { self.on_error.as_ref() }
+    }
 }
 
 /// Returns no keys while the sends are suspended.
@@ -68,40 +111,59 @@ pub(crate) fn get_outbox_entry(value: &Value, key: OutboxKey) -> Option<OutboxEn
     value[Section::Outbox].get(&key.encode()).map(decode_entry)
 }
 
-impl Transaction<'_> {
-    /// A run for another cell's send may fill twice the limit. Cells that send to each other
-    /// therefore stop taking new work before they can block each other.
-    pub(super) fn check_outbox_capacity(
-        &self,
-        sends: &[CellSend],
-        origin: Origin,
-    ) -> Result<(), CellError> {
-        let outbox = &self.value[Section::Outbox];
-        let new_bytes: usize = sends.iter().map(|send| send.payload.len()).sum();
-        let (count, byte_count) = (outbox.len() + sends.len(), outbox.byte_count() + new_bytes);
-        let factor = if origin == Origin::External { 1 } else { 2 };
-        let (max_count, max_bytes) = (factor * MAX_OUTBOX_ENTRIES, factor * MAX_OUTBOX_BYTES);
-        if sends.is_empty() || (count <= max_count && byte_count <= max_bytes) {
-            return Ok(());
-        }
-        // Waiting cannot help sends that exceed an empty outbox.
-        let code =
-            if new_bytes > max_bytes { ErrorCode::StateTooLarge } else { ErrorCode::OutboxFull };
-        Err(code.with_message(format!(
-            "cell {} would have {count} undelivered sends of {byte_count} bytes, above the limit of \
-             {max_count} sends or {max_bytes} bytes; nothing was changed",
-            self.name
-        )))
+/// Returns the JSON text that represents a payload or reply in the argument of a callback.
+fn convert_to_json(bytes: &[u8]) -> String {
+    match str::from_utf8(bytes) {
+        Ok("") => "null".to_owned(),
+        Ok(text) if serde_json::from_str::<serde::de::IgnoredAny>(text).is_ok() => text.to_owned(),
+        Ok(text) => json!(text).to_string(),
+        Err(_) => json!(bytes).to_string(),
     }
+}
 
-    pub(super) fn enqueue_send(&mut self, CellSend { destination, method, payload, .. }: CellSend) {
-        self.enqueue_entry(destination, OutboxContent::Call { method, payload });
+/// The payload and the reply keep their text, so that no number in them is rounded.
+fn format_callback_argument(
+    destination: &CellName,
+    content: &SendContent,
+    result: &Result<Bytes, CellError>,
+) -> String {
+    let outcome = match result {
+        Ok(reply) => format!(r#""reply":{}"#, convert_to_json(reply)),
+        Err(error) => {
+            format!(r#""error":{},"message":{}"#, json!(error.code), json!(error.message))
+        }
+    };
+    let (destination, method) = (json!(destination), json!(content.method));
+    let payload = convert_to_json(&content.payload);
+    format!(r#"{{"destination":{destination},"method":{method},"payload":{payload},{outcome}}}"#)
+}
+
+impl Transaction<'_> {
+    /// Stores `send`, or fails it with `refusal`.
+    pub(super) fn enqueue_send(&mut self, send: CellSend, refusal: Option<CellError>) {
+        let CellSend { destination, method, payload, on_reply, on_error, expires_in_ms } = send;
+        let content = SendContent {
+            method,
+            payload,
+            catalog_revision: self.node.catalog_revision,
+            expiry: expires_in_ms.map(|lifetime_ms| (self.clock.get_instant(), lifetime_ms)),
+            needs_reply: on_reply.is_some(),
+            has_client_id: false,
+        };
+        let send = StoredSend { content, on_reply, on_error };
+        match refusal {
+            None => self.enqueue_entry(destination, OutboxContent::Send(send)),
+            Some(error) => {
+                let sequence = self.allocate_send_sequence();
+                self.report_send_outcome(sequence, &destination, &send, &Err(error));
+            }
+        }
     }
 
     pub(super) fn enqueue_activation(&mut self, cell: &CellName) -> Result<(), CellError> {
-        if self.value[Section::Outbox].len() >= MAX_OUTBOX_ENTRIES {
+        if self.value[Section::Outbox].len() >= MAX_PENDING_ACTIVATIONS {
             return Err(ErrorCode::Overloaded.with_message(format!(
-                "cell {cell} was not created: {} is already creating {MAX_OUTBOX_ENTRIES} cells; retry after a delay",
+                "cell {cell} was not created: {} is already creating {MAX_PENDING_ACTIVATIONS} cells; retry after a delay",
                 self.name
             )));
         }
@@ -111,26 +173,71 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Removes the entry at `key`. `error` is the destination's final refusal, if any.
-    pub fn finish_send(&mut self, key: OutboxKey, error: Option<CellError>) {
-        let Some(entry) = get_outbox_entry(self.value, key) else { return };
+    /// Removes the entry at `key`, whose outcome is `result`. Returns false, and changes nothing, if
+    /// the cell has no capacity for its callback.
+    pub fn finish_send(&mut self, key: OutboxKey, result: &Result<Bytes, CellError>) -> bool {
+        let Some(entry) = get_outbox_entry(self.value, key) else { return true };
+        if let Some(send) = entry.content.into_send() {
+            if send.select_callback(result).is_some() && !self.has_callback_capacity() {
+                return false;
+            }
+            self.report_send_outcome(key.sequence, &entry.destination, &send, result);
+        }
         self.set(Section::Outbox, &key.encode(), None);
-        if let (Some(CellError { code, message, .. }), OutboxContent::Call { method, .. }) =
-            (error, entry.content)
-        {
+        true
+    }
+
+    pub(super) fn get_source_progress(&self, destination: CellId) -> SourceProgress {
+        let mut keys = self.value[Section::Outbox].iter().map(|(key, _)| OutboxKey::decode(key));
+        let first_pending_sequence = keys
+            .find(|key| key.destination == destination)
+            .map_or_else(|| self.get_next_send_sequence(), |key| key.sequence);
+        SourceProgress { first_pending_sequence, backup: self.get_backup_number() }
+    }
+
+    pub(super) fn has_callback_capacity(&self) -> bool {
+        let timers = &self.value[Section::Timers];
+        let callbacks = timers.scan_prefix(CALLBACK_PREFIX.as_bytes());
+        timers.byte_count() < MAX_CALLBACK_BYTES
+            || callbacks.map(|(_, timer)| timer.len()).sum::<usize>() < MAX_CALLBACK_BYTES
+    }
+
+    fn report_send_outcome(
+        &mut self,
+        sequence: u64,
+        destination: &CellName,
+        send: &StoredSend,
+        result: &Result<Bytes, CellError>,
+    ) {
+        if let Some(method) = send.select_callback(result) {
+            let argument = format_callback_argument(destination, &send.content, result);
+            let name = format!("{CALLBACK_PREFIX}{sequence:016x}");
+            self.schedule_callback(&name, method.clone(), argument.into());
+        }
+        if let Err(CellError { code, message, .. }) = result {
+            let method = &send.content.method;
             self.report_failure(
                 "send_failed",
-                &json!({"destination": entry.destination, "method": method, "error": code, "message": message}),
+                &json!({"destination": destination, "method": method, "error": code, "message": message}),
             );
         }
     }
 
-    fn enqueue_entry(&mut self, destination: CellName, content: OutboxContent) {
+    fn get_next_send_sequence(&self) -> u64 {
         // A new generation may have discarded sends that their destinations still remember.
         let generation_start = get_generation_start(get_generation(self.new_version));
-        let sequence = generation_start.max(self.get_metadata(MetadataKey::NextSendSequence));
+        generation_start.max(self.get_metadata(MetadataKey::NextSendSequence))
+    }
+
+    fn allocate_send_sequence(&mut self) -> u64 {
+        let sequence = self.get_next_send_sequence();
         self.set_metadata(MetadataKey::NextSendSequence, sequence + 1);
-        let key = OutboxKey { sequence, destination: destination.id() };
+        sequence
+    }
+
+    fn enqueue_entry(&mut self, destination: CellName, content: OutboxContent) {
+        let key =
+            OutboxKey { sequence: self.allocate_send_sequence(), destination: destination.id() };
         let entry = OutboxEntry { version: self.new_version, destination, content };
         self.put_encoded(Section::Outbox, &key.encode(), &entry);
     }

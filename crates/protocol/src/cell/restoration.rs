@@ -1,32 +1,33 @@
-//! Adapts an exported value to the swarm that imports it.
+//! Moves a value from the swarm that exported it into the swarm that imports it.
 //!
-//! # Invariant
+//! # Invariants
+//!
+//! An import replaces only an empty value, so it never overwrites an acknowledged write.
 //!
 //! A restored cell fires no timer and delivers no send before `Operation::Resume`. Otherwise a send
-//! could reach a cell that is not restored yet, whose import would then discard its effect.
+//! could create a cell that is not restored yet.
 
+use bytes::Bytes;
 use cellswarm_types::codec::encode;
-use cellswarm_types::{DeploymentNumber, Section, Value};
+use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{
+    CellError, ClockInstant, DeploymentNumber, ErrorCode, ImportSettings, Section, SwarmTime,
+    Value, codec, get_generation_start,
+};
 
-use super::{MetadataKey, Transaction};
+use super::backup_snapshot::is_snapshot_key;
+use super::outbox::{OutboxContent, OutboxEntry};
+use super::sender_compaction::EvictionClass;
+use super::sender_entry::{Activity, SenderEntry};
+use super::validation::decode_untrusted_value;
+use super::{MetadataKey, Transaction, decode_entry};
 
 const SUSPENSION_KEY: [u8; 1] = [MetadataKey::Suspension as u8];
 
-/// Suspends the pending work of `value`. The code that was `source_deployment` is now `deployment`,
-/// so state that it wrote is renumbered, and is not migrated again.
-pub fn prepare_restored_value(
-    value: &mut Value,
-    source_deployment: DeploymentNumber,
-    deployment: DeploymentNumber,
-) {
-    let suspension = value.has_pending_work().then(|| encode(&1u64).into());
-    let metadata = &mut value[Section::Metadata];
-    metadata.set(&SUSPENSION_KEY, suspension);
-    for key in [MetadataKey::Deployment, MetadataKey::StateDeployment].map(|key| [key as u8]) {
-        if metadata.get(&key).is_some_and(|entry| *entry == encode(&source_deployment)) {
-            metadata.set(&key, Some(encode(&deployment).into()));
-        }
-    }
+/// Returns a swarm time that had passed when `value`, which may be malformed, was exported.
+pub fn get_observed_time(value: &Value) -> SwarmTime {
+    let entry = value[Section::Metadata].get(&[MetadataKey::Time as u8]);
+    entry.and_then(|entry| codec::decode(entry).ok()).unwrap_or(0)
 }
 
 pub(crate) fn is_suspended(value: &Value) -> bool {
@@ -34,9 +35,88 @@ pub(crate) fn is_suspended(value: &Value) -> bool {
 }
 
 impl Transaction<'_> {
+    pub(super) fn import_value(
+        &mut self,
+        encoded_value: &[u8],
+        settings: &ImportSettings,
+    ) -> Result<(), CellError> {
+        let generation = settings.generation;
+        if self.get_metadata::<u64>(MetadataKey::ImportGeneration) == generation {
+            return Ok(());
+        }
+        if !self.is_cell_empty() && !is_mutation_active("import_overwrites_cell") {
+            return Err(ErrorCode::Conflict.with_message(format!(
+                "cell {} has acknowledged a write that its import would overwrite; nothing was \
+                 changed, stop the clients and restore into a new swarm",
+                self.name
+            )));
+        }
+        let imported = decode_untrusted_value(encoded_value, get_generation_start(generation))
+            .map_err(|error| {
+                ErrorCode::InvalidRequest
+                    .with_message(format!("cannot import cell {}: {error}", self.name))
+            })?;
+        for section in Section::ALL {
+            for (key, entry) in imported[section].iter() {
+                if !is_snapshot_key(section, key) {
+                    self.set(section, key, Some(Bytes::copy_from_slice(entry)));
+                }
+            }
+        }
+        self.renumber_deployment(settings.source_deployment, settings.deployment);
+        self.adapt_imported_senders();
+        self.adapt_imported_sends(settings.catalog_revision);
+        self.adapt_imported_timers(settings.source_time.max(get_observed_time(&imported)));
+        self.set_metadata(MetadataKey::Suspension, u64::from(imported.has_pending_work()));
+        self.set_metadata(MetadataKey::ImportGeneration, generation);
+        self.raise_generation(generation);
+        Ok(())
+    }
+
     pub(super) fn resume_pending_work(&mut self) {
         if is_suspended(self.value) {
             self.set(Section::Metadata, &SUSPENSION_KEY, None);
+        }
+    }
+
+    /// Keeps state that the restored code has written from being migrated again.
+    fn renumber_deployment(&mut self, old_number: DeploymentNumber, new_number: DeploymentNumber) {
+        for key in [MetadataKey::Deployment, MetadataKey::StateDeployment] {
+            if self.get_metadata::<DeploymentNumber>(key) == old_number && old_number > 0 {
+                self.set_metadata(key, new_number);
+            }
+        }
+    }
+
+    /// Drops the nodes and connections of the other swarm, and the times on its clock.
+    fn adapt_imported_senders(&mut self) {
+        use EvictionClass::{Session, Transient};
+        for (key, bytes) in self.value[Section::Senders].clone().iter() {
+            let mut entry = SenderEntry::decode_stored(bytes);
+            entry.activity = Activity::new(self.get_time_s());
+            let is_client =
+                !matches!(EvictionClass::from_entry(key, &entry), Some(Transient | Session));
+            self.set(Section::Senders, key, is_client.then(|| entry.encode()));
+        }
+        let class_keys = [Transient, Session].map(|class| [class.count_key(), class.horizon_key()]);
+        let time_keys =
+            [MetadataKey::Time, MetadataKey::NextPlainEvictionTime, MetadataKey::CompactionTime];
+        for key in class_keys.into_iter().flatten().chain(time_keys) {
+            self.set(Section::Metadata, &[key as u8], None);
+        }
+    }
+
+    fn adapt_imported_sends(&mut self, catalog_revision: u64) {
+        for (key, bytes) in self.value[Section::Outbox].clone().iter() {
+            let mut entry: OutboxEntry = decode_entry(bytes);
+            if let OutboxContent::Send(send) = &mut entry.content {
+                send.content.catalog_revision = catalog_revision;
+                // A restore is an outage of unknown length, after which every expiry has passed.
+                if let Some((start, _)) = &mut send.content.expiry {
+                    *start = ClockInstant::from_elapsed_ms(0);
+                }
+                self.set(Section::Outbox, key, Some(encode(&entry).into()));
+            }
         }
     }
 }

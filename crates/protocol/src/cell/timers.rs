@@ -8,9 +8,9 @@ use cellswarm_types::{
 };
 use serde_json::json;
 
+use super::outbox_quota::RunKind;
 use super::restoration::is_suspended;
 use super::{Transaction, decode_entry};
-use crate::message::Origin;
 
 const MAX_TIMERS: usize = 256;
 const MAX_TIMER_BYTES: usize = 128 << 10;
@@ -77,6 +77,26 @@ impl Transaction<'_> {
         self.store_timer(name, timer);
     }
 
+    pub(super) fn schedule_callback(&mut self, name: &str, method: String, payload: bytes::Bytes) {
+        self.store_timer(name, Some(Timer { due_time: 0, period_ms: None, method, payload }));
+    }
+
+    /// Gives the timers of `value`, which is exported, the time from which their delays continue.
+    pub(super) fn detach_value(&self, value: &mut Value) {
+        let time = cellswarm_types::codec::encode(&self.time);
+        if !value[Section::Timers].is_empty() {
+            value[Section::Metadata].set(&[super::MetadataKey::Time as u8], Some(time.into()));
+        }
+    }
+
+    /// Gives each timer the delay that remained at `source_time` on the clock of its backup.
+    pub(super) fn adapt_imported_timers(&mut self, source_time: SwarmTime) {
+        for (name, timer) in list_timers(self.value).collect::<Vec<_>>() {
+            let due_time = self.time.saturating_add(timer.due_time.saturating_sub(source_time));
+            self.store_timer(&name, Some(Timer { due_time, ..timer }));
+        }
+    }
+
     pub fn start_timer(&self, timer: &Timer) -> Invocation {
         let invocation = self.create_invocation(&timer.method, &timer.payload, false, 0);
         Invocation { is_committed_work: true, ..invocation }
@@ -95,7 +115,7 @@ impl Transaction<'_> {
                 next_due_time.map(|due_time| Timer { due_time, ..timer.clone() }),
             );
         }
-        match self.apply_outcome(outcome, Origin::External, false) {
+        match self.apply_outcome(outcome, RunKind::Timer, false) {
             Ok(_) => {}
             Err(error) if error.code == ErrorCode::OutboxFull => {
                 self.store_timer(

@@ -32,6 +32,7 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
                 TransientSenderCount,
                 SessionSenderCount,
                 CompactedBytes,
+                InboxBytes,
             ]) =>
         {
             decode::<u32>(entry).is_ok()
@@ -41,6 +42,9 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
         }
         Section::Metadata if is_any_of(&[CalendarFloor]) => {
             decode::<super::calendar::CalendarFloor>(entry).is_ok()
+        }
+        Section::Metadata if key.starts_with(&[InboxEntry as u8]) => {
+            decode::<super::inbox::InboxEntry>(entry).is_ok()
         }
         Section::Metadata => decode::<u64>(entry).is_ok(),
         Section::Senders => SenderEntry::decode(entry).is_ok(),

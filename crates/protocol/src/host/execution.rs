@@ -3,11 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellswarm_types::{Invocation, RunOutcome, RunStatus, Section, Timestamp, fits_share};
+use cellswarm_types::{
+    Invocation, Operation, RunOutcome, RunStatus, Section, Timestamp, fits_share,
+};
 
 use super::{Host, PendingWork};
+use crate::cell::backup_snapshot::get_backup_number;
 use crate::cell::timers::{NamedTimer, find_next_timer, get_next_due_time};
-use crate::cell::{Answer, Step, Transaction};
+use crate::cell::{Answer, NodeView, Step, Transaction};
 use crate::context::{Context, ENGINE_RETRY_INTERVAL, RunOwner, is_engine_failure};
 use crate::delivery::Delivery;
 use crate::message::ReplyStatus;
@@ -100,7 +103,7 @@ impl Host {
                 !queue.is_empty()
                     || self.pending_work.is_none()
                     || self.is_timer_due(context)
-                    || self.outbox.as_ref().is_some_and(|outbox| outbox.has_finished_sends())
+                    || self.has_send_results()
             }
         }
     }
@@ -134,10 +137,8 @@ impl Host {
             return self.finish_job(context, record, queue, job, outcome);
         } else if self.pending_work.is_none() {
             self.transact(context, record, |_| {});
-        } else if let Some((key, error)) =
-            self.outbox.as_mut().and_then(|outbox| outbox.take_finished_send(self.version + 1))
-        {
-            self.transact(context, record, |transaction| transaction.finish_send(key, error));
+        } else if self.has_send_results() {
+            self.apply_send_result(context, record);
         } else if self.is_timer_due(context)
             // Timers and requests alternate, so that a slow periodic timer cannot starve requests.
             && (queue.is_empty() || !self.was_last_job_timer)
@@ -163,9 +164,11 @@ impl Host {
     ) -> Result<(), Blocked> {
         let previous_version = self.version;
         let forwarded = &delivery.forwarded;
-        let step = self.transact(context, record, |transaction| {
-            transaction.start_request(&forwarded.request, forwarded.origin)
-        });
+        let step = self
+            .transact(context, record, |transaction| transaction.start_request(&forwarded.request));
+        if matches!(forwarded.request.operation, Operation::Send(_)) {
+            self.may_need_inbox_eviction = true;
+        }
         match step {
             Step::Run(invocation) => {
                 return self.start_job(context, record, queue, Job::Request(delivery), invocation);
@@ -237,12 +240,15 @@ impl Host {
             return Err(self.postpone_job(context, record, queue, job));
         }
         context.node.engine_health.record_success(&record.header().name);
+        if outcome.result.as_ref().is_ok_and(|effects| !effects.sends.is_empty()) {
+            context.node.catalog_revision = context.environment.get_catalog_revision();
+        }
         let previous_version = self.version;
         match job {
             Job::Request(delivery) => {
-                let (request, origin) = (&delivery.forwarded.request, delivery.forwarded.origin);
+                let request = &delivery.forwarded.request;
                 let answer = self.transact(context, record, |transaction| {
-                    transaction.finish_request(request, origin, outcome)
+                    transaction.finish_request(request, outcome)
                 });
                 self.withhold_answer(context, delivery, answer, self.version > previous_version);
             }
@@ -281,7 +287,7 @@ impl Host {
     }
 
     /// Runs `body` on the resident value, and updates the state that derives from the value.
-    fn transact<T>(
+    pub(super) fn transact<T>(
         &mut self,
         context: &mut Context,
         record: &mut Record,
@@ -296,6 +302,11 @@ impl Host {
             &mut self.senders,
             self.version,
             context.environment.read_clock(),
+            NodeView {
+                catalog_revision: context.node.catalog_revision,
+                latest_backup: context.node.latest_backup,
+                max_inbox_bytes: context.settings.max_inbox_bytes,
+            },
         );
         let output = body(&mut transaction);
         if transaction.time() > swarm_time {
@@ -304,6 +315,7 @@ impl Host {
         self.event_gate.withhold_segments(transaction.take_segments());
         if transaction.version() > self.version || self.pending_work.is_none() {
             self.version = transaction.version();
+            context.node.latest_backup = context.node.latest_backup.max(get_backup_number(value));
             let has_sends = !value[Section::Outbox].is_empty();
             self.pending_work =
                 Some(PendingWork { next_timer: get_next_due_time(value), has_sends });

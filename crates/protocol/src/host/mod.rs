@@ -7,28 +7,32 @@
 
 mod event_gate;
 mod execution;
+mod inbox_evictor;
 mod intake;
 mod outbox_sender;
 mod output_gate;
 mod replication;
+mod send_window;
+mod sends;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    Ballot, CellResult, Config, DeltaBuilder, ReplicaId, RunOutcome, SwarmTime, Timestamp, ValueId,
+    Ballot, Config, DeltaBuilder, ReplicaId, RunOutcome, SwarmTime, Timestamp, ValueId,
     ValueStatus, Version,
 };
 use event_gate::EventGate;
 use execution::{DeferredJob, Job};
+use inbox_evictor::InboxEvictor;
 use intake::CreditDelay;
 use outbox_sender::OutboxSender;
 use output_gate::OutputGate;
 use replication::Replication;
+pub(crate) use sends::HostRequestKey;
 
 use crate::cell::SenderCache;
-use crate::cell::outbox::OutboxKey;
 use crate::context::Context;
 use crate::delivery::Delivery;
 use crate::message::RegisterMessage;
@@ -71,6 +75,8 @@ pub(crate) struct Host {
     /// `None` until the adopted value has been examined.
     pending_work: Option<PendingWork>,
     outbox: Option<Box<OutboxSender>>,
+    inbox: Option<Box<InboxEvictor>>,
+    may_need_inbox_eviction: bool,
     deferred_job: Option<Box<DeferredJob>>,
     /// A moving average, in which a run on the event loop counts as zero.
     mean_run_duration: Duration,
@@ -97,6 +103,8 @@ impl Host {
             proposed_at: Timestamp::default(),
             pending_work: (record.header().status == ValueStatus::Idle).then(PendingWork::default),
             outbox: None,
+            inbox: None,
+            may_need_inbox_eviction: false,
             deferred_job: None,
             mean_run_duration: Duration::ZERO,
             credit_delay: CreditDelay::default(),
@@ -134,6 +142,7 @@ impl Host {
             self.gate.confirm_reads(context, record, &self.replication),
             self.replication.retransmit(context, record),
             self.submit_sends(context, record),
+            self.query_sources(context, record),
             self.handover.as_ref().map(|handover| handover.ends_at),
         ];
         poll_times.into_iter().flatten().min()
@@ -169,12 +178,6 @@ impl Host {
             self.deferred_job.as_mut().filter(|deferred| deferred.run_id == run_id)
         {
             deferred.outcome = Some(outcome);
-        }
-    }
-
-    pub fn handle_send_result(&mut self, now: Timestamp, key: OutboxKey, result: CellResult) {
-        if let Some(outbox) = &mut self.outbox {
-            outbox.handle_result(now, key, result);
         }
     }
 
@@ -258,6 +261,7 @@ impl Host {
             self.gate.release_memory();
             self.replication.release_memory();
             self.event_gate.release_memory();
+            self.inbox.take_if(|_| !self.may_need_inbox_eviction);
             self.outbox.take_if(|_| self.pending_work.is_some_and(|work| !work.has_sends));
         }
     }
@@ -289,16 +293,5 @@ impl Host {
             self.propose_changes(context, record);
         }
         self.has_unproposed_changes().then_some(due_at)
-    }
-
-    fn submit_sends(&mut self, context: &mut Context, record: &mut Record) -> Option<Timestamp> {
-        self.pending_work.filter(|work| work.has_sends)?;
-        let (outbox, committed, cell) =
-            (self.outbox.get_or_insert_default(), self.replication.committed(), record.cell);
-        if outbox.is_scan_due(context.now, committed) || is_mutation_active("send_before_commit") {
-            let (_, value) = record.load_value(context)?;
-            outbox.submit_sends(context, cell, value, committed);
-        }
-        outbox.retry_at()
     }
 }

@@ -1,145 +1,313 @@
 //! Delivers a cell's committed sends, in order per destination, through the local ingress.
 //!
 //! Sends to one destination are pipelined: each names its predecessor, and the destination drops
-//! one that arrives early. Deduplication at the destination makes any repetition harmless.
+//! one that arrives early. The destination's inbox makes any repetition harmless.
+//!
+//! # Invariant
+//!
+//! A send that may have been transmitted ends only with the destination's committed outcome.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellError, CellId, CellResult, ErrorCode, MessageId, Operation, Request, SenderId, Timestamp,
-    Value, Version,
+    CellId, CellName, CellResult, Operation, Request, Section, SendAttempt, SendReceipt,
+    SendStatus, SourceProgress, Timestamp, Value, Version,
 };
-use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::send_window::{RETRY_DELAY, SendOutcome, SendState, SendWindow, WINDOW_LENGTH};
+use super::sends::{HostRequestKey, submit_host_request};
+use crate::cell::backup_snapshot::get_backup_number;
+use crate::cell::inbox::create_expiry_error;
 use crate::cell::outbox::{OutboxContent, OutboxKey, get_outbox_entry, list_outbox_keys};
 use crate::context::Context;
-use crate::ingress::{Caller, Submission};
-use crate::message::Origin;
 
-const SEND_TIMEOUT: Duration = Duration::from_secs(5);
-const RETRY_DELAY: Duration = Duration::from_millis(250);
-const MAX_SENDS_IN_FLIGHT: usize = 256;
-/// Above this count only the first send of each destination starts, so that a few unavailable
-/// destinations cannot block the others.
-const MAX_PIPELINED_SENDS: usize = 64;
+/// Above this count only the first send of each window starts,
+const MAX_PIPELINED_SENDS: usize = 2 * WINDOW_LENGTH;
+/// up to this count.
+const MAX_SENDS_IN_FLIGHT: usize = 512;
+/// Destinations whose last attempt failed have their own limit, so they cannot block the others.
+const MAX_RETRIES_IN_FLIGHT: usize = 128;
+const EXPIRY_SCAN_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The host's cell during a scan of its outbox.
+#[derive(Clone, Copy)]
+pub(super) struct Source<'a> {
+    pub name: &'a CellName,
+    pub value: &'a Value,
+    pub version: Version,
+    pub committed: Option<Version>,
+}
+
+impl Source<'_> {
+    fn is_committed(self, version: Version) -> bool {
+        self.committed.is_some_and(|committed| version <= committed)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct OutboxSender {
-    /// The sequences that were submitted and are still in the outbox.
-    in_flight: FxHashSet<u64>,
-    /// Answered sends, to be removed from the outbox.
-    finished: VecDeque<(OutboxKey, Option<CellError>)>,
-    /// The version and sequence of each removal that may not be committed yet.
-    removals: VecDeque<(Version, u64)>,
+    windows: BTreeMap<CellId, SendWindow>,
+    /// The destinations whose windows may have an outcome to take.
+    answered_destinations: BTreeSet<CellId>,
+    /// Expired sends that no host has transmitted, by descending sequence.
+    expired_keys: Vec<OutboxKey>,
+    /// The version that removed the last of those.
+    expiry_version: Option<Version>,
+    next_expiry_scan_at: Timestamp,
     /// The committed version at the last scan of the outbox.
     scanned_version: Option<Version>,
-    retry_at: Option<Timestamp>,
+    next_scan_at: Option<Timestamp>,
 }
 
 impl OutboxSender {
-    pub fn retry_at(&self) -> Option<Timestamp> {
-        self.retry_at
+    pub(super) fn next_scan_at(&self) -> Option<Timestamp> {
+        self.next_scan_at
     }
 
-    pub fn has_finished_sends(&self) -> bool {
-        !self.finished.is_empty()
+    pub(super) fn has_outcomes(&self) -> bool {
+        !self.answered_destinations.is_empty() || !self.expired_keys.is_empty()
     }
 
-    pub fn is_scan_due(&self, now: Timestamp, committed: Option<Version>) -> bool {
-        self.retry_at.map_or(committed > self.scanned_version, |time| time <= now)
+    pub(super) fn is_scan_due(&self, now: Timestamp, committed: Option<Version>) -> bool {
+        committed != self.scanned_version || self.next_scan_at.is_some_and(|time| time <= now)
     }
 
-    pub fn handle_result(&mut self, now: Timestamp, key: OutboxKey, result: CellResult) {
-        use ErrorCode::*;
-        match result.err() {
-            Some(CellError { code: Unavailable | Overloaded | OutboxFull, .. }) => {
-                self.in_flight.remove(&key.sequence);
-                self.retry_at.get_or_insert(now + RETRY_DELAY);
-            }
-            // The destination forgets a sequence only after it has applied a later one.
-            Some(CellError { code: AlreadyApplied | SequenceExpired, .. }) => {
-                self.finished.push_back((key, None))
-            }
-            error => self.finished.push_back((key, error)),
-        }
-    }
-
-    /// Returns an answered send, which the caller must remove from the outbox in `version`.
-    pub fn take_finished_send(
-        &mut self,
-        version: Version,
-    ) -> Option<(OutboxKey, Option<CellError>)> {
-        let (key, error) = self.finished.pop_front()?;
-        self.in_flight.remove(&key.sequence);
-        self.removals.push_back((version, key.sequence));
-        Some((key, error))
-    }
-
-    /// Submits the committed entries of the outbox in `value` that are not in flight.
-    pub fn submit_sends(
+    pub(super) fn handle_send_result(
         &mut self,
         context: &mut Context,
-        source: CellId,
-        value: &Value,
-        committed: Option<Version>,
+        source: &CellName,
+        key: OutboxKey,
+        result: CellResult,
     ) {
-        (self.scanned_version, self.retry_at) = (committed, None);
-        self.removals.retain(|&(version, _)| Some(version) > committed);
-        // A later host may repeat any send whose removal is not committed.
-        let first_sequence = list_outbox_keys(value).next().map(|key| key.sequence);
-        let Some(lowest_sequence) =
-            self.removals.iter().map(|removal| removal.1).chain(first_sequence).min()
-        else {
-            return;
-        };
-        let mut last_sequences = FxHashMap::default();
-        for key in list_outbox_keys(value) {
-            let predecessor = last_sequences.insert(key.destination, key.sequence);
-            let limit =
-                if predecessor.is_some() { MAX_PIPELINED_SENDS } else { MAX_SENDS_IN_FLIGHT };
-            if self.in_flight.len() >= limit || self.in_flight.contains(&key.sequence) {
-                continue;
+        let since = result.as_ref().map_or(0, |response| response.version);
+        let outcome = match result {
+            Ok(_) if source.is_directory() => {
+                Some(SendOutcome { result: Ok(Bytes::new()), backup: 0 })
             }
-            let Some(entry) = get_outbox_entry(value, key) else { continue };
-            if Some(entry.version) > committed && !is_mutation_active("send_before_commit") {
-                return;
-            }
-            let (operation, message_id) = match entry.content {
-                OutboxContent::Activation { due_time }
-                    if due_time > context.environment.get_swarm_time() =>
+            Ok(response) => match response.decode_body() {
+                Ok(SendReceipt { status: SendStatus::Finished(result), backup }) => {
+                    Some(SendOutcome { result, backup })
+                }
+                Ok(SendReceipt { status: SendStatus::NeedsSince, .. })
+                    if is_mutation_active("renew_since_without_confirmation") =>
                 {
-                    self.retry_at = Some(context.now + RETRY_DELAY);
-                    return;
+                    return self.renew_since(context.now, key, since, 0);
                 }
-                OutboxContent::Activation { .. } => (Operation::GetVersion, None),
-                OutboxContent::Call { method, payload } => {
-                    let retry_window = Some(key.sequence - lowest_sequence);
-                    let id = MessageId {
-                        retry_window,
-                        ..MessageId::new(SenderId(!source.0), key.sequence)
-                    };
-                    (
-                        Operation::Call { method, payload, is_read_only: false, min_deployment: 0 },
-                        Some(id),
-                    )
+                // A later host may have delivered and removed the send. A quorum read tells.
+                Ok(SendReceipt { status: SendStatus::NeedsSince, .. }) => {
+                    let operation = Operation::GetSourceProgress { destination: key.destination };
+                    let request = Request::new(source.clone(), operation);
+                    let request_key = HostRequestKey::OwnProgress { key, since };
+                    return submit_host_request(context, source.id(), request_key, request);
                 }
-            };
-            self.in_flight.insert(key.sequence);
-            context.node.submissions.push_back(Submission {
-                caller: Caller::Outbox { source, key },
-                request: Request {
-                    cell: entry.destination,
-                    message_id,
-                    original_id: None,
-                    operation,
-                },
-                origin: Origin::Outbox {
-                    predecessor: predecessor.filter(|_| !is_mutation_active("send_out_of_order")),
-                },
-                deadline: context.now + SEND_TIMEOUT,
-            });
+                Ok(SendReceipt { status: SendStatus::Deferred, .. }) | Err(_) => None,
+            },
+            Err(error) if error.code.is_transient() => None,
+            // The destination can never be created.
+            Err(error) => Some(SendOutcome { result: Err(error), backup: 0 }),
+        };
+        self.finish_attempt(context.now, key, outcome);
+    }
+
+    /// `result` is from a read of the source that started after the destination's version `since`.
+    pub(super) fn handle_own_progress(
+        &mut self,
+        now: Timestamp,
+        key: OutboxKey,
+        since: Version,
+        result: CellResult,
+    ) {
+        match result.and_then(|response| response.decode_body()) {
+            Ok(SourceProgress { first_pending_sequence, .. })
+                if first_pending_sequence <= key.sequence =>
+            {
+                self.renew_since(now, key, since, first_pending_sequence)
+            }
+            _ => self.finish_attempt(now, key, None),
         }
     }
+
+    fn renew_since(&mut self, now: Timestamp, key: OutboxKey, since: Version, first_sequence: u64) {
+        if let Some(window) = self.windows.get_mut(&key.destination)
+            && let Some(state @ SendState::InFlight) = window.get_state_mut(key.sequence)
+        {
+            *state = SendState::Unsent;
+            window.since = (since, first_sequence);
+            self.schedule_scan(now);
+        }
+    }
+
+    /// Returns a send with its outcome. The caller must remove it from the outbox in `version`, or
+    /// call [`Self::postpone_send`].
+    pub(super) fn take_outcome(&mut self, version: Version) -> Option<(OutboxKey, SendOutcome)> {
+        if let Some(key) = self.expired_keys.pop() {
+            self.expiry_version = Some(version);
+            return Some((key, SendOutcome { result: Err(create_expiry_error()), backup: 0 }));
+        }
+        let destination = self.answered_destinations.pop_first()?;
+        let (sequence, outcome) = self.windows.get_mut(&destination)?.take_outcome(version)?;
+        self.answered_destinations.insert(destination);
+        Some((OutboxKey { sequence, destination }, outcome))
+    }
+
+    /// Obtains the outcome of `key` again later. `version` is the cell's current version.
+    pub(super) fn postpone_send(&mut self, now: Timestamp, key: OutboxKey, version: Version) {
+        self.expired_keys.clear();
+        self.expiry_version = self.expiry_version.map(|expiry_version| expiry_version.min(version));
+        if let Some(window) = self.windows.get_mut(&key.destination) {
+            window.schedule_retry(now, key.sequence);
+        }
+        self.schedule_scan(now + RETRY_DELAY);
+    }
+
+    /// Submits the committed sends that may start.
+    pub(super) fn scan_outbox(&mut self, context: &mut Context, source: Source) {
+        (self.scanned_version, self.next_scan_at) = (source.committed, None);
+        self.drop_removed_sends(source);
+        // A later host would see the expired sends again, so no other may take their position yet.
+        if self.expired_keys.is_empty()
+            && self.expiry_version.is_none_or(|version| source.is_committed(version))
+        {
+            self.fill_windows(context, source);
+            self.find_expired_sends(context, source);
+        }
+        self.submit_sends(context, source);
+    }
+
+    fn schedule_scan(&mut self, time: Timestamp) {
+        self.next_scan_at = Some(self.next_scan_at.map_or(time, |other| other.min(time)));
+    }
+
+    fn finish_attempt(&mut self, now: Timestamp, key: OutboxKey, outcome: Option<SendOutcome>) {
+        let Some(window) = self.windows.get_mut(&key.destination) else { return };
+        let has_outcome = outcome.is_some();
+        window.finish_attempt(now, key.sequence, outcome);
+        if has_outcome {
+            self.answered_destinations.insert(key.destination);
+        } else {
+            self.schedule_scan(now + RETRY_DELAY);
+        }
+    }
+
+    fn drop_removed_sends(&mut self, source: Source) {
+        self.windows.retain(|&destination, window| {
+            window.sends.retain_mut(|(sequence, state)| {
+                // An operator has cancelled the send.
+                let key = OutboxKey { sequence: *sequence, destination };
+                if matches!(state, SendState::Unsent)
+                    && source.value[Section::Outbox].get(&key.encode()).is_none()
+                {
+                    *state = SendState::Removed(source.version);
+                }
+                !matches!(*state, SendState::Removed(version) if source.is_committed(version))
+            });
+            !window.sends.is_empty()
+        });
+    }
+
+    fn fill_windows(&mut self, context: &Context, source: Source) {
+        for key in list_outbox_keys(source.value) {
+            let window = self.windows.entry(key.destination).or_default();
+            if window.sends.len() == WINDOW_LENGTH || window.contains(key.sequence) {
+                continue;
+            }
+            let Some(entry) = get_outbox_entry(source.value, key) else { continue };
+            if !source.is_committed(entry.version) && !is_mutation_active("send_before_commit") {
+                return;
+            }
+            if let OutboxContent::Activation { due_time } = entry.content
+                && due_time > context.environment.get_swarm_time()
+            {
+                return self.schedule_scan(context.now + RETRY_DELAY);
+            }
+            window.sends.push_back((key.sequence, SendState::Unsent));
+        }
+    }
+
+    fn find_expired_sends(&mut self, context: &Context, source: Source) {
+        if context.now < self.next_expiry_scan_at {
+            return;
+        }
+        self.next_expiry_scan_at = context.now + EXPIRY_SCAN_INTERVAL;
+        let (clock, mut counts) = (context.environment.read_clock(), BTreeMap::<_, usize>::new());
+        for key in list_outbox_keys(source.value) {
+            let count = counts.entry(key.destination).or_default();
+            *count += 1;
+            if (*count > WINDOW_LENGTH || is_mutation_active("expire_transmitted_send"))
+                && let Some(entry) = get_outbox_entry(source.value, key)
+                && let Some(send) = entry.content.into_send()
+                && let Some((start, lifetime_ms)) = send.content.expiry
+                && clock.has_expired(start, lifetime_ms)
+            {
+                self.expired_keys.push(key);
+            }
+        }
+        self.expired_keys.reverse();
+    }
+
+    fn submit_sends(&mut self, context: &mut Context, source: Source) {
+        let mut windows: Vec<_> = self.windows.iter_mut().collect();
+        windows.sort_by_key(|(_, window)| window.retry_at);
+        let (mut send_count, mut retry_count, mut next_retry_at) = (0, 0, None);
+        for (_, window) in &windows {
+            let count = if window.failure_count > 0 { &mut retry_count } else { &mut send_count };
+            *count += window.count_in_flight();
+        }
+        for (&destination, window) in windows {
+            if window.retry_at > context.now {
+                next_retry_at = Some(window.retry_at);
+                break;
+            }
+            let (count, first_limit, pipeline_limit) = if window.failure_count > 0 {
+                (&mut retry_count, MAX_RETRIES_IN_FLIGHT, 0)
+            } else {
+                (&mut send_count, MAX_SENDS_IN_FLIGHT, MAX_PIPELINED_SENDS)
+            };
+            let mut predecessor = None;
+            for index in 0..window.sends.len() {
+                let limit = if predecessor.is_none() { first_limit } else { pipeline_limit };
+                let (sequence, state) = &mut window.sends[index];
+                let key = OutboxKey { sequence: *sequence, destination };
+                match state {
+                    SendState::Unsent if *count >= limit => break,
+                    SendState::Unsent => {
+                        (*state, *count) = (SendState::InFlight, *count + 1);
+                        submit_attempt(context, source, window, key, predecessor);
+                    }
+                    SendState::InFlight => {}
+                    SendState::Answered(_) | SendState::Removed(_) => continue,
+                }
+                predecessor = Some(key.sequence);
+            }
+        }
+        next_retry_at.into_iter().for_each(|time| self.schedule_scan(time));
+    }
+}
+
+fn submit_attempt(
+    context: &mut Context,
+    source: Source,
+    window: &SendWindow,
+    key: OutboxKey,
+    predecessor: Option<u64>,
+) {
+    let entry = get_outbox_entry(source.value, key).expect("the scan has dropped cancelled sends");
+    let operation = entry.content.into_send().map_or(Operation::GetVersion, |send| {
+        Operation::Send(Box::new(SendAttempt {
+            source: source.name.clone(),
+            sequence: key.sequence,
+            predecessor: predecessor.filter(|_| !is_mutation_active("send_out_of_order")),
+            progress: SourceProgress {
+                first_pending_sequence: window.sends[0].0,
+                backup: get_backup_number(source.value),
+            },
+            since: window.get_since(key.sequence),
+            content: send.content,
+        }))
+    });
+    let request = Request::new(entry.destination, operation);
+    submit_host_request(context, source.name.id(), HostRequestKey::Send(key), request);
 }

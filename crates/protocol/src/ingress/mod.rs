@@ -25,9 +25,9 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::cell::outbox::OutboxKey;
 use crate::context::{Context, Schedule};
 use crate::delivery::{classify_request, create_overload_error, get_request_bytes};
+use crate::host::HostRequestKey;
 use crate::message::Origin;
 use crate::replica_table::ReplicaTable;
 use crate::scheduler::RequestMemory;
@@ -54,7 +54,7 @@ pub(crate) enum Caller {
     Client(RequestId, OverloadPolicy),
     Outbox {
         source: CellId,
-        key: OutboxKey,
+        key: HostRequestKey,
     },
     /// The counter of the request whose cell this one looks up in the directory.
     Discovery(u64),
@@ -145,7 +145,7 @@ pub(crate) struct Ingress {
     retry_budget: RateBucket,
     next_broadcast_at: Timestamp,
     /// Results for [`Caller::Outbox`], which the owner of the replicas must pass on.
-    pub send_results: Vec<(CellId, OutboxKey, CellResult)>,
+    pub send_results: Vec<(CellId, HostRequestKey, CellResult)>,
 }
 
 impl Ingress {

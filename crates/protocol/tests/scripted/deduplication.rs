@@ -98,6 +98,13 @@ fn idle_connections_are_evicted_and_their_messages_are_not_applied_twice() {
 }
 
 #[test]
+#[should_panic(expected = "SequenceExpired")]
+fn eviction_without_a_horizon_is_caught() {
+    cellswarm_types::mutation::set_active_mutation(Some("evict_without_horizon"));
+    idle_connections_are_evicted_and_their_messages_are_not_applied_twice();
+}
+
+#[test]
 fn messages_of_a_connection_apply_in_order() {
     let mut cluster = ScriptedCluster::with_active_host();
     let kind = SenderKind::Connection { issued_at_s: 2, predecessor: Some(3) };
@@ -137,12 +144,16 @@ fn retry_and_export_see_a_write_of_the_same_batch() {
     send_message(&mut cluster, create_id(1, 1, None), "append", "b").unwrap();
     let write =
         Request { message_id: Some(create_id(1, 2, None)), ..create_call(CELL, "append", "c") };
-    let handles = [write.clone(), write, create_request(CELL, Operation::Export)]
+    let handles = [write.clone(), write, create_request(CELL, Operation::Export { backup: 1 })]
         .map(|request| cluster.submit_request(0, request));
     let [first, retry, export] = handles.map(|handle| cluster.wait_for_result(handle).unwrap());
     assert_eq!((retry.body, retry.version, retry.is_duplicate), (first.body, first.version, true));
     let (header, value) = cluster.get_record(1).unwrap();
-    assert_eq!((header.accepted.version, value.encode()), (first.version, export.body));
+    assert_eq!((header.accepted.version, export.version), (first.version + 1, first.version + 1));
+    let exported = cellswarm_types::Value::decode(&export.body).unwrap();
+    for section in [Section::State, Section::Senders] {
+        assert_eq!(exported[section], value[section]);
+    }
 }
 
 #[test]

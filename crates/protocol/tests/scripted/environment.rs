@@ -11,6 +11,8 @@ use cellswarm_types::*;
 pub struct TestEnvironment {
     pub now: Timestamp,
     pub swarm_time_offset: SwarmTime,
+    /// Overrides `target`.
+    pub cell_targets: BTreeMap<CellId, ReplicaSet>,
     pub target: ReplicaSet,
     pub placement_version: u64,
     pub statuses: BTreeMap<ReplicaId, PeerStatus>,
@@ -65,9 +67,20 @@ impl TestEnvironment {
 /// The state is one string. Every method that is not read-only appends its payload to it, and every
 /// method replies with it. Some methods have a further effect.
 impl Engine for TestEnvironment {
+    fn get_catalog_revision(&self) -> u64 {
+        0
+    }
+
     fn run_handler(&mut self, invocation: Invocation) -> RunStatus {
         if self.is_engine_busy {
             return RunStatus::NotReady;
+        }
+        if let Some(effects) = crate::sends::run_sending_method(&invocation) {
+            return RunStatus::Finished(RunOutcome {
+                deployment: 1,
+                result: Ok(effects),
+                log_lines: Vec::new(),
+            });
         }
         let Invocation { method, payload, state, is_read_only, .. } = invocation;
         let text =
@@ -113,6 +126,10 @@ impl Engine for TestEnvironment {
 impl Environment for TestEnvironment {
     fn now(&self) -> Timestamp {
         self.now
+    }
+
+    fn read_clock(&self) -> ClockReading {
+        ClockReading::from_timestamp(Timestamp(self.now.0 + 1000 * self.swarm_time_offset))
     }
 
     fn get_swarm_time(&self) -> SwarmTime {
@@ -167,8 +184,8 @@ impl Environment for TestEnvironment {
         self.statuses.len()
     }
 
-    fn select_replicas(&self, _: CellId) -> ReplicaSet {
-        self.target.clone()
+    fn select_replicas(&self, cell: CellId) -> ReplicaSet {
+        self.cell_targets.get(&cell).unwrap_or(&self.target).clone()
     }
 
     fn get_placement_version(&self) -> u64 {

@@ -1,5 +1,6 @@
 //! Tests that run several protocol instances and decide the fate of each message and sync.
 
+mod backup;
 mod cluster;
 mod damaged_values;
 mod decoding;
@@ -15,6 +16,7 @@ mod register;
 mod relay;
 mod repair;
 mod reply_memory;
+mod sends;
 mod subscriber;
 mod subscriptions;
 mod takeover;

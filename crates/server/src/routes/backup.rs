@@ -1,9 +1,9 @@
-//! `/v1/restore`, `/v1/modules` and `/v1/values`: the steps of backup and restore.
+//! `/v1/backups`, `/v1/restore`, `/v1/modules` and `/v1/values`: the steps of backup and restore.
 
 use axum::Json;
 use axum::extract::{FromRequest, Request};
 use bytes::Bytes;
-use cellswarm_api::{RestoreQuery, RestoreState, Scope, paths};
+use cellswarm_api::{BackupId, RestoreQuery, RestoreState, RestoredType, Scope, paths};
 use cellswarm_engine::MAX_MODULE_BYTES;
 use cellswarm_types::{Operation, codec};
 use utoipa_axum::routes;
@@ -16,10 +16,18 @@ const MAX_VALUE_BYTES: usize = 7 << 20;
 
 pub fn create_router() -> ApiRouter {
     ApiRouter::default()
+        .routes(routes!(start_backup))
+        .routes(routes!(release_snapshot))
         .routes(routes!(start_restore, finish_restore))
         .routes(routes!(export_module, import_type))
         .routes(routes!(export_cell, import_cell))
         .routes(routes!(resume_cell))
+}
+
+/// Returns the number of a new backup.
+#[utoipa::path(post, path = paths::BACKUPS, responses((status = OK, body = BackupId)))]
+async fn start_backup(caller: Caller) -> ApiResult<Json<BackupId>> {
+    Ok(Json(caller.authorize(Scope::Admin, None)?.start_backup(caller.deadline).await?))
 }
 
 /// Starts or resumes a restore. Calls are refused until it is finished.
@@ -51,13 +59,13 @@ async fn export_module(caller: Caller, PathSegment(type_name): PathSegment) -> A
 /// Deploys a module of the backup that is being restored.
 #[utoipa::path(put, path = paths::MODULE, params(RestoreQuery),
     request_body(content_type = "application/octet-stream", description = "The module."),
-    responses((status = OK)))]
+    responses((status = OK, body = RestoredType)))]
 async fn import_type(
     caller: Caller,
     PathSegment(type_name): PathSegment,
     QueryString(query): QueryString<RestoreQuery>,
     request: Request,
-) -> ApiResult<Json<()>> {
+) -> ApiResult<Json<RestoredType>> {
     let control = caller.authorize(Scope::Admin, Some(&type_name))?;
     let body = LimitedBody::<MAX_MODULE_BYTES>::from_request(request, &caller.state).await?;
     Ok(Json(
@@ -67,13 +75,30 @@ async fn import_type(
     ))
 }
 
-/// Returns the version and the whole value of a cell, in postcard encoding, from a quorum read.
-#[utoipa::path(get, path = paths::VALUE,
+/// Returns the version of a cell and its snapshot for a backup, in postcard encoding.
+#[utoipa::path(get, path = paths::VALUE, params(BackupId),
     responses((status = OK, content_type = "application/octet-stream")))]
-async fn export_cell(caller: Caller, CellPath { cell, .. }: CellPath) -> ApiResult<Vec<u8>> {
+async fn export_cell(
+    caller: Caller,
+    CellPath { cell, .. }: CellPath,
+    QueryString(BackupId { backup }): QueryString<BackupId>,
+) -> ApiResult<Vec<u8>> {
     let control = caller.authorize(Scope::Admin, Some(cell.type_name()))?;
-    let response = control.submit_operation(cell, Operation::Export, caller.deadline).await?;
+    let response =
+        control.submit_operation(cell, Operation::Export { backup }, caller.deadline).await?;
     Ok(codec::encode(&(response.version, response.body)))
+}
+
+/// Frees the snapshot that a cell keeps for a backup.
+#[utoipa::path(delete, path = paths::VALUE_SNAPSHOT, params(BackupId), responses((status = OK)))]
+async fn release_snapshot(
+    caller: Caller,
+    CellPath { cell, .. }: CellPath,
+    QueryString(BackupId { backup }): QueryString<BackupId>,
+) -> ApiResult<Json<()>> {
+    let control = caller.authorize(Scope::Admin, Some(cell.type_name()))?;
+    control.submit_operation(cell, Operation::ReleaseSnapshot { backup }, caller.deadline).await?;
+    Ok(Json(()))
 }
 
 /// Imports a cell of the backup that is being restored, with its timers and sends suspended.
@@ -88,7 +113,7 @@ async fn import_cell(
 ) -> ApiResult<Json<()>> {
     let control = caller.authorize(Scope::Admin, Some(cell.type_name()))?;
     let body = LimitedBody::<MAX_VALUE_BYTES>::from_request(request, &caller.state).await?;
-    control.import_cell(cell, &body.bytes, query.source_deployment, caller.deadline).await?;
+    control.import_cell(cell, body.bytes, query, caller.deadline).await?;
     Ok(Json(()))
 }
 

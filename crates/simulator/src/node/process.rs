@@ -72,6 +72,7 @@ impl Process {
         let engine = NativeEngine {
             parameters,
             random: random.split_generator(),
+            catalog_revision: 0,
             deferred_outcomes: sender,
         };
         let mut seed = [0; 32];

@@ -14,16 +14,20 @@ use crate::{disks, partitions};
 const MAX_SEED_COUNT: u64 = 1000;
 
 /// Each mutation with a part of the description of the violation that it must cause.
-const CAUGHT_BY_SEEDS: [(&str, &str); 14] = [
+const CAUGHT_BY_SEEDS: [(&str, &str); 18] = [
     ("accept_ignores_base", "divergence"),
     ("adopt_first_promise", "history"),
     ("answer_before_commit", "history"),
     ("commit_with_minority", "history"),
     ("create_without_directory", "history"),
+    ("evict_pending_source", "sends"),
+    ("ignore_catalog_revision", "sends"),
     ("overwrite_directory_entry", "history"),
     ("prepare_with_minority", "history"),
+    ("receipt_omits_backup_number", "backup"),
     ("reuse_cached_state", "history"),
     ("send_before_commit", "sends"),
+    ("send_omits_backup_number", "backup"),
     ("send_out_of_order", "sends"),
     ("skip_deduplication", "Once"),
     ("skip_directory_sync", "storage"),

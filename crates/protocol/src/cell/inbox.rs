@@ -1,0 +1,209 @@
+//! Makes each send of another cell take effect once, and in order. The inbox has one entry per
+//! source, stored under [`MetadataKey::InboxEntry`] and the source's ID. See journal/sends.md.
+//!
+//! # Invariants
+//!
+//! An outcome stays until its source has committed the removal of the send, so a send never ends as
+//! unknown. An eviction raises [`MetadataKey::InboxHorizon`] above the `since` of every copy of the
+//! entry's sends, so a delayed copy never runs.
+
+use bytes::Bytes;
+use cellswarm_types::codec::encode;
+use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{
+    CellError, CellId, CellName, ErrorCode, Invocation, MAX_EFFECT_PAYLOAD_BYTES, RunOutcome,
+    Section, SendAttempt, SendContent, SendReceipt, SendStatus, SourceProgress, Value, Version,
+};
+use serde::{Deserialize, Serialize};
+
+use super::outbox_quota::RunKind;
+use super::{Answer, MetadataKey, Step, Transaction, decode_entry, get_metadata};
+
+const KEY_PREFIX: [u8; 1] = [MetadataKey::InboxEntry as u8];
+
+type StoredOutcome = Result<Bytes, (ErrorCode, String)>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct InboxEntry {
+    /// Every send of the source up to this one has an outcome.
+    highest_sequence: u64,
+    /// The version that the send `highest_sequence` created.
+    pub last_version: Version,
+    pub source: CellName,
+    /// The outcomes that the source may still need, by sequence, except the empty replies.
+    outcomes: Vec<(u64, StoredOutcome)>,
+}
+
+impl InboxEntry {
+    fn get_outcome(&self, sequence: u64) -> Result<Bytes, CellError> {
+        let outcome = self.outcomes.iter().find(|outcome| outcome.0 == sequence);
+        let result = outcome.map_or(Ok(Bytes::new()), |(_, result)| result.clone());
+        result.map_err(|(code, message)| code.with_message(message))
+    }
+
+    fn release_outcomes(&mut self, progress: SourceProgress) {
+        self.outcomes.retain(|&(sequence, _)| sequence >= progress.first_pending_sequence);
+    }
+}
+
+fn get_key(source: CellId) -> [u8; 9] {
+    let mut key = [KEY_PREFIX[0]; 9];
+    key[1..].copy_from_slice(&source.0.to_be_bytes());
+    key
+}
+
+pub(crate) fn get_inbox_entry(value: &Value, source: CellId) -> Option<InboxEntry> {
+    value[Section::Metadata].get(&get_key(source)).map(decode_entry)
+}
+
+pub(crate) fn list_inbox_entries(value: &Value) -> impl Iterator<Item = InboxEntry> {
+    value[Section::Metadata].scan_prefix(&KEY_PREFIX).map(|(_, entry)| decode_entry(entry))
+}
+
+/// True if the host should ask the sources which entries it may evict.
+pub(crate) fn needs_inbox_eviction(value: &Value, max_inbox_bytes: usize) -> bool {
+    get_metadata::<usize>(value, MetadataKey::InboxBytes) > max_inbox_bytes / 2
+}
+
+impl Transaction<'_> {
+    pub(super) fn start_incoming_send(&mut self, send: &SendAttempt) -> Step {
+        if !is_mutation_active("send_omits_backup_number") {
+            self.take_snapshot(send.progress.backup);
+        }
+        let SendContent { method, payload, catalog_revision, expiry, .. } = &send.content;
+        let is_expired =
+            expiry.is_some_and(|(start, lifetime_ms)| self.clock.has_expired(start, lifetime_ms));
+        let entry = get_inbox_entry(self.value, send.source.id());
+        let has_outcome =
+            |sequence| entry.as_ref().is_some_and(|entry| sequence <= entry.highest_sequence);
+        if let Some(entry) = &entry
+            && has_outcome(send.sequence)
+            && !(is_expired && is_mutation_active("expire_before_deduplication"))
+        {
+            let receipt =
+                self.create_receipt(SendStatus::Finished(entry.get_outcome(send.sequence)));
+            return Step::Answer(Answer { is_duplicate: true, ..receipt });
+        }
+        if !send.predecessor.is_none_or(has_outcome) {
+            return Step::AwaitPredecessor;
+        }
+        if let Some(status) = self.check_inbox_admission(send, entry.is_some()) {
+            return Step::Answer(self.create_receipt(status));
+        }
+        if let Some(result) = self.find_outcome_under_client_id(send) {
+            return Step::Answer(self.record_incoming_send(send, result));
+        }
+        if is_expired {
+            return Step::Answer(self.record_incoming_send(send, Err(create_expiry_error())));
+        }
+        Step::Run(Invocation {
+            min_catalog_revision: if is_mutation_active("ignore_catalog_revision") {
+                0
+            } else {
+                *catalog_revision
+            },
+            is_committed_work: true,
+            ..self.create_invocation(method, payload, false, 0)
+        })
+    }
+
+    pub(super) fn finish_incoming_send(
+        &mut self,
+        send: &SendAttempt,
+        mut outcome: RunOutcome,
+    ) -> Answer {
+        let reply_bytes = outcome.result.as_ref().map_or(0, |effects| effects.reply.len());
+        if send.content.needs_reply && reply_bytes > MAX_EFFECT_PAYLOAD_BYTES {
+            outcome.result = Err(ErrorCode::TooLarge.with_message(format!(
+                "the reply to a send with onReply is {reply_bytes} bytes, above the limit of \
+                 {MAX_EFFECT_PAYLOAD_BYTES}; nothing was changed"
+            )));
+        }
+        match self.apply_outcome(outcome, RunKind::Send, false) {
+            // A committed send must not be lost to backpressure, so its source repeats it.
+            Err(error) if error.code == ErrorCode::OutboxFull => {
+                self.create_receipt(SendStatus::Deferred)
+            }
+            result => self.record_incoming_send(send, result),
+        }
+    }
+
+    /// Drops what `source` no longer needs, which may be its whole entry.
+    pub fn release_inbox_entry(&mut self, source: CellId, progress: SourceProgress) {
+        let Some(mut entry) = get_inbox_entry(self.value, source) else { return };
+        // The snapshot of the source may still hold the sends that it has removed since.
+        if !is_mutation_active("progress_omits_backup_number") {
+            self.take_snapshot(progress.backup);
+        }
+        let outcome_count = entry.outcomes.len();
+        entry.release_outcomes(progress);
+        if entry.highest_sequence < progress.first_pending_sequence
+            || is_mutation_active("evict_pending_source")
+        {
+            let horizon = entry.last_version.max(self.get_metadata(MetadataKey::InboxHorizon));
+            self.set_metadata(MetadataKey::InboxHorizon, horizon);
+            self.store_inbox_entry(source, None);
+        } else if entry.outcomes.len() < outcome_count {
+            self.store_inbox_entry(source, Some(&entry));
+        }
+    }
+
+    /// Returns the status of a new send that cannot run now.
+    fn check_inbox_admission(&self, send: &SendAttempt, has_entry: bool) -> Option<SendStatus> {
+        // Only an error lets a further send of a known source grow the inbox.
+        let factor = if has_entry && !send.content.needs_reply { 2 } else { 1 };
+        if self.get_metadata::<usize>(MetadataKey::InboxBytes) >= factor * self.node.max_inbox_bytes
+        {
+            return Some(SendStatus::Deferred);
+        }
+        let may_be_evicted =
+            !has_entry && send.since < self.get_metadata(MetadataKey::InboxHorizon);
+        (may_be_evicted && !is_mutation_active("ignore_inbox_horizon"))
+            .then_some(SendStatus::NeedsSince)
+    }
+
+    fn record_incoming_send(
+        &mut self,
+        send: &SendAttempt,
+        result: Result<Bytes, CellError>,
+    ) -> Answer {
+        let result =
+            result.map(|reply| if send.content.needs_reply { reply } else { Bytes::new() });
+        let source = send.source.id();
+        let mut entry = InboxEntry {
+            highest_sequence: send.sequence,
+            last_version: self.new_version,
+            source: send.source.clone(),
+            outcomes: get_inbox_entry(self.value, source)
+                .map_or(Vec::new(), |entry| entry.outcomes),
+        };
+        entry.release_outcomes(send.progress);
+        if !result.as_ref().is_ok_and(Bytes::is_empty) {
+            let outcome = result.clone().map_err(|error| (error.code, error.message));
+            entry.outcomes.push((send.sequence, outcome));
+        }
+        self.store_inbox_entry(source, Some(&entry));
+        self.create_receipt(SendStatus::Finished(result))
+    }
+
+    fn store_inbox_entry(&mut self, source: CellId, entry: Option<&InboxEntry>) {
+        let key = get_key(source);
+        let count_bytes = |entry: Option<&[u8]>| entry.map_or(0, |entry| key.len() + entry.len());
+        let entry = entry.map(|entry| Bytes::from(encode(entry)));
+        let byte_count =
+            self.get_metadata::<usize>(MetadataKey::InboxBytes) + count_bytes(entry.as_deref());
+        let removed_bytes = count_bytes(self.value[Section::Metadata].get(&key));
+        self.set(Section::Metadata, &key, entry);
+        self.set_metadata(MetadataKey::InboxBytes, byte_count.saturating_sub(removed_bytes));
+    }
+
+    fn create_receipt(&self, status: SendStatus) -> Answer {
+        let receipt = SendReceipt { status, backup: self.get_backup_number() };
+        self.create_answer(Ok(encode(&receipt).into()))
+    }
+}
+
+pub(crate) fn create_expiry_error() -> CellError {
+    ErrorCode::Expired
+        .with_message("the send was not delivered within expiresInMs, and had no effect")
+}

@@ -1,0 +1,117 @@
+//! Limits a cell's undelivered sends, for each destination and in total.
+//!
+//! # Invariant
+//!
+//! Even with the timers' reserve, one destination uses less than the calls' share of the total. So
+//! an unavailable destination delays no send to another.
+
+use cellswarm_types::{CellError, CellId, CellSend, ErrorCode, Section};
+use rustc_hash::FxHashMap;
+
+use super::Transaction;
+use super::outbox::OutboxKey;
+
+/// The quotas of a call. [`RunKind`] gives the factor for other runs.
+const DESTINATION_QUOTA: Usage = Usage { count: 1024, byte_count: 256 << 10 };
+const TOTAL_QUOTA: Usage = DESTINATION_QUOTA.multiply(RunKind::Timer as usize + 1);
+
+/// What started a run. The discriminant multiplies the quotas.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RunKind {
+    /// Is refused first, so cells that send to each other take no new work before they can deadlock.
+    Call = 1,
+    /// Waits in the outbox of its source.
+    Send = 2,
+    /// Commits, and only its excess sends fail.
+    Timer = 3,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    count: usize,
+    byte_count: usize,
+}
+
+impl Usage {
+    const fn multiply(self, factor: usize) -> Self {
+        Self { count: self.count * factor, byte_count: self.byte_count * factor }
+    }
+
+    fn add_send(self, byte_count: usize) -> Self {
+        Self { count: self.count + 1, byte_count: self.byte_count + byte_count }
+    }
+
+    fn exceeds(self, quota: Self) -> bool {
+        self.count > quota.count || self.byte_count > quota.byte_count
+    }
+}
+
+#[derive(Default)]
+struct OutboxUsage {
+    total: Usage,
+    by_destination: FxHashMap<CellId, Usage>,
+}
+
+impl OutboxUsage {
+    /// Counts `send` if it fits, and otherwise describes the quota that it exceeds.
+    fn reserve_capacity(&mut self, send: &CellSend, kind: RunKind) -> Result<(), String> {
+        let destination = self.by_destination.entry(send.destination.id()).or_default();
+        let usages = [*destination, self.total].map(|usage| usage.add_send(send.payload.len()));
+        let scopes = [(DESTINATION_QUOTA, send.destination.as_str()), (TOTAL_QUOTA, "all cells")];
+        for (usage, (quota, scope)) in usages.into_iter().zip(scopes) {
+            let quota = quota.multiply(kind as usize);
+            if usage.exceeds(quota) {
+                return Err(format!(
+                    "{} undelivered sends of {} bytes to {scope}, above the limit of {} sends or {} bytes",
+                    usage.count, usage.byte_count, quota.count, quota.byte_count
+                ));
+            }
+        }
+        [*destination, self.total] = usages;
+        Ok(())
+    }
+}
+
+impl Transaction<'_> {
+    /// Returns the refusal, if any, of each of `sends`, or an error if the whole run must fail.
+    pub(super) fn check_outbox_capacity(
+        &self,
+        sends: &[CellSend],
+        kind: RunKind,
+    ) -> Result<Vec<Option<CellError>>, CellError> {
+        let outbox = &self.value[Section::Outbox];
+        let total = Usage { count: outbox.len(), byte_count: outbox.byte_count() };
+        let new_total = sends.iter().fold(total, |usage, send| usage.add_send(send.payload.len()));
+        if sends.is_empty() || !new_total.exceeds(DESTINATION_QUOTA) {
+            return Ok(vec![None; sends.len()]);
+        }
+        let mut usage = OutboxUsage { total, ..OutboxUsage::default() };
+        for (key, entry) in outbox.iter() {
+            let destination =
+                usage.by_destination.entry(OutboxKey::decode(key).destination).or_default();
+            *destination = destination.add_send(entry.len());
+        }
+        let create_error = |code: ErrorCode, excess: String, effect: &str| {
+            code.with_message(format!("cell {} would have {excess}; {effect}", self.name))
+        };
+        // Waiting cannot help sends that exceed an empty outbox.
+        let mut run_usage = OutboxUsage::default();
+        if kind != RunKind::Timer
+            && let Err(excess) =
+                sends.iter().try_for_each(|send| run_usage.reserve_capacity(send, kind))
+        {
+            return Err(create_error(ErrorCode::StateTooLarge, excess, "nothing was changed"));
+        }
+        let check_send = |send: &CellSend| match usage.reserve_capacity(send, kind) {
+            Ok(()) => Ok(None),
+            Err(excess)
+                if kind == RunKind::Timer
+                    && (send.on_error.is_none() || self.has_callback_capacity()) =>
+            {
+                Ok(Some(create_error(ErrorCode::OutboxFull, excess, "this send had no effect")))
+            }
+            Err(excess) => Err(create_error(ErrorCode::OutboxFull, excess, "nothing was changed")),
+        };
+        sends.iter().map(check_send).collect()
+    }
+}

@@ -1,0 +1,114 @@
+//! The snapshots of one backup are consistent across sends, and an import overwrites nothing.
+
+use bytes::Bytes;
+use cellswarm_types::*;
+
+use crate::cluster::*;
+use crate::sends::*;
+
+const BACKUP: BackupNumber = 1000;
+
+fn export_cell(cluster: &mut ScriptedCluster, cell: &str) -> Bytes {
+    let request = create_request(cell, Operation::Export { backup: BACKUP });
+    cluster.execute_request(if cell == SINK { 5 } else { 1 }, request).unwrap().body
+}
+
+fn import_cell(
+    cluster: &mut ScriptedCluster,
+    cell: &str,
+    value: Bytes,
+) -> Result<String, ErrorCode> {
+    let settings = Box::new(ImportSettings { generation: 1, ..ImportSettings::default() });
+    get_text(
+        cluster.execute_request(1, create_request(cell, Operation::Import { value, settings })),
+    )
+}
+
+/// Restores [`CELL`] and [`SINK`] into a new cluster, and returns the final text of the latter.
+fn restore_cells(source_value: Bytes, sink_value: Bytes) -> String {
+    let cluster = &mut ScriptedCluster::new();
+    import_cell(cluster, CELL, source_value).unwrap();
+    import_cell(cluster, SINK, sink_value).unwrap();
+    cluster.execute_request(1, create_request(CELL, Operation::Resume)).unwrap();
+    commit_sends(cluster, &[create_send("append", ".")]);
+    cluster.run_for(8000);
+    read_text(cluster, SINK)
+}
+
+fn deliver_send(cluster: &mut ScriptedCluster) {
+    commit_sends(cluster, &[create_send("append", "x")]);
+    cluster.run_for(1000);
+}
+
+#[test]
+fn send_after_the_snapshot_of_its_source_is_not_in_the_backup() {
+    assert_only_mutation_fails("send_omits_backup_number", || {
+        let cluster = &mut create_cluster();
+        deliver_send(cluster);
+        let source_value = export_cell(cluster, CELL);
+        deliver_send(cluster);
+        assert_eq!(restore_cells(source_value, export_cell(cluster, SINK)), "x.");
+        assert_eq!(read_text(cluster, SINK), "xx");
+    });
+}
+
+#[test]
+fn send_after_the_snapshot_of_its_destination_stays_pending_through_a_failover() {
+    assert_only_mutation_fails("receipt_omits_backup_number", || {
+        let cluster = &mut create_cluster();
+        let sink_value = export_cell(cluster, SINK);
+        deliver_send(cluster);
+        cluster.nodes[0].is_running = false;
+        assert_eq!(restore_cells(export_cell(cluster, CELL), sink_value), "x.");
+    });
+}
+
+#[test]
+fn eviction_after_the_snapshot_of_the_source_is_not_in_the_backup() {
+    assert_only_mutation_fails("progress_omits_backup_number", || {
+        let cluster = &mut create_cluster();
+        drop_receipts(cluster);
+        deliver_send(cluster);
+        let source_value = export_cell(cluster, CELL);
+        heal_network(cluster);
+        assert_eq!(restore_cells(source_value, export_cell(cluster, SINK)), "x.");
+    });
+}
+
+#[test]
+fn snapshot_is_constant_until_its_release_frees_it() {
+    let cluster = &mut ScriptedCluster::with_active_host();
+    cluster.call(0, "append_quietly", "x".repeat(10_000)).unwrap();
+    let value = export_cell(cluster, CELL);
+    cluster.call(0, "append_quietly", "b").unwrap();
+    assert_eq!(export_cell(cluster, CELL), value);
+    let results =
+        [Operation::ReleaseSnapshot { backup: BACKUP }, Operation::Export { backup: BACKUP }]
+            .map(|operation| get_text(cluster.execute_request(0, create_request(CELL, operation))));
+    assert_eq!(results, [Ok(String::new()), Err(ErrorCode::Conflict)]);
+    assert!(cluster.get_record(0).unwrap().1[Section::Metadata].byte_count() < 100);
+}
+
+#[test]
+fn cell_that_is_created_during_a_backup_has_an_empty_snapshot() {
+    let cluster = &mut ScriptedCluster::with_active_host();
+    export_cell(cluster, CELL);
+    cluster.execute_request(0, create_call(OTHER_CELL, "append", "b")).unwrap();
+    assert_eq!(export_cell(cluster, OTHER_CELL), Value::default().encode());
+}
+
+#[test]
+fn import_never_overwrites_an_acknowledged_write() {
+    assert_only_mutation_fails("import_overwrites_cell", || {
+        let value = export_cell(&mut ScriptedCluster::with_active_host(), CELL);
+        let cluster = &mut ScriptedCluster::new();
+        cluster.call(0, "append", "b").unwrap();
+        assert_eq!(import_cell(cluster, CELL, value.clone()), Err(ErrorCode::Conflict));
+        assert_eq!(read_text(cluster, CELL), "b");
+
+        import_cell(cluster, OTHER_CELL, value.clone()).unwrap();
+        cluster.execute_request(0, create_call(OTHER_CELL, "append", "c")).unwrap();
+        import_cell(cluster, OTHER_CELL, value).unwrap();
+        assert_eq!(read_text(cluster, OTHER_CELL), "ac");
+    });
+}

@@ -1,0 +1,62 @@
+//! What a send's source and destination exchange.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{CellError, CellName, ClockInstant, Version};
+
+/// Identifies a backup: the swarm time of its start. 0 means none.
+pub type BackupNumber = u64;
+
+/// The part of a send that its source stores, and that is the same in every attempt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SendContent {
+    pub method: String,
+    pub payload: Bytes,
+    /// The destination waits until its node has the types of this revision of the catalog.
+    pub catalog_revision: u64,
+    /// The moment of the source's run, and the send's lifetime in milliseconds.
+    pub expiry: Option<(ClockInstant, u64)>,
+    pub needs_reply: bool,
+    /// True for a send from disk format 1 or 2, which a destination recorded as a client's message.
+    pub has_client_id: bool,
+}
+
+/// One attempt to deliver a send.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SendAttempt {
+    pub source: CellName,
+    pub sequence: u64,
+    /// A sequence of `source` that must have an outcome first.
+    pub predecessor: Option<u64>,
+    pub progress: SourceProgress,
+    /// 0, or a version of the destination in which this send had no outcome yet.
+    pub since: Version,
+    pub content: SendContent,
+}
+
+/// The state of a source's sends to one destination.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceProgress {
+    /// The source has committed the removal of each such send with a lower sequence.
+    pub first_pending_sequence: u64,
+    /// The latest backup for which the source has taken its snapshot.
+    pub backup: BackupNumber,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SendReceipt {
+    pub status: SendStatus,
+    /// The latest backup for which the destination has taken its snapshot.
+    pub backup: BackupNumber,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SendStatus {
+    /// The committed outcome. An error means no effect. The reply is empty without `needs_reply`.
+    Finished(Result<Bytes, CellError>),
+    /// The destination has no capacity now.
+    Deferred,
+    /// The destination has no entry of the source, and has evicted entries that follow `since`.
+    NeedsSince,
+}
