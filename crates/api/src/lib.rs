@@ -3,10 +3,10 @@
 //! This crate performs no I/O. Outside scripts depend on these names: add fields, never rename them.
 
 mod addresses;
-mod cell_pattern;
 mod cells;
 mod deployments;
 mod error;
+mod events;
 pub mod frame;
 pub mod headers;
 mod operations;
@@ -17,10 +17,11 @@ mod swarm;
 mod tokens;
 
 pub use addresses::*;
-pub use cell_pattern::*;
 pub use cells::*;
+pub use cellswarm_types::CellPattern;
 pub use deployments::*;
 pub use error::*;
+pub use events::*;
 pub use operations::*;
 pub use routes::*;
 pub use status::*;

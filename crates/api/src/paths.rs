@@ -16,6 +16,10 @@ pub const CELL_STATE: &str = "/v1/cells/{type}/{name}/state";
 pub const CELL_EVENTS: &str = "/v1/cells/{type}/{name}/events";
 /// `GET` returns the cell's log lines as server-sent events.
 pub const CELL_LOGS: &str = "/v1/cells/{type}/{name}/logs";
+/// `GET` with [`crate::EventQuery`] returns the events of many cells as server-sent events.
+pub const EVENTS: &str = "/v1/events";
+/// `GET` with [`crate::EventQuery`] returns the log lines of many cells as server-sent events.
+pub const LOGS: &str = "/v1/logs";
 /// `GET` returns [`crate::TypeList`].
 pub const TYPES: &str = "/v1/types";
 /// `PUT` deploys the body and returns [`crate::DeploymentInfo`].

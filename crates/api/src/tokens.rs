@@ -59,6 +59,7 @@ pub struct TokenGrant {
     pub types: Vec<String>,
     /// The cells that the scopes apply to. Empty means every cell of `types`.
     #[serde(default)]
+    #[schema(value_type = Vec<String>)]
     pub cells: Vec<CellPattern>,
     /// The methods that the token may call. Empty means every method that the scopes allow.
     #[serde(default)]

@@ -1,10 +1,14 @@
-//! `cellswarm tail`: follows the events and log lines of a cell.
+//! `cellswarm tail`: follows the events and log lines of one cell, or of all that match a pattern.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::Result;
-use cellswarm_client::{CellEvent, CellName, FencingToken, Notification, Subscription};
+use anyhow::{Context, Result};
+use cellswarm_client::{
+    CellEvent, CellName, CellPattern, Client, ClientError, FencingToken, Notification,
+    PatternNotification,
+};
+use cellswarm_types::{CellSelector, validate_identifier};
 use serde::Serialize;
 
 use crate::connection::ConnectionArguments;
@@ -15,12 +19,16 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// A cell, or a pattern in which '*' matches any text, such as 'doser/*'
     #[arg(value_name = "TYPE/NAME")]
-    cell: CellName,
+    cells: CellSelector,
     /// Follow only this stream [default: both]
     #[arg(long)]
     only: Option<Stream>,
-    /// Start after this event ID; 0-0-0 includes all stored events [default: only new events]
+    /// Follow only the events of this name
+    #[arg(long, value_name = "NAME", conflicts_with = "only")]
+    event: Option<String>,
+    /// Start after this event ID; 0-0-0 includes all stored events, also of a pattern [default: only new events]
     #[arg(long, value_name = "ID")]
     after: Option<FencingToken>,
     #[command(flatten)]
@@ -37,16 +45,25 @@ enum Stream {
 }
 
 #[derive(Serialize)]
+struct Line {
+    cell: CellName,
+    #[serde(flatten)]
+    content: Content,
+}
+
+#[derive(Serialize)]
 #[serde(tag = "kind", rename_all = "lowercase")]
-enum Line {
+enum Content {
     Event {
         id: String,
+        time: String,
         name: String,
         #[serde(flatten)]
         payload: Payload,
     },
     Log {
         id: String,
+        time: String,
         text: String,
     },
     Gap {
@@ -55,54 +72,132 @@ enum Line {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
+    if let Some(name) = &arguments.event {
+        validate_identifier("event name", name)?;
+    }
     let client = arguments.connection.create_client()?;
-    let events = client.subscribe_to_events(&arguments.cell, arguments.after);
-    let logs = client.subscribe_to_logs(&arguments.cell, arguments.after);
     let Err(error) = tokio::try_join!(
-        follow_stream(Stream::Events, events, &arguments),
-        follow_stream(Stream::Logs, logs, &arguments)
+        follow_stream(&client, Stream::Events, &arguments),
+        follow_stream(&client, Stream::Logs, &arguments)
     );
     Err(error)
 }
 
 async fn follow_stream(
+    client: &Client,
     stream: Stream,
-    mut subscription: Subscription,
     arguments: &Arguments,
 ) -> Result<Infallible> {
-    if arguments.only.is_some_and(|only| only != stream) {
-        return std::future::pending().await;
+    let only = if arguments.event.is_some() { Some(Stream::Events) } else { arguments.only };
+    match &arguments.cells {
+        _ if only.is_some_and(|only| only != stream) => std::future::pending().await,
+        CellSelector::Cell(cell) => follow_cell(client, cell, stream, arguments).await,
+        CellSelector::Pattern(pattern) => follow_pattern(client, pattern, stream, arguments).await,
     }
+}
+
+async fn follow_cell(
+    client: &Client,
+    cell: &CellName,
+    stream: Stream,
+    arguments: &Arguments,
+) -> Result<Infallible> {
+    let mut subscription = match stream {
+        Stream::Events => client.subscribe_to_events(cell, arguments.after),
+        Stream::Logs => client.subscribe_to_logs(cell, arguments.after),
+    };
     loop {
-        match subscription.receive_notification().await {
-            Ok(notification) => {
-                arguments.output.print_result(&build_line(stream, notification), format_line)?;
+        let content =
+            match retry_transient_errors(async || subscription.receive_notification().await).await?
+            {
+                Notification::Event(event)
+                    if arguments.event.as_ref().is_some_and(|name| *name != event.name) =>
+                {
+                    continue;
+                }
+                Notification::Event(event) => convert_event(stream, event),
+                Notification::Gap => Content::Gap { stream },
+            };
+        let line = Line { cell: cell.clone(), content };
+        arguments.output.print_result(&line, |line| format_content(&line.content, ""))?;
+    }
+}
+
+async fn follow_pattern(
+    client: &Client,
+    pattern: &CellPattern,
+    stream: Stream,
+    arguments: &Arguments,
+) -> Result<Infallible> {
+    let convert_token = |token| {
+        (token == FencingToken::default()).then_some(0).context(
+            "an event ID belongs to one cell, so with a pattern --after accepts only 0-0-0",
+        )
+    };
+    let after = arguments.after.map(convert_token).transpose()?;
+    let mut subscription = retry_transient_errors(async || match stream {
+        Stream::Events => {
+            client.subscribe_to_pattern(pattern, arguments.event.as_deref(), after).await
+        }
+        Stream::Logs => client.subscribe_to_pattern_logs(pattern, after).await,
+    })
+    .await?;
+    loop {
+        let line = match retry_transient_errors(async || subscription.receive_notification().await)
+            .await?
+        {
+            PatternNotification::Event(cell, event) => {
+                Line { cell, content: convert_event(stream, event) }
             }
-            Err(error) if error.is_transient() => {
-                eprintln!("warning: {error}; retrying");
-                tokio::time::sleep(RETRY_DELAY).await;
+            PatternNotification::Gap(cell) => Line { cell, content: Content::Gap { stream } },
+            PatternNotification::Unavailable(cell) => {
+                eprintln!(
+                    "warning: cell {cell} is unavailable; its output follows when it returns"
+                );
+                continue;
             }
-            Err(error) => return Err(error.into()),
+        };
+        let prefix = format!("{}  ", line.cell);
+        arguments.output.print_result(&line, |line| format_content(&line.content, &prefix))?;
+    }
+}
+
+async fn retry_transient_errors<T>(
+    mut operation: impl AsyncFnMut() -> Result<T, ClientError>,
+) -> Result<T, ClientError> {
+    loop {
+        match operation().await {
+            Err(error) if error.is_transient() => eprintln!("warning: {error}; retrying"),
+            result => return result,
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+fn convert_event(stream: Stream, CellEvent { token, time, name, payload }: CellEvent) -> Content {
+    let (id, time) = (token.to_string(), format!("{time:.3}"));
+    match stream {
+        Stream::Events => Content::Event { id, time, name, payload: Payload::from_bytes(&payload) },
+        Stream::Logs => {
+            Content::Log { id, time, text: String::from_utf8_lossy(&payload).into_owned() }
         }
     }
 }
 
-fn build_line(stream: Stream, notification: Notification) -> Line {
-    let Notification::Event(CellEvent { token, name, payload }) = notification else {
-        return Line::Gap { stream };
-    };
-    let id = token.to_string();
-    match stream {
-        Stream::Events => Line::Event { id, name, payload: Payload::from_bytes(&payload) },
-        Stream::Logs => Line::Log { id, text: String::from_utf8_lossy(&payload).into_owned() },
-    }
-}
-
-fn format_line(line: &Line) -> String {
-    match line {
-        Line::Event { id, name, payload } => format!("{id}  event  {name}  {payload}"),
-        Line::Log { id, text } => format!("{id}  log    {}", escape_control_characters(text)),
-        Line::Gap { stream: Stream::Events } => "gap: some events are no longer stored".into(),
-        Line::Gap { stream: Stream::Logs } => "gap: some log lines are no longer stored".into(),
+/// `prefix` names the cell, if there are many.
+fn format_content(content: &Content, prefix: &str) -> String {
+    match content {
+        Content::Event { id, time, name, payload } => {
+            format!("{time}  {prefix}{id}  event  {name}  {payload}")
+        }
+        Content::Log { id, time, text } => {
+            format!("{time}  {prefix}{id}  log    {}", escape_control_characters(text))
+        }
+        Content::Gap { stream: Stream::Events } => {
+            format!("{prefix}gap: some events are no longer stored")
+        }
+        Content::Gap { stream: Stream::Logs } => {
+            format!("{prefix}gap: some log lines are no longer stored")
+        }
     }
 }

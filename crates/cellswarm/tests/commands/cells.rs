@@ -72,3 +72,18 @@ async fn tail_prints_each_event_once_while_nodes_restart() {
         node.start_process().unwrap();
     }
 }
+
+#[tokio::test]
+async fn tail_of_a_pattern_prints_each_event_once_while_nodes_restart() {
+    let project = Project::new();
+    let mut cluster = project.start_cluster().await;
+    let mut tail = project.spawn_command("tail climate-zone/* --event fan --after 0-0-0 --json");
+    for (index, node) in cluster.nodes.iter_mut().enumerate() {
+        node.kill_process();
+        project.run_command(&format!("call climate-zone/{index} record_temperature 30")).await;
+        let line = tail.read_json_line().await;
+        assert_eq!(line["cell"], format!("climate-zone/{index}"));
+        assert!(line["time"].as_str() > Some("2025-"), "{line}");
+        node.start_process().unwrap();
+    }
+}

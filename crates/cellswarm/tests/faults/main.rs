@@ -14,4 +14,5 @@ mod power_loss;
 mod replacement;
 mod sends;
 mod stale_host;
+mod subscriptions;
 mod timers;

@@ -4,6 +4,7 @@ use crate::support::{Swarm, assert_contains, wait_until};
 
 const SCRIPT: &str = "export default {
     emit(cell, count) { for (let index = 0; index < count; index++) cell.emit('tick', index); },
+    pulse(cell) { cell.emit('pump', 'on', { expiresInMs: 1500 }); cell.emit('pulsed', 1); },
     log(cell) { cell.log('first line'); },
     forward(cell) { cell.send('absent/a', 'run', {}); },
 };";
@@ -31,6 +32,52 @@ async fn resumes_on_another_node_and_reports_a_gap() {
         swarm.build_call(1, "source/a/emit", "250").send().expect_json();
     }
     assert_eq!(resume_stream().read_event().unwrap()[0], "$gap");
+}
+
+#[tokio::test]
+async fn streams_the_cells_that_match_the_query_and_the_token() {
+    let swarm = start_swarm().await;
+    swarm.build_call(1, "source/bed-1/emit", "1").send().expect_json();
+    let (_, token) = swarm.create_token("--scope read --cell source/bed-*");
+    let open_stream = |query| {
+        swarm.build_request(0, &format!("GET /v1/{query}")).with_token(&token).open_stream()
+    };
+    let streams = ["events?type=source&event=tick", "events?type=&event=tick"].map(open_stream);
+    let mut logs = open_stream("logs");
+    for address in
+        ["source/hidden/emit", "source/bed-1/pulse", "source/bed-2/emit", "source/bed-3/log"]
+    {
+        swarm.build_call(1, address, "1").send().expect_json();
+    }
+    for mut events in streams {
+        let [name, data, _] = events.read_event().unwrap();
+        let data: serde_json::Value = serde_json::from_str(&data).unwrap();
+        assert_eq!(name, "tick");
+        assert_eq!([&data["cell"], &data["payload"]], ["source/bed-2", "0"]);
+    }
+    assert_contains(&logs.read_event().unwrap()[1], "first line");
+
+    for (query, status, code) in [
+        ("type=absent", 404, "unknown_type"),
+        ("type=$catalog", 400, "invalid_request"),
+        ("event=a%20b", 400, "invalid_request"),
+        ("evnt=tick", 400, "invalid_request"),
+    ] {
+        swarm
+            .build_request(0, &format!("GET /v1/events?{query}"))
+            .send()
+            .expect_error(status, code);
+    }
+}
+
+#[tokio::test]
+async fn replays_no_expired_event() {
+    let swarm = start_swarm().await;
+    swarm.build_call(1, "source/a/pulse", "1").send().expect_json();
+    tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+    let mut events =
+        swarm.build_request(2, SUBSCRIBE).with_header("Last-Event-ID: 0-0-0").open_stream();
+    assert_eq!(events.read_event().unwrap()[0], "pulsed");
 }
 
 #[tokio::test]

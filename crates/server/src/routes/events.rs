@@ -1,35 +1,44 @@
-//! Streams a cell's events and log lines as server-sent events.
+//! Streams the events and log lines of one cell, or of many, as server-sent events.
 //!
 //! # Invariant
 //!
-//! Each chunk, heartbeats included, follows a quorum read, and event IDs are fencing tokens. A
-//! client can therefore treat silence as unavailability, and resume on any node.
+//! A stream starts only once its subscription works, and ends with an error when that no longer
+//! does. A client can therefore treat silence as unavailability, and resume on any node.
 
-use std::time::Duration;
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::http::HeaderMap;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
-use base64::prelude::{BASE64_STANDARD, Engine};
-use cellswarm_api::{
-    BASE64_EVENT_SUFFIX, ERROR_EVENT, EVENT_HEARTBEAT_MS, ErrorBody, GAP_EVENT, Scope,
-    headers::DEFAULT_TIMEOUT_MS, paths,
+use cellswarm_api::{EVENT_HEARTBEAT_MS, EventQuery, Scope, paths};
+use cellswarm_control::Resource;
+use cellswarm_node::Subscriber;
+use cellswarm_types::{
+    CellError, CellName, CellSelector, ErrorCode, Event, EventBatch, EventPosition, EventStream,
+    Interest, UpdateKind, validate_identifier,
 };
-use cellswarm_control::Deadline;
-use cellswarm_types::{CellError, CellName, Event, EventPage, EventStream, FencingToken};
 use futures_util::stream::{self, StreamExt};
 use utoipa_axum::routes;
 
 use super::ApiRouter;
-use crate::http::{ApiResult, Caller, CellPath, parse_header, reserve_bytes};
+use super::event_format::{
+    HEARTBEAT, StreamFormat, format_error, format_position, format_unavailable_cell,
+};
+use crate::http::{ApiResult, Caller, CellPath, QueryString, parse_header, reserve_bytes};
 
-/// Includes the time for a failover, so that a stream survives one.
-const POLL_TIMEOUT: Duration =
-    Duration::from_millis(EVENT_HEARTBEAT_MS as u64 + DEFAULT_TIMEOUT_MS);
+const LAST_EVENT_ID: &str = "last-event-id";
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(EVENT_HEARTBEAT_MS as u64);
+/// A chunk takes messages until it has this length.
+const CHUNK_BYTES: usize = 4 << 10;
 
 pub fn create_router() -> ApiRouter {
-    ApiRouter::default().routes(routes!(stream_events)).routes(routes!(stream_logs))
+    ApiRouter::default()
+        .routes(routes!(stream_events))
+        .routes(routes!(stream_logs))
+        .routes(routes!(stream_pattern_events))
+        .routes(routes!(stream_pattern_logs))
 }
 
 /// Streams a cell's events. The cell need not exist yet.
@@ -37,7 +46,7 @@ pub fn create_router() -> ApiRouter {
     params(("Last-Event-ID" = Option<String>, Header, description = "Resumes after this event.")),
     responses((status = OK, content_type = "text/event-stream", body = String)))]
 async fn stream_events(caller: Caller, path: CellPath, headers: HeaderMap) -> ApiResult<Response> {
-    open_stream(caller, path.cell, EventStream::Events, &headers).await
+    open_cell_stream(caller, path.cell, EventStream::Events, &headers).await
 }
 
 /// Streams a cell's log lines, as events named `log`.
@@ -45,41 +54,132 @@ async fn stream_events(caller: Caller, path: CellPath, headers: HeaderMap) -> Ap
     params(("Last-Event-ID" = Option<String>, Header, description = "Resumes after this line.")),
     responses((status = OK, content_type = "text/event-stream", body = String)))]
 async fn stream_logs(caller: Caller, path: CellPath, headers: HeaderMap) -> ApiResult<Response> {
-    open_stream(caller, path.cell, EventStream::Logs, &headers).await
+    open_cell_stream(caller, path.cell, EventStream::Logs, &headers).await
 }
 
-async fn open_stream(
+/// Streams the events of all matching cells, including cells that are created later.
+#[utoipa::path(get, path = paths::EVENTS,
+    params(EventQuery,
+        ("Last-Event-ID" = Option<u64>, Header, description = "Resumes at this checkpoint.")),
+    responses((status = OK, content_type = "text/event-stream", body = String)))]
+async fn stream_pattern_events(
+    caller: Caller,
+    QueryString(query): QueryString<EventQuery>,
+    headers: HeaderMap,
+) -> ApiResult<Response> {
+    open_pattern_stream(caller, query, EventStream::Events, &headers).await
+}
+
+/// Streams the log lines of all matching cells, as events named `log`.
+#[utoipa::path(get, path = paths::LOGS,
+    params(EventQuery,
+        ("Last-Event-ID" = Option<u64>, Header, description = "Resumes at this checkpoint.")),
+    responses((status = OK, content_type = "text/event-stream", body = String)))]
+async fn stream_pattern_logs(
+    caller: Caller,
+    QueryString(query): QueryString<EventQuery>,
+    headers: HeaderMap,
+) -> ApiResult<Response> {
+    open_pattern_stream(caller, query, EventStream::Logs, &headers).await
+}
+
+async fn open_cell_stream(
     caller: Caller,
     cell: CellName,
     stream: EventStream,
     headers: &HeaderMap,
 ) -> ApiResult<Response> {
     caller.authorize_cell(Scope::Read, &cell).await?;
-    let (budget, deadline) = (caller.credential.memory.responses.clone(), caller.deadline);
-    let cursor = parse_header(headers, "last-event-id")?;
-    let mut subscription = Subscription { caller, cell, stream, cursor };
-    let page = subscription.read_page(0, deadline).await?;
-    // An ID without data sets the client's resume position and dispatches no event.
-    let first_chunk =
-        if cursor.is_some() { format_page(&page) } else { format!("id: {}\n\n", page.cursor) };
-    let later_chunks =
-        stream::unfold(Some(subscription), |next| async { next?.read_chunk().await });
-    // An error closes the connection, and the client resumes after the last event that it received.
-    let chunks = stream::iter([first_chunk])
-        .chain(later_chunks)
-        .map(move |chunk| reserve_bytes(&budget, chunk.into()));
-    let response_headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
-    Ok((response_headers, Body::from_stream(chunks)).into_response())
+    let start =
+        parse_header(headers, LAST_EVENT_ID)?.map_or(EventPosition::Now, EventPosition::After);
+    let interest = Interest { stream, start, ..Interest::new(CellSelector::Cell(cell)) };
+    Subscription::start_response(caller, interest).await
+}
+
+async fn open_pattern_stream(
+    caller: Caller,
+    query: EventQuery,
+    stream: EventStream,
+    headers: &HeaderMap,
+) -> ApiResult<Response> {
+    let pattern = query.parse_pattern()?;
+    let event_name = query.event.filter(|name| !name.is_empty());
+    event_name.as_deref().map_or(Ok(()), |name| validate_identifier("event name", name))?;
+    match pattern.split_parts().0 {
+        type_pattern if type_pattern.contains('*') => {
+            caller.authorize_resource(Scope::Read, Resource::Swarm)?;
+        }
+        type_name => {
+            let control = caller.authorize_resource(Scope::Read, Resource::AnyCellOf(type_name))?;
+            control.require_type(type_name, caller.deadline).await?;
+        }
+    }
+    let start =
+        parse_header(headers, LAST_EVENT_ID)?.map_or(EventPosition::Now, EventPosition::Since);
+    let interest =
+        Interest { stream, event_name, start, ..Interest::new(CellSelector::Pattern(pattern)) };
+    Subscription::start_response(caller, interest).await
+}
+
+enum Message {
+    Text(String),
+    /// Formatted only when the connection takes it, unless it has expired by then.
+    Event {
+        cell: CellName,
+        event: Event,
+        expires_at: Option<Instant>,
+    },
 }
 
 struct Subscription {
     caller: Caller,
-    cell: CellName,
-    stream: EventStream,
-    cursor: Option<FencingToken>,
+    subscriber: Subscriber,
+    format: StreamFormat,
+    messages: VecDeque<Message>,
+}
+
+fn create_unavailable_error(cell: Option<CellName>) -> CellError {
+    ErrorCode::Unavailable.with_message(match cell {
+        Some(cell) => format!("this node reaches no majority of the replicas of cell {cell}; subscribe again, through any node"),
+        None => "this node reaches too few nodes to serve the subscription; subscribe again, through another node".to_owned(),
+    })
 }
 
 impl Subscription {
+    async fn start_response(caller: Caller, interest: Interest) -> ApiResult<Response> {
+        let format = match interest.cells {
+            CellSelector::Cell(_) => StreamFormat::OneCell,
+            CellSelector::Pattern(_) => StreamFormat::ManyCells,
+        };
+        let mut subscriber = caller.state.control.node().create_subscriber();
+        let (start, timeout) = (interest.start, caller.deadline.get_remaining_time());
+        subscriber.subscribe(interest);
+        let budget = caller.credential.memory.responses.clone();
+        let mut subscription = Self { caller, subscriber, format, messages: VecDeque::new() };
+        let result = tokio::time::timeout(timeout, subscription.wait_until_started(start)).await;
+        result.map_err(|_| create_unavailable_error(None))??;
+        // An error closes the connection, and the client resumes after the last ID that it received.
+        let chunks = stream::unfold(Some(subscription), |next| async { next?.read_chunk().await })
+            .map(move |chunk| reserve_bytes(&budget, chunk.into()));
+        let response_headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
+        Ok((response_headers, Body::from_stream(chunks)).into_response())
+    }
+
+    /// Returns once no later event can be missed.
+    async fn wait_until_started(&mut self, start: EventPosition) -> Result<(), CellError> {
+        loop {
+            let update = self.subscriber.receive_update().await?.kind;
+            if let UpdateKind::Checkpoint { resume_time } = update {
+                self.messages.push_front(Message::Text(format_position(resume_time)));
+                return Ok(());
+            }
+            self.queue_update(update)?;
+            if self.format == StreamFormat::OneCell || start != EventPosition::Now {
+                return Ok(());
+            }
+        }
+    }
+
     /// Returns the next chunk, with the subscription unless that chunk is an error.
     async fn read_chunk(mut self) -> Option<(String, Option<Self>)> {
         let (state, credential) = (self.caller.state.clone(), self.caller.credential.clone());
@@ -87,68 +187,74 @@ impl Subscription {
             biased;
             () = state.shutdown.cancelled() => return None,
             error = state.control.wait_for_revocation(&credential) => Err(error),
-            result = self.read_page(EVENT_HEARTBEAT_MS, Deadline::after(POLL_TIMEOUT)) => result,
+            result = self.wait_for_chunk() => result,
+            () = tokio::time::sleep(HEARTBEAT_INTERVAL) => Ok(HEARTBEAT.to_owned()),
         };
         Some(match result {
-            Ok(page) => (format_page(&page), Some(self)),
-            Err(error) => (
-                format_message(ERROR_EVENT, &serde_json::json!(ErrorBody::from(error)).to_string()),
-                None,
-            ),
+            Ok(chunk) => (chunk, Some(self)),
+            Err(error) => (format_error(error), None),
         })
     }
 
-    async fn read_page(
-        &mut self,
-        wait_ms: u32,
-        deadline: Deadline,
-    ) -> Result<EventPage, CellError> {
-        let control = &self.caller.state.control;
-        let page =
-            control.read_events(&self.cell, self.stream, self.cursor, wait_ms, deadline).await?;
-        self.cursor = self.cursor.max(Some(page.cursor));
-        Ok(page)
+    /// Cancellation loses no message.
+    async fn wait_for_chunk(&mut self) -> Result<String, CellError> {
+        loop {
+            let chunk = self.take_chunk();
+            if !chunk.is_empty() {
+                return Ok(chunk);
+            }
+            self.messages.shrink_to_fit();
+            let update = self.subscriber.receive_update().await?;
+            self.queue_update(update.kind)?;
+        }
     }
-}
 
-fn format_page(page: &EventPage) -> String {
-    let gap = page.has_gap.then(|| format_message(GAP_EVENT, "{}"));
-    let chunk: String = gap.into_iter().chain(page.events.iter().map(format_event)).collect();
-    if chunk.is_empty() { ":\n\n".into() } else { chunk }
-}
+    fn take_chunk(&mut self) -> String {
+        let mut chunk = String::new();
+        while let Some(message) = self.messages.pop_front_if(|_| chunk.len() < CHUNK_BYTES) {
+            match message {
+                Message::Text(text) => chunk += &text,
+                Message::Event { expires_at: Some(time), .. } if time <= Instant::now() => {}
+                Message::Event { cell, event, .. } => {
+                    chunk += &self.format.format_event(&cell, &event)
+                }
+            }
+        }
+        chunk
+    }
 
-fn format_event(Event { token, name, payload, .. }: &Event) -> String {
-    let message = match str::from_utf8(payload) {
-        Ok(text) if !text.contains('\r') => format_message(name, text),
-        _ => format_message(
-            &format!("{name}{BASE64_EVENT_SUFFIX}"),
-            &BASE64_STANDARD.encode(payload),
-        ),
-    };
-    format!("id: {token}\n{message}")
-}
+    fn queue_update(&mut self, update: UpdateKind) -> Result<(), CellError> {
+        let text = match update {
+            UpdateKind::Batch(EventBatch { cell, .. })
+            | UpdateKind::Unavailable { cell: Some(cell) }
+                if !self.caller.credential.covers_cell(&cell) =>
+            {
+                return Ok(());
+            }
+            UpdateKind::Batch(batch) => {
+                self.queue_batch(batch);
+                return Ok(());
+            }
+            UpdateKind::Unavailable { cell: Some(cell) }
+                if self.format == StreamFormat::ManyCells =>
+            {
+                format_unavailable_cell(&cell)
+            }
+            UpdateKind::Unavailable { cell } => return Err(create_unavailable_error(cell)),
+            UpdateKind::Checkpoint { resume_time } => format_position(resume_time),
+        };
+        self.messages.push_back(Message::Text(text));
+        Ok(())
+    }
 
-/// Empty `data` still yields a `data` field, without which browsers dispatch no event.
-fn format_message(event_name: &str, data: &str) -> String {
-    format!("event: {event_name}\ndata: {}\n\n", data.replace('\n', "\ndata: "))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn keeps_any_payload_inside_its_data_field() {
-        let cases: [(&[u8], &str); 4] = [
-            (b"", "event: pump\ndata: \n\n"),
-            (b"a\n\nid: 9-9-9", "event: pump\ndata: a\ndata: \ndata: id: 9-9-9\n\n"),
-            (b"a\rb", "event: pump;base64\ndata: YQ1i\n\n"),
-            (b"\xff", "event: pump;base64\ndata: /w==\n\n"),
-        ];
-        for (payload, expected) in cases {
-            let token = FencingToken { version: 5, index: 1 };
-            let event = Event::new(token, 0, "pump".into(), payload.into());
-            assert_eq!(format_event(&event), format!("id: 0-5-1\n{expected}"));
+    fn queue_batch(&mut self, EventBatch { cell, events, gap, cursor, .. }: EventBatch) {
+        self.messages.extend(gap.map(|token| Message::Text(self.format.format_gap(&cell, token))));
+        if events.is_empty() && self.format == StreamFormat::OneCell {
+            self.messages.push_back(Message::Text(format_position(cursor)));
+        }
+        for event in events {
+            let expires_at = self.subscriber.get_expiry_time(&event);
+            self.messages.push_back(Message::Event { cell: cell.clone(), event, expires_at });
         }
     }
 }

@@ -7,6 +7,7 @@ mod backup;
 mod cells;
 mod dashboard;
 mod deployments;
+mod event_format;
 mod events;
 mod maintenance;
 mod mqtt_routes;

@@ -1,0 +1,54 @@
+//! The streams that carry the events of many cells.
+
+use cellswarm_types::{CellError, CellPattern};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+/// The server-sent event that reports one cell of a pattern as unavailable. The stream continues.
+pub const UNAVAILABLE_EVENT: &str = "$unavailable";
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct EventQuery {
+    /// The cells' type, in which `*` matches any text. The default is `*`.
+    #[serde(rename = "type")]
+    pub type_pattern: Option<String>,
+    /// The cells' name, in which `*` matches any text. The default is `*`.
+    #[serde(rename = "name")]
+    pub name_pattern: Option<String>,
+    /// Selects only the events of this name.
+    pub event: Option<String>,
+}
+
+impl EventQuery {
+    pub fn new(pattern: &CellPattern, event_name: Option<&str>) -> Self {
+        let (type_pattern, name_pattern) = pattern.split_parts();
+        Self {
+            type_pattern: Some(type_pattern.to_owned()),
+            name_pattern: Some(name_pattern.to_owned()),
+            event: event_name.map(str::to_owned),
+        }
+    }
+
+    /// An empty `type` counts as absent.
+    pub fn parse_pattern(&self) -> Result<CellPattern, CellError> {
+        let type_pattern = self.type_pattern.as_deref().filter(|text| !text.is_empty());
+        let name_pattern = self.name_pattern.as_deref().unwrap_or("*");
+        format!("{}/{name_pattern}", type_pattern.unwrap_or("*")).parse()
+    }
+}
+
+/// The data of each server-sent event in a stream of many cells.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EventEnvelope {
+    pub cell: String,
+    /// The event's fencing token. In `$gap`, the highest token that a missing event can have.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token: Option<String>,
+    /// The calendar time of the event, in RFC 3339.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub time: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub payload: Option<String>,
+}

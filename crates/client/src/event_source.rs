@@ -1,0 +1,139 @@
+//! Reads a stream of server-sent events, and reconnects through other nodes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use cellswarm_api::{ERROR_EVENT, EVENT_HEARTBEAT_MS, ErrorBody};
+use futures_util::StreamExt;
+use futures_util::stream::BoxStream;
+use http_body_util::BodyExt;
+use hyper::Method;
+use tokio::time::{Instant, timeout_at};
+
+use crate::attempts::{AttemptHistory, RetryPolicy};
+use crate::message::parse_json;
+use crate::node::Node;
+use crate::{Client, ClientError};
+
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(EVENT_HEARTBEAT_MS as u64 + 1000);
+const RECONNECT_DELAY: Duration = Duration::from_millis(50);
+/// A node ends lines with a line feed alone.
+const MESSAGE_TERMINATOR: &[u8] = b"\n\n";
+
+/// The fields of one message. General parsers of server-sent events discard `time`.
+#[derive(Default)]
+pub(crate) struct ServerMessage {
+    pub event: Option<String>,
+    pub id: Option<String>,
+    pub time: String,
+    pub data: String,
+}
+
+fn parse_message(text: &str) -> ServerMessage {
+    let (mut message, mut data_lines) = (ServerMessage::default(), Vec::new());
+    for (field, value) in text.split('\n').filter_map(|line| line.split_once(": ")) {
+        match field {
+            "event" => message.event = Some(value.to_owned()),
+            "id" => message.id = Some(value.to_owned()),
+            "time" => message.time = value.to_owned(),
+            "data" => data_lines.push(value),
+            _ => {}
+        }
+    }
+    ServerMessage { data: data_lines.join("\n"), ..message }
+}
+
+struct Connection {
+    node: Arc<Node>,
+    chunks: BoxStream<'static, Result<Bytes, hyper::Error>>,
+    buffer: BytesMut,
+    /// Set while waiting for a chunk, so that a cancellation does not restart the timeout.
+    heartbeat_deadline: Option<Instant>,
+}
+
+impl Connection {
+    async fn read_message(&mut self) -> Result<ServerMessage, ClientError> {
+        loop {
+            let mut windows = self.buffer.windows(MESSAGE_TERMINATOR.len());
+            if let Some(length) = windows.position(|window| window == MESSAGE_TERMINATOR) {
+                let message = parse_message(&String::from_utf8_lossy(&self.buffer[..length]));
+                self.buffer.advance(length + MESSAGE_TERMINATOR.len());
+                if message.event.as_deref() == Some(ERROR_EVENT) {
+                    let body: ErrorBody = parse_json(message.data.as_bytes())?;
+                    return Err(body.into_cell_error(false).into());
+                }
+                return Ok(message);
+            }
+            let deadline =
+                *self.heartbeat_deadline.get_or_insert(Instant::now() + HEARTBEAT_TIMEOUT);
+            let Ok(Some(Ok(chunk))) = timeout_at(deadline, self.chunks.next()).await else {
+                return Err(self.node.endpoint.describe_invalid_response("the stream ended"));
+            };
+            self.heartbeat_deadline = None;
+            self.buffer.extend_from_slice(&chunk);
+        }
+    }
+}
+
+pub(crate) struct EventSource {
+    client: Client,
+    path: String,
+    connection: Option<Connection>,
+}
+
+impl EventSource {
+    pub fn new(client: Client, path: String) -> Self {
+        Self { client, path, connection: None }
+    }
+
+    /// A new connection resumes after `last_id`. Cancellation loses no message.
+    pub async fn receive_message(
+        &mut self,
+        last_id: Option<impl ToString + Copy>,
+    ) -> Result<ServerMessage, ClientError> {
+        loop {
+            let connection = match &mut self.connection {
+                Some(connection) => connection,
+                slot => {
+                    let last_id = last_id.map(|id| id.to_string());
+                    slot.insert(
+                        open_connection(&self.client, &self.path, last_id.as_deref()).await?,
+                    )
+                }
+            };
+            let error = match connection.read_message().await {
+                Ok(message) => return Ok(message),
+                Err(error) => error,
+            };
+            connection.node.health.mark_unresponsive();
+            self.connection = None;
+            if !error.is_transient() {
+                return Err(error);
+            }
+            tokio::time::sleep(RECONNECT_DELAY).await;
+        }
+    }
+}
+
+/// A node sends the response head only once the subscription works, so success shows availability.
+async fn open_connection(
+    client: &Client,
+    path: &str,
+    last_id: Option<&str>,
+) -> Result<Connection, ClientError> {
+    let send_attempt = |node: Arc<Node>, timeout| async move {
+        let mut request = node.endpoint.build_request(Method::GET, path, timeout);
+        if let Some(id) = last_id {
+            request = request.header("last-event-id", id);
+        }
+        let body = node.endpoint.open_response(request, Bytes::new()).await?.into_body();
+        let chunks = Box::pin(body.into_data_stream());
+        Ok(Connection { node, chunks, buffer: BytesMut::new(), heartbeat_deadline: None })
+    };
+    let mut history = AttemptHistory::default();
+    client
+        .dispatcher
+        .run_attempts(RetryPolicy::Read, client.timeout, &mut history, send_attempt)
+        .await
+}

@@ -1,0 +1,108 @@
+//! Fenced subscriptions to the events or log lines of all cells that match a pattern.
+//!
+//! # Invariant
+//!
+//! Each cell's delivered tokens strictly increase, although a resumed stream repeats recent events.
+
+use cellswarm_api::{EventEnvelope, EventQuery, GAP_EVENT, UNAVAILABLE_EVENT, paths};
+use cellswarm_types::{CellName, CellPattern, FencingToken};
+use rustc_hash::FxHashMap;
+
+use crate::event_source::{EventSource, ServerMessage};
+use crate::message::parse_json;
+use crate::subscription::decode_event;
+use crate::{CellEvent, Client, ClientError};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PatternNotification {
+    Event(CellName, CellEvent),
+    /// Some events of the cell are no longer stored. Read its current state.
+    Gap(CellName),
+    /// The cell has no majority. Its events follow when it has one again.
+    Unavailable(CellName),
+}
+
+pub struct PatternSubscription {
+    source: EventSource,
+    cursor: Option<u64>,
+    tokens: FxHashMap<CellName, FencingToken>,
+}
+
+impl Client {
+    /// Follows the events of the present and future cells that match `pattern`, or only those named
+    /// `event_name`. It starts at the cursor `after`, or else before this method returns.
+    pub async fn subscribe_to_pattern(
+        &self,
+        pattern: &CellPattern,
+        event_name: Option<&str>,
+        after: Option<u64>,
+    ) -> Result<PatternSubscription, ClientError> {
+        self.open_pattern(paths::EVENTS, EventQuery::new(pattern, event_name), after).await
+    }
+
+    /// Like [`Self::subscribe_to_pattern`], for log lines.
+    pub async fn subscribe_to_pattern_logs(
+        &self,
+        pattern: &CellPattern,
+        after: Option<u64>,
+    ) -> Result<PatternSubscription, ClientError> {
+        self.open_pattern(paths::LOGS, EventQuery::new(pattern, None), after).await
+    }
+
+    async fn open_pattern(
+        &self,
+        path: &str,
+        query: EventQuery,
+        cursor: Option<u64>,
+    ) -> Result<PatternSubscription, ClientError> {
+        let query = serde_urlencoded::to_string(query).expect("the query has only text fields");
+        let source = EventSource::new(self.clone(), format!("{path}?{query}"));
+        let mut subscription = PatternSubscription { source, cursor, tokens: FxHashMap::default() };
+        // A stream without a cursor starts with a message that holds only an ID.
+        while subscription.cursor.is_none() {
+            subscription.receive_message().await?;
+        }
+        Ok(subscription)
+    }
+}
+
+impl PatternSubscription {
+    /// The position to store in order to resume in another process, which repeats recent events.
+    pub fn cursor(&self) -> Option<u64> {
+        self.cursor
+    }
+
+    /// Behaves like [`crate::Subscription::receive_notification`].
+    pub async fn receive_notification(&mut self) -> Result<PatternNotification, ClientError> {
+        loop {
+            if let Some(notification) = self.receive_message().await? {
+                return Ok(notification);
+            }
+        }
+    }
+
+    async fn receive_message(&mut self) -> Result<Option<PatternNotification>, ClientError> {
+        let ServerMessage { event, id, data, .. } =
+            self.source.receive_message(self.cursor).await?;
+        if let Some(id) = id {
+            self.cursor = Some(parse_json(id.as_bytes())?);
+        }
+        let Some(name) = event else { return Ok(None) };
+        let EventEnvelope { cell, token, time, payload } = parse_json(data.as_bytes())?;
+        let cell: CellName = cell.parse()?;
+        if name == UNAVAILABLE_EVENT {
+            return Ok(Some(PatternNotification::Unavailable(cell)));
+        }
+        let token = token.unwrap_or_default().parse()?;
+        if self.tokens.get(&cell).is_some_and(|&last_token| token <= last_token) {
+            return Ok(None);
+        }
+        if name == GAP_EVENT {
+            return Ok(Some(PatternNotification::Gap(cell)));
+        }
+        let event =
+            decode_event(token, &time.unwrap_or_default(), &name, payload.unwrap_or_default())?;
+        self.tokens.insert(cell.clone(), token);
+        Ok(Some(PatternNotification::Event(cell, event)))
+    }
+}
