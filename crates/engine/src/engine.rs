@@ -47,7 +47,7 @@ impl CellEngine {
             return None;
         }
         let budget = self.inline_quota.grant_budget(run.invocation.time);
-        let attempt = run.execute_attempt(&self.registry, &mut ScriptProcess::default(), budget);
+        let attempt = run.execute_attempt(&mut ScriptProcess::default(), budget);
         self.inline_quota.charge_fuel(attempt.consumed_fuel);
         (!attempt.is_exhausted).then_some(attempt.outcome)
     }

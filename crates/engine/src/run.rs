@@ -65,16 +65,17 @@ pub(crate) struct Run {
 }
 
 impl Run {
-    /// Executes the run, after compiling its module if necessary. Only a script uses `process`.
-    pub fn execute_attempt(
-        &self,
-        registry: &TypeRegistry,
-        process: &mut ScriptProcess,
-        budget: Budget,
-    ) -> Attempt {
+    /// Blocks while it compiles. The error is the outcome of the run.
+    pub fn compile_module(&self, registry: &TypeRegistry) -> Result<(), Box<RunOutcome>> {
+        let result = registry.compile_deployment(&self.deployment);
+        result.map(drop).map_err(|error| self.create_failed_attempt(error).outcome.into())
+    }
+
+    /// Executes the run, whose module must be compiled. Only a script uses `process`.
+    pub fn execute_attempt(&self, process: &mut ScriptProcess, budget: Budget) -> Attempt {
         let budget = Budget { fuel: budget.fuel.min(self.limits.max_fuel), ..budget };
-        let result = match registry.compile_deployment(&self.deployment) {
-            Ok(CompiledCode::Wasm(module)) => {
+        let result = match self.deployment.compiled.get().expect("the module is compiled") {
+            CompiledCode::Wasm(module) => {
                 let transaction = Transaction::new(
                     self.invocation.clone(),
                     self.deployment.number,
@@ -83,15 +84,9 @@ impl Run {
                 );
                 module.run_method(&self.invocation.method, transaction, budget)
             }
-            Ok(CompiledCode::Script(code)) => return self.execute_script(code, process, budget),
-            Err(error) => Err(error),
+            CompiledCode::Script(code) => return self.execute_script(code, process, budget),
         };
-        result.unwrap_or_else(|mut error| {
-            if error.code != ErrorCode::Unavailable {
-                error.code = ErrorCode::HandlerTrapped;
-            }
-            self.create_failed_attempt(error)
-        })
+        result.unwrap_or_else(|error| self.create_failed_attempt(error))
     }
 
     fn execute_script(&self, code: &Bytes, process: &mut ScriptProcess, budget: Budget) -> Attempt {
@@ -113,7 +108,10 @@ impl Run {
         })
     }
 
-    fn create_failed_attempt(&self, error: CellError) -> Attempt {
+    fn create_failed_attempt(&self, mut error: CellError) -> Attempt {
+        if error.code != ErrorCode::Unavailable {
+            error.code = ErrorCode::HandlerTrapped;
+        }
         let outcome = create_failed_outcome(self.deployment.number, error);
         Attempt { outcome, is_exhausted: false, consumed_fuel: 0 }
     }

@@ -1,7 +1,7 @@
 //! The threads that execute deferred runs.
 //!
-//! A run goes to the short worker, and from there to the long worker if it exhausts
-//! [`Budget::SHORT`], so an ordinary run never waits for an infinite loop to reach the fuel limit.
+//! A run moves through the workers of [`Stage`], so an ordinary run never waits for a compiler, or
+//! for an infinite loop to reach the fuel limit.
 //!
 //! # Invariant
 //!
@@ -16,18 +16,33 @@ use std::time::{Duration, Instant};
 
 use cellswarm_types::RunOutcome;
 
+use crate::Language;
 use crate::read_log::divert_read_only_lines;
 use crate::registry::TypeRegistry;
 use crate::run::{Budget, Run};
 use crate::run_queue::RunQueue;
-use crate::script::ScriptProcess;
+use crate::script::{LONG_RUN_PROCESS, ScriptProcess};
 
 /// Limits the memory of pending runs. Their states are shared with the protocol's value cache.
 pub(crate) const MAX_PENDING_BYTES: usize = 2 << 20;
 /// The memory of a pending run besides its payload.
 const RUN_OVERHEAD_BYTES: usize = 512;
-/// A worker stops its script process after this time without a run.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// Compiles the module, for the first runs of a deployment.
+    Compile,
+    Short,
+    /// Repeats the runs that have exhausted [`Budget::SHORT`].
+    Long,
+}
+
+impl Stage {
+    /// The worker stops its script process after this time without a run.
+    fn get_idle_timeout(self) -> Duration {
+        Duration::from_secs(if self == Self::Long { 2 } else { 30 })
+    }
+}
 
 type OutcomeHandler = Box<dyn Fn(u64, RunOutcome) + Send + Sync>;
 
@@ -38,6 +53,28 @@ struct Shared {
 }
 
 impl Shared {
+    /// Returns `None` if the run continues in the next stage.
+    fn execute_stage(
+        &self,
+        stage: Stage,
+        run: &Run,
+        process: &mut ScriptProcess,
+    ) -> Option<RunOutcome> {
+        let attempt = match stage {
+            Stage::Compile => {
+                return run.compile_module(&self.registry).err().map(|outcome| *outcome);
+            }
+            Stage::Short => run.execute_attempt(process, Budget::SHORT),
+            Stage::Long if Language::from_module(&run.deployment.module) == Language::Wasm => {
+                run.execute_attempt(process, Budget::FULL)
+            }
+            Stage::Long => {
+                run.execute_attempt(LONG_RUN_PROCESS.lock().get_or_insert_default(), Budget::FULL)
+            }
+        };
+        (stage == Stage::Long || !attempt.is_exhausted).then_some(attempt.outcome)
+    }
+
     fn complete_run(&self, run: Run, mut outcome: RunOutcome) {
         divert_read_only_lines(&run.invocation, &mut outcome);
         let byte_count = count_pending_bytes(&run);
@@ -52,16 +89,23 @@ impl Shared {
 
 pub(crate) struct Workers {
     shared: Arc<Shared>,
+    compile_queue: Sender<Run>,
     short_queue: Sender<Run>,
 }
 
 impl Workers {
     pub fn start(registry: TypeRegistry, handle_outcome: OutcomeHandler) -> Self {
         let shared = Arc::new(Shared { registry, pending_bytes: 0.into(), handle_outcome });
-        let long_queue = spawn_worker("engine-long", shared.clone(), Budget::FULL, None);
+        let long_queue = spawn_worker("engine-long", shared.clone(), Stage::Long, None);
         let short_queue =
-            spawn_worker("engine-short", shared.clone(), Budget::SHORT, Some(long_queue));
-        Self { shared, short_queue }
+            spawn_worker("engine-short", shared.clone(), Stage::Short, Some(long_queue));
+        let compile_queue = spawn_worker(
+            "engine-compile",
+            shared.clone(),
+            Stage::Compile,
+            Some(short_queue.clone()),
+        );
+        Self { shared, compile_queue, short_queue }
     }
 
     /// Queues `run`, or returns false if the workers are at capacity.
@@ -73,7 +117,9 @@ impl Workers {
         }
         total_bytes.fetch_add(count_pending_bytes(&run), Relaxed);
         type_bytes.fetch_add(count_pending_bytes(&run), Relaxed);
-        self.short_queue.send(run).expect("a worker outlives its queue's sender");
+        let is_compiled = run.deployment.compiled.get().is_some();
+        let queue = if is_compiled { &self.short_queue } else { &self.compile_queue };
+        queue.send(run).expect("a worker outlives its queue's sender");
         true
     }
 }
@@ -82,11 +128,11 @@ fn count_pending_bytes(run: &Run) -> usize {
     run.invocation.payload.len() + RUN_OVERHEAD_BYTES
 }
 
-/// Starts a thread that attempts runs under `budget`, and passes exhausted ones to `next_queue`.
+/// Starts a thread that executes `stage` of each run, and passes unfinished runs to `next_queue`.
 fn spawn_worker(
     name: &str,
     shared: Arc<Shared>,
-    budget: Budget,
+    stage: Stage,
     next_queue: Option<Sender<Run>>,
 ) -> Sender<Run> {
     let (sender, receiver) = channel();
@@ -94,20 +140,24 @@ fn spawn_worker(
     let execute_runs = move || loop {
         receiver.try_iter().for_each(|run| queue.push_run(run));
         let Some(run) = queue.pop_run() else {
-            match receiver.recv_timeout(IDLE_TIMEOUT) {
+            match receiver.recv_timeout(stage.get_idle_timeout()) {
                 Ok(run) => queue.push_run(run),
+                Err(RecvTimeoutError::Timeout) if stage == Stage::Long => {
+                    *LONG_RUN_PROCESS.lock() = None
+                }
                 Err(RecvTimeoutError::Timeout) => process = ScriptProcess::default(),
                 Err(RecvTimeoutError::Disconnected) => return,
             }
             continue;
         };
         let start_time = Instant::now();
-        let attempt = run.execute_attempt(&shared.registry, &mut process, budget);
+        let outcome = shared.execute_stage(stage, &run, &mut process);
         receiver.try_iter().for_each(|run| queue.push_run(run));
         queue.finish_run(run.invocation.cell.id(), start_time.elapsed());
-        match next_queue.as_ref().filter(|_| attempt.is_exhausted) {
-            Some(queue) => queue.send(run).expect("a worker outlives its queue's sender"),
-            None => shared.complete_run(run, attempt.outcome),
+        if let Some(outcome) = outcome {
+            shared.complete_run(run, outcome);
+        } else if let Some(queue) = &next_queue {
+            queue.send(run).expect("a worker outlives its queue's sender");
         }
     };
     let builder = std::thread::Builder::new().name(name.to_owned());
