@@ -1,4 +1,4 @@
-//! The swarm clock: this node's estimate of [`SwarmTime`].
+//! This node's estimate of [`SwarmTime`], which ages and orders records.
 //!
 //! # Invariant
 //!
