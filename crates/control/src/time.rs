@@ -1,0 +1,159 @@
+//! Shows and sets calendar time, the time zone and the time sources.
+//!
+//! The catalog stores the settings and orders the operator's changes. The runtime keeps the time.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use cellswarm_api::TimeStatus;
+use cellswarm_membership::Mode;
+use cellswarm_node::{CalendarSource, TimeSettings, read_wall_clock};
+use cellswarm_time_zone::find_time_zone;
+use cellswarm_types::{CalendarTime, CellError, ErrorCode, ReplicaId, UnixTime};
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+use serde::{Deserialize, Serialize};
+
+use crate::{CatalogEntries, Control, Deadline, PeerService, ServiceId, create_unknown_member_error};
+
+const SETTINGS_KEY: &str = "time/settings";
+/// The years 2000 to 2199. Any other year is a typing error or an unset clock.
+const SETTABLE_TIMES: std::ops::Range<i64> = 946_684_800_000..7_258_118_400_000;
+const EPOCH_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_EPOCH_POLL_COUNT: u32 = 14;
+
+#[derive(Serialize, Deserialize)]
+struct ReadWallClock;
+
+impl PeerService for ReadWallClock {
+    const ID: ServiceId = ServiceId::ReadWallClock;
+    type Reply = UnixTime;
+}
+
+/// Succeeds once the peer has the calendar's `epoch` on disk.
+#[derive(Serialize, Deserialize)]
+struct ConfirmCalendar {
+    epoch: u64,
+}
+
+impl PeerService for ConfirmCalendar {
+    const ID: ServiceId = ServiceId::ConfirmCalendar;
+    type Reply = ();
+}
+
+fn get_settings(entries: &CatalogEntries) -> TimeSettings {
+    entries.get(SETTINGS_KEY).unwrap_or_default()
+}
+
+impl Control {
+    /// Must precede the loading of code, so that no handler runs in a wrong time zone.
+    pub(crate) fn start_time_services(self: &Arc<Self>) {
+        self.register_service(|_, _, ReadWallClock| async { Ok(read_wall_clock()) });
+        self.register_service(Self::handle_calendar_confirmation);
+        let (node, mut catalog) = (self.node.clone(), self.watch_catalog());
+        catalog.mark_changed();
+        tokio::spawn(async move {
+            while catalog.changed().await.is_ok() {
+                node.set_time_settings(get_settings(&catalog.borrow().entries));
+            }
+        });
+    }
+
+    pub async fn get_time_status(&self) -> Result<TimeStatus, CellError> {
+        let TimeSettings { zone, sources, .. } = get_settings(&self.get_catalog().entries);
+        let source = self.node.get_clock_status().await?.source.map(|source| match source {
+            CalendarSource::Operator => "operator",
+            CalendarSource::WallClocks if sources.is_empty() => "wall_clocks",
+            CalendarSource::WallClocks => "time_sources",
+        });
+        let CalendarTime { unix_ms, .. } = self.node.read_clock().calendar;
+        let time = Timestamp::from_second((unix_ms / 1000) as i64).unwrap_or(Timestamp::MAX);
+        let offset = find_time_zone(&zone).unwrap_or(TimeZone::UTC).to_offset(time);
+        Ok(TimeStatus {
+            unix_ms,
+            local_time: time.display_with_offset(offset).to_string(),
+            zone: zone.to_string(),
+            is_verified: source.is_some(),
+            source: source.map(Into::into),
+            time_sources: sources,
+        })
+    }
+
+    /// Sets calendar time to the RFC 3339 `text`, as of this call. Returns once a majority of the
+    /// live members has it on disk.
+    pub async fn set_time(&self, text: &str, deadline: Deadline) -> Result<(), CellError> {
+        let start_time = Instant::now();
+        let time = text.parse::<Timestamp>().map(Timestamp::as_millisecond).ok();
+        let time = time.filter(|time| SETTABLE_TIMES.contains(time)).ok_or_else(|| {
+            ErrorCode::InvalidRequest.with_message(format!(
+                "time {:?} must be in the years 2000 to 2199 and in RFC 3339 format, with an \
+                 offset, such as 2027-03-01T06:00:00+01:00",
+                format!("{text:.64}")
+            ))
+        })?;
+        let epoch = self.update_time_settings(deadline, |_| {}).await?;
+        self.node.set_calendar_time(epoch, time as UnixTime, start_time).await?;
+        let confirmation_count = self.query_live_members(&ConfirmCalendar { epoch }).await.len();
+        let live_count = self.get_members().iter().filter(|member| member.is_alive()).count();
+        if confirmation_count <= live_count / 2 {
+            return Err(ErrorCode::Unavailable.with_message(format!(
+                "{confirmation_count} of {live_count} live nodes have stored the new time; retry"
+            )));
+        }
+        Ok(())
+    }
+
+    pub async fn set_time_zone(&self, name: &str, deadline: Deadline) -> Result<(), CellError> {
+        let zone = find_time_zone(name)
+            .map_err(|error| ErrorCode::InvalidRequest.with_message(error.to_string()))?;
+        let name = zone.iana_name().unwrap_or(name);
+        self.update_time_settings(deadline, |settings| settings.zone = name.into()).await.map(drop)
+    }
+
+    pub async fn set_time_sources(&self, mut names: Vec<String>, deadline: Deadline) -> Result<(), CellError> {
+        names.sort();
+        names.dedup();
+        let members = self.get_members();
+        for name in &names {
+            if !members.iter().any(|member| member.profile.name == *name && member.mode != Mode::Removed) {
+                return Err(create_unknown_member_error(name));
+            }
+        }
+        let edit = |settings: &mut TimeSettings| {
+            (settings.sources, settings.sources_revision) = (names.clone(), settings.revision);
+        };
+        self.update_time_settings(deadline, edit).await.map(drop)
+    }
+
+    /// Returns the median of the live members' wall clocks, which a minority cannot falsify.
+    pub(crate) async fn read_median_wall_clock(&self) -> UnixTime {
+        let mut times = Vec::from_iter(self.query_live_members(&ReadWallClock).await.into_values());
+        times.sort_unstable();
+        times.get(times.len().saturating_sub(1) / 2).copied().unwrap_or_else(read_wall_clock)
+    }
+
+    /// Returns the new revision.
+    async fn update_time_settings(&self, deadline: Deadline, edit: impl Fn(&mut TimeSettings)) -> Result<u64, CellError> {
+        let update = self.update_catalog(deadline, |entries| {
+            let mut settings = get_settings(entries);
+            settings.revision = settings.revision.max(self.node.read_clock().calendar_epoch) + 1;
+            edit(&mut settings);
+            entries.insert(SETTINGS_KEY, &settings);
+            Ok(settings.revision)
+        });
+        Ok(update.await?.value)
+    }
+
+    async fn handle_calendar_confirmation(self: Arc<Self>, caller: ReplicaId, ConfirmCalendar { epoch }: ConfirmCalendar) -> Result<(), CellError> {
+        for _ in 0..MAX_EPOCH_POLL_COUNT {
+            if self.node.get_clock_status().await?.durable_epoch >= epoch {
+                return Ok(());
+            }
+            if self.node.read_clock().calendar_epoch < epoch {
+                self.node.start_clock_exchange(caller);
+            }
+            tokio::time::sleep(EPOCH_POLL_INTERVAL).await;
+        }
+        Err(ErrorCode::Unavailable.with_message("the node has not stored the new time"))
+    }
+}

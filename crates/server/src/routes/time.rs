@@ -1,0 +1,45 @@
+//! `/v1/time`: shows and sets calendar time, the time zone and the time sources.
+
+use axum::Json;
+use cellswarm_api::{Scope, TimeSetting, TimeSourceSetting, TimeStatus, TimeZoneSetting, paths};
+use utoipa_axum::routes;
+
+use super::ApiRouter;
+use crate::http::{ApiResult, Caller, JsonBody};
+
+pub fn create_router() -> ApiRouter {
+    ApiRouter::default().routes(routes!(get_time, set_time)).routes(routes!(set_time_zone)).routes(routes!(set_time_sources))
+}
+
+/// Returns calendar time and its source.
+#[utoipa::path(get, path = paths::TIME, responses((status = OK, body = TimeStatus)))]
+async fn get_time(caller: Caller) -> ApiResult<Json<TimeStatus>> {
+    Ok(Json(caller.authorize(Scope::Read, None)?.get_time_status().await?))
+}
+
+/// Sets calendar time, forward or back. Delays are not affected.
+#[utoipa::path(put, path = paths::TIME, request_body = TimeSetting,
+    responses((status = OK, body = TimeStatus)))]
+async fn set_time(caller: Caller, JsonBody(setting): JsonBody<TimeSetting>) -> ApiResult<Json<TimeStatus>> {
+    let control = caller.authorize(Scope::Admin, None)?;
+    control.set_time(&setting.time, caller.deadline).await?;
+    Ok(Json(control.get_time_status().await?))
+}
+
+/// Sets the site's time zone.
+#[utoipa::path(put, path = paths::TIME_ZONE, request_body = TimeZoneSetting,
+    responses((status = OK, body = TimeStatus)))]
+async fn set_time_zone(caller: Caller, JsonBody(setting): JsonBody<TimeZoneSetting>) -> ApiResult<Json<TimeStatus>> {
+    let control = caller.authorize(Scope::Admin, None)?;
+    control.set_time_zone(&setting.zone, caller.deadline).await?;
+    Ok(Json(control.get_time_status().await?))
+}
+
+/// Chooses the nodes whose wall clocks count.
+#[utoipa::path(put, path = paths::TIME_SOURCES, request_body = TimeSourceSetting,
+    responses((status = OK, body = TimeStatus)))]
+async fn set_time_sources(caller: Caller, JsonBody(setting): JsonBody<TimeSourceSetting>) -> ApiResult<Json<TimeStatus>> {
+    let control = caller.authorize(Scope::Admin, None)?;
+    control.set_time_sources(setting.nodes, caller.deadline).await?;
+    Ok(Json(control.get_time_status().await?))
+}
