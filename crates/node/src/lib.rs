@@ -14,9 +14,11 @@ mod recovery;
 mod shared;
 mod socket;
 mod subscriber;
+mod time;
+mod wall_clock;
 
 pub use cellswarm_protocol::ReplicaSummary;
-pub use cellswarm_runtime::{DiskHealth, MAX_CALL_BYTES};
+pub use cellswarm_runtime::{CalendarSource, DiskHealth, MAX_CALL_BYTES, TimeSettings};
 pub use config::NodeConfig;
 pub use discovery::DEFAULT_DISCOVERY_PORT;
 pub use error::NodeError;
@@ -24,3 +26,4 @@ pub use event_loop::pause::wait_for_pause_end;
 pub use handle::{NodeHandle, NodeStatistics, TaggedResult};
 pub use lifecycle::{run_blocking, start_node};
 pub use subscriber::Subscriber;
+pub use wall_clock::read_wall_clock;

@@ -15,7 +15,7 @@ use crate::discovery::Discovery;
 use crate::event_loop::EventLoop;
 use crate::shared::{Receivers, Shared};
 use crate::socket::DatagramPort;
-use crate::{NodeConfig, NodeError, NodeHandle};
+use crate::{NodeConfig, NodeError, NodeHandle, wall_clock};
 
 struct Node {
     config: NodeConfig,
@@ -76,7 +76,7 @@ impl Node {
             discovery_task.spawn(discovery.run_rounds(self.handle.clone()));
         }
         loop {
-            let _address_tasks = self.spawn_address_tasks();
+            let _input_tasks = self.spawn_input_tasks();
             let result = event_loop.run_until_stopped(&mut self.port, &mut self.receivers).await;
             event_loop.close_store().await;
             match result {
@@ -91,10 +91,11 @@ impl Node {
     }
 
     /// Dropping the result ends the tasks.
-    fn spawn_address_tasks(&self) -> JoinSet<()> {
+    fn spawn_input_tasks(&self) -> JoinSet<()> {
         let (addresses, handle) = (self.join_addresses.clone(), self.handle.clone());
         let mut tasks = JoinSet::new();
         tasks.spawn(addresses.clone().resolve_periodically(handle.clone(), self.local_address));
+        tasks.spawn(wall_clock::sample_periodically(handle.clone()));
         let config = self.config.clone();
         tasks.spawn(follow_address_changes(config, self.local_address, addresses, handle));
         tasks

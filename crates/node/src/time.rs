@@ -18,9 +18,16 @@ impl NodeHandle {
     }
 
     /// States that the swarm's calendar time was `time` at `instant`, unless `epoch` is outdated.
-    pub async fn set_calendar_time(&self, epoch: u64, time: UnixTime, instant: Instant) -> Result<(), CellError> {
+    pub async fn set_calendar_time(
+        &self,
+        epoch: u64,
+        time: UnixTime,
+        instant: Instant,
+    ) -> Result<(), CellError> {
         self.run_job(move |event_loop| {
-            event_loop.runtime.set_calendar_time(epoch, time + instant.elapsed().as_millis() as u64);
+            event_loop
+                .runtime
+                .set_calendar_time(epoch, time + instant.elapsed().as_millis() as u64);
         })
         .await
     }

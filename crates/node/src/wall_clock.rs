@@ -77,7 +77,9 @@ fn read_system_boot() -> Option<SystemBoot> {
 fn does_rtc_agree() -> bool {
     let text = read_to_string("/sys/class/rtc/rtc0/since_epoch").unwrap_or_default();
     let seconds = text.trim().parse::<u64>();
-    seconds.is_ok_and(|seconds| seconds.abs_diff(read_wall_clock() / 1000) <= MAX_RTC_DIFFERENCE_SECONDS)
+    seconds.is_ok_and(|seconds| {
+        seconds.abs_diff(read_wall_clock() / 1000) <= MAX_RTC_DIFFERENCE_SECONDS
+    })
 }
 
 #[cfg(target_os = "linux")]

@@ -59,6 +59,9 @@ impl<E> Context<E> {
 
 impl<E: Engine> Engine for Context<E> {
     fn run_handler(&mut self, invocation: Invocation) -> RunStatus {
+        if !self.local.clock.is_ready() {
+            return RunStatus::NotReady;
+        }
         self.engine.run_handler(invocation)
     }
 
@@ -73,10 +76,8 @@ impl<E: Engine> Environment for Context<E> {
     }
 
     fn read_clock(&self) -> ClockReading {
-        let mut reading = ClockReading::from_timestamp(Timestamp(self.get_swarm_time() * 1000));
-        reading.now = self.local.now;
-        std::sync::Arc::make_mut(&mut reading.timelines).timestamp = self.local.now;
-        reading
+        self.local.clock.retain_timeline();
+        self.local.clock.read_clock(self.local.now)
     }
 
     fn get_swarm_time(&self) -> SwarmTime {

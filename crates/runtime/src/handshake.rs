@@ -12,7 +12,7 @@ use cellswarm_types::{LogPosition, ReplicaId, SwarmTime, Timestamp, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::StopReason;
-use crate::clock::SwarmClock;
+use crate::clock::{CalendarState, NodeClock};
 use crate::witness::{Observation, WitnessTable};
 
 #[derive(Serialize, Deserialize)]
@@ -20,6 +20,8 @@ struct HandshakePayload {
     /// Present if the sender holds a durable genesis record.
     swarm_id: Option<u64>,
     swarm_time: SwarmTime,
+    /// A host thus knows the calendar time of a majority before it runs a handler.
+    calendar: CalendarState,
     boot_id: BootId,
     /// The sender's latest observation of the receiver.
     observation: Option<Observation>,
@@ -28,7 +30,7 @@ struct HandshakePayload {
 /// The state of the node that handshakes read and change.
 pub(crate) struct LocalState {
     pub now: Timestamp,
-    pub clock: SwarmClock,
+    pub clock: NodeClock,
     pub boots: BootHistory,
     pub synced_position: LogPosition,
     /// Set by the first swarm that the node meets, so that a new node never connects two swarms.
@@ -40,11 +42,11 @@ pub(crate) struct LocalState {
 
 impl LocalState {
     pub fn get_swarm_time(&self) -> SwarmTime {
-        self.clock.get_time(self.now)
+        self.clock.swarm_time.get_time(self.now)
     }
 
     pub fn raise_swarm_time(&mut self, time: SwarmTime) {
-        self.clock.raise_time(self.now, time);
+        self.clock.swarm_time.raise_time(self.now, time);
     }
 
     /// Adopts `swarm_id` if the node has none. Returns false if it has another.
@@ -58,6 +60,7 @@ impl HandshakePolicy for LocalState {
         codec::encode(&HandshakePayload {
             swarm_id: self.swarm_id.filter(|_| self.is_initialized),
             swarm_time: self.get_swarm_time(),
+            calendar: self.clock.get_calendar_state(self.now),
             boot_id: self.boots.get_boot_id(),
             observation: self.witnesses.get_observation(peer),
         })
@@ -76,6 +79,7 @@ impl HandshakePolicy for LocalState {
             return false;
         }
         self.raise_swarm_time(payload.swarm_time);
+        self.clock.merge_calendar(self.now, payload.calendar);
         self.witnesses.record_handshake(peer, payload.boot_id, payload.swarm_id);
         true
     }

@@ -19,6 +19,9 @@ mod startup;
 mod witness;
 
 pub use calls::{CallId, IncomingCall, MAX_CALL_BYTES, PeerCall};
+pub use clock::{
+    CalendarSource, ClockStatus, SystemBoot, TimeSettings, WallClockOrigin, WallClockSample,
+};
 pub use disk::{CommitSample, DiskHealth};
 pub use event::{Event, Statistics, StopReason};
 pub use runtime::Runtime;

@@ -10,6 +10,7 @@ use cellswarm_types::codec;
 use serde::{Deserialize, Serialize};
 
 use crate::calls::CallMessage;
+use crate::clock::ClockMessage;
 
 pub(crate) const GOSSIP_TAG: u8 = 0xff;
 pub(crate) const RUNTIME_TAG: u8 = 0xfe;
@@ -24,6 +25,7 @@ pub(crate) enum RuntimeMessage {
     GenesisRequest,
     Genesis(Arc<Genesis>),
     Call(CallMessage),
+    Clock(ClockMessage),
 }
 
 impl RuntimeMessage {

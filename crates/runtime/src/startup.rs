@@ -13,6 +13,7 @@ use cellswarm_types::{ReplicaId, SwarmTime, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::clock::StoredClock;
 use crate::witness::Observation;
 
 #[derive(Clone, Debug)]
@@ -62,7 +63,7 @@ impl StateFile {
     }
 }
 
-/// The content of [`StateFile::Observations`].
+/// The start of [`StateFile::Observations`]. Since disk format 3, a [`StoredClock`] follows it.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Observations {
     /// Keeps the node in its swarm if the genesis file is lost.
@@ -77,6 +78,7 @@ pub struct StoredState {
     pub(crate) genesis: Option<Genesis>,
     pub(crate) members: Option<Snapshot>,
     pub(crate) observations: Observations,
+    pub(crate) clock: Option<StoredClock>,
 }
 
 /// Opens the store and reads the runtime's files. Blocks on `file_system`.
@@ -98,6 +100,9 @@ pub fn open_store(
         genesis: StateFile::Genesis.read_content(&files)?,
         members: StateFile::Members.read_content(&files)?,
         observations: StateFile::Observations.read_content(&files)?.unwrap_or_default(),
+        clock: StateFile::Observations
+            .read_content::<(Observations, _)>(&files)?
+            .map(|(_, clock)| clock),
     };
     Ok((store, state))
 }

@@ -9,6 +9,7 @@ mod observation;
 mod random_faults;
 mod testbed;
 mod ticker;
+mod wall_clock;
 
 pub use cellswarm_fault_disk::DiskFault;
 pub use cellswarm_launcher::{LinkConditions, Network, NetworkFault};
@@ -20,3 +21,4 @@ pub use observation::{retry_until_success, wait_until};
 pub use random_faults::run_random_faults;
 pub use testbed::{Testbed, TestbedOptions, create_cell_names};
 pub use ticker::Ticker;
+pub use wall_clock::create_clock_environment;

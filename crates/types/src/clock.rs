@@ -75,6 +75,10 @@ impl ClockBounds {
         Some(self.max_us?.saturating_sub(self.min_us))
     }
 
+    pub fn get_midpoint_us(self) -> Option<i64> {
+        Some(self.min_us.midpoint(self.max_us?))
+    }
+
     /// Returns the bounds after another clock has advanced by `min_us` to `max_us`.
     pub fn add_elapsed(self, min_us: i64, max_us: Option<i64>) -> Self {
         let get_drift = |elapsed_us: i64| elapsed_us / (1_000_000 / MAX_CLOCK_DRIFT_PPM);
@@ -209,6 +213,14 @@ impl ClockReading {
         let TimelineSnapshot { bounds, is_complete, .. } = &*self.timelines;
         let is_obsolete = match bounds.iter().position(|&(id, _)| id == start.timeline) {
             None => *is_complete || start.timeline < TimelineId::FIRST_RANDOM,
+            // Only a faulty monotonic clock creates an instant in the future.
+            Some(index)
+                if self.extrapolate_bounds(bounds[index].1).max_us.is_some_and(|max_us| {
+                    start.max_us.saturating_sub(max_us) > REBASE_WIDTH_US
+                }) =>
+            {
+                true
+            }
             Some(0) => false,
             Some(index) => {
                 // The limit depends on `start`, so that the cells of a site do not all write at once.

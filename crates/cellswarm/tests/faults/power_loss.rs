@@ -1,10 +1,9 @@
 //! Power loss, which discards unsynced writes.
 
-use std::path::PathBuf;
 use std::time::Duration;
 
 use cellswarm_checker::Operation::{Get, Put};
-use cellswarm_testbed::NodeFault;
+use cellswarm_testbed::{NodeFault, create_clock_environment};
 
 use crate::harness::*;
 
@@ -26,24 +25,6 @@ fn fault_07_commit_survives_power_loss_of_its_last_holder() {
     });
 }
 
-/// Returns the environment in which a process sees a wall clock that is `day_count` days behind.
-fn create_clock_environment(day_count: usize) -> Vec<(String, String)> {
-    let multiarch_directory = format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH);
-    let library = [&multiarch_directory, "/usr/lib", "/usr/lib64", "/usr/local/lib"]
-        .map(|directory| format!("{directory}/faketime/libfaketimeMT.so.1"))
-        .into_iter()
-        .find(|path| PathBuf::from(path).exists())
-        .expect("libfaketime is not installed; scripts/test installs it");
-    [
-        ("LD_PRELOAD", &*library),
-        ("FAKETIME", &format!("-{day_count}d")),
-        ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
-        ("NO_FAKE_STAT", "1"),
-    ]
-    .map(|(name, value)| (name.to_owned(), value.to_owned()))
-    .into()
-}
-
 #[test]
 fn fault_08_site_recovers_from_power_loss_without_two_nodes() {
     Scenario::new(7).run_steps(async |testbed| {
@@ -51,7 +32,8 @@ fn fault_08_site_recovers_from_power_loss_without_two_nodes() {
         testbed.inject_fault(&testbed.list_healthy_nodes(), NodeFault::PowerLoss)?;
         testbed.destroy_nodes(&[0, 3])?;
         for node in [4, 1, 6, 2, 5] {
-            testbed.get_process(node).options.environment = create_clock_environment(100 * node);
+            testbed.get_process(node).options.environment =
+                create_clock_environment(-100 * 24 * 3600 * node as i64);
             testbed.restore_nodes(&[node]).await?;
             sleep_seconds(1).await;
         }

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cellswarm_engine::CellEngine;
-use cellswarm_runtime::{CallId, Runtime, Settings, StopReason, StoredState};
+use cellswarm_runtime::{CallId, Runtime, Settings, StopReason, StoredState, WallClockSample};
 use cellswarm_storage::{Driver, DriverOptions, StorageEvent, Store};
 use cellswarm_types::{CellError, Timestamp};
 use rustc_hash::FxHashMap;
@@ -28,6 +28,7 @@ use tokio::time::Sleep;
 use crate::lifecycle::run_blocking;
 use crate::shared::{Job, Receivers, Responder, Shared, Submission};
 use crate::socket::DatagramPort;
+use crate::wall_clock::WallClockSampler;
 use crate::{NodeConfig, NodeError, NodeStatistics};
 use shutdown::Shutdown;
 use subscribers::Subscribers;
@@ -109,6 +110,7 @@ impl EventLoop {
             subscribers: Subscribers::default(),
             shutdown: None,
         };
+        event_loop.record_wall_clock(WallClockSampler::inspect_system().take_sample());
         // Handles see the stored genesis record and member table from the start.
         event_loop.publish_clock(event_loop.start_time);
         event_loop.publish_members();
@@ -134,6 +136,10 @@ impl EventLoop {
     pub async fn close_store(self) {
         let storage = { self }.storage;
         run_blocking(|| drop(storage)).await;
+    }
+
+    pub fn record_wall_clock(&mut self, (time, sample): (Instant, WallClockSample)) {
+        self.runtime.record_wall_clock(self.to_timestamp(time), sample);
     }
 
     pub fn get_statistics(&self) -> NodeStatistics {

@@ -10,7 +10,9 @@
 use std::time::Duration;
 
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{CALENDAR_TOLERANCE_MS, ClockBounds, TimelineId, Timestamp, UnixTime, convert_to_us};
+use cellswarm_types::{
+    CALENDAR_TOLERANCE_MS, ClockBounds, TimelineId, Timestamp, UnixTime, convert_to_us,
+};
 use serde::{Deserialize, Serialize};
 
 use super::timelines::TimelineTable;
@@ -98,7 +100,8 @@ impl Calendar {
             Some(anchor_us) if estimate_us.saturating_sub(anchor_us) <= MAX_SLEWED_LEAD_US => {
                 let anchor_us = anchor_us.saturating_add(elapsed_us);
                 let time_us = anchor_us.max(estimate_us.saturating_add(elapsed_us / 2));
-                let anchor = self.state.anchor.filter(|_| time_us - anchor_us <= MAX_VERIFIED_LEAD_US);
+                let anchor =
+                    self.state.anchor.filter(|_| time_us - anchor_us <= MAX_VERIFIED_LEAD_US);
                 (time_us, anchor.map(|anchor| anchor.source))
             }
             _ => (estimate_us.saturating_add(elapsed_us), None),
@@ -110,7 +113,12 @@ impl Calendar {
     }
 
     /// Returns the state to store, given that the next write completes within `lease_duration`.
-    pub fn create_stored_state(&self, now: Timestamp, table: &TimelineTable, lease_duration: Duration) -> CalendarState {
+    pub fn create_stored_state(
+        &self,
+        now: Timestamp,
+        table: &TimelineTable,
+        lease_duration: Duration,
+    ) -> CalendarState {
         let state = self.get_state(now);
         let duration_us = lease_duration.as_micros() as i64;
         let lease = Lease { unix_us: state.estimate_us, duration_us, start: table.get_current() };
@@ -126,7 +134,12 @@ impl Calendar {
     }
 
     /// Returns true if the estimate has stepped forward by more than the tolerance.
-    pub fn merge_state(&mut self, now: Timestamp, table: &TimelineTable, received: CalendarState) -> bool {
+    pub fn merge_state(
+        &mut self,
+        now: Timestamp,
+        table: &TimelineTable,
+        received: CalendarState,
+    ) -> bool {
         self.refresh_estimate(now, table);
         let (previous_us, source) = self.read_time(now);
         let state = &mut self.state;
@@ -134,13 +147,17 @@ impl Calendar {
             *state = received;
         } else if received.epoch == state.epoch {
             // A peer that is far ahead of verified time has a faulty monotonic clock.
-            if source.is_none() || received.estimate_us.saturating_sub(previous_us) <= MAX_SLEWED_LEAD_US {
+            if source.is_none()
+                || received.estimate_us.saturating_sub(previous_us) <= MAX_SLEWED_LEAD_US
+            {
                 state.estimate_us = state.estimate_us.max(received.estimate_us);
             }
             let anchors = state.anchor.into_iter().chain(received.anchor);
-            state.anchor = anchors.max_by_key(|&anchor| (table.get_midpoint_us(anchor.timeline).is_some(), anchor));
+            state.anchor = anchors
+                .max_by_key(|&anchor| (table.get_midpoint_us(anchor.timeline).is_some(), anchor));
             let leases = state.lease.into_iter().chain(received.lease);
-            state.lease = leases.max_by_key(|lease| lease.unix_us.saturating_add(lease.duration_us));
+            state.lease =
+                leases.max_by_key(|lease| lease.unix_us.saturating_add(lease.duration_us));
         }
         self.refresh_estimate(now, table);
         self.state.estimate_us.saturating_sub(previous_us) > TOLERANCE_US
@@ -154,13 +171,19 @@ impl Calendar {
 
     /// Raises the estimate above every value that was read under the pending lease.
     pub fn apply_lease(&mut self, table: &TimelineTable) {
-        let Some(Lease { unix_us, duration_us, start: (timeline, start_us) }) = self.state.lease.take() else {
+        let Some(Lease { unix_us, duration_us, start: (timeline, start_us) }) =
+            self.state.lease.take()
+        else {
             return;
         };
         let elapsed_us = match table.get_bounds(timeline).zip(table.get_midpoint_us(timeline)) {
             Some((bounds, midpoint_us)) => (midpoint_us.saturating_sub(start_us).min(duration_us))
                 .max(bounds.min_us.saturating_sub(start_us)),
-            None if self.anchor_time_us.is_some() || is_mutation_active("ignore_calendar_lease") => 0,
+            None if self.anchor_time_us.is_some()
+                || is_mutation_active("ignore_calendar_lease") =>
+            {
+                0
+            }
             None => duration_us,
         };
         let resumed_us = unix_us.saturating_add(elapsed_us);
@@ -180,7 +203,12 @@ impl Calendar {
 
     /// Follows the bounds on which the wall clocks agree, and moves the anchor to the current
     /// timeline. `sources_revision` orders the choice of time sources among the epochs.
-    pub fn update_anchor(&mut self, table: &TimelineTable, wall_time: Option<ClockBounds>, sources_revision: u64) {
+    pub fn update_anchor(
+        &mut self,
+        table: &TimelineTable,
+        wall_time: Option<ClockBounds>,
+        sources_revision: u64,
+    ) {
         let wall_us = wall_time.and_then(ClockBounds::get_midpoint_us);
         let has_operator_priority = self.state.epoch > sources_revision;
         let Some((anchor, mut time_us)) = self.state.anchor.zip(self.anchor_time_us) else {
@@ -194,7 +222,9 @@ impl Calendar {
             return;
         }
         let Anchor { mut source, mut overrules_wall_clocks, .. } = anchor;
-        if let Some((wall_us, width_us)) = wall_us.zip(wall_time.and_then(ClockBounds::get_width_us)) {
+        if let Some((wall_us, width_us)) =
+            wall_us.zip(wall_time.and_then(ClockBounds::get_width_us))
+        {
             let error_us = wall_us.saturating_sub(time_us).saturating_abs() - width_us / 2;
             let is_conflict = error_us > TOLERANCE_US;
             if !has_operator_priority {
@@ -205,17 +235,25 @@ impl Calendar {
                 time_us = wall_us;
             }
         }
-        let updated = Anchor { timeline: table.get_current().0, source, overrules_wall_clocks, ..anchor };
+        let updated =
+            Anchor { timeline: table.get_current().0, source, overrules_wall_clocks, ..anchor };
         if updated != anchor || Some(time_us) != self.anchor_time_us {
             self.replace_anchor(table, time_us, source, overrules_wall_clocks);
         }
     }
 
-    fn replace_anchor(&mut self, table: &TimelineTable, unix_us: i64, source: CalendarSource, overrules_wall_clocks: bool) {
+    fn replace_anchor(
+        &mut self,
+        table: &TimelineTable,
+        unix_us: i64,
+        source: CalendarSource,
+        overrules_wall_clocks: bool,
+    ) {
         let (timeline, time_us) = table.get_current();
         let revision = self.state.anchor.map_or(0, |anchor| anchor.revision.saturating_add(1));
         let offset_us = unix_us.saturating_sub(time_us);
-        self.state.anchor = Some(Anchor { revision, timeline, offset_us, source, overrules_wall_clocks });
+        self.state.anchor =
+            Some(Anchor { revision, timeline, offset_us, source, overrules_wall_clocks });
         self.anchor_time_us = Some(unix_us);
     }
 }

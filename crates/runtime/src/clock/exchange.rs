@@ -50,7 +50,12 @@ impl NodeClock {
     }
 
     /// Returns the message to send back.
-    pub fn handle_message(&mut self, now: Timestamp, peer: ReplicaId, message: ClockMessage) -> Option<ClockMessage> {
+    pub fn handle_message(
+        &mut self,
+        now: Timestamp,
+        peer: ReplicaId,
+        message: ClockMessage,
+    ) -> Option<ClockMessage> {
         self.advance_state(now);
         let is_first_message = message.reply.is_none();
         if let Some(reply) = message.reply.filter(|reply| reply.request.nonce == self.nonce) {
@@ -90,8 +95,8 @@ impl NodeClock {
             self.timelines.start_own_timeline(id, start_time);
         }
         has_stepped |= self.calendar.merge_state(now, &self.timelines, reply.calendar);
-        if reply.vote.is_some() && !self.is_ready {
-            self.next_round_time = now;
+        if !self.is_ready {
+            self.start_fast_rounds(now);
         }
         self.votes.record_vote(now, peer, reply.vote, round_trip_us);
         self.publish_state(now, has_stepped);

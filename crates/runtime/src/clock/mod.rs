@@ -56,7 +56,12 @@ pub struct TimeSettings {
 
 impl Default for TimeSettings {
     fn default() -> Self {
-        Self { revision: 0, zone: DEFAULT_TIME_ZONE.into(), sources: Vec::new(), sources_revision: 0 }
+        Self {
+            revision: 0,
+            zone: DEFAULT_TIME_ZONE.into(),
+            sources: Vec::new(),
+            sources_revision: 0,
+        }
     }
 }
 
@@ -114,10 +119,17 @@ fn draw_timeline_id(rng: &mut StdRng) -> TimelineId {
 
 impl NodeClock {
     /// Disk formats 1 and 2 have no `stored` clock, and used `swarm_time` as calendar time.
-    pub fn new(now: Timestamp, swarm_time: SwarmTime, stored: Option<StoredClock>, seed: u64) -> Self {
-        let StoredClock { timelines, calendar, wall_clock, settings } = stored.unwrap_or_else(|| {
-            StoredClock { calendar: CalendarState::from_estimate(swarm_time), ..StoredClock::default() }
-        });
+    pub fn new(
+        now: Timestamp,
+        swarm_time: SwarmTime,
+        stored: Option<StoredClock>,
+        seed: u64,
+    ) -> Self {
+        let StoredClock { timelines, calendar, wall_clock, settings } =
+            stored.unwrap_or_else(|| StoredClock {
+                calendar: CalendarState::from_estimate(swarm_time),
+                ..StoredClock::default()
+            });
         let mut rng = StdRng::seed_from_u64(seed);
         let mut clock = Self {
             swarm_time: SwarmClock::new(now, swarm_time),
@@ -148,7 +160,8 @@ impl NodeClock {
     pub fn join_swarm(&mut self, now: Timestamp, creation_time: UnixTime) {
         self.advance_state(now);
         self.swarm_time.raise_time(now, creation_time);
-        self.timelines.start_own_timeline(self.timelines.get_current().0, self.swarm_time.get_time(now));
+        self.timelines
+            .start_own_timeline(self.timelines.get_current().0, self.swarm_time.get_time(now));
         self.merge_calendar(now, CalendarState::from_estimate(creation_time));
     }
 
@@ -163,7 +176,8 @@ impl NodeClock {
             timelines: self.snapshot.clone(),
         };
         if is_mutation_active("measure_delays_in_swarm_time") {
-            let ClockReading { now, timelines, .. } = ClockReading::from_timestamp(Timestamp(reading.swarm_time * 1000));
+            let ClockReading { now, timelines, .. } =
+                ClockReading::from_timestamp(Timestamp(reading.swarm_time * 1000));
             return ClockReading { now, timelines, ..reading };
         }
         reading
@@ -237,7 +251,12 @@ impl NodeClock {
     }
 
     /// Counts the wall clocks' votes, and returns the voters that this node should poll.
-    pub fn run_round(&mut self, now: Timestamp, local_replica: ReplicaId, voters: Voters) -> Vec<ReplicaId> {
+    pub fn run_round(
+        &mut self,
+        now: Timestamp,
+        local_replica: ReplicaId,
+        voters: Voters,
+    ) -> Vec<ReplicaId> {
         if self.is_ready {
             self.retain_timeline();
         }
@@ -247,12 +266,18 @@ impl NodeClock {
         let is_fast = self.fast_round_count > 0 || is_starting;
         self.next_round_time = now + if is_fast { FAST_ROUND_INTERVAL } else { ROUND_INTERVAL };
 
-        self.votes.record_vote(now, local_replica, self.wall_clock.create_vote(now, &self.timelines), 0);
+        self.votes.record_vote(
+            now,
+            local_replica,
+            self.wall_clock.create_vote(now, &self.timelines),
+            0,
+        );
         self.votes.set_voters(now, voters);
         let mut has_stepped = false;
         for (id, known) in self.timelines.list_bounds() {
             if known.max_us.is_none()
-                && let Some(measured) = self.votes.combine_votes(now, |vote| vote.timelines.get(&id).copied())
+                && let Some(measured) =
+                    self.votes.combine_votes(now, |vote| vote.timelines.get(&id).copied())
                 && measured.max_us.is_none_or(|max_us| max_us >= known.min_us)
             {
                 has_stepped |= self.timelines.merge_bounds(id, measured);

@@ -50,7 +50,8 @@ impl Timeline {
 
     fn get_retention_rank(&self) -> Option<SwarmTime> {
         let last_use_time = self.last_use_time?;
-        let bonus_ms = last_use_time.saturating_sub(self.start_time).saturating_mul(RETENTION_FACTOR);
+        let bonus_ms =
+            last_use_time.saturating_sub(self.start_time).saturating_mul(RETENTION_FACTOR);
         Some(last_use_time.saturating_add(bonus_ms.min(MAX_RETENTION_BONUS_MS)))
     }
 }
@@ -107,6 +108,10 @@ impl TimelineTable {
         self.candidate == self.own && self.current == self.own
     }
 
+    pub fn is_current_used(&self) -> bool {
+        self.find_timeline(self.current).is_some_and(|current| current.last_use_time.is_some())
+    }
+
     pub fn get_candidate(&self) -> TimelineId {
         self.candidate
     }
@@ -155,8 +160,10 @@ impl TimelineTable {
         };
         let known = timeline.bounds;
         let max_values = known.max_us.into_iter().chain(received.max_us);
-        let mut merged =
-            ClockBounds { min_us: known.min_us.max(received.min_us), max_us: max_values.clone().min() };
+        let mut merged = ClockBounds {
+            min_us: known.min_us.max(received.min_us),
+            max_us: max_values.clone().min(),
+        };
         if let Some(width_us @ ..0) = merged.get_width_us() {
             // One of two monotonic clocks is faulty, and later exchanges show which.
             let max_us = max_values.chain([merged.min_us]).max();
@@ -193,7 +200,12 @@ impl TimelineTable {
         let active = [Some(self.current), Some(candidate), Some(self.own), retained];
         self.timelines.sort_by_key(|timeline| {
             let is_active = active.contains(&Some(timeline.id));
-            Reverse((timeline.id == self.current, is_active, timeline.get_retention_rank(), timeline.id))
+            Reverse((
+                timeline.id == self.current,
+                is_active,
+                timeline.get_retention_rank(),
+                timeline.id,
+            ))
         });
         self.timelines.truncate(MAX_TIMELINE_COUNT);
     }
@@ -208,7 +220,11 @@ impl TimelineTable {
     }
 
     /// Returns the current timeline, the candidate and `retained`; with `is_full`, also all used ones.
-    pub fn list_shared_timelines(&self, is_full: bool, retained: Option<TimelineId>) -> Vec<Timeline> {
+    pub fn list_shared_timelines(
+        &self,
+        is_full: bool,
+        retained: Option<TimelineId>,
+    ) -> Vec<Timeline> {
         let active = [Some(self.current), Some(self.candidate), retained];
         let is_shared = |timeline: &Timeline| {
             active.contains(&Some(timeline.id)) || is_full && timeline.last_use_time.is_some()

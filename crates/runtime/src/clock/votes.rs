@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{CALENDAR_TOLERANCE_MS, ClockBounds, ReplicaId, TimelineId, Timestamp, convert_to_us};
+use cellswarm_types::{
+    CALENDAR_TOLERANCE_MS, ClockBounds, ReplicaId, TimelineId, Timestamp, convert_to_us,
+};
 use serde::{Deserialize, Serialize};
 
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(4);
@@ -48,7 +50,13 @@ pub(super) struct VoteTable {
 }
 
 impl VoteTable {
-    pub fn record_vote(&mut self, now: Timestamp, voter: ReplicaId, vote: Option<Vote>, round_trip_us: i64) {
+    pub fn record_vote(
+        &mut self,
+        now: Timestamp,
+        voter: ReplicaId,
+        vote: Option<Vote>,
+        round_trip_us: i64,
+    ) {
         self.votes.insert(voter, ReceivedVote { vote, receive_time: now, round_trip_us });
     }
 
@@ -61,8 +69,13 @@ impl VoteTable {
 
     /// Returns the voters whose vote is missing or due for a refresh.
     pub fn list_stale_voters(&self, now: Timestamp) -> impl Iterator<Item = ReplicaId> {
-        let is_stale = move |vote: &ReceivedVote| now - vote.receive_time > self.get_refresh_interval();
-        self.voters.replicas.iter().copied().filter(move |voter| self.votes.get(voter).is_none_or(is_stale))
+        let is_stale =
+            move |vote: &ReceivedVote| now - vote.receive_time > self.get_refresh_interval();
+        self.voters
+            .replicas
+            .iter()
+            .copied()
+            .filter(move |voter| self.votes.get(voter).is_none_or(is_stale))
     }
 
     /// Returns `None` without a majority of votes, and no upper bound unless a majority agrees.
@@ -76,8 +89,11 @@ impl VoteTable {
             let age_us = (now - *receive_time).as_micros() as i64;
             Some(select_bounds(vote.as_ref()?)?.add_elapsed(age_us, Some(age_us + round_trip_us)))
         };
-        let majority_index =
-            if is_mutation_active("trust_single_wall_clock") { 0 } else { self.voters.total_count / 2 };
+        let majority_index = if is_mutation_active("trust_single_wall_clock") {
+            0
+        } else {
+            self.voters.total_count / 2
+        };
         if self.votes.len() <= majority_index {
             return None;
         }
@@ -90,5 +106,9 @@ impl VoteTable {
         let spread_us = combined.get_width_us()?.saturating_sub(min_width_us);
         let is_agreed = spread_us <= convert_to_us(CALENDAR_TOLERANCE_MS);
         Some(ClockBounds { min_us, max_us: combined.max_us.filter(|_| is_agreed) })
+    }
+
+    fn get_refresh_interval(&self) -> Duration {
+        MIN_REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_VOTER * self.voters.total_count as u32)
     }
 }

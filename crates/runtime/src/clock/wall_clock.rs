@@ -82,8 +82,9 @@ impl WallClock {
             None => previous.and_then(|previous| sample.get_uptime_since(&previous)),
         };
         let elapsed_us = elapsed.map(|elapsed| elapsed.as_micros() as i64);
-        let add_elapsed =
-            |time_us| ClockBounds::from_exact(time_us).add_elapsed(elapsed_us.unwrap_or(0), elapsed_us);
+        let add_elapsed = |time_us| {
+            ClockBounds::from_exact(time_us).add_elapsed(elapsed_us.unwrap_or(0), elapsed_us)
+        };
         self.min_unix_us = add_elapsed(self.min_unix_us).min_us;
         let has_lost_time = unix_us < self.min_unix_us - STEP_TOLERANCE_US;
         let has_stepped_forward = previous

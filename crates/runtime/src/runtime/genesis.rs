@@ -79,7 +79,7 @@ impl<E: Engine> Runtime<E> {
         let context = &mut self.context;
         context.local.swarm_id = Some(genesis.swarm_id);
         context.local.is_initialized = true;
-        context.local.raise_swarm_time(genesis.creation_time);
+        context.local.clock.join_swarm(context.local.now, genesis.creation_time);
         context.membership.set_replica_count(genesis.replica_count);
         let mut settings = cellswarm_protocol::Settings::new(
             context.replica,

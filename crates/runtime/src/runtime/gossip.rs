@@ -71,6 +71,7 @@ impl<E: Engine> Runtime<E> {
     fn handle_transport_event(&mut self, event: TransportEvent) {
         match event {
             TransportEvent::Established { peer, address } => {
+                self.handle_new_session(peer);
                 if let Some(message) = self.gossip.pending_messages.remove(&address) {
                     self.context.send_to_peer(peer, Priority::Control, 0, &message);
                 }

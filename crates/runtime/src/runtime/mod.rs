@@ -1,5 +1,6 @@
 //! The public interface of the state machine. `receive` dispatches datagrams, `gossip` drives
-//! membership, `genesis` starts the protocol, and `persistence` schedules the named files.
+//! membership, `genesis` starts the protocol, `time` drives the clocks, and `persistence` schedules
+//! the named files.
 
 mod genesis;
 mod gossip;
@@ -7,6 +8,7 @@ mod persistence;
 mod receive;
 mod recovery;
 mod subscriptions;
+mod time;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -17,12 +19,12 @@ use cellswarm_membership::{Membership, ProfileError};
 use cellswarm_protocol::{Environment, OverloadPolicy, Protocol, ReplicaSummary};
 use cellswarm_storage::{Command, StorageEvent};
 use cellswarm_transport::{SwarmKey, Transport};
-use cellswarm_types::{CellError, ClockReading, Engine, Request, RunOutcome, Timestamp};
+use cellswarm_types::{CellError, Engine, Request, RunOutcome, Timestamp};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::calls::PeerCalls;
-use crate::clock::SwarmClock;
+use crate::clock::NodeClock;
 use crate::context::Context;
 use crate::disk::DiskQueue;
 use crate::handshake::LocalState;
@@ -64,7 +66,7 @@ impl<E: Engine> Runtime<E> {
         engine: E,
         seed: [u8; 32],
     ) -> Result<Self, ProfileError> {
-        let StoredState { recovered, genesis, members, observations } = stored;
+        let StoredState { recovered, genesis, members, observations, clock } = stored;
         let Settings { profile, key, join_addresses, grace_period, value_cache_bytes } = settings;
         assert_eq!(profile.replica, recovered.replica, "the profile names another replica ID");
         let mut rng = StdRng::from_seed(seed);
@@ -78,7 +80,7 @@ impl<E: Engine> Runtime<E> {
             replica: recovered.replica,
             local: LocalState {
                 now,
-                clock: SwarmClock::new(now, observations.swarm_time),
+                clock: NodeClock::new(now, observations.swarm_time, clock, rng.random()),
                 boots: recovered.boots,
                 synced_position: recovered.position,
                 swarm_id: observations.swarm_id,
@@ -204,7 +206,7 @@ impl<E: Engine> Runtime<E> {
             self.protocol.as_mut().map(|protocol| protocol.advance(&mut self.context));
         let call_time = self.calls.advance(&mut self.context);
         let gossip_time = self.advance_gossip();
-        let times = [protocol_time, call_time, self.advance_files()];
+        let times = [protocol_time, call_time, self.advance_clock(), self.advance_files()];
         self.next_timeout = times.into_iter().flatten().fold(gossip_time, Timestamp::min);
     }
 
@@ -235,10 +237,6 @@ impl<E: Engine> Runtime<E> {
     pub fn get_next_timeout(&self) -> Timestamp {
         let transport_timeout = self.context.transport.get_next_timeout();
         transport_timeout.map_or(self.next_timeout, |timeout| timeout.min(self.next_timeout))
-    }
-
-    pub fn read_clock(&self) -> ClockReading {
-        self.context.read_clock()
     }
 
     pub fn get_membership(&self) -> &Membership {

@@ -19,6 +19,8 @@ const MEMBERS_DELAY_PER_MEMBER: Duration = Duration::from_millis(10);
 const OBSERVATIONS_INTERVAL_PER_MEMBER: Duration = Duration::from_secs(1);
 const MIN_OBSERVATIONS_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_OBSERVATIONS_INTERVAL: Duration = Duration::from_secs(30);
+/// The calendar's lease allows this long for the write that renews it.
+const MAX_WRITE_DURATION: Duration = Duration::from_secs(2);
 /// Peers that are not members are forgotten once there are more than this many.
 const MAX_FORMER_PEER_COUNT: usize = 64;
 
@@ -57,7 +59,7 @@ impl<E: Engine> Runtime<E> {
                 self.files.schedule_write(file, self.context.local.now + RETRY_INTERVAL);
             }
             (StateFile::Genesis, Ok(())) => self.handle_genesis_written(),
-            (StateFile::Observations, Ok(())) => self.schedule_observations(),
+            (StateFile::Observations, Ok(())) => self.context.local.clock.finish_write(),
             (StateFile::Members, Ok(())) => {}
         }
     }
@@ -83,11 +85,13 @@ impl<E: Engine> Runtime<E> {
         self.files.files.iter().any(|state| state.is_writing)
     }
 
-    pub(super) fn schedule_observations(&mut self) {
+    /// Returns the time until the scheduled write.
+    pub(super) fn schedule_observations(&mut self) -> Duration {
         let mean_interval = (OBSERVATIONS_INTERVAL_PER_MEMBER * self.gossip.member_count)
             .clamp(MIN_OBSERVATIONS_INTERVAL, MAX_OBSERVATIONS_INTERVAL);
         let interval = self.rng.random_range(Duration::ZERO..2 * mean_interval);
         self.files.schedule_write(StateFile::Observations, self.context.local.now + interval);
+        interval
     }
 
     /// Starts the writes that are due, and returns the time of the next one.
@@ -121,12 +125,14 @@ impl<E: Engine> Runtime<E> {
             StateFile::Members => codec::encode(&self.context.membership.create_snapshot()),
             StateFile::Observations => {
                 self.remove_former_peers();
-                let local = &self.context.local;
-                codec::encode(&Observations {
+                let lease_duration = self.schedule_observations() + MAX_WRITE_DURATION;
+                let local = &mut self.context.local;
+                let observations = Observations {
                     swarm_id: local.swarm_id,
                     swarm_time: local.get_swarm_time(),
                     peers: local.witnesses.list_observations(),
-                })
+                };
+                codec::encode(&(observations, local.clock.start_write(local.now, lease_duration)))
             }
         })
     }

@@ -76,6 +76,7 @@ impl<E: Engine> Runtime<E> {
                     tracing::warn!(%peer, %error, "refused a genesis record");
                 }
             }
+            RuntimeMessage::Clock(message) => self.handle_clock_message(peer, message),
             RuntimeMessage::Call(message) => {
                 self.calls.handle_message(&mut self.context, peer, message);
             }

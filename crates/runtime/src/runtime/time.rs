@@ -71,9 +71,12 @@ impl<E: Engine> Runtime<E> {
         if now >= self.context.local.clock.get_next_round_time() {
             let voters = self.list_voters();
             let membership = &self.context.membership;
-            let mut stale_voters = self.context.local.clock.run_round(now, self.context.replica, voters);
-            stale_voters.retain(|&voter| membership.get_member(voter).is_some_and(Member::is_alive));
-            let mut peers: Vec<_> = stale_voters.sample(&mut self.rng, MAX_POLLS_PER_ROUND).copied().collect();
+            let mut stale_voters =
+                self.context.local.clock.run_round(now, self.context.replica, voters);
+            stale_voters
+                .retain(|&voter| membership.get_member(voter).is_some_and(Member::is_alive));
+            let mut peers: Vec<_> =
+                stale_voters.sample(&mut self.rng, MAX_POLLS_PER_ROUND).copied().collect();
             peers.extend(membership.list_live_peers().choose(&mut self.rng));
             peers.into_iter().for_each(|peer| self.start_clock_exchange(peer));
         }
