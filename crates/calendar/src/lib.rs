@@ -40,7 +40,7 @@ pub struct CronSchedule {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScheduleBasis {
     pub unix_ms: UnixTime,
-    zone: Box<str>,
+    pub zone: Box<str>,
 }
 
 impl ScheduleBasis {

@@ -63,8 +63,10 @@ pub struct Batch {
     subjects: SmallVec<[Subject; 1]>,
     /// The version step and delta of each `Accept`. Empty in a batch of `Confirm`s.
     deltas: SmallVec<[(u8, Bytes); 1]>,
-    /// Bit `n` is set if `Accept` number `n` has the status `PendingWork`, and not `Idle`.
+    /// Bit `n` is set if `Accept` number `n` has the status `PendingWork`.
     pending_work_bits: u64,
+    /// The same for `IdleWithErrors`. An `Accept` with neither bit is `Idle`.
+    error_bits: u64,
 }
 
 impl Batch {
@@ -86,6 +88,8 @@ impl Batch {
                     version_step: version_step.into(),
                     status: if has_pending_work {
                         ValueStatus::PendingWork
+                    } else if self.error_bits >> index & 1 == 1 {
+                        ValueStatus::IdleWithErrors
                     } else {
                         ValueStatus::Idle
                     },
@@ -147,18 +151,22 @@ impl Context<'_> {
     /// Adds `message` to a batch for `peer`, or returns false if it must be sent singly.
     pub fn add_to_batch(&mut self, peer: ReplicaId, message: &mut Message) -> bool {
         let &mut Message::Register { cell, epoch, ref mut body } = message else { return false };
-        let (round, number, change, has_pending_work) = match body {
-            RegisterMessage::Confirm { round, read_round } => (*round, *read_round, None, false),
+        let (round, number, change, status) = match body {
+            RegisterMessage::Confirm { round, read_round } => {
+                (*round, *read_round, None, ValueStatus::Idle)
+            }
             RegisterMessage::Accept(Accept {
                 round,
                 version,
                 base_ballot: None,
                 version_step: version_step @ 0..=255,
-                status: status @ (ValueStatus::Idle | ValueStatus::PendingWork),
+                status:
+                    status
+                    @ (ValueStatus::Idle | ValueStatus::PendingWork | ValueStatus::IdleWithErrors),
                 delta,
             }) if delta.len() <= MAX_BATCH_BYTES / 2 => {
                 let change = (*version_step as u8, std::mem::take(delta));
-                (*round, *version, Some(change), *status == ValueStatus::PendingWork)
+                (*round, *version, Some(change), status.clone())
             }
             RegisterMessage::Accept(_) => {
                 // It must not overtake an earlier `Accept` of its cell.
@@ -177,7 +185,10 @@ impl Context<'_> {
         }
         let (batch, batch_bytes) = self.node.batching.open_batches.entry(key).or_default();
         *batch_bytes += byte_count;
-        batch.pending_work_bits |= u64::from(has_pending_work) << batch.subjects.len();
+        batch.pending_work_bits |=
+            u64::from(status == ValueStatus::PendingWork) << batch.subjects.len();
+        batch.error_bits |=
+            u64::from(status == ValueStatus::IdleWithErrors) << batch.subjects.len();
         batch.subjects.push(subject);
         batch.deltas.extend(change);
         true

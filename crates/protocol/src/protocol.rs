@@ -227,7 +227,15 @@ impl Protocol {
     /// Takes time linear in the number of replicas.
     pub fn get_statistics(&self) -> Statistics {
         let Components { ingress, replicas, .. } = &self.components;
+        let list_failures =
+            || replicas.iter().filter_map(|replica| replica.get_host()?.summarize_failures());
         Statistics {
+            failing_timer_count: list_failures()
+                .map(|cell| u64::from(cell.failing_timer_count))
+                .sum(),
+            parked_timer_count: list_failures()
+                .map(|cell| u64::from(cell.parked_timer_count))
+                .sum(),
             replica_count: replicas.iter().len() as u64,
             hosted_cell_count: replicas.iter().filter_map(Replica::get_host).count() as u64,
             tombstone_count: replicas.count_tombstones() as u64,

@@ -1,8 +1,9 @@
 //! What the protocol reports about itself.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellswarm_types::{LatencyHistogram, RecordHeader, ReplicaSet};
+use cellswarm_types::{ErrorSource, FailureSummary, LatencyHistogram, RecordHeader, ReplicaSet};
 use serde::{Deserialize, Serialize};
 
 /// The fields that end in `_total` count from the start of the node; the others are gauges.
@@ -49,12 +50,30 @@ pub struct Statistics {
     pub damaged_values_total: u64,
     pub snapshot_bytes_total: u64,
     pub timer_firings_total: u64,
+    /// Timers of hosted cells whose last run failed, and that will be retried.
+    pub failing_timer_count: u64,
+    pub parked_timer_count: u64,
+    /// The failures in hosted cells, by cell type and [`ErrorSource`].
+    pub cell_errors_total: BTreeMap<String, [u64; ErrorSource::ALL.len()]>,
 }
 
 impl Statistics {
     /// Counts the requests and timers that this node has run as a host.
     pub fn count_messages(&self) -> u64 {
         self.writes_total + self.reads_total + self.timer_firings_total
+    }
+}
+
+impl Statistics {
+    pub(crate) fn add_error_counts(
+        &mut self,
+        type_name: &str,
+        counts: [u64; ErrorSource::ALL.len()],
+    ) {
+        if counts.iter().any(|&count| count > 0) {
+            let totals = self.cell_errors_total.entry(type_name.to_owned()).or_default();
+            std::iter::zip(totals, counts).for_each(|(total, count)| *total += count);
+        }
     }
 }
 
@@ -69,4 +88,6 @@ pub struct ReplicaSummary {
     pub current_voters: ReplicaSet,
     /// The requests and timers that this node has run for the cell since it became the host.
     pub message_count: u64,
+    /// Present on the host, once it has examined the value.
+    pub failures: Option<FailureSummary>,
 }

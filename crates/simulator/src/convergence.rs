@@ -109,7 +109,10 @@ fn check_replicas(
         (replicas.len() == simulation.parameters.replica_count, "a member has no record"),
         (current_voters.len() == replicas.len(), "a host considers a current follower lagging"),
         (is_host_preferred, "the preferred member is not the host"),
-        (header.status == ValueStatus::Idle, "a cell has timers, sends or a seal pending"),
+        (
+            matches!(header.status, ValueStatus::Idle | ValueStatus::IdleWithErrors),
+            "a cell has timers, sends or a seal pending",
+        ),
     ];
     conditions.into_iter().find(|(is_met, _)| !is_met).map_or(Ok(()), |(_, cause)| Err(cause))
 }

@@ -16,6 +16,11 @@ pub const MAX_EFFECTS_PER_RUN: usize = 256;
 pub trait Engine {
     fn run_handler(&mut self, invocation: Invocation) -> RunStatus;
 
+    /// Returns the latest deployment of `type_name` that is installed on this node, or 0.
+    fn get_deployment(&self, _type_name: &str) -> DeploymentNumber {
+        0
+    }
+
     /// Returns a revision of the catalog that has every deployment that this node knows.
     fn get_catalog_revision(&self) -> u64;
 }

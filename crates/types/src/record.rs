@@ -66,6 +66,8 @@ pub enum ValueStatus {
     PendingWork,
     /// The value is the last of its epoch, if it is committed.
     Sealed { next: Box<Config>, has_pending_work: bool },
+    /// The value is idle, and has error records that its host must be able to report.
+    IdleWithErrors,
 }
 
 /// A replica's voting state for one cell: everything except the value.

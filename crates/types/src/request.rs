@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BackupNumber, CellError, CellId, CellName, Config, CurrentValues, DeploymentNumber, ErrorCode,
-    EventPosition, EventStream, KeyState, MessageId, ReplicaId, SendAttempt, SwarmTime, Version,
-    codec,
+    ErrorRecord, EventPosition, EventStream, KeyState, MessageId, ReplicaId, SendAttempt,
+    SwarmTime, TimerDescription, Version, codec,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,8 +45,13 @@ pub enum Operation {
     /// Applies `writes` to the state if all `conditions` hold; otherwise fails with `conflict`.
     /// System cells, which have no code, are built on this and `Scan`.
     Transact { conditions: Vec<KeyState>, writes: Vec<KeyState> },
-    /// Clears state, timers and events. Versions, deduplication and committed sends carry on.
-    Delete,
+    /// Clears state, timers, events and errors. Versions, deduplication and committed sends carry
+    /// on. Unless `is_forced`, a pending one-shot timer or send is a `conflict`.
+    Delete { is_forced: bool },
+    /// Makes the failed firing of a timer due now, even if it is parked.
+    RetryTimer { name: String },
+    /// Removes a timer.
+    CancelTimer { name: String },
     /// Returns [`crate::LocatedBatch`]: the stored events from `start` on.
     ReadEvents { stream: EventStream, start: EventPosition, current_values: CurrentValues },
     /// Delivers another cell's send. Returns [`crate::SendReceipt`].
@@ -101,7 +106,11 @@ impl Operation {
     pub fn needs_message_id(&self) -> bool {
         matches!(
             self,
-            Self::Call { is_read_only: false, .. } | Self::Transact { .. } | Self::Delete
+            Self::Call { is_read_only: false, .. }
+                | Self::Transact { .. }
+                | Self::Delete { .. }
+                | Self::RetryTimer { .. }
+                | Self::CancelTimer { .. }
         )
     }
 }
@@ -142,15 +151,7 @@ pub struct CellDescription {
     pub sender_count: u64,
     pub sender_bytes: u64,
     pub outbox_count: u64,
-    pub time: SwarmTime,
-    pub timers: Vec<(String, Timer)>,
-}
-
-/// A timer as a cell stores it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Timer {
-    pub due_time: SwarmTime,
-    pub period_ms: Option<u64>,
-    pub method: String,
-    pub payload: Bytes,
+    pub timers: Vec<TimerDescription>,
+    /// The most recent first.
+    pub errors: Vec<ErrorRecord>,
 }

@@ -49,15 +49,12 @@ impl Transaction<'_> {
             return Ok(effects.reply);
         }
         let refusals = self.check_outbox_capacity(&effects.sends, kind)?;
-        self.check_timer_capacity(&effects.timers)?;
+        self.check_timer_changes(&effects.timers)?;
         self.reserve_event_capacity(&effects.events)?;
 
         self.set_metadata(MetadataKey::StateDeployment, outcome.deployment);
         if effects.has_read_time {
             self.store_calendar_floor();
-        }
-        if !effects.timers.is_empty() {
-            self.set_metadata(MetadataKey::Time, self.time);
         }
         effects.writes.into_iter().for_each(|(key, entry)| self.set(Section::State, &key, entry));
         effects.events.into_iter().for_each(|event| self.publish_event(event));

@@ -11,8 +11,9 @@ use bytes::Bytes;
 use cellswarm_types::codec::encode;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellError, CellId, CellName, ErrorCode, Invocation, MAX_EFFECT_PAYLOAD_BYTES, RunOutcome,
-    Section, SendAttempt, SendContent, SendReceipt, SendStatus, SourceProgress, Value, Version,
+    CellError, CellId, CellName, ErrorCode, ErrorSource, Invocation, MAX_EFFECT_PAYLOAD_BYTES,
+    RunOutcome, Section, SendAttempt, SendContent, SendReceipt, SendStatus, SourceProgress, Value,
+    Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -124,7 +125,12 @@ impl Transaction<'_> {
             Err(error) if error.code == ErrorCode::OutboxFull => {
                 self.create_receipt(SendStatus::Deferred)
             }
-            result => self.record_incoming_send(send, result),
+            result => {
+                if let Err(error) = &result {
+                    self.record_error(ErrorSource::Call, &send.content.method, None, error);
+                }
+                self.record_incoming_send(send, result)
+            }
         }
     }
 

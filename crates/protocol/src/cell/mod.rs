@@ -7,7 +7,9 @@ pub(crate) mod backup_snapshot;
 mod calendar;
 mod current_values;
 mod deduplication;
+mod deletion;
 pub(crate) mod directory;
+pub(crate) mod error_log;
 mod events;
 mod handler;
 pub(crate) mod inbox;
@@ -24,8 +26,8 @@ use backup_snapshot::SnapshotState;
 use bytes::Bytes;
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::{
-    BackupNumber, CellName, ClockReading, DeltaBuilder, RecordHeader, Section, SwarmTime, Value,
-    Version,
+    BackupNumber, CellName, ClockReading, DeltaBuilder, ErrorSource, RecordHeader, Section,
+    SwarmTime, Value, Version,
 };
 pub(crate) use deduplication::SenderCache;
 pub(crate) use operations::{Answer, Step};
@@ -54,6 +56,8 @@ enum MetadataKey {
     CalendarFloor = 9,
     DroppedEventTime = 24,
     DroppedLogTime = 25,
+    /// The first byte of the key of each error record.
+    Errors = 16,
     TransientSenderCount = 32,
     TransientSenderHorizon = 33,
     SessionSenderCount = 34,
@@ -112,6 +116,8 @@ pub(crate) struct Transaction<'a> {
     pub clock: ClockReading,
     node: NodeView,
     snapshot_state: SnapshotState,
+    /// The failures of this transaction, indexed by [`ErrorSource`].
+    pub error_counts: [u64; ErrorSource::ALL.len()],
     is_changed: bool,
     /// The events and log lines that the transaction has added.
     segments: Vec<Segment>,
@@ -140,6 +146,7 @@ impl<'a> Transaction<'a> {
             time,
             clock,
             node,
+            error_counts: Default::default(),
             is_changed: false,
             segments: Vec::new(),
         };

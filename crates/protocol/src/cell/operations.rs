@@ -5,15 +5,15 @@ use std::ops::Bound;
 use bytes::Bytes;
 use cellswarm_types::codec::encode;
 use cellswarm_types::{
-    CellDescription, CellError, CellResult, ErrorCode, Invocation, KeyState, LocatedBatch,
-    Operation, ReplicaId, Request, Response, RunOutcome, Section, StatePage, Version,
+    CellDescription, CellError, CellResult, ErrorCode, ErrorSource, Invocation, KeyState,
+    LocatedBatch, Operation, ReplicaId, Request, Response, RunOutcome, Section, StatePage, Version,
     get_generation_start,
 };
 use serde::Serialize;
 
 use super::directory::create_collision_error;
+use super::error_log::list_errors;
 use super::outbox_quota::RunKind;
-use super::timers::list_timers;
 use super::{MetadataKey, Transaction};
 
 /// The state limit for `Transact`. The engine enforces the limit for handlers.
@@ -91,10 +91,9 @@ impl Transaction<'_> {
             Operation::Transact { conditions, writes } => {
                 self.write_state(conditions, writes).map(|()| Bytes::new())
             }
-            Operation::Delete => {
-                self.delete_cell();
-                Ok(Bytes::new())
-            }
+            Operation::Delete { is_forced } => self.delete_cell(*is_forced).map(|()| Bytes::new()),
+            Operation::RetryTimer { name } => self.retry_timer(name).map(|()| Bytes::new()),
+            Operation::CancelTimer { name } => self.cancel_timer(name).map(|()| Bytes::new()),
             Operation::Resume => {
                 self.resume_pending_work();
                 Ok(Bytes::new())
@@ -134,6 +133,14 @@ impl Transaction<'_> {
         }
         let is_read_only = matches!(request.operation, Operation::Call { is_read_only: true, .. });
         let result = self.apply_outcome(outcome, RunKind::Call, is_read_only);
+        match (&request.operation, &result) {
+            // A read stays a read, even if it fails.
+            (_, Err(_)) if is_read_only => self.count_error(ErrorSource::Call),
+            (Operation::Call { method, .. }, Err(error)) => {
+                self.record_error(ErrorSource::Call, method, None, error)
+            }
+            _ => {}
+        }
         self.record_result(request, result)
     }
 
@@ -152,8 +159,8 @@ impl Transaction<'_> {
             sender_count: senders.len() as u64,
             sender_bytes: senders.byte_count() as u64,
             outbox_count: self.value[Section::Outbox].len() as u64,
-            time: self.time,
-            timers: list_timers(self.value).collect(),
+            timers: self.describe_timers(),
+            errors: list_errors(self.value),
         }
     }
 
@@ -202,13 +209,6 @@ impl Transaction<'_> {
         }
         writes.iter().for_each(|(key, entry)| self.set(Section::State, key, entry.clone()));
         Ok(())
-    }
-
-    fn delete_cell(&mut self) {
-        self.clear_section(Section::State);
-        self.clear_section(Section::Timers);
-        self.clear_events();
-        self.set_metadata(MetadataKey::StateDeployment, 0u32);
     }
 
     pub(super) fn raise_generation(&mut self, generation: u64) {

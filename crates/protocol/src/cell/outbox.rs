@@ -6,8 +6,8 @@
 
 use bytes::Bytes;
 use cellswarm_types::{
-    CellError, CellId, CellName, CellSend, ErrorCode, Section, SendContent, SourceProgress,
-    SwarmTime, Value, Version, get_generation, get_generation_start,
+    CellError, CellId, CellName, CellSend, ErrorCode, ErrorSource, Section, SendContent,
+    SourceProgress, SwarmTime, Value, Version, get_generation, get_generation_start,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -214,8 +214,9 @@ impl Transaction<'_> {
             let name = format!("{CALLBACK_PREFIX}{sequence:016x}");
             self.schedule_callback(&name, method.clone(), argument.into());
         }
-        if let Err(CellError { code, message, .. }) = result {
+        if let Err(error @ CellError { code, message, .. }) = result {
             let method = &send.content.method;
+            self.record_error(ErrorSource::Send, method, Some(destination.as_str()), error);
             self.report_failure(
                 "send_failed",
                 &json!({"destination": destination, "method": method, "error": code, "message": message}),

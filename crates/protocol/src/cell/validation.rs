@@ -1,11 +1,13 @@
 //! Checks a value from outside the swarm, so that no later operation fails to decode its entries.
 
 use cellswarm_types::codec::{DecodeError, decode};
-use cellswarm_types::{Event, FencingToken, Section, Timer, Value, Version};
+use cellswarm_types::{ErrorRecord, Event, FencingToken, Section, Value, Version};
 
 use super::MetadataKey;
+use super::error_log::is_error_key;
 use super::outbox::OutboxEntry;
 use super::sender_entry::SenderEntry;
+use super::timers::decode_timer;
 
 /// `version` is the version that the value will have.
 pub(super) fn decode_untrusted_value(
@@ -46,9 +48,10 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
         Section::Metadata if key.starts_with(&[InboxEntry as u8]) => {
             decode::<super::inbox::InboxEntry>(entry).is_ok()
         }
+        Section::Metadata if is_error_key(key) => decode::<ErrorRecord>(entry).is_ok(),
         Section::Metadata => decode::<u64>(entry).is_ok(),
         Section::Senders => SenderEntry::decode(entry).is_ok(),
-        Section::Timers => str::from_utf8(key).is_ok() && decode::<Timer>(entry).is_ok(),
+        Section::Timers => str::from_utf8(key).is_ok() && decode_timer(entry).is_ok(),
         Section::Outbox => {
             key.len() == 16
                 && decode::<OutboxEntry>(entry).is_ok_and(|send| send.version <= version)

@@ -3,13 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellswarm_types::{
-    Invocation, Operation, RunOutcome, RunStatus, Section, Timestamp, fits_share,
-};
+use cellswarm_types::{Invocation, Operation, RunOutcome, RunStatus, Timestamp, fits_share};
 
 use super::{Host, PendingWork};
 use crate::cell::backup_snapshot::get_backup_number;
-use crate::cell::timers::{NamedTimer, find_next_timer, get_next_due_time};
+use crate::cell::timers::Firing;
 use crate::cell::{Answer, NodeView, Step, Transaction};
 use crate::context::{Context, ENGINE_RETRY_INTERVAL, RunOwner, is_engine_failure};
 use crate::delivery::Delivery;
@@ -32,7 +30,7 @@ const MAX_SCHEDULED_DELAY: Duration = Duration::from_secs(10);
 
 pub(super) enum Job {
     Request(Delivery),
-    Timer(NamedTimer),
+    Timer(Box<Firing>),
 }
 
 /// A job whose handler runs on another thread. Nothing else changes the value meanwhile.
@@ -71,11 +69,11 @@ impl Host {
         queue: &mut VecDeque<Delivery>,
     ) -> Option<Timestamp> {
         for _ in 0..MAX_STEPS_PER_POLL {
-            if !self.has_runnable_step(context, queue) {
+            if !self.has_runnable_step(context, record, queue) {
                 return self
                     .deferred_job
                     .is_none()
-                    .then(|| self.get_timer_poll_time(context))
+                    .then(|| self.get_timer_poll_time(context, record))
                     .flatten();
             }
             if self.gate.byte_count() > MAX_CELL_ANSWER_BYTES {
@@ -95,30 +93,37 @@ impl Host {
         Some(context.now)
     }
 
-    fn has_runnable_step(&self, context: &Context, queue: &VecDeque<Delivery>) -> bool {
+    fn has_runnable_step(
+        &self,
+        context: &Context,
+        record: &Record,
+        queue: &VecDeque<Delivery>,
+    ) -> bool {
         match &self.deferred_job {
             Some(deferred) => deferred.outcome.is_some(),
             None if self.is_paused(context.now) => false,
             None => {
                 !queue.is_empty()
                     || self.pending_work.is_none()
-                    || self.is_timer_due(context)
+                    || self.is_timer_due(context, record)
                     || self.has_send_results()
             }
         }
     }
 
-    fn get_timer_delay(&self, context: &Context) -> Option<Duration> {
-        let due_time = self.pending_work?.next_timer?;
-        Some(Duration::from_millis(due_time.saturating_sub(context.environment.get_swarm_time())))
+    fn get_timer_delay(&self, context: &Context, record: &Record) -> Option<Duration> {
+        let agenda = self.pending_work.as_ref()?.timers.as_ref()?;
+        let get_deployment =
+            || context.environment.get_deployment(record.header().name.type_name());
+        agenda.get_delay(&context.environment.read_clock(), get_deployment)
     }
 
-    fn is_timer_due(&self, context: &Context) -> bool {
-        self.get_timer_delay(context).is_some_and(|delay| delay.is_zero())
+    fn is_timer_due(&self, context: &Context, record: &Record) -> bool {
+        self.get_timer_delay(context, record).is_some_and(|delay| delay.is_zero())
     }
 
-    fn get_timer_poll_time(&self, context: &Context) -> Option<Timestamp> {
-        self.get_timer_delay(context)
+    fn get_timer_poll_time(&self, context: &Context, record: &Record) -> Option<Timestamp> {
+        self.get_timer_delay(context, record)
             .filter(|_| !self.is_paused(context.now))
             .filter(|&delay| delay <= MAX_SCHEDULED_DELAY)
             .map(|delay| context.now + delay)
@@ -139,15 +144,22 @@ impl Host {
             self.transact(context, record, |_| {});
         } else if self.has_send_results() {
             self.apply_send_result(context, record);
-        } else if self.is_timer_due(context)
+        } else if self.is_timer_due(context, record)
             // Timers and requests alternate, so that a slow periodic timer cannot starve requests.
             && (queue.is_empty() || !self.was_last_job_timer)
-            && let Some(timer) = record.get_value().and_then(find_next_timer)
         {
             self.was_last_job_timer = true;
-            let invocation =
-                self.transact(context, record, |transaction| transaction.start_timer(&timer.1));
-            return self.start_job(context, record, queue, Job::Timer(timer), invocation);
+            let deployment = context.environment.get_deployment(record.header().name.type_name());
+            let previous_version = self.version;
+            let run = self
+                .transact(context, record, |transaction| transaction.start_due_timer(deployment));
+            if let Some((firing, invocation)) = run {
+                return self.start_job(context, record, queue, Job::Timer(firing), invocation);
+            } else if self.version == previous_version
+                && let Some(PendingWork { timers: Some(agenda), .. }) = &mut self.pending_work
+            {
+                agenda.postpone(context.now);
+            }
         } else if let Some(delivery) = queue.pop_front() {
             self.was_last_job_timer = false;
             return self.start_request(context, record, queue, delivery);
@@ -252,9 +264,9 @@ impl Host {
                 });
                 self.withhold_answer(context, delivery, answer, self.version > previous_version);
             }
-            Job::Timer(timer) => {
+            Job::Timer(firing) => {
                 self.transact(context, record, |transaction| {
-                    transaction.finish_timer(timer, outcome)
+                    transaction.finish_timer(*firing, outcome)
                 });
                 self.message_count += 1;
                 context.node.statistics.timer_firings_total += 1;
@@ -309,6 +321,7 @@ impl Host {
             },
         );
         let output = body(&mut transaction);
+        context.node.statistics.add_error_counts(header.name.type_name(), transaction.error_counts);
         if transaction.time() > swarm_time {
             context.environment.raise_swarm_time(transaction.time());
         }
@@ -316,9 +329,12 @@ impl Host {
         if transaction.version() > self.version || self.pending_work.is_none() {
             self.version = transaction.version();
             context.node.latest_backup = context.node.latest_backup.max(get_backup_number(value));
-            let has_sends = !value[Section::Outbox].is_empty();
-            self.pending_work =
-                Some(PendingWork { next_timer: get_next_due_time(value), has_sends });
+            let work = PendingWork::from_value(value);
+            // A seal or `recover` stores an approximate status, which only a new version can correct.
+            if !self.has_unproposed_changes() && work.get_status() != header.status {
+                self.version += 1;
+            }
+            self.pending_work = Some(work);
         }
         output
     }

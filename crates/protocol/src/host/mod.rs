@@ -11,6 +11,7 @@ mod inbox_evictor;
 mod intake;
 mod outbox_sender;
 mod output_gate;
+mod pending_work;
 mod replication;
 mod send_window;
 mod sends;
@@ -20,8 +21,7 @@ use std::time::Duration;
 
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    Ballot, Config, DeltaBuilder, ReplicaId, RunOutcome, SwarmTime, Timestamp, ValueId,
-    ValueStatus, Version,
+    Ballot, Config, DeltaBuilder, ReplicaId, RunOutcome, Timestamp, ValueId, ValueStatus, Version,
 };
 use event_gate::EventGate;
 use execution::{DeferredJob, Job};
@@ -29,6 +29,7 @@ use inbox_evictor::InboxEvictor;
 use intake::CreditDelay;
 use outbox_sender::OutboxSender;
 use output_gate::OutputGate;
+use pending_work::PendingWork;
 use replication::Replication;
 pub(crate) use sends::HostRequestKey;
 
@@ -45,12 +46,6 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(25);
 const STALL_TIMEOUT: Duration = Duration::from_millis(1000);
 /// The longest pause for a successor that has accepted an invitation.
 const HANDOVER_PAUSE: Duration = Duration::from_millis(400);
-
-#[derive(Clone, Copy, Default)]
-struct PendingWork {
-    next_timer: Option<SwarmTime>,
-    has_sends: bool,
-}
 
 /// Execution is paused so that `successor` can take over with no request in progress.
 struct Handover {
@@ -219,11 +214,16 @@ impl Host {
     /// Proposes the changes so far, if any, without waiting for the batch interval.
     pub fn propose_changes(&mut self, context: &mut Context, record: &mut Record) {
         if self.has_unproposed_changes() || self.replication.needs_write_back() {
-            let status = match self.pending_work.filter(|_| record.get_next_config().is_none()) {
-                None => record.header().status.clone(),
-                Some(PendingWork { next_timer: None, has_sends: false }) => ValueStatus::Idle,
-                Some(_) => ValueStatus::PendingWork,
-            };
+            let status =
+                match self.pending_work.as_ref().filter(|_| record.get_next_config().is_none()) {
+                    None => record.header().status.clone(),
+                    Some(work) => work.get_status(),
+                };
+            assert!(
+                record.get_value().is_some() || !self.has_unproposed_changes(),
+                "the value of {} was evicted with unproposed changes",
+                record.header().name
+            );
             let delta =
                 record.get_value().map(|value| self.changes.take_delta(value)).unwrap_or_default();
             self.replication.propose(context, record, self.version, status, delta);
@@ -234,7 +234,8 @@ impl Host {
     /// Proposes the current value as the last of its epoch.
     pub fn propose_seal(&mut self, context: &mut Context, record: &mut Record, next: Config) {
         self.propose_changes(context, record);
-        let has_pending_work = record.header().status == ValueStatus::PendingWork;
+        // The next host examines the value, and corrects the status if it has only errors.
+        let has_pending_work = record.header().status != ValueStatus::Idle;
         let status = ValueStatus::Sealed { next: Box::new(next), has_pending_work };
         self.version += 1;
         self.replication.propose(context, record, self.version, status, bytes::Bytes::new());
@@ -262,7 +263,7 @@ impl Host {
             self.replication.release_memory();
             self.event_gate.release_memory();
             self.inbox.take_if(|_| !self.may_need_inbox_eviction);
-            self.outbox.take_if(|_| self.pending_work.is_some_and(|work| !work.has_sends));
+            self.outbox.take_if(|_| self.pending_work.as_ref().is_some_and(|work| !work.has_sends));
         }
     }
 

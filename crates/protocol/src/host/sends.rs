@@ -104,7 +104,7 @@ impl Host {
         context: &mut Context,
         record: &mut Record,
     ) -> Option<Timestamp> {
-        if !self.pending_work.is_some_and(|work| work.has_sends) {
+        if !self.pending_work.as_ref().is_some_and(|work| work.has_sends) {
             return None;
         }
         let (outbox, committed) =

@@ -101,6 +101,7 @@ impl Replica {
             is_on_target: self.maintenance.is_on_target,
             current_voters: members.iter().filter(is_current).copied().collect(),
             message_count: host.map_or(0, |host| host.message_count),
+            failures: host.and_then(Host::summarize_failures),
         }
     }
 

@@ -18,6 +18,11 @@ pub struct TestEnvironment {
     pub statuses: BTreeMap<ReplicaId, PeerStatus>,
     pub has_disk_failure: bool,
     pub is_engine_busy: bool,
+    /// A run with one of these payloads fails.
+    pub failing_payloads: &'static [&'static str],
+    /// The number of deployments after the first.
+    pub upgrade_count: u32,
+    pub calendar_offset_ms: u64,
     pub is_congested: bool,
     pub log: Vec<LogRecord>,
     pub synced_count: usize,
@@ -67,6 +72,10 @@ impl TestEnvironment {
 /// The state is one string. Every method that is not read-only appends its payload to it, and every
 /// method replies with it. Some methods have a further effect.
 impl Engine for TestEnvironment {
+    fn get_deployment(&self, _: &str) -> DeploymentNumber {
+        1 + self.upgrade_count
+    }
+
     fn get_catalog_revision(&self) -> u64 {
         0
     }
@@ -82,6 +91,8 @@ impl Engine for TestEnvironment {
                 log_lines: Vec::new(),
             });
         }
+        let deployment = self.get_deployment(invocation.cell.type_name());
+        let is_failing = self.failing_payloads.iter().any(|&payload| invocation.payload == payload);
         let Invocation { method, payload, state, is_read_only, .. } = invocation;
         let text =
             Bytes::from([state.get(b"text").map_or(&[][..], |text| text), &payload].concat());
@@ -91,6 +102,10 @@ impl Engine for TestEnvironment {
         }
         match method.as_str() {
             "apply_effects" => effects = codec::decode(&payload).unwrap(),
+            "set_timer" => {
+                effects =
+                    Effects { timers: vec![codec::decode(&payload).unwrap()], ..Effects::default() }
+            }
             "append_quietly" => effects.reply = Bytes::new(),
             "emit" => effects.events.push(EmittedEvent::new("changed", payload)),
             "forward" | "forward_failure" => effects.sends.push(CellSend::new(
@@ -114,12 +129,12 @@ impl Engine for TestEnvironment {
             }
             _ => {}
         }
-        let result = if method == "fail" {
+        let result = if method == "fail" || is_failing {
             Err(ErrorCode::HandlerError.with_message("failed"))
         } else {
             Ok(effects)
         };
-        RunStatus::Finished(RunOutcome { deployment: 1, result, log_lines: Vec::new() })
+        RunStatus::Finished(RunOutcome { deployment, result, log_lines: Vec::new() })
     }
 }
 
@@ -128,15 +143,18 @@ impl Environment for TestEnvironment {
         self.now
     }
 
-    fn read_clock(&self) -> ClockReading {
-        ClockReading::from_timestamp(Timestamp(self.now.0 + 1000 * self.swarm_time_offset))
-    }
-
     fn get_swarm_time(&self) -> SwarmTime {
         self.now.0 / 1000 + self.swarm_time_offset
     }
 
     fn raise_swarm_time(&mut self, _: SwarmTime) {}
+
+    fn read_clock(&self) -> ClockReading {
+        let mut clock =
+            ClockReading::from_timestamp(Timestamp(self.now.0 + 1000 * self.swarm_time_offset));
+        clock.calendar.unix_ms += self.calendar_offset_ms;
+        clock
+    }
 
     fn send_message(&mut self, peer: ReplicaId, _: Priority, _: u64, message: &[u8]) {
         self.sent.push((peer, message.to_vec()));

@@ -20,3 +20,5 @@ mod sends;
 mod subscriber;
 mod subscriptions;
 mod takeover;
+#[cfg(debug_assertions)]
+mod timers;

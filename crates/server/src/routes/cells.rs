@@ -91,11 +91,14 @@ async fn inspect_cell(
         control.submit_operation(cell.clone(), Operation::Inspect, caller.deadline).await?;
     let description: CellDescription = response.decode_body()?;
     let replicas = description.config.members.iter();
-    let timers = description.timers.into_iter().map(|(name, timer)| TimerInfo {
-        name,
+    let timers = description.timers.into_iter().map(|timer| TimerInfo {
+        name: timer.name,
         method: timer.method,
-        due_in_ms: timer.due_time.saturating_sub(description.time),
-        period_ms: timer.period_ms,
+        due_in_ms: timer.due_in_ms.unwrap_or(0),
+        period_ms: match timer.schedule {
+            cellswarm_types::TimerSchedule::Period { period_ms, .. } => Some(period_ms),
+            _ => None,
+        },
     });
     Ok(Json(CellInfo {
         cell: cell.to_string(),
@@ -140,7 +143,7 @@ async fn delete_cell(
         cell,
         message_id: parse_message_id(&headers)?,
         original_id: None,
-        operation: Operation::Delete,
+        operation: Operation::Delete { is_forced: false },
     };
     let response = control.node().submit(request, caller.deadline.get_remaining_time()).await?;
     Ok(Json(CellVersion { version: response.version }))

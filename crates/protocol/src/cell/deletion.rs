@@ -1,0 +1,44 @@
+//! Deletes a cell's contents, unless that would drop an obligation such as a pump's `stop`.
+
+use cellswarm_types::{CellError, ErrorCode, Section};
+
+use super::outbox::OutboxEntry;
+use super::timers::list_timers;
+use super::{MetadataKey, Transaction, decode_entry};
+
+const MAX_NAMED_OBLIGATIONS: usize = 8;
+
+impl Transaction<'_> {
+    pub(super) fn delete_cell(&mut self, is_forced: bool) -> Result<(), CellError> {
+        if !is_forced {
+            self.require_no_obligations()?;
+        }
+        self.clear_section(Section::State);
+        self.clear_section(Section::Timers);
+        self.clear_events();
+        self.clear_errors();
+        self.set_metadata(MetadataKey::StateDeployment, 0u32);
+        Ok(())
+    }
+
+    fn require_no_obligations(&self) -> Result<(), CellError> {
+        let timers = list_timers(self.value).filter(|(_, timer)| timer.is_one_shot());
+        let sends = self.value[Section::Outbox].iter().map(|(_, entry)| {
+            format!("send to {}", decode_entry::<OutboxEntry>(entry).destination)
+        });
+        let mut names: Vec<_> =
+            timers.map(|(name, _)| format!("timer \"{name}\"")).chain(sends).collect();
+        let count = names.len();
+        if count == 0 {
+            return Ok(());
+        }
+        names.dedup();
+        names.truncate(MAX_NAMED_OBLIGATIONS);
+        Err(ErrorCode::Conflict.with_message(format!(
+            "cell {} was not deleted, because {count} of its one-shot timers and sends are pending: {}; \
+             wait for them, or use --force (?force=true), which drops the timers",
+            self.name,
+            names.join(", ")
+        )))
+    }
+}

@@ -1,0 +1,106 @@
+//! What a host keeps in memory of a cell's timers, so that their value can stay on disk.
+
+use std::time::Duration;
+
+use cellswarm_calendar::ScheduleBasis;
+use cellswarm_types::{ClockReading, DeploymentNumber, Section, Timestamp, Value};
+use smallvec::SmallVec;
+
+use super::list_timers;
+use super::timer::{DueTime, TimerKind};
+use crate::cell::restoration::is_suspended;
+
+const POSTPONEMENT: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(crate) struct TimerAgenda {
+    /// The earliest due time on each timeline and on the calendar. News of an outage, or a step of
+    /// calendar time, can make any of them the first.
+    due_times: SmallVec<[DueTime; 1]>,
+    /// The latest basis of the cron timers of each zone.
+    cron_bases: Vec<ScheduleBasis>,
+    /// The earliest deployment under which a timer that awaits a retry has failed.
+    failed_deployment: Option<DeploymentNumber>,
+    postponed_until: Timestamp,
+    pub failing_count: u32,
+    pub parked_count: u32,
+}
+
+/// Returns the earlier of two due times, or `None` if they are on different clocks.
+fn select_earlier(left: DueTime, right: DueTime) -> Option<DueTime> {
+    let ordering = match (left, right) {
+        (DueTime::At(left), DueTime::At(right)) => left.cmp(&right),
+        (DueTime::After(left), DueTime::After(right)) => left
+            .start
+            .add_ms(left.duration_ms)
+            .compare_on_timeline(right.start.add_ms(right.duration_ms))?,
+        _ => return None,
+    };
+    Some(if ordering.is_le() { left } else { right })
+}
+
+impl TimerAgenda {
+    /// Returns `None` if `value` has no timers, or they are suspended.
+    pub fn from_value(value: &Value) -> Option<Box<Self>> {
+        if value[Section::Timers].is_empty() || is_suspended(value) {
+            return None;
+        }
+        let mut agenda = Box::<Self>::default();
+        for (_, timer) in list_timers(value) {
+            timer.list_due_times().for_each(|due_time| agenda.add_due_time(due_time));
+            if let TimerKind::Cron(schedule) = timer.kind {
+                agenda.add_cron_basis(schedule.basis);
+            }
+            match timer.failure {
+                Some(failure) if failure.retry_delay.is_some() => {
+                    agenda.failing_count += 1;
+                    let earliest = agenda.failed_deployment.get_or_insert(failure.deployment);
+                    *earliest = failure.deployment.min(*earliest);
+                }
+                Some(_) => agenda.parked_count += 1,
+                None => {}
+            }
+        }
+        Some(agenda)
+    }
+
+    /// Returns the time until the cell needs `start_due_timer`, or `None` if every timer is parked.
+    pub fn get_delay(
+        &self,
+        clock: &ClockReading,
+        get_deployment: impl FnOnce() -> DeploymentNumber,
+    ) -> Option<Duration> {
+        let get_remaining_ms = |&due_time: &DueTime| match due_time {
+            DueTime::After(delay) if clock.rebase_instant(delay.start).is_some() => 0,
+            _ => due_time.get_remaining_ms(clock),
+        };
+        let is_outdated = self.cron_bases.iter().any(|basis| basis.is_obsolete(&clock.calendar))
+            || self.failed_deployment.is_some_and(|failed| failed < get_deployment());
+        let delay_ms =
+            if is_outdated { 0 } else { self.due_times.iter().map(get_remaining_ms).min()? };
+        Some(Duration::from_millis(delay_ms).max(self.postponed_until - clock.now))
+    }
+
+    /// Prevents a busy loop when the cell's calendar time, which can be ahead of its host's, leaves
+    /// `start_due_timer` nothing to do.
+    pub fn postpone(&mut self, now: Timestamp) {
+        self.postponed_until = now + POSTPONEMENT;
+    }
+
+    fn add_due_time(&mut self, due_time: DueTime) {
+        for known in &mut self.due_times {
+            if let Some(earlier) = select_earlier(*known, due_time) {
+                *known = earlier;
+                return;
+            }
+        }
+        self.due_times.push(due_time);
+    }
+
+    fn add_cron_basis(&mut self, basis: ScheduleBasis) {
+        match self.cron_bases.iter_mut().find(|known| known.zone == basis.zone) {
+            Some(known) => known.unix_ms = known.unix_ms.max(basis.unix_ms),
+            None => self.cron_bases.push(basis),
+        }
+    }
+}

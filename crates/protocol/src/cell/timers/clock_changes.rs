@@ -1,0 +1,50 @@
+//! Carries timers over a change of timeline, time zone or swarm.
+
+use cellswarm_types::{ClockInstant, Section, SwarmTime, Value};
+
+use super::TimerKind;
+use super::encoding::{decode_stored_timer, encode_timer};
+use crate::cell::Transaction;
+
+/// A timer of disk format 1 or 2 starts at swarm time 0, so `swarm_time` of its delay has elapsed.
+fn convert_format_2_start(start: ClockInstant, swarm_time: SwarmTime) -> ClockInstant {
+    let is_format_2 = start == ClockInstant::from_swarm_time(0);
+    if is_format_2 { ClockInstant::from_elapsed_ms(swarm_time) } else { start }
+}
+
+impl Transaction<'_> {
+    /// Moves delays off obsolete timelines, and applies a new zone or a step back to cron timers.
+    pub(super) fn adapt_timers_to_clock(&mut self) {
+        let (clock, swarm_time) = (self.clock.clone(), self.time);
+        self.update_timers(|_, timer| {
+            timer.map_instants(|start| convert_format_2_start(start, swarm_time));
+            timer.map_instants(|start| clock.rebase_instant(start).unwrap_or(start));
+            if let TimerKind::Cron(schedule) = &mut timer.kind
+                && schedule.basis.is_obsolete(&clock.calendar)
+            {
+                schedule.reschedule(&clock.calendar);
+            }
+        });
+    }
+
+    /// Stops the delays in `value`, a copy for a backup, at what has elapsed of them.
+    pub fn detach_value(&self, value: &mut Value) {
+        for (name, entry) in value[Section::Timers].clone().iter() {
+            let (mut timer, call) = decode_stored_timer(entry);
+            timer.map_instants(|start| {
+                self.clock.detach_instant(convert_format_2_start(start, self.time))
+            });
+            value[Section::Timers].set(name, Some(encode_timer(&timer, call)));
+        }
+    }
+
+    /// `source_time` is a swarm time that the backup's swarm had reached.
+    pub fn adapt_imported_timers(&mut self, source_time: SwarmTime) {
+        self.update_timers(|_, timer| {
+            timer.map_instants(|start| convert_format_2_start(start, source_time));
+            if let Some(failure) = &mut timer.failure {
+                failure.deployment = 0;
+            }
+        });
+    }
+}

@@ -1,0 +1,44 @@
+//! The entries of [`Section::Timers`]: a [`Timer`], then the call that it makes.
+
+use bytes::Bytes;
+use cellswarm_types::codec::{DecodeError, decode, encode, serialize_bytes};
+use cellswarm_types::{ClockInstant, Section, SwarmTime, Value};
+use serde::{Deserialize, Serialize};
+
+use super::timer::{Delay, Timer, TimerKind};
+
+/// No entry of disk format 1 or 2 starts so: after its due time comes the tag of an `Option`.
+const FORMAT_3_PREFIX: [u8; 2] = [0, 3];
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct TimerCall<'a> {
+    pub method: &'a str,
+    #[serde(serialize_with = "serialize_bytes")]
+    pub payload: &'a [u8],
+}
+
+pub(super) fn encode_timer(timer: &Timer, call: TimerCall) -> Bytes {
+    encode(&(FORMAT_3_PREFIX, timer, call)).into()
+}
+
+pub(crate) fn decode_timer(entry: &[u8]) -> Result<(Timer, TimerCall<'_>), DecodeError> {
+    if let Some(entry) = entry.strip_prefix(&FORMAT_3_PREFIX) {
+        return decode(entry);
+    }
+    let (due_time, period_ms, call): (SwarmTime, Option<u64>, _) = decode(entry)?;
+    let delay = Delay { start: ClockInstant::from_swarm_time(0), duration_ms: due_time };
+    let kind = period_ms
+        .map_or(TimerKind::Delay(delay), |period_ms| TimerKind::Period { delay, period_ms });
+    Ok((Timer { kind, version: 0, retries_always: false, failure: None }, call))
+}
+
+pub(super) fn decode_stored_timer(entry: &[u8]) -> (Timer, TimerCall<'_>) {
+    decode_timer(entry).expect("timers are written or validated by this module")
+}
+
+/// Returns each timer with its name, in order of name.
+pub(crate) fn list_timers(value: &Value) -> impl Iterator<Item = (&str, Timer)> {
+    value[Section::Timers].iter().map(|(name, entry)| {
+        (str::from_utf8(name).expect("timer names are strings"), decode_stored_timer(entry).0)
+    })
+}

@@ -1,0 +1,155 @@
+//! Selects the timer to run next, and retries or parks one that fails.
+//!
+//! # Invariant
+//!
+//! A failed firing stays stored. It is not retried after a one-shot or calendar timer that was due
+//! later has succeeded, unless it retries always. Otherwise a late `start` could follow its `stop`.
+
+use std::cmp::Reverse;
+
+use bytes::Bytes;
+use cellswarm_calendar::LocalTime;
+use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{
+    CellError, DeploymentNumber, ErrorSource, Invocation, RunOutcome, Section, Version,
+};
+use serde_json::json;
+
+use super::encoding::{TimerCall, decode_stored_timer};
+use super::list_timers;
+use super::timer::{Delay, FailedFiring, Timer, TimerKind};
+use crate::cell::Transaction;
+use crate::cell::outbox_quota::RunKind;
+
+const FIRST_RETRY_DELAY_MS: u64 = 1000;
+const MAX_RETRY_DELAY_MS: u64 = 60_000;
+/// The cell's error log holds more of the message.
+const MAX_ERROR_CHARACTERS: usize = 160;
+
+/// A run of a timer's handler.
+pub(crate) struct Firing {
+    name: String,
+    timer: Timer,
+    method: String,
+    payload: Bytes,
+    order: FiringOrder,
+    min_deployment: DeploymentNumber,
+}
+
+/// The least runs first. A retry was due before any timer that has not run yet.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum FiringOrder {
+    Retry { first_attempt: Version },
+    FirstAttempt { lateness_ms: Reverse<u64>, local_time: Option<LocalTime>, version: Version },
+}
+
+fn get_retry_delay_ms(attempt_count: u32) -> u64 {
+    FIRST_RETRY_DELAY_MS
+        .saturating_mul(2u64.saturating_pow(attempt_count - 1))
+        .min(MAX_RETRY_DELAY_MS)
+}
+
+impl Transaction<'_> {
+    /// Returns the next run of a timer, if one is due. `deployment` is the latest on this node. The
+    /// caller runs it, and then calls [`Self::finish_timer`] before any other change.
+    pub fn start_due_timer(
+        &mut self,
+        deployment: DeploymentNumber,
+    ) -> Option<(Box<Firing>, Invocation)> {
+        self.adapt_timers_to_clock();
+        let (order, name) = self.find_due_timer(deployment)?;
+        let (timer, call) = decode_stored_timer(self.value[Section::Timers].get(name.as_bytes())?);
+        let (method, payload) = (call.method.to_owned(), Bytes::copy_from_slice(call.payload));
+        let invocation = self.create_invocation(&method, &payload, false, deployment);
+        let min_deployment = invocation.min_deployment;
+        let firing =
+            Firing { name: name.to_owned(), timer, method, payload, order, min_deployment };
+        Some((Box::new(firing), Invocation { is_committed_work: true, ..invocation }))
+    }
+
+    pub fn finish_timer(&mut self, firing: Firing, outcome: RunOutcome) {
+        let Firing { name, mut timer, method, payload, order, min_deployment } = firing;
+        let call = TimerCall { method: &method, payload: &payload };
+        let previous_attempt_count =
+            timer.failure.take().map_or(0, |failure| failure.attempt_count);
+        let first_attempt = match order {
+            FiringOrder::Retry { first_attempt } => first_attempt,
+            FiringOrder::FirstAttempt { .. } => {
+                timer.advance(&self.clock);
+                self.new_version
+            }
+        };
+        // This precedes the handler's own changes, which may set or cancel the same timer.
+        if !timer.is_one_shot() {
+            self.store_timer(&name, &timer, call);
+        } else if !is_mutation_active("keep_fired_timer") {
+            self.set(Section::Timers, name.as_bytes(), None);
+        }
+        let deployment = outcome.deployment.max(min_deployment);
+        let Err(error) = self.apply_outcome(outcome, RunKind::Timer, false) else {
+            if !matches!(timer.kind, TimerKind::Period { .. } | TimerKind::Callback(_)) {
+                self.park_earlier_failures(first_attempt);
+            }
+            return;
+        };
+        let attempt_count = previous_attempt_count.saturating_add(1);
+        timer.failure = Some(Box::new(FailedFiring {
+            retry_delay: Some(Delay::new(&self.clock, get_retry_delay_ms(attempt_count))),
+            attempt_count,
+            first_attempt,
+            deployment,
+            error: error.to_string().chars().take(MAX_ERROR_CHARACTERS).collect(),
+        }));
+        if !is_mutation_active("drop_failed_timer") {
+            self.store_timer(&name, &timer, call);
+        }
+        self.record_error(ErrorSource::Timer, &method, Some(&name), &error);
+        if matches!(order, FiringOrder::FirstAttempt { .. }) {
+            let CellError { code, message, .. } = error;
+            let details =
+                json!({"timer": name, "method": method, "error": code, "message": message});
+            self.report_failure("timer_failed", &details);
+        }
+    }
+
+    fn find_due_timer(&self, deployment: DeploymentNumber) -> Option<(FiringOrder, &str)> {
+        // Callbacks run in commit order, which the bounds of different timelines could reverse.
+        let is_new_callback =
+            |timer: &Timer| matches!(timer.kind, TimerKind::Callback(_)) && timer.failure.is_none();
+        let (callbacks, mut timers): (Vec<_>, Vec<_>) =
+            list_timers(self.value).partition(|(_, timer)| is_new_callback(timer));
+        timers.extend(callbacks.into_iter().min_by_key(|(_, timer)| timer.version));
+        let get_key = |(name, timer)| Some((self.get_firing_order(&timer, deployment)?, name));
+        timers.into_iter().filter_map(get_key).min()
+    }
+
+    /// Returns `None` unless `timer` is due.
+    fn get_firing_order(&self, timer: &Timer, deployment: DeploymentNumber) -> Option<FiringOrder> {
+        if let Some((lateness_ms, local_time)) = timer.get_lateness(&self.clock) {
+            let (lateness_ms, version) = (Reverse(lateness_ms), timer.version);
+            return Some(FiringOrder::FirstAttempt { lateness_ms, local_time, version });
+        }
+        let failure = timer.failure.as_ref()?;
+        let has_new_code =
+            deployment > failure.deployment && !is_mutation_active("retry_ignores_deployment");
+        let is_due = failure.retry_delay?.get_remaining_ms(&self.clock) == 0 || has_new_code;
+        is_due.then_some(FiringOrder::Retry { first_attempt: failure.first_attempt })
+    }
+
+    fn park_earlier_failures(&mut self, first_attempt: Version) {
+        let mut parked_names = Vec::new();
+        self.update_timers(|name, timer| {
+            if let Some(failure) = &mut timer.failure
+                && (failure.first_attempt < first_attempt || is_mutation_active("park_later_timer"))
+                && (!timer.retries_always || is_mutation_active("park_despite_retry_always"))
+                && !is_mutation_active("skip_parking")
+                && failure.retry_delay.take().is_some()
+            {
+                parked_names.push(name.to_owned());
+            }
+        });
+        for name in parked_names {
+            self.report_failure("timer_parked", &json!({"timer": name}));
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! One timer: when it is due, and what remains of it after a firing.
+
+use cellswarm_calendar::{CronSchedule, LocalTime};
+use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{
+    ClockInstant, ClockReading, DeploymentNumber, TimerSchedule, UnixTime, Version,
+};
+use serde::{Deserialize, Serialize};
+
+/// A duration of real time that began at `start`.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Delay {
+    pub start: ClockInstant,
+    pub duration_ms: u64,
+}
+
+impl Delay {
+    pub fn new(clock: &ClockReading, duration_ms: u64) -> Self {
+        Self { start: clock.get_instant(), duration_ms }
+    }
+
+    pub fn get_remaining_ms(self, clock: &ClockReading) -> u64 {
+        clock.get_remaining_ms(self.start, self.duration_ms)
+    }
+
+    fn get_overdue_ms(self, clock: &ClockReading) -> Option<u64> {
+        clock.get_min_elapsed_ms(self.start).checked_sub(self.duration_ms)
+    }
+}
+
+/// The time of a firing, on one of the two clocks.
+#[derive(Clone, Copy)]
+pub(crate) enum DueTime {
+    After(Delay),
+    At(UnixTime),
+}
+
+impl DueTime {
+    pub fn get_remaining_ms(self, clock: &ClockReading) -> u64 {
+        match self {
+            Self::After(delay) => delay.get_remaining_ms(clock),
+            Self::At(unix_ms) => unix_ms.saturating_sub(clock.calendar.unix_ms),
+        }
+    }
+}
+
+/// The variants are stored, so new ones go last.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum TimerKind {
+    Delay(Delay),
+    Period {
+        delay: Delay,
+        period_ms: u64,
+    },
+    At(UnixTime),
+    Cron(Box<CronSchedule>),
+    /// The `onReply` or `onError` of a send. Its delay is zero.
+    Callback(Delay),
+}
+
+/// A firing whose handler has not succeeded yet.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FailedFiring {
+    /// `None` once the firing is parked.
+    pub retry_delay: Option<Delay>,
+    /// The consecutive failed runs of the timer.
+    pub attempt_count: u32,
+    /// Timers first run in the order of their due times, so this orders firings of either clock.
+    pub first_attempt: Version,
+    /// A later deployment ends `retry_delay`.
+    pub deployment: DeploymentNumber,
+    pub error: String,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Timer {
+    pub kind: TimerKind,
+    /// The version that set the timer. It orders timers with equal due times.
+    pub version: Version,
+    pub retries_always: bool,
+    /// In a repeating timer, the next firing replaces it.
+    pub failure: Option<Box<FailedFiring>>,
+}
+
+/// How long ago a timer was last due. The local time orders the times that one jump skipped.
+pub(super) type Lateness = (u64, Option<LocalTime>);
+
+impl TimerKind {
+    pub(super) fn new(schedule: TimerSchedule, clock: &ClockReading) -> Self {
+        match schedule {
+            TimerSchedule::Delay { delay_ms } => Self::Delay(Delay::new(clock, delay_ms)),
+            TimerSchedule::Period { delay_ms, period_ms } => {
+                Self::Period { delay: Delay::new(clock, delay_ms), period_ms }
+            }
+            TimerSchedule::At { unix_ms } => Self::At(unix_ms),
+            TimerSchedule::Cron { expression } => {
+                Self::Cron(Box::new(CronSchedule::new(expression, &clock.calendar)))
+            }
+        }
+    }
+
+    pub(super) fn into_schedule(self) -> TimerSchedule {
+        match self {
+            Self::Delay(delay) | Self::Callback(delay) => {
+                TimerSchedule::Delay { delay_ms: delay.duration_ms }
+            }
+            Self::Period { delay, period_ms } => {
+                TimerSchedule::Period { delay_ms: delay.duration_ms, period_ms }
+            }
+            Self::At(unix_ms) => TimerSchedule::At { unix_ms },
+            Self::Cron(schedule) => TimerSchedule::Cron { expression: schedule.expression },
+        }
+    }
+}
+
+impl Timer {
+    pub fn is_one_shot(&self) -> bool {
+        !matches!(self.kind, TimerKind::Period { .. } | TimerKind::Cron(_))
+    }
+
+    /// Returns the time of the next first attempt, or `None` if a one-shot timer has had it.
+    pub fn get_due_time(&self) -> Option<DueTime> {
+        match self.kind {
+            TimerKind::Period { delay, .. } => Some(DueTime::After(delay)),
+            TimerKind::Cron(ref schedule) => Some(DueTime::At(schedule.next.unix_ms)),
+            _ if self.failure.is_some() => None,
+            TimerKind::Delay(delay) | TimerKind::Callback(delay) => Some(DueTime::After(delay)),
+            TimerKind::At(unix_ms) => Some(DueTime::At(unix_ms)),
+        }
+    }
+
+    /// Returns the times of the next first attempt and of the next retry.
+    pub(super) fn list_due_times(&self) -> impl Iterator<Item = DueTime> {
+        let retry_delay = self.failure.as_ref().and_then(|failure| failure.retry_delay);
+        self.get_due_time().into_iter().chain(retry_delay.map(DueTime::After))
+    }
+
+    /// Returns `None` unless a first attempt is due.
+    pub(super) fn get_lateness(&self, clock: &ClockReading) -> Option<Lateness> {
+        let now = clock.calendar.unix_ms;
+        let lateness_ms = match (&self.kind, self.get_due_time()?) {
+            (TimerKind::Cron(schedule), _) => {
+                let mut occurrence = schedule.find_last_due(now)?;
+                if is_mutation_active("order_by_first_missed_time") {
+                    occurrence = schedule.next;
+                }
+                return Some((now.saturating_sub(occurrence.unix_ms), Some(occurrence.local_time)));
+            }
+            (TimerKind::Period { delay, period_ms }, _) => {
+                delay.get_overdue_ms(clock)? % period_ms.max(&1)
+            }
+            (_, DueTime::After(delay)) => delay.get_overdue_ms(clock)?,
+            (_, DueTime::At(unix_ms)) => now.checked_sub(unix_ms)?,
+        };
+        Some((lateness_ms, None))
+    }
+
+    /// Moves a repeating timer past all of its due times, which thereby fire once.
+    pub(super) fn advance(&mut self, clock: &ClockReading) {
+        match &mut self.kind {
+            TimerKind::Period { delay, period_ms } => {
+                let overdue_ms = delay.get_overdue_ms(clock).unwrap_or(0);
+                let skipped_ms = overdue_ms - overdue_ms % (*period_ms).max(1);
+                let start = delay.start.add_ms(delay.duration_ms.saturating_add(skipped_ms));
+                *delay = Delay { start, duration_ms: *period_ms };
+            }
+            TimerKind::Cron(schedule) => schedule.advance(clock.calendar.unix_ms),
+            TimerKind::Delay(_) | TimerKind::At(_) | TimerKind::Callback(_) => {}
+        }
+    }
+
+    pub(super) fn map_instants(&mut self, convert: impl Fn(ClockInstant) -> ClockInstant) {
+        let own_delay = match &mut self.kind {
+            TimerKind::Delay(delay)
+            | TimerKind::Period { delay, .. }
+            | TimerKind::Callback(delay) => Some(delay),
+            TimerKind::At(_) | TimerKind::Cron(_) => None,
+        };
+        let retry_delay = self.failure.as_mut().and_then(|failure| failure.retry_delay.as_mut());
+        for delay in own_delay.into_iter().chain(retry_delay) {
+            delay.start = convert(delay.start);
+        }
+    }
+}

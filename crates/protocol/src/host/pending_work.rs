@@ -1,0 +1,46 @@
+//! What a host keeps in memory of its value, which may be on disk.
+
+use cellswarm_types::{FailureSummary, Section, UnixTime, Value, ValueStatus};
+
+use super::Host;
+use crate::cell::error_log::get_last_error_time;
+use crate::cell::timers::TimerAgenda;
+
+#[derive(Default)]
+pub(super) struct PendingWork {
+    pub timers: Option<Box<TimerAgenda>>,
+    pub has_sends: bool,
+    last_error_time: Option<UnixTime>,
+}
+
+impl PendingWork {
+    pub fn from_value(value: &Value) -> Self {
+        Self {
+            timers: TimerAgenda::from_value(value),
+            has_sends: !value[Section::Outbox].is_empty(),
+            last_error_time: get_last_error_time(value),
+        }
+    }
+
+    pub fn get_status(&self) -> ValueStatus {
+        if self.timers.is_some() || self.has_sends {
+            ValueStatus::PendingWork
+        } else if self.last_error_time.is_some() {
+            ValueStatus::IdleWithErrors
+        } else {
+            ValueStatus::Idle
+        }
+    }
+}
+
+impl Host {
+    /// Returns `None` until the adopted value has been examined.
+    pub fn summarize_failures(&self) -> Option<FailureSummary> {
+        let PendingWork { timers, last_error_time, .. } = self.pending_work.as_ref()?;
+        Some(FailureSummary {
+            last_error_time: *last_error_time,
+            failing_timer_count: timers.as_ref().map_or(0, |agenda| agenda.failing_count),
+            parked_timer_count: timers.as_ref().map_or(0, |agenda| agenda.parked_count),
+        })
+    }
+}
