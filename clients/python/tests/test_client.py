@@ -3,6 +3,7 @@ import os
 import signal
 import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -120,6 +121,24 @@ def test_calls_and_events_continue_while_the_host_is_paused(client, cluster):
             assert [event.parse_json() for event in islice(subscription, 2)] == [2, 3]
         finally:
             os.kill(nodes[0]["pid"], signal.SIGCONT)
+
+
+def test_pattern_subscription_repeats_nothing_after_a_reconnection(client):
+    with client.subscribe_to_pattern("counter/bed &*", event="total") as subscription:
+        client.call("counter/bed &1", "add", 1)
+        first = next(subscription)
+        subscription.close()
+        client.call("counter/bed &1", "publish", {"count": 1, "text": "another name"})
+        client.call("counter/unmatched", "add", 9)
+        client.call("counter/bed &1", "add", 1)
+        client.call("counter/bed &2", "add", 5)
+        events = [first, *islice(subscription, 2)]
+    assert sorted((event.cell, event.parse_json()) for event in events) == [
+        ("counter/bed &1", 1),
+        ("counter/bed &1", 2),
+        ("counter/bed &2", 5),
+    ]
+    assert abs(first.time.timestamp() - time.time()) < 60
 
 
 def test_subscription_reports_a_gap(client):

@@ -9,7 +9,7 @@ import {
   SequenceError,
 } from "./errors.js";
 import { formatIdHeaders, type Message, type Payload } from "./message.js";
-import { Subscription } from "./subscription.js";
+import { CellFence, PatternFence, type PatternSubscription, Subscription } from "./subscription.js";
 
 const DEFAULT_TIMEOUT_MS = 5000;
 const MAX_CACHED_VERSIONS = 100_000;
@@ -93,9 +93,21 @@ export class Client {
     return Subscription.open(
       this.#dispatcher,
       formatCellPath(cell, "events"),
-      after,
+      new CellFence(after),
       this.#timeoutMs,
     );
+  }
+
+  /** Follows all cells that match `pattern`, such as `doser/*`, from now or after a cursor. */
+  async subscribeToPattern(
+    pattern: string,
+    { event, after }: { event?: string; after?: string } = {},
+  ): Promise<PatternSubscription> {
+    const [type, ...nameParts] = pattern.split("/");
+    const query = new URLSearchParams({ type, name: nameParts.join("/") });
+    if (event !== undefined) query.set("event", event);
+    const path = `/v1/events?${query.toString()}`;
+    return Subscription.open(this.#dispatcher, path, new PatternFence(after), this.#timeoutMs);
   }
 
   /** Deploys a WebAssembly module or JavaScript or TypeScript source. */

@@ -12,4 +12,10 @@ export {
   UnavailableError,
 } from "./errors.js";
 export type { Message, MessageId, Payload } from "./message.js";
-export type { CellEvent, Gap, Subscription } from "./subscription.js";
+export type {
+  CellEvent,
+  Gap,
+  PatternSubscription,
+  Subscription,
+  UnavailableCell,
+} from "./subscription.js";

@@ -1,4 +1,4 @@
-// Fenced subscriptions: the tokens of delivered events strictly increase, across reconnections.
+// Fenced subscriptions: each cell's delivered tokens strictly increase, across reconnections.
 
 import { type Dispatcher, sleep } from "./dispatcher.js";
 import { createError, type ErrorBody, isTransient } from "./errors.js";
@@ -15,6 +15,10 @@ export class CellEvent {
     readonly token: string,
     readonly name: string,
     readonly payload: Uint8Array,
+    /** The calendar time of the run that emitted the event. */
+    readonly time: Date,
+    /** Set in a subscription to a pattern. */
+    readonly cell?: string,
   ) {}
 
   parseJson<T = unknown>(): T {
@@ -25,6 +29,22 @@ export class CellEvent {
 /** Events after the last delivered one are no longer stored. Read the cell's current state. */
 export interface Gap {
   kind: "gap";
+  /** Set in a subscription to a pattern. */
+  cell?: string;
+}
+
+/** One cell of a pattern has no majority. Its events follow when it has one again. */
+export interface UnavailableCell {
+  kind: "unavailable";
+  cell: string;
+}
+
+export type PatternSubscription = Subscription<CellEvent | Gap | UnavailableCell>;
+
+/** Converts server-sent messages to notifications, and drops the stale ones. */
+interface Fence<T> {
+  cursor: string | undefined;
+  convertMessage(fields: Fields): T | undefined;
 }
 
 type Fields = Partial<Record<string, string>>;
@@ -34,6 +54,53 @@ function isLaterToken(token: string, other: string): boolean {
     text.split("-").reduce((sum, part) => (sum << 64n) + BigInt(part), 0n),
   );
   return number > otherNumber;
+}
+
+function createEvent(
+  token: string,
+  name: string,
+  { payload = "", time = "", cell }: Fields,
+): CellEvent {
+  const isBase64 = name.endsWith(BASE64_SUFFIX);
+  const bytes = isBase64
+    ? Uint8Array.from(atob(payload), (character) => character.charCodeAt(0))
+    : new TextEncoder().encode(payload);
+  const eventName = isBase64 ? name.slice(0, -BASE64_SUFFIX.length) : name;
+  return new CellEvent(token, eventName, bytes, new Date(time), cell);
+}
+
+export class CellFence implements Fence<CellEvent | Gap> {
+  constructor(public cursor: string | undefined) {}
+
+  convertMessage({ event: name, id: token, data, time }: Fields): CellEvent | Gap | undefined {
+    if (name === "$gap") return { kind: "gap" };
+    if (token === undefined || (this.cursor !== undefined && !isLaterToken(token, this.cursor)))
+      return undefined;
+    this.cursor = token;
+    return name === undefined ? undefined : createEvent(token, name, { payload: data, time });
+  }
+}
+
+export class PatternFence implements Fence<CellEvent | Gap | UnavailableCell> {
+  readonly #tokensByCell = new Map<string, string>();
+
+  constructor(public cursor: string | undefined) {}
+
+  convertMessage({
+    event: name,
+    id,
+    data = "",
+  }: Fields): CellEvent | Gap | UnavailableCell | undefined {
+    this.cursor = id ?? this.cursor;
+    if (name === undefined) return undefined;
+    const body = JSON.parse(data) as Fields & { cell: string; token: string };
+    const { cell, token } = body;
+    if (name === "$unavailable") return { kind: "unavailable", cell };
+    if (!isLaterToken(token, this.#tokensByCell.get(cell) ?? "0")) return undefined;
+    if (name === "$gap") return { kind: "gap", cell };
+    this.#tokensByCell.set(cell, token);
+    return createEvent(token, name, body);
+  }
 }
 
 /** The server-sent messages of one response. */
@@ -77,31 +144,35 @@ class MessageStream {
  * It throws `UnavailableError` if heartbeats stop and no node serves the cell within the client's
  * timeout. Iterating again then resumes without loss.
  */
-export class Subscription {
+export class Subscription<T = CellEvent | Gap> {
   #stream?: MessageStream;
   #isClosed = false;
 
   private constructor(
     private readonly dispatcher: Dispatcher,
     private readonly path: string,
-    /** The token to store in order to resume in another process. */
-    public cursor: string | undefined,
+    private readonly fence: Fence<T>,
     private readonly timeoutMs: number,
   ) {}
 
-  static async open(
+  static async open<T>(
     dispatcher: Dispatcher,
     path: string,
-    after: string | undefined,
+    fence: Fence<T>,
     timeoutMs: number,
-  ): Promise<Subscription> {
-    const subscription = new Subscription(dispatcher, path, after, timeoutMs);
-    // A stream without a cursor starts with a message that holds only the current token.
+  ): Promise<Subscription<T>> {
+    const subscription = new Subscription(dispatcher, path, fence, timeoutMs);
+    // A stream without a cursor starts with a message that holds only the current position.
     while (subscription.cursor === undefined) await subscription.#receiveMessage();
     return subscription;
   }
 
-  async *[Symbol.asyncIterator](): AsyncGenerator<CellEvent | Gap, void> {
+  /** The position to store in order to resume in another process. */
+  get cursor(): string | undefined {
+    return this.fence.cursor;
+  }
+
+  async *[Symbol.asyncIterator](): AsyncGenerator<T, void> {
     try {
       while (!this.#isClosed) {
         const notification = await this.#receiveMessage();
@@ -134,7 +205,7 @@ export class Subscription {
     return this.dispatcher.sendRequest(request, (response) => new MessageStream(response));
   }
 
-  async #receiveMessage(): Promise<CellEvent | Gap | undefined> {
+  async #receiveMessage(): Promise<T | undefined> {
     const stream = (this.#stream ??= await this.#openStream());
     const fields = await stream.readMessage();
     if (fields) return this.#convertMessage(fields);
@@ -144,19 +215,10 @@ export class Subscription {
     return undefined;
   }
 
-  #convertMessage({ event: name, id: token, data = "" }: Fields): CellEvent | Gap | undefined {
-    if (name === "$error") {
-      const error = createError(JSON.parse(data) as ErrorBody);
-      if (!isTransient(error)) throw error;
-    }
-    if (name === "$gap") return { kind: "gap" };
-    if (token === undefined || (this.cursor !== undefined && !isLaterToken(token, this.cursor)))
-      return undefined;
-    this.cursor = token;
-    if (name === undefined) return undefined;
-    if (!name.endsWith(BASE64_SUFFIX))
-      return new CellEvent(token, name, new TextEncoder().encode(data));
-    const payload = Uint8Array.from(atob(data), (character) => character.charCodeAt(0));
-    return new CellEvent(token, name.slice(0, -BASE64_SUFFIX.length), payload);
+  #convertMessage(fields: Fields): T | undefined {
+    if (fields.event !== "$error") return this.fence.convertMessage(fields);
+    const error = createError(JSON.parse(fields.data ?? "") as ErrorBody);
+    if (!isTransient(error)) throw error;
+    return undefined;
   }
 }

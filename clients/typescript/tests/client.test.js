@@ -103,6 +103,23 @@ test("calls and events continue while the host is paused", async (context) => {
   );
 });
 
+test("a pattern subscription repeats nothing after a reconnection", async () => {
+  const subscription = await client.subscribeToPattern("counter/bed &*", { event: "total" });
+  await client.call("counter/bed &1", "add", 1);
+  const [first] = await takeNotifications(subscription, 1);
+  await client.call("counter/bed &1", "publish", { count: 1, text: "another name" });
+  await client.call("counter/unmatched", "add", 9);
+  await client.call("counter/bed &1", "add", 1);
+  await client.call("counter/bed &2", "add", 5);
+  const events = [first, ...(await takeNotifications(subscription, 2))];
+  assert.deepEqual(events.map((event) => [event.cell, event.parseJson()]).toSorted(), [
+    ["counter/bed &1", 1],
+    ["counter/bed &1", 2],
+    ["counter/bed &2", 5],
+  ]);
+  assert.ok(Math.abs(first.time - Date.now()) < 60_000);
+});
+
 test("a subscription reports a gap", async () => {
   for (const count of [200, 200])
     await client.call("counter/gap", "publish", { count, text: "a\u2028b" });

@@ -13,7 +13,7 @@ from .errors import (
     UnavailableError,
 )
 from .message import Message, MessageId
-from .subscription import Event, Gap, Subscription
+from .subscription import Event, Gap, PatternSubscription, Subscription, UnavailableCell
 
 __all__ = [
     "AlreadyAppliedError",
@@ -28,8 +28,10 @@ __all__ = [
     "NotFoundError",
     "OutcomeUnknownError",
     "OverloadedError",
+    "PatternSubscription",
     "Reply",
     "SequenceError",
     "Subscription",
+    "UnavailableCell",
     "UnavailableError",
 ]

@@ -8,13 +8,13 @@ from collections import OrderedDict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 from ._dispatcher import Dispatcher, Request, format_cell_path
 from ._idle_list import IdleList
 from .errors import CellswarmError, OutcomeUnknownError, SequenceError
 from .message import Message, MessageId
-from .subscription import Subscription
+from .subscription import PatternSubscription, Subscription
 
 _MAX_CACHED_VERSIONS = 100_000
 # These errors come from the cell's record of the message ID, so they hold for every attempt.
@@ -102,6 +102,17 @@ class Client:
         """Follows the events after the token `after`, or from now if it is `None`."""
         path = format_cell_path(cell, "events")
         return Subscription(self._dispatcher, path, after, self._timeout)
+
+    def subscribe_to_pattern(
+        self, pattern: str, event: str | None = None, after: str | None = None
+    ) -> PatternSubscription:
+        """Follows all cells that match `pattern`, such as `doser/*`, from now or after a cursor."""
+        type_pattern, _, name_pattern = pattern.partition("/")
+        query = {"type": type_pattern, "name": name_pattern}
+        if event is not None:
+            query["event"] = event
+        path = "/v1/events?" + urlencode(query)
+        return PatternSubscription(self._dispatcher, path, after, self._timeout)
 
     def deploy_type(self, type_name: str, module: bytes) -> Any:
         """Deploys a WebAssembly module or JavaScript or TypeScript source."""

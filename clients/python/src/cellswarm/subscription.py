@@ -1,13 +1,15 @@
-"""Fenced subscriptions: the tokens of delivered events strictly increase, across reconnections."""
+"""Fenced subscriptions: each cell's delivered tokens strictly increase, across reconnections."""
 
 import base64
 import json
 import time
+from abc import ABC, abstractmethod
 from collections.abc import Generator
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from datetime import datetime
 from http.client import HTTPException
-from typing import Any
+from typing import Any, Generic, TypeVar
 
 from ._dispatcher import Dispatcher, Request, Response
 from .errors import OverloadedError, UnavailableError, create_error
@@ -15,12 +17,19 @@ from .errors import OverloadedError, UnavailableError, create_error
 _BASE64_SUFFIX = ";base64"
 _RECONNECT_DELAY = 0.05
 
+_Notification = TypeVar("_Notification")
+_Stream = TypeVar("_Stream", bound="_EventStream[Any]")
+
 
 @dataclass(frozen=True)
 class Event:
     token: str
     name: str
     payload: bytes
+    time: datetime | None = field(default=None, compare=False)
+    """The calendar time of the run that emitted the event, in UTC."""
+    cell: str | None = None
+    """Set in a subscription to a pattern."""
 
     def parse_json(self) -> Any:
         return json.loads(self.payload)
@@ -30,9 +39,27 @@ class Event:
 class Gap:
     """Events after the last delivered one are no longer stored. Read the cell's current state."""
 
+    cell: str | None = None
+    """Set in a subscription to a pattern."""
+
+
+@dataclass(frozen=True)
+class UnavailableCell:
+    """One cell of a pattern has no majority. Its events follow when it has one again."""
+
+    cell: str
+
 
 def _parse_token(token: str) -> list[int]:
     return [int(part) for part in token.split("-")]
+
+
+def _create_event(
+    token: str, name: str, data: str, time_text: str | None, cell: str | None = None
+) -> Event:
+    payload = base64.b64decode(data) if name.endswith(_BASE64_SUFFIX) else data.encode()
+    event_time = datetime.fromisoformat(time_text.replace("Z", "+00:00")) if time_text else None
+    return Event(token, name.removesuffix(_BASE64_SUFFIX), payload, event_time, cell)
 
 
 def _read_messages(response: Response) -> Generator[dict[str, str], None, None]:
@@ -49,36 +76,32 @@ def _read_messages(response: Response) -> Generator[dict[str, str], None, None]:
     response.close_stream()
 
 
-class Subscription:
-    """An endless iterator of `Event` and `Gap`, which reconnects through other nodes.
-
-    It raises `UnavailableError` if heartbeats stop and no node serves the cell within the client's
-    timeout. Iterating again then resumes without loss.
-    """
+class _EventStream(ABC, Generic[_Notification]):
+    """An endless iterator over server-sent events, which reconnects through other nodes."""
 
     def __init__(
         self, dispatcher: Dispatcher, path: str, after: str | None, timeout: float
     ) -> None:
         self.cursor = after
-        """The token to store in order to resume in another process."""
+        """The position to store in order to resume in another process."""
         self._dispatcher = dispatcher
         self._path = path
         self._timeout = timeout
         self._open_stream()
-        # A stream without a cursor starts with a message that holds only the current token.
+        # A stream without a cursor starts with a message that holds only the current position.
         while self.cursor is None:
             self._receive_message()
 
-    def __enter__(self) -> "Subscription":
+    def __enter__(self: _Stream) -> _Stream:
         return self
 
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def __iter__(self) -> "Subscription":
+    def __iter__(self: _Stream) -> _Stream:
         return self
 
-    def __next__(self) -> Event | Gap:
+    def __next__(self) -> _Notification:
         while True:
             if notification := self._receive_message():
                 return notification
@@ -94,18 +117,34 @@ class Subscription:
         self._response = self._dispatcher.send_request(request)
         self._messages = _read_messages(self._response)
 
-    def _receive_message(self) -> Event | Gap | None:
+    def _receive_message(self) -> _Notification | None:
         fields = next(self._messages, None)
         if fields is None:
             time.sleep(_RECONNECT_DELAY)
             self._dispatcher.avoid_node(self._response.node_url)
             self._open_stream()
             return None
-        name, token, data = fields.get("event"), fields.get("id"), fields.get("data", "")
-        if name == "$error":
-            error = create_error(json.loads(data))
-            if not isinstance(error, OverloadedError | UnavailableError):
-                raise error
+        if fields.get("event") != "$error":
+            return self._convert_message(fields)
+        error = create_error(json.loads(fields["data"]))
+        if not isinstance(error, OverloadedError | UnavailableError):
+            raise error
+        return None
+
+    @abstractmethod
+    def _convert_message(self, fields: dict[str, str]) -> _Notification | None:
+        """Advances `cursor`, and returns the notification unless it is stale."""
+
+
+class Subscription(_EventStream[Event | Gap]):
+    """An endless iterator over the events of one cell, which reconnects through other nodes.
+
+    It raises `UnavailableError` if heartbeats stop and no node serves the cell within the client's
+    timeout. Iterating again then resumes without loss.
+    """
+
+    def _convert_message(self, fields: dict[str, str]) -> Event | Gap | None:
+        name, token = fields.get("event"), fields.get("id")
         if name == "$gap":
             return Gap()
         if token is None or (self.cursor and _parse_token(token) <= _parse_token(self.cursor)):
@@ -113,6 +152,30 @@ class Subscription:
         self.cursor = token
         if name is None:
             return None
-        if name.endswith(_BASE64_SUFFIX):
-            return Event(token, name.removesuffix(_BASE64_SUFFIX), base64.b64decode(data))
-        return Event(token, name, data.encode())
+        return _create_event(token, name, fields.get("data", ""), fields.get("time"))
+
+
+class PatternSubscription(_EventStream[Event | Gap | UnavailableCell]):
+    """Like `Subscription`, for many cells. Resuming from `cursor` can repeat recent events."""
+
+    def __init__(
+        self, dispatcher: Dispatcher, path: str, after: str | None, timeout: float
+    ) -> None:
+        self._tokens_by_cell: dict[str, list[int]] = {}
+        super().__init__(dispatcher, path, after, timeout)
+
+    def _convert_message(self, fields: dict[str, str]) -> Event | Gap | UnavailableCell | None:
+        self.cursor = fields.get("id", self.cursor)
+        if (name := fields.get("event")) is None:
+            return None
+        data = json.loads(fields["data"])
+        cell = data["cell"]
+        if name == "$unavailable":
+            return UnavailableCell(cell)
+        token = _parse_token(data["token"])
+        if token <= self._tokens_by_cell.get(cell, []):
+            return None
+        if name == "$gap":
+            return Gap(cell)
+        self._tokens_by_cell[cell] = token
+        return _create_event(data["token"], name, data["payload"], data["time"], cell)
