@@ -143,15 +143,13 @@ impl Transaction<'_> {
         time: SwarmTime,
     ) -> (Vec<Event>, Option<FencingToken>) {
         let (mut events, mut gap) = self.read_events_after(buffer, FencingToken::default());
-        if self.get_metadata::<SwarmTime>(buffer.drop_time_key) < time {
-            gap = None;
-            events = events.into_iter().skip_while(|event| event.swarm_time < time).collect();
-        }
+        gap.take_if(|_| self.get_metadata::<SwarmTime>(buffer.drop_time_key) < time);
         let generation_token = self.get_generation_token();
-        if events.extract_if(.., |event| event.token <= generation_token).count() > 0 {
+        let earlier_count = events.partition_point(|event| event.token <= generation_token);
+        if events.drain(..earlier_count).any(|event| event.swarm_time >= time) {
             gap = Some(generation_token);
         }
-        (events, gap)
+        (events.into_iter().skip_while(|event| event.swarm_time < time).collect(), gap)
     }
 
     fn create_segment(&self, stream: EventStream, base_version: Version) -> Segment {

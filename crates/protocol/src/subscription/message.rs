@@ -84,7 +84,7 @@ pub(crate) enum Notice {
     Segment(Segment),
     /// The sender does not host the cell.
     Released(CellId),
-    /// The sender is a replica of the cell, and its last known host is down.
+    /// The sender is a replica of the cell, whose host or majority is down.
     Unhosted(CellName),
     Listed(SubscriptionId),
 }

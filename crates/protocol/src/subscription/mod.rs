@@ -44,6 +44,7 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a cell is read while its pushes cannot arrive.
 const TICKS_PER_POLL: u64 = 5;
 const TICKS_PER_CHECKPOINT: u64 = 4 * TICKS_PER_POLL;
+const TICKS_PER_HOST_CHECK: u64 = 8 * TICKS_PER_POLL;
 
 impl From<SubscriptionMessage> for Message {
     fn from(message: SubscriptionMessage) -> Self {
@@ -117,7 +118,7 @@ impl Subscriptions {
         }
         if self.next_tick_at <= context.now {
             self.next_tick_at = context.now + TICK_INTERVAL;
-            self.run_tick(context);
+            self.run_tick(context, replicas);
         }
         self.exchange_frames(context, replicas);
         if std::mem::take(&mut self.registry.links.has_new_failure) {
@@ -184,6 +185,9 @@ impl Subscriptions {
             Notice::Unhosted(cell) => {
                 for id in self.registry.list_matching_patterns(&cell, None) {
                     self.discover_cell(context, id, &cell, None);
+                    if !self.catch_ups.contains((id, cell.id())) {
+                        self.catch_ups.request_read(context.now, id, &cell);
+                    }
                 }
             }
             Notice::Listed(id) => {
@@ -230,7 +234,7 @@ impl Subscriptions {
         locations.into_iter().for_each(|(id, location)| self.registry.set_location(id, location));
     }
 
-    fn run_tick(&mut self, context: &mut Context) {
+    fn run_tick(&mut self, context: &mut Context, replicas: &ReplicaTable) {
         let has_patterns = !self.registry.patterns.is_empty();
         self.registry.links.maintain_links(context, has_patterns);
         self.tick_count += 1;
@@ -238,6 +242,9 @@ impl Subscriptions {
             return;
         }
         self.publisher.close_silent_links(context);
+        if self.tick_count.is_multiple_of(TICKS_PER_HOST_CHECK) {
+            self.publisher.report_unhosted_cells(context, replicas);
+        }
         self.catch_ups.release_memory();
         self.follow_placement(context);
         if self.registry.links.iter().any(|(_, link)| link.is_unresponsive()) {

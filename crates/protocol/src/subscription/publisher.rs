@@ -10,7 +10,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_types::codec::{decode, encode};
-use cellswarm_types::{CellId, CellPattern, EventStream, ReplicaId, SubscriptionId, Timestamp};
+use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{
+    CellId, CellPattern, EventStream, RecordHeader, ReplicaId, SubscriptionId, Timestamp,
+};
 
 use super::channel::Channel;
 use super::memory::MemoryCounter;
@@ -47,6 +50,13 @@ fn announce_host(replica: &Replica, stream: EventStream) -> Option<Notice> {
     gate.create_announcement(&replica.record.header().name, stream).map(Notice::Segment)
 }
 
+/// True if gossip shows the cell's host, or a majority of its replicas, as down.
+fn is_unhosted(context: &Context, replica: &Replica) -> bool {
+    let RecordHeader { config, promised, .. } = replica.record.header();
+    let live_count = config.members.iter().filter(|&&member| context.is_alive(member)).count();
+    !context.is_alive(promised.proposer) || live_count < config.quorum_size()
+}
+
 impl Publisher {
     pub fn handle_frame(
         &mut self,
@@ -79,10 +89,7 @@ impl Publisher {
     /// Queues the notices of this node's hosts for the links whose interests they match.
     pub fn publish_notices(&mut self, context: &mut Context) {
         for notice in std::mem::take(&mut context.node.notices) {
-            let peers = self.find_interested_peers(&notice);
-            if !peers.is_empty() {
-                self.queue_notice(&peers, &notice);
-            }
+            self.publish_notice(&notice);
         }
         while self.memory.get_byte_count() > MAX_QUEUED_BYTES
             && let Some((&peer, link)) =
@@ -90,6 +97,16 @@ impl Publisher {
             && link.channel.queued_bytes() > 0
         {
             self.close_link(context, peer);
+        }
+    }
+
+    /// Names the cells that may hold events which no host can push, to the patterns that match them.
+    pub fn report_unhosted_cells(&mut self, context: &Context, replicas: &ReplicaTable) {
+        if self.patterns.is_empty() || is_mutation_active("checkpoint_passes_unhosted_cell") {
+            return;
+        }
+        for replica in replicas.iter().filter(|replica| is_unhosted(context, replica)) {
+            self.publish_notice(&Notice::Unhosted(replica.record.header().name.clone()));
         }
     }
 
@@ -146,7 +163,8 @@ impl Publisher {
                     }
                     if let Some(notice) = announce_host(replica, stream) {
                         self.queue_notice(&[peer], &notice);
-                    } else if !context.is_alive(header.promised.proposer) {
+                    }
+                    if is_unhosted(context, replica) {
                         self.queue_notice(&[peer], &Notice::Unhosted(header.name.clone()));
                     }
                 }
@@ -156,6 +174,13 @@ impl Publisher {
             InterestChange::RemovePattern { id } => {
                 self.patterns.remove(&(peer, id));
             }
+        }
+    }
+
+    fn publish_notice(&mut self, notice: &Notice) {
+        let peers = self.find_interested_peers(notice);
+        if !peers.is_empty() {
+            self.queue_notice(&peers, notice);
         }
     }
 
@@ -177,7 +202,12 @@ impl Publisher {
             Notice::Released(cell) => {
                 EventStream::ALL.iter().flat_map(|&stream| list_cell_peers(*cell, stream)).collect()
             }
-            Notice::Unhosted(_) | Notice::Listed(_) => Vec::new(),
+            Notice::Unhosted(cell) => {
+                let patterns =
+                    self.patterns.iter().filter(|(_, (pattern, _))| pattern.matches_cell(cell));
+                patterns.map(|(&(peer, _), _)| peer).collect()
+            }
+            Notice::Listed(_) => Vec::new(),
         };
         peers.sort_unstable();
         peers.dedup();

@@ -227,6 +227,45 @@ fn pattern_filters_events_and_resumes_from_its_checkpoint() {
     assert_eq!(late.list_payloads(), ["gap"]);
 }
 
+#[test]
+fn checkpoint_does_not_pass_an_event_of_an_unavailable_cell() {
+    let get_resume_time = |subscriber: &TestSubscriber| {
+        let mut times = subscriber.updates.iter().filter_map(|update| match update {
+            UpdateKind::Checkpoint { resume_time } => Some(*resume_time),
+            _ => None,
+        });
+        times.next_back().unwrap()
+    };
+    let set_majority_status = |cluster: &mut ScriptedCluster, status: PeerStatus| {
+        for index in 0..3 {
+            cluster.nodes[index].is_running = status.is_alive();
+            cluster.set_status(index, status);
+        }
+    };
+    let mut cluster = ScriptedCluster::with_active_host();
+    let mut first = subscribe(&mut cluster, "test/*");
+    drop_pushes_of_first_node(&mut cluster);
+    cluster.call(0, "emit", "alarm").unwrap();
+    set_majority_status(&mut cluster, PeerStatus::Down);
+    first.read_for(&mut cluster, 60_000);
+    assert!(first.updates.contains(&UpdateKind::Unavailable { cell: CELL.parse().ok() }));
+
+    let start = EventPosition::Since(get_resume_time(&first));
+    let mut resumed = TestSubscriber::subscribe(
+        &mut cluster,
+        9,
+        0,
+        Interest { start, ..create_interest("test/*") },
+    );
+    cluster.isolate_nodes(&[]);
+    set_majority_status(&mut cluster, PeerStatus::Stable);
+    for subscriber in [&mut resumed, &mut first] {
+        subscriber.read_for(&mut cluster, 5000);
+        assert_eq!(subscriber.list_payloads(), ["alarm"]);
+    }
+    assert!(get_resume_time(&first) > 40_000);
+}
+
 /// Node 8 subscribes to `cell_count` cells, and then unsubscribes if `is_unsubscribed`.
 fn create_idle_cluster(cell_count: usize, is_unsubscribed: bool) -> ScriptedCluster {
     let mut cluster = ScriptedCluster::new();
@@ -284,7 +323,11 @@ fn idle_subscriptions_take_no_request_and_little_memory_or_traffic() {
 
 #[test]
 fn scenarios_catch_mutations() {
-    let cases: [(&str, fn()); 5] = [
+    let cases: [(&str, fn()); 6] = [
+        (
+            "checkpoint_passes_unhosted_cell",
+            checkpoint_does_not_pass_an_event_of_an_unavailable_cell,
+        ),
         ("host_without_announcement", event_committed_just_before_its_host_dies_arrives),
         ("push_without_base_check", push_of_a_new_host_does_not_overtake_a_missed_event),
         ("push_before_commit", uncommitted_event_is_not_pushed),

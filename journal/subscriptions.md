@@ -1,0 +1,70 @@
+# Subscriptions
+
+## Problem
+
+Each subscribed cell of each connection was a long poll, which held a request slot at the ingress and
+at the host, and ended in a quorum read every 2 s. In 0.2.0:
+
+- 20 MQTT connections with 128 idle filters each stopped every cell-to-cell send of their node.
+- A poll could return only what the cell stored, so a reader got 171 events of a burst of 2,000.
+- A filter across cells was impossible, because a poll names one cell.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning, and have no measurements.
+
+| Option | Why not |
+| --- | --- |
+| One shared long poll per node and cell | Each relay has its own cell, so nothing is shared. 2,000 relays still cause 1,000 quorum reads a second. |
+| Store the subscribers in the cell | A replicated write for each connection, and no answer for patterns or absent cells. |
+| Push only "something changed", then read | A burst outruns the 256 stored events, and each command costs a further quorum round. |
+| Store more events | Every talkative cell grows on five disks, and the next larger burst is lost again. |
+| Register at the host alone | A new host is silent until the subscriber finds it. A host that was deposed without learning of it keeps answering keep-alives, so the subscriber would never look. |
+| Register at all replicas; hosts push | Chosen. It costs a set entry at each of five replicas. |
+
+## Design
+
+Safety is in the cursor, not in the link. A pushed segment states the version of the event before it.
+The subscribing node applies it only if its cursor has reached that version, and otherwise makes a
+quorum read. So a lost link, a stale host and an overflow all end in the same read.
+
+A new host announces its version with its first commit. That recovers an event which the old host
+committed but never pushed. The cell itself may be idle, so the subscriber's keep-alive to the host
+(800 ms) also starts a read, and thereby a takeover. Other replicas get a keep-alive every 4 s, which
+finds a subscriber and an idle host together on the small side of a partition.
+
+A read can overtake the pushes of a burst, and would then report a gap that the link is about to fill.
+A gap is therefore reported only after the cursor has stood still for 1 s.
+
+Queues are pulled by their readers, share each batch, and share 4 MiB. A limit per subscriber would
+have had to be small for 2,000 connections, and large for one burst. Above the budget the slowest
+reader loses its queue, its cursors move back, and it later reads from the cells.
+
+Tokens order one cell only, and 50,000 of them do not fit into `Last-Event-ID`. A pattern resumes from
+a swarm time instead, which trails the clock by 20 s and stands still while any cell is being caught
+up. The resumed stream repeats events, and the clients drop them by token. The first version let that
+time pass an event whose host had failed before the push, if the cell then stayed without a majority.
+Replicas now name such cells every 4 s, which starts a catch-up. Nobody names a cell whose replicas
+are all down.
+
+## Current values
+
+A 257th event name used to evict the oldest current value, which could be a relay's "off". Reporting
+the eviction would not have brought the command back, so the run fails instead. A full cell can still
+replace each of its values.
+
+An event is linked to the one-shot timers of its run by their common version. A link by timer name
+would also cover a run that extends a timer without emitting. But a timer that sets itself again is
+always pending, so after an outage it would withhold a value for which no timer was ever late.
+
+## Measurements
+
+`cargo test --workspace --test scripted subscriptions::idle -- --nocapture`, 3,000 subscriptions on one
+node, 64-bit, without allocator overhead:
+
+| | |
+| --- | --- |
+| Protocol memory per subscription | 151 bytes |
+| The same with the route cache and request tables, which calls share | 198 bytes |
+| Requests while idle | 0 |
+| Protocol messages among all ten nodes in 10 s | 1,018 bytes |
