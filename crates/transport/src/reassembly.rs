@@ -5,8 +5,10 @@
 //! The memory of a whole message is reserved before its first fragment is stored, so incomplete
 //! messages cannot deadlock. Without memory, the ack defers the transfer and the sender retries.
 //! Only a few long or background messages are admitted at a time, over all peers, so that any number
-//! of senders cannot fill the queue in front of this node's link.
+//! of senders cannot fill the queue in front of this node's link. A sender is admitted only if it has
+//! waited about as long as any other, so later senders cannot starve it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cellswarm_types::{Priority, Timestamp};
@@ -24,7 +26,17 @@ const MAX_ADMITTED_MESSAGES: [usize; 3] = [8, 8, 4];
 const ADMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// Deferred senders retry in turn, with an empty fragment. That uses 4% of a 10 Mbit/s link.
 const RETRY_INTERVAL: Duration = Duration::from_millis(2);
+/// What such a link carries in that interval.
+const BYTES_PER_RETRY_INTERVAL: usize = 2500;
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+/// A deferred sender's position in the queue for admission.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Ticket {
+    deferred_at: Timestamp,
+    /// A sender that has not retried by this time no longer delays others.
+    expires_at: Timestamp,
+}
 
 /// The state that the reassemblers of all peers share.
 #[derive(Default)]
@@ -35,9 +47,36 @@ pub struct ReassemblyResources {
     admitted_messages: [Quota; 3],
     /// The latest retry time given to a deferred sender, by priority.
     last_retry_times: [Timestamp; 3],
+    /// By priority. Each peer has at most one.
+    tickets: [BTreeSet<Ticket>; 3],
 }
 
 impl ReassemblyResources {
+    /// Admits a message of the sender with `ticket` if few enough senders have waited for longer.
+    fn try_admit_message(
+        &mut self,
+        now: Timestamp,
+        header: &FragmentHeader,
+        ticket: Option<Ticket>,
+    ) -> Option<Reservation> {
+        let index = header.priority as usize;
+        let (tickets, admitted) = (&mut self.tickets[index], &self.admitted_messages[index]);
+        while tickets.first().is_some_and(|first| first.expires_at <= now) {
+            tickets.pop_first();
+        }
+        let earlier = tickets.iter().take_while(|&&other| ticket.is_none_or(|own| other < own));
+        let position = earlier.filter(|other| other.expires_at > now).count();
+        // The link would otherwise be idle until the first senders retry.
+        let tolerance =
+            tickets.len() * BYTES_PER_RETRY_INTERVAL / (header.message_bytes as usize).max(1);
+        // The extra slot keeps shorter messages from always overtaking the first sender.
+        let limit = MAX_ADMITTED_MESSAGES[index] + usize::from(ticket.is_some() && position == 0);
+        let admission =
+            admitted.try_reserve(1, 0, limit.saturating_sub(position.saturating_sub(tolerance)))?;
+        ticket.inspect(|ticket| _ = tickets.remove(ticket));
+        Some(admission)
+    }
+
     fn schedule_retry(&mut self, now: Timestamp, priority: Priority) -> Timestamp {
         let retry_time = &mut self.last_retry_times[priority as usize];
         *retry_time = (now.max(*retry_time) + RETRY_INTERVAL).min(now + MAX_RETRY_DELAY);
@@ -64,6 +103,7 @@ pub struct Reassembler {
     last_received_at: Timestamp,
     /// Shared by all fragments that are deferred before this time.
     retry_at: Timestamp,
+    ticket: Option<Ticket>,
     sender_registration: Option<Reservation>,
     pub pending_ack: Option<Ack>,
 }
@@ -88,17 +128,25 @@ impl Reassembler {
         self.sender_registration.get_or_insert_with(|| sender_count.reserve(1));
         let sender_count = sender_count.get_usage() as u16;
 
-        let result = self.store_fragment(header, data, resources);
-        let deferral = if result.is_ok() {
-            self.stored_sequences.insert(header.sequence);
-            self.pending_ack.and_then(|ack| ack.deferral)
-        } else {
-            if self.retry_at <= now {
-                self.retry_at = resources.schedule_retry(now, header.priority);
-            }
-            let retry_after_ms = (self.retry_at - now).as_micros().div_ceil(1000) as u16;
-            Some(Deferral { transfer_id: header.transfer_id, retry_after_ms })
-        };
+        let result = self.store_fragment(now, header, data, resources);
+        let deferral =
+            if result.is_ok() {
+                self.stored_sequences.insert(header.sequence);
+                self.pending_ack.and_then(|ack| ack.deferral)
+            } else {
+                if self.retry_at <= now {
+                    self.retry_at = resources.schedule_retry(now, header.priority);
+                    let tickets = &mut resources.tickets[header.priority as usize];
+                    let previous = self.ticket.inspect(|ticket| _ = tickets.remove(ticket));
+                    let deferred_at = previous.map_or(now, |ticket| ticket.deferred_at);
+                    tickets.insert(*self.ticket.insert(Ticket {
+                        deferred_at,
+                        expires_at: self.retry_at + ADMISSION_TIMEOUT,
+                    }));
+                }
+                let retry_after_ms = (self.retry_at - now).as_micros().div_ceil(1000) as u16;
+                Some(Deferral { transfer_id: header.transfer_id, retry_after_ms })
+            };
         self.pending_ack = Some(Ack {
             priority: header.priority,
             next_sequence: self.stored_sequences.next,
@@ -114,16 +162,17 @@ impl Reassembler {
 
     fn store_fragment(
         &mut self,
+        now: Timestamp,
         header: &FragmentHeader,
         data: &[u8],
-        resources: &ReassemblyResources,
+        resources: &mut ReassemblyResources,
     ) -> Result<Option<Vec<u8>>, Deferred> {
         let id = header.transfer_id;
         if id < self.oldest_transfer_id || self.completed_transfers.contains(id) {
             return Ok(None);
         }
         let position = (self.partial_messages.iter().position(|partial| partial.transfer_id == id))
-            .or_else(|| self.start_message(header, resources))
+            .or_else(|| self.start_message(now, header, resources))
             .ok_or(Deferred)?;
         let partial = &mut self.partial_messages[position];
         if partial.message.len() != header.message_bytes as usize {
@@ -142,15 +191,17 @@ impl Reassembler {
     /// Returns the new message's index in `partial_messages`, or `None` if it must wait.
     fn start_message(
         &mut self,
+        now: Timestamp,
         header: &FragmentHeader,
-        resources: &ReassemblyResources,
+        resources: &mut ReassemblyResources,
     ) -> Option<usize> {
         let message_bytes = header.message_bytes as usize;
         let fragment_count = message_bytes.div_ceil(FRAGMENT_BYTES);
-        let priority_index = header.priority as usize;
+
         let admission = if needs_admission(header.priority, message_bytes) {
-            let limit = MAX_ADMITTED_MESSAGES[priority_index];
-            Some(resources.admitted_messages[priority_index].try_reserve(1, 0, limit)?)
+            let admission = resources.try_admit_message(now, header, self.ticket)?;
+            self.ticket = None;
+            Some(admission)
         } else {
             None
         };

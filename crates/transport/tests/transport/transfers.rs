@@ -162,3 +162,21 @@ fn senders_that_fail_during_a_transfer_delay_others_only_briefly() {
     let latency = network.deliver_message(1, 0, 16_000).unwrap();
     assert!(latency < 400 * MILLISECOND, "{latency:?}");
 }
+
+/// New transfers keep arriving at about the link's rate, behind an initial backlog of 60.
+#[test]
+fn deferred_transfer_is_not_starved_by_later_ones() {
+    const SENDER_COUNT: usize = 200;
+    let mut network = Network::new(SENDER_COUNT + 1, BOARD_LINK, 0);
+    let send_message = |index| {
+        network.run_for(if index < 60 { MILLISECOND } else { 60 * MILLISECOND });
+        network.send_live_message(1 + index % SENDER_COUNT, 0, 64 << 10)
+    };
+    let numbers: Vec<_> = (0..500).map(send_message).collect();
+    network.run_for(30 * SECOND);
+    let mut latencies =
+        Vec::from_iter(numbers.iter().map(|&number| network.get_latency(number).unwrap()));
+    latencies.sort();
+    let (median, maximum) = (latencies[250], latencies[499]);
+    assert!(maximum < 2 * median, "the median is {median:?} and the maximum {maximum:?}");
+}
