@@ -3,7 +3,9 @@
 //! Every effect leaves its ID in a list in the state, so the final states show whether each effect
 //! happened exactly once and in order.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::sync::mpsc::Sender;
 
 use bytes::Bytes;
@@ -27,7 +29,15 @@ const FIRED_KEY: &str = "list-fired";
 /// The fraction of states, requests and replies that get new padding.
 const PADDING_PROBABILITY: f64 = 0.1;
 
+/// What a process shares with its engine, which the runtime owns.
+#[derive(Default)]
+pub(crate) struct EngineState {
+    pub run_count: Cell<u32>,
+    pub is_unusable: Cell<bool>,
+}
+
 pub(crate) struct NativeEngine {
+    pub state: Rc<EngineState>,
     pub parameters: EngineParameters,
     pub random: Random,
     pub catalog_revision: u64,
@@ -59,6 +69,10 @@ impl Engine for NativeEngine {
     }
 
     fn run_handler(&mut self, invocation: Invocation) -> RunStatus {
+        if self.state.is_unusable.get() {
+            return RunStatus::NotReady;
+        }
+        self.state.run_count.update(|count| count + 1);
         if self.catalog_revision < invocation.min_catalog_revision {
             self.catalog_revision = invocation.min_catalog_revision;
             return RunStatus::NotReady;
@@ -126,6 +140,7 @@ impl NativeEngine {
         }
         if let ("append", Some(id), Some(delay)) =
             (method.as_str(), arguments.value, self.parameters.timer_delay)
+            && self.parameters.effect_cell.is_none_or(|name| name == cell.as_str())
         {
             let emitted_ids = [list_emitted_ids(state), vec![id]].concat();
             effects.writes.push((EMITTED_KEY.into(), Some(encode(&emitted_ids).into())));

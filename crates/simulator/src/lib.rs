@@ -23,7 +23,7 @@ mod subscribers;
 
 pub use disk::Corruption;
 pub use network::LinkState;
-pub use node::Crash;
+pub use node::{CpuCosts, Crash};
 pub use parameters::{EngineParameters, LoadParameters, NetworkParameters, Parameters};
 pub use runner::{Failure, run_seed, run_seeds};
 pub use simulation::{Simulation, Summary};

@@ -5,6 +5,7 @@ use std::time::Duration;
 use cellswarm_membership::{DEFAULT_GRACE_PERIOD, DEFAULT_WEIGHT};
 use cellswarm_protocol::Settings;
 
+use crate::CpuCosts;
 use crate::random::Random;
 
 /// The default is a healthy swarm of boards with five replicas per cell.
@@ -21,6 +22,7 @@ pub struct Parameters {
     pub value_cache_bytes: usize,
     pub log_bytes: u64,
     pub max_disk_latency: Duration,
+    pub cpu_costs: CpuCosts,
     pub network: NetworkParameters,
     pub engine: EngineParameters,
     pub load: LoadParameters,
@@ -46,6 +48,8 @@ pub struct EngineParameters {
     pub initial_state_bytes: usize,
     /// If set, an `append` also emits an event, sends to a cell and sets a timer with this delay.
     pub timer_delay: Option<Duration>,
+    /// If set, only the cell of this name has those effects.
+    pub effect_cell: Option<&'static str>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -78,6 +82,7 @@ impl Default for Parameters {
             value_cache_bytes: Settings::DEFAULT_VALUE_CACHE_BYTES,
             log_bytes: 32 << 10,
             max_disk_latency: Duration::from_millis(20),
+            cpu_costs: CpuCosts::default(),
             network: NetworkParameters::default(),
             engine: EngineParameters {
                 timer_delay: Some(Duration::from_secs(1)),
@@ -140,6 +145,7 @@ impl Parameters {
             value_cache_bytes: random.draw_element(&[0, 8 << 10, 16 << 20, 16 << 20]),
             log_bytes: random.draw_element(&[2 << 10, 16 << 10, 64 << 10]),
             max_disk_latency: random.draw_milliseconds(&[1, 10, 40, 120]),
+            cpu_costs: CpuCosts::default(),
             network: NetworkParameters {
                 max_latency: random.draw_milliseconds(&[1, 1, 5, 30, 150]),
                 loss_probability: random.draw_element(&[0.0, 0.01, 0.05, 0.2]),
@@ -152,6 +158,7 @@ impl Parameters {
                 refusal_probability: random.draw_element(&[0.0, 0.0, 0.2]),
                 padding_bytes: random.draw_element(&[0, 0, 0, 600, 3000, 12_000]),
                 initial_state_bytes: 0,
+                effect_cell: None,
                 timer_delay: random
                     .draw_bool(0.7)
                     .then(|| random.draw_milliseconds(&[0, 50, 1500])),

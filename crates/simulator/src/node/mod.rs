@@ -1,6 +1,7 @@
 //! A simulated board: its disk and configuration, which outlive each of its processes.
 
 mod clock;
+mod cpu;
 mod process;
 
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use cellswarm_runtime::{Settings, open_store};
 use cellswarm_storage::{DiskFault, MemoryFileSystem, OpenMode, Origin, StoreOptions};
 use cellswarm_transport::SwarmKey;
 use cellswarm_types::{ReplicaId, Timestamp};
+pub use cpu::CpuCosts;
 pub(crate) use process::{Input, Outputs, Process};
 
 use crate::Parameters;
@@ -111,7 +113,7 @@ impl Node {
             settings,
             stored,
             disk,
-            parameters.engine,
+            parameters,
             self.random.split_generator(),
         ));
     }

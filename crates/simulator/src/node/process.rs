@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::rc::Rc;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
@@ -14,15 +15,18 @@ use cellswarm_types::{
 };
 
 use super::clock::Clock;
-use crate::EngineParameters;
+use super::cpu::{CpuCosts, WorkCounts};
+use crate::Parameters;
 use crate::disk::DiskDriver;
-use crate::engine::NativeEngine;
+use crate::engine::{EngineState, NativeEngine};
 use crate::network::{Datagram, Network};
 use crate::random::Random;
 
 /// The transmission time of the datagrams that the socket buffers.
 const SEND_BUFFER_DURATION: Duration = Duration::from_millis(3);
 const MAX_DEFERRED_RUN_DURATION: Duration = Duration::from_millis(8);
+/// Like the event loop, a batch takes no further inputs after this long.
+const MAX_INPUT_DURATION: Duration = Duration::from_millis(20);
 /// This many consecutive batches that end with an expired timeout are a busy loop.
 const MAX_OVERDUE_BATCH_COUNT: u32 = 1000;
 
@@ -50,6 +54,10 @@ pub(crate) struct Process {
     /// The simulation time of the next batch, unless an input arrives earlier.
     pub wake_time: Timestamp,
     address: SocketAddr,
+    pub engine_state: Rc<EngineState>,
+    cpu_costs: CpuCosts,
+    /// The end of the last batch.
+    busy_until: Timestamp,
     random: Random,
     /// By arrival time, then by order of insertion.
     inputs: BTreeMap<(Timestamp, u64), Input>,
@@ -65,12 +73,14 @@ impl Process {
         settings: Settings,
         stored: StoredState,
         disk: DiskDriver,
-        parameters: EngineParameters,
+        parameters: &Parameters,
         mut random: Random,
     ) -> Self {
         let (sender, deferred_outcomes) = channel();
+        let engine_state = Rc::<EngineState>::default();
         let engine = NativeEngine {
-            parameters,
+            state: engine_state.clone(),
+            parameters: parameters.engine,
             random: random.split_generator(),
             catalog_revision: 0,
             deferred_outcomes: sender,
@@ -85,6 +95,9 @@ impl Process {
             clock: Clock::new(now),
             is_initialized: false,
             wake_time: now,
+            engine_state,
+            cpu_costs: parameters.cpu_costs,
+            busy_until: now,
             random,
             inputs: BTreeMap::new(),
             input_count: 0,
@@ -101,7 +114,8 @@ impl Process {
     }
 
     pub fn get_next_time(&self, is_disk_stalled: bool) -> Timestamp {
-        if is_disk_stalled { self.wake_time } else { self.wake_time.min(self.disk.get_next_time()) }
+        let disk_time = (!is_disk_stalled).then(|| self.disk.get_next_time());
+        disk_time.map_or(self.wake_time, |time| time.min(self.wake_time)).max(self.busy_until)
     }
 
     pub fn run_batch(
@@ -110,16 +124,25 @@ impl Process {
         is_disk_stalled: bool,
         network: &mut Network,
     ) -> Outputs {
-        self.runtime.start_batch(self.clock.to_local_time(now), Duration::ZERO);
+        let input_time = self.inputs.keys().next().map_or(now, |&(time, _)| time);
+        self.runtime.start_batch(self.clock.to_local_time(now), now - input_time);
+        let mut work = WorkCounts::default();
         if !is_disk_stalled {
             self.disk.finish_operation(now).into_iter().for_each(|input| self.handle_input(input));
         }
-        while let Some(entry) = self.inputs.first_entry().filter(|entry| entry.key().0 <= now) {
+        while let Some(entry) = self.inputs.first_entry().filter(|entry| entry.key().0 <= now)
+            && self.cpu_costs.compute_duration(work) < MAX_INPUT_DURATION
+        {
             let input = entry.remove();
+            work.datagram_count += u32::from(matches!(input, Input::Datagram(_)));
+            work.request_count += u32::from(matches!(input, Input::Request { .. }));
             self.handle_input(input);
         }
         self.runtime.finish_batch();
-        let is_link_busy = self.send_datagrams(now, network);
+        work.storage_command_count = self.runtime.get_storage_commands().len() as u32;
+        work.handler_run_count = self.engine_state.run_count.take();
+        self.busy_until = now + self.cpu_costs.compute_duration(work);
+        let is_link_busy = self.send_datagrams(network);
         self.update_wake_time(now, is_link_busy);
         let outputs = self.collect_outputs(now);
         if !is_disk_stalled {
@@ -146,19 +169,22 @@ impl Process {
     }
 
     /// Returns true if the link could not take every datagram.
-    fn send_datagrams(&mut self, now: Timestamp, network: &mut Network) -> bool {
-        while self.link_free_time <= now + SEND_BUFFER_DURATION {
+    fn send_datagrams(&mut self, network: &mut Network) -> bool {
+        while self.link_free_time <= self.busy_until + SEND_BUFFER_DURATION {
             let mut bytes = Vec::new();
             let Some(destination) = self.runtime.poll_transmit(&mut bytes) else { return false };
             let datagram = Datagram { source: self.address, destination, bytes };
-            self.link_free_time = network.send_datagram(self.link_free_time.max(now), datagram);
+            self.busy_until = self.busy_until + self.cpu_costs.datagram;
+            self.link_free_time =
+                network.send_datagram(self.link_free_time.max(self.busy_until), datagram);
         }
         true
     }
 
     fn update_wake_time(&mut self, now: Timestamp, is_link_busy: bool) {
         let timeout = self.clock.to_simulation_time(self.runtime.get_next_timeout());
-        self.overdue_batch_count = if timeout <= now { self.overdue_batch_count + 1 } else { 0 };
+        self.overdue_batch_count =
+            if timeout.max(self.busy_until) <= now { self.overdue_batch_count + 1 } else { 0 };
         assert!(
             self.overdue_batch_count < MAX_OVERDUE_BATCH_COUNT,
             "liveness: the node at {} is in a busy loop",

@@ -123,6 +123,11 @@ impl Simulation {
         self.nodes[node].is_disk_stalled = is_disk_stalled;
     }
 
+    /// An unusable engine runs no handler, as if it lacked the module. A restart ends the fault.
+    pub fn set_engine_usable(&mut self, node: NodeIndex, is_usable: bool) {
+        self.wake_process(node).engine_state.is_unusable.set(!is_usable);
+    }
+
     /// Returns an image of the durable contents of the disk of `node`.
     pub fn clone_disk(&self, node: NodeIndex) -> MemoryFileSystem {
         self.nodes[node].file_system.clone_disk()
