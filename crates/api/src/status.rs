@@ -22,6 +22,7 @@ pub struct SwarmStatus {
     pub latency_p50_ms: Option<u64>,
     pub latency_p99_ms: Option<u64>,
     pub hottest_cells: Vec<CellRate>,
+    pub floating_addresses: Vec<crate::FloatingAddress>,
     /// The most severe first.
     pub findings: Vec<Finding>,
 }
@@ -37,6 +38,7 @@ pub struct NodeStatus {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeHealth {
+    pub network: crate::NodeNetwork,
     pub replica_count: u64,
     pub hosted_cell_count: u64,
     pub pending_repair_count: u64,

@@ -30,6 +30,8 @@ impl TlsSettings {
     ) -> Result<HttpsConnector<HttpConnector>, ClientError> {
         let mut roots = RootCertStore::empty();
         if let Some(pem) = &self.ca_certificate {
+            // Concatenated files can each start with a byte order mark.
+            let pem = pem.replace('\u{feff}', "");
             roots.add_parsable_certificates(
                 CertificateDer::pem_slice_iter(pem.as_bytes()).map_while(Result::ok),
             );

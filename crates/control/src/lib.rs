@@ -3,6 +3,7 @@
 //!
 //! This crate knows no client protocol. Each module adds its methods to [`Control`].
 
+mod addresses;
 mod authorization;
 mod backup;
 mod catalog;
@@ -45,6 +46,7 @@ pub use peer_service::ServiceId;
 
 pub struct Control {
     node: NodeHandle,
+    addresses: addresses::AddressState,
     catalog: catalog::CatalogCache,
     credentials: credential::CredentialCache,
     modules: modules::ModuleStore,
@@ -57,6 +59,7 @@ impl Control {
     /// Loads the catalog from disk and starts the background tasks. Needs no other node.
     pub async fn start(node: NodeHandle, key_file: KeyFile) -> Arc<Self> {
         let control = Arc::new(Self {
+            addresses: addresses::AddressState::default(),
             catalog: catalog::CatalogCache::default(),
             credentials: credential::CredentialCache::default(),
             modules: modules::ModuleStore::new(node.clone()),
@@ -69,6 +72,7 @@ impl Control {
         control.start_catalog_services();
         control.start_module_services();
         control.start_status_services();
+        control.start_address_services();
         control.register_service(Self::handle_genesis_proposal);
         control.register_service(Self::handle_mode_change);
         control.register_service(Self::handle_activity_query);

@@ -46,6 +46,8 @@ pub enum ServiceId {
     FreezeCells = 39,
     FetchCopy = 40,
     InstallCell = 41,
+    ProbeAddresses = 60,
+    CheckAddresses = 61,
 }
 
 impl Control {

@@ -16,5 +16,6 @@ pub use gossip::{
 };
 pub use member::{
     DEFAULT_WEIGHT, Incarnation, Liveness, MAX_WEIGHT, Member, Mode, Profile, ProfileError,
+    normalize_label,
 };
 pub use placement::{DomainTolerance, FaultTolerance, Placement, PlacementMember};

@@ -70,11 +70,19 @@ impl Profile {
         PlacementMember {
             name: self.name.clone(),
             replica: self.replica,
-            power: self.power.clone(),
-            rack: self.rack.clone(),
+            power: self.power.as_deref().map(normalize_label),
+            rack: self.rack.as_deref().map(normalize_label),
             weight: self.weight,
         }
     }
+}
+
+/// Returns the failure domain that a power or rack label names: letter case does not matter.
+///
+/// [`crate::Placement`] must not do this itself, because a stored genesis record may have labels
+/// that differ only in case, and the configs that it derives must never change.
+pub fn normalize_label(label: &str) -> String {
+    label.trim().to_lowercase()
 }
 
 fn validate_text(field: &'static str, text: &str) -> Result<(), ProfileError> {

@@ -18,6 +18,7 @@ use crate::mqtt::{bind_mqtt_listener, serve_mqtt};
 use crate::routes::create_router;
 use crate::state::ServerState;
 use crate::systemd::{report_liveness, report_stopping};
+use crate::tls::load_operator_certificate;
 
 /// A restarted node waits this long to learn of the revocations and deployments that it missed.
 const STARTUP_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -30,6 +31,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
 pub async fn run_node(settings: NodeSettings, stop_signal: impl Future) -> Result<()> {
     let _log_guard = start_logging(&settings);
     let (mut config, key_file) = settings.load_node_config()?;
+    let operator_certificate = load_operator_certificate(&settings)?;
     let http_socket = bind_socket(settings.http).with_context(|| {
         format!("cannot listen on --http {}; choose another address", settings.http)
     })?;
@@ -37,11 +39,14 @@ pub async fn run_node(settings: NodeSettings, stop_signal: impl Future) -> Resul
     let mqtt_listener = bind_mqtt_listener(&settings).await?;
     config.mqtt_address = mqtt_listener.as_ref().map(TcpListener::local_addr).transpose()?;
     load_stored_keys(&mut config).await;
+    let node_name = config.name.clone();
     let (node, mut node_task) = start_node(config).await?;
-    let state = Arc::new(ServerState::new(Control::start(node, key_file).await, &settings));
+    let mut state = ServerState::new(Control::start(node, key_file).await, &settings);
+    state.tls.operator_certificate = operator_certificate.map(Arc::new);
+    let state = Arc::new(state);
     tokio::spawn(state.clone().invalidate_host_names());
     let server_task =
-        tokio::spawn(serve_clients(state.clone(), settings, http_socket, mqtt_listener));
+        tokio::spawn(serve_clients(state.clone(), settings, node_name, http_socket, mqtt_listener));
     tokio::spawn(report_liveness(state.control.node().clone()));
 
     tokio::select! {
@@ -70,6 +75,7 @@ fn bind_socket(address: SocketAddr) -> io::Result<TcpSocket> {
 async fn serve_clients(
     state: Arc<ServerState>,
     settings: NodeSettings,
+    node_name: String,
     http_socket: TcpSocket,
     mqtt_listener: Option<TcpListener>,
 ) -> Result<()> {
@@ -79,7 +85,14 @@ async fn serve_clients(
     if let Some(listener) = mqtt_listener {
         tokio::spawn(serve_mqtt(listener, state.clone(), settings.allow_plain_mqtt));
     }
-    serve_http(http_listener, create_router(state.clone()), state, settings.allow_plain_http).await;
+    let mut listen_addresses = settings.mqtt.into_iter().chain([settings.http]);
+    state.connection_tasks.spawn(state.control.clone().serve_floating_addresses(
+        node_name,
+        listen_addresses.all(|address| address.ip().is_unspecified()),
+        state.shutdown.clone().cancelled_owned(),
+    ));
+    let router = create_router(state.clone(), settings.allow_origin);
+    serve_http(http_listener, router, state, settings.allow_plain_http).await;
     Ok(())
 }
 

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use cellswarm_floating::TrackedSocket;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
@@ -99,6 +100,9 @@ pub async fn accept_connections<F: Future<Output = ()> + Send>(
             continue;
         };
         let Some((permit, admission)) = state.connection_limit.acquire_permit() else { continue };
+        let Ok(local_address) = socket.local_addr() else { continue };
+        let socket =
+            state.control.client_connections().track_socket(socket, local_address, client_address);
         let requires_tls = !allow_plain && !client_address.ip().to_canonical().is_loopback();
         let (task_state, serve_connection) = (state.clone(), serve_connection.clone());
         state.connection_tasks.spawn(async move {
@@ -117,8 +121,8 @@ pub async fn accept_connections<F: Future<Output = ()> + Send>(
 }
 
 async fn open_stream(stream: CountedStream, state: &ServerState) -> anyhow::Result<ClientStream> {
-    stream.socket.set_nodelay(true)?;
-    let options = SockRef::from(&stream.socket);
+    stream.socket.get_ref().set_nodelay(true)?;
+    let options = SockRef::from(stream.socket.get_ref());
     options.set_tcp_keepalive(
         &TcpKeepalive::new()
             .with_time(UNRESPONSIVE_CLIENT_TIMEOUT / 2)
@@ -128,20 +132,21 @@ async fn open_stream(stream: CountedStream, state: &ServerState) -> anyhow::Resu
     options.set_tcp_user_timeout(Some(UNRESPONSIVE_CLIENT_TIMEOUT))?;
 
     let mut first_byte = [0];
-    stream.socket.peek(&mut first_byte).await?;
+    stream.socket.get_ref().peek(&mut first_byte).await?;
     if first_byte != [TLS_HANDSHAKE_BYTE] {
         return Ok(Either::Left(stream));
     }
-    let local_address = stream.socket.local_addr()?.ip().to_canonical();
-    let acceptor = state.tls.get_acceptor(state.control.list_authority_seeds(), local_address)?;
-    let mut stream = state.handshake_throttle.run_handshake(acceptor.accept(stream)).await?;
+    let local_address = stream.socket.get_ref().local_addr()?.ip().to_canonical();
+    let seeds = state.control.list_authority_seeds();
+    let mut stream =
+        state.tls.accept_stream(stream, seeds, local_address, &state.handshake_throttle).await?;
     stream.get_mut().1.set_buffer_limit(Some(MAX_UNSENT_TLS_BYTES));
     Ok(Either::Right(Box::new(stream)))
 }
 
 /// A socket that counts against the connection limit until it is dropped, after an upgrade too.
 pub struct CountedStream {
-    socket: TcpStream,
+    socket: TrackedSocket<TcpStream>,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -151,7 +156,7 @@ impl AsyncRead for CountedStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_read(context, buffer)
+        Pin::new(self.socket.get_mut()).poll_read(context, buffer)
     }
 }
 
@@ -161,7 +166,7 @@ impl AsyncWrite for CountedStream {
         context: &mut Context<'_>,
         buffer: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(context, buffer)
+        Pin::new(self.socket.get_mut()).poll_write(context, buffer)
     }
 
     fn poll_write_vectored(
@@ -169,18 +174,18 @@ impl AsyncWrite for CountedStream {
         context: &mut Context<'_>,
         buffers: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(context, buffers)
+        Pin::new(self.socket.get_mut()).poll_write_vectored(context, buffers)
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.socket.is_write_vectored()
+        self.socket.get_ref().is_write_vectored()
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(context)
+        Pin::new(self.socket.get_mut()).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(context)
+        Pin::new(self.socket.get_mut()).poll_shutdown(context)
     }
 }

@@ -58,9 +58,9 @@ impl SwarmKey {
 impl FromStr for SwarmKey {
     type Err = InvalidSwarmKey;
 
-    /// Ignores letter case and surrounding whitespace.
+    /// Ignores letter case, a byte order mark and surrounding whitespace.
     fn from_str(text: &str) -> Result<Self, InvalidSwarmKey> {
-        let digits = text.trim();
+        let digits = text.trim_start_matches('\u{feff}').trim();
         let mut bytes = [0; 32];
         hex::decode_to_slice(digits, &mut bytes)
             .map_err(|_| InvalidSwarmKey { character_count: digits.chars().count() })?;

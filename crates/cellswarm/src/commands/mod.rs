@@ -1,5 +1,6 @@
 //! The commands. Each module has an `Arguments` type and a `run` function.
 
+mod address;
 mod backup;
 mod bench;
 mod call;
@@ -75,6 +76,8 @@ pub enum Command {
     Token(token::Arguments),
     /// Add, list or remove routes between MQTT topics and cells
     Route(route::Arguments),
+    /// Add, list or remove floating addresses, which survive the failure of a node
+    Address(address::Arguments),
     /// Rotate the swarm key, or export its CA certificate
     Key(key::Arguments),
     /// Store the URLs and token of each swarm under a name
@@ -112,6 +115,7 @@ impl Command {
             Self::Recover(arguments) => recover::run(arguments).await,
             Self::Token(arguments) => token::run(arguments).await,
             Self::Route(arguments) => route::run(arguments).await,
+            Self::Address(arguments) => address::run(arguments).await,
             Self::Key(arguments) => key::run(arguments).await,
             Self::Context(arguments) => context::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),

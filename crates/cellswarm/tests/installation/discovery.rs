@@ -3,11 +3,11 @@
 use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
-use crate::imaged_site::{ImagedSite, OPERATOR_INDEX};
+use crate::imaged_site::ImagedSite;
 use crate::support::{assert_contains, check_output, wait_until};
 
 fn start_site(board_count: usize) -> ImagedSite {
-    let mut site = ImagedSite::create();
+    let mut site = ImagedSite::create(6);
     // The image was booted once before it was duplicated.
     site.start_board(0, "");
     site.kill_board(0);
@@ -73,7 +73,7 @@ fn copy_of_a_member_stops_until_it_is_told_to_retire() {
 fn complete_swarm_sends_no_beacon_and_admits_only_its_own_key() {
     let mut site = start_site(3);
     let bind_socket = || Ok(UdpSocket::bind("0.0.0.0:7402")?);
-    let socket = site.lan.hosts[OPERATOR_INDEX].call_function(bind_socket).unwrap();
+    let socket = site.lan.hosts[site.operator_index].call_function(bind_socket).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
     let receive_beacon = || socket.recv(&mut [0; 64]);
 

@@ -13,30 +13,33 @@ use tempfile::TempDir;
 use crate::support::{ADD_ONE, BINARY, check_output, wait_until};
 
 const CONFIG_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/cellswarm.toml");
-/// The boards have the lower host indexes.
-pub const OPERATOR_INDEX: usize = 6;
+/// The capabilities of the packaged service.
+const CAPABILITIES: &str = "-all,+net_admin,+net_raw";
 const CELL_COUNT: usize = 8;
 
 pub struct ImagedSite {
     pub lan: Lan,
-    ip_addresses: [Ipv4Addr; OPERATOR_INDEX + 1],
-    processes: [Option<Child>; OPERATOR_INDEX],
+    /// The boards have the lower host indexes.
+    pub operator_index: usize,
+    ip_addresses: Vec<Ipv4Addr>,
+    processes: Vec<Option<Child>>,
     token: String,
     directory: TempDir,
 }
 
 impl ImagedSite {
     /// Creates the key. No host has an address yet, and no board runs.
-    pub fn create() -> Self {
+    pub fn create(max_board_count: usize) -> Self {
         let site = Self {
-            lan: Lan::create(OPERATOR_INDEX + 1).unwrap(),
-            ip_addresses: [Ipv4Addr::UNSPECIFIED; OPERATOR_INDEX + 1],
-            processes: Default::default(),
+            lan: Lan::create(max_board_count + 1).unwrap(),
+            operator_index: max_board_count,
+            ip_addresses: vec![Ipv4Addr::UNSPECIFIED; max_board_count + 1],
+            processes: (0..max_board_count).map(|_| None).collect(),
             token: String::new(),
             directory: TempDir::new().unwrap(),
         };
         let script = "$CELLSWARM keygen swarm.key && $CELLSWARM key export-ca > ca.pem";
-        site.run_script(OPERATOR_INDEX, script).unwrap();
+        site.run_script(site.operator_index, script).unwrap();
         site
     }
 
@@ -46,7 +49,7 @@ impl ImagedSite {
     }
 
     pub fn move_to_subnet(&mut self, subnet: u8) {
-        (0..=OPERATOR_INDEX).for_each(|index| self.set_address(index, subnet, index + 1));
+        (0..=self.operator_index).for_each(|index| self.set_address(index, subnet, index + 1));
     }
 
     /// Returns the command of a node whose `/sys` holds nothing but `serial_number`.
@@ -55,6 +58,8 @@ impl ImagedSite {
             "mkdir -p sys-{index}/firmware/devicetree/base &&
              printf '%08x\\0' {serial_number} > sys-{index}/firmware/devicetree/base/serial-number &&
              exec unshare --mount sh -c 'mount --no-mtab --bind sys-{index} /sys && exec \"$@\"' sh \
+                 setpriv --securebits +noroot --bounding-set {CAPABILITIES} \
+                 --inh-caps {CAPABILITIES} --ambient-caps {CAPABILITIES} \
                  $CELLSWARM node --data-dir data-{index} {flags}"
         );
         self.build_script_command(index, &script)
@@ -65,6 +70,10 @@ impl ImagedSite {
         let mut command = self.build_node_command(index, index + 1, flags);
         self.processes[index] = Some(command.stderr(log_file).spawn().unwrap());
         wait_until(|| self.read_log(index).contains("node started"));
+    }
+
+    pub fn get_pid(&self, index: usize) -> u32 {
+        self.processes[index].as_ref().unwrap().id()
     }
 
     pub fn kill_board(&mut self, index: usize) {
@@ -83,7 +92,7 @@ impl ImagedSite {
     /// Waits until every running board lists exactly those boards, alive and at their addresses.
     /// Returns their replica IDs.
     pub fn wait_for_members(&self) -> BTreeSet<String> {
-        let indexes = (0..OPERATOR_INDEX).filter(|&index| self.processes[index].is_some());
+        let indexes = (0..self.operator_index).filter(|&index| self.processes[index].is_some());
         let is_current = |(member, index): (&MemberInfo, usize)| {
             member.name == format!("node-{:08x}", index + 1)
                 && member.status == "alive"
@@ -114,13 +123,13 @@ impl ImagedSite {
         check_output(&mut self.build_script_command(host_index, script))
     }
 
-    fn run_command(&self, board_index: usize, arguments: &str) -> Result<Value, String> {
+    pub fn run_command(&self, board_index: usize, arguments: &str) -> Result<Value, String> {
         let ip_address = &self.ip_addresses[board_index];
         let script = format!("$CELLSWARM {arguments} --json --url https://{ip_address}:7401");
-        Ok(serde_json::from_slice(&self.run_script(OPERATOR_INDEX, &script)?).unwrap())
+        Ok(serde_json::from_slice(&self.run_script(self.operator_index, &script)?).unwrap())
     }
 
-    fn build_script_command(&self, host_index: usize, script: &str) -> Command {
+    pub fn build_script_command(&self, host_index: usize, script: &str) -> Command {
         let mut command = self.lan.hosts[host_index].build_command();
         // An empty IFS keeps a path with spaces in one argument.
         command.args(["sh", "-c", &format!("IFS=; {script}")]).current_dir(&self.directory).envs([
@@ -141,7 +150,7 @@ impl ImagedSite {
 
 impl Drop for ImagedSite {
     fn drop(&mut self) {
-        for index in 0..OPERATOR_INDEX {
+        for index in 0..self.operator_index {
             self.kill_board(index);
             if std::thread::panicking() {
                 eprintln!("log of board {index}:\n{}", self.read_log(index));

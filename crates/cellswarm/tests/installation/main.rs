@@ -5,6 +5,7 @@
 mod backup_format;
 mod discovery;
 mod disk_format;
+mod floating_addresses;
 mod imaged_site;
 #[expect(dead_code, reason = "the HTTP tests use the other functions")]
 #[path = "../http_api/support.rs"]

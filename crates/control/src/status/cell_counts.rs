@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cellswarm_api::{CellCounts, FailureScenario};
-use cellswarm_membership::{Member, Profile};
+use cellswarm_membership::{Member, Profile, normalize_label};
 use cellswarm_types::{CellError, ErrorCode, RecordHeader, ReplicaId};
 
 use super::is_live_member;
@@ -88,8 +88,9 @@ pub(super) fn validate_scenario(
     let check_labels =
         |kind: &str, labels: &[String], get_label: fn(&Profile) -> Option<&String>| match labels
             .iter()
-            .find(|&label| members.iter().all(|member| get_label(&member.profile) != Some(label)))
-        {
+            .find(|&label| {
+                members.iter().all(|member| !is_same_domain(get_label(&member.profile), label))
+            }) {
             Some(label) => Err(ErrorCode::NotFound.with_message(format!(
                 "no member has the {kind} label \"{label:.80}\"; see `cellswarm members`"
             ))),
@@ -100,6 +101,10 @@ pub(super) fn validate_scenario(
 }
 
 fn is_affected(profile: &Profile, scenario: &FailureScenario) -> bool {
-    profile.power.as_ref().is_some_and(|power| scenario.power_domains.contains(power))
-        || profile.rack.as_ref().is_some_and(|rack| scenario.racks.contains(rack))
+    scenario.power_domains.iter().any(|label| is_same_domain(profile.power.as_ref(), label))
+        || scenario.racks.iter().any(|label| is_same_domain(profile.rack.as_ref(), label))
+}
+
+fn is_same_domain(member_label: Option<&String>, label: &str) -> bool {
+    member_label.is_some_and(|member_label| normalize_label(member_label) == normalize_label(label))
 }

@@ -24,6 +24,7 @@ pub(super) fn diagnose_swarm(status: &SwarmStatus) -> Vec<Finding> {
     diagnosis.check_labels();
     diagnosis.check_clocks();
     diagnosis.check_versions();
+    diagnosis.check_network();
     diagnosis.findings.sort_by_key(|finding| finding.severity);
     diagnosis.findings
 }
@@ -159,7 +160,7 @@ impl<'a> Diagnosis<'a> {
                 power_variants.contains(&node.member.power.as_str())
                     || rack_variants.contains(&node.member.rack.as_str())
             },
-            "A label differs from another only in case or punctuation",
+            "A label differs from another only in punctuation",
             "Each spelling counts as its own failure domain. Use one, and restart these nodes.",
         );
     }
@@ -191,6 +192,44 @@ impl<'a> Diagnosis<'a> {
             |node| node.software_version != common_version,
             &format!("Not running version {common_version}, as most nodes do"),
             "Install one version everywhere, and restart the nodes with `cellswarm reboot`.",
+        );
+    }
+
+    fn check_network(&mut self) {
+        let addresses = &self.status.floating_addresses;
+        let unheld: Vec<_> = addresses.iter().filter(|address| address.nodes.is_empty()).collect();
+        if let Some(example) = unheld.first() {
+            self.add_finding(
+                Error,
+                "unheld_addresses",
+                format!("No node holds {} of the floating addresses, such as {}", unheld.len(), example.address),
+                "If this lasts for more than a few seconds, check that a live node is in their subnet.",
+            );
+        }
+        self.add_node_finding(
+            (Warning, "floating_address_fault"),
+            match_health(|health| {
+                !addresses.is_empty() && health.network.floating_address_fault.is_some()
+            }),
+            "Unable to hold floating addresses",
+            "Listen on 0.0.0.0 with CAP_NET_ADMIN and CAP_NET_RAW, as the packaged service does.",
+        );
+        self.add_node_finding(
+            (Warning, "direct_devices"),
+            match_health(|health| health.network.direct_device_count > 0),
+            "MQTT devices use the node's own address, and get no command if it fails",
+            "Run `cellswarm address add FIRST-LAST`, and give each device one of those addresses.",
+        );
+        let swarm_address_count = (self.status.nodes.len() + addresses.len()) as u32;
+        self.add_node_finding(
+            (Warning, "neighbor_table"),
+            match_health(|NodeHealth { network, .. }| {
+                // The margin is for the devices that arrive from a failed node.
+                let required_size = 2 * network.neighbor_count.max(swarm_address_count);
+                network.neighbor_table_limit.is_some_and(|limit| limit < required_size)
+            }),
+            "The site needs over half of the kernel's neighbor table, which drops packets when full",
+            "Install the package's 60-cellswarm.conf in /etc/sysctl.d, and run `sysctl --system`.",
         );
     }
 
@@ -257,6 +296,15 @@ mod tests {
         diagnose_swarm(&status).into_iter().map(|finding| finding.code).collect()
     }
 
+    fn add_floating_address(status: &mut SwarmStatus, nodes: Vec<String>) {
+        let address = [192, 0, 2, 1].into();
+        status.floating_addresses.push(cellswarm_api::FloatingAddress {
+            address,
+            nodes,
+            connection_count: 0,
+        });
+    }
+
     fn get_health(status: &mut SwarmStatus) -> &mut NodeHealth {
         status.nodes[0].health.as_mut().unwrap()
     }
@@ -287,6 +335,18 @@ mod tests {
         assert_finding("similar_labels", |status| {
             status.nodes[0].member.rack = "rack-1".into();
             status.nodes[6].member.rack = "Rack1".into();
+        });
+        assert_finding("direct_devices", |status| {
+            get_health(status).network.direct_device_count = 1
+        });
+        assert_finding("neighbor_table", |status| {
+            let network = &mut get_health(status).network;
+            (network.neighbor_count, network.neighbor_table_limit) = (513, Some(1024));
+        });
+        assert_finding("unheld_addresses", |status| add_floating_address(status, Vec::new()));
+        assert_finding("floating_address_fault", |status| {
+            add_floating_address(status, vec!["1".into()]);
+            get_health(status).network.floating_address_fault = Some("no capability".into());
         });
         assert_finding("no_spare_node", |status| status.nodes.truncate(5));
         assert_finding("uneven_domains", |status| {

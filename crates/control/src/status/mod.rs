@@ -48,7 +48,9 @@ impl Control {
         let reports = self.query_live_members(&ReportRequest).await;
         let replica_count =
             self.node.watch_genesis().borrow().as_ref().map_or(0, |genesis| genesis.replica_count);
-        let status = build_status(&self.get_members(), replica_count, reports);
+        let mut status = build_status(&self.get_members(), replica_count, reports);
+        status.floating_addresses = self.describe_floating_addresses(&status.nodes);
+        status.findings = diagnosis::diagnose_swarm(&status);
         *cache = Some((
             Instant::now() + Duration::from_millis(status.refresh_interval_ms),
             status.clone(),
@@ -144,6 +146,5 @@ fn build_status(
     report::keep_hottest_cells(&mut status.hottest_cells);
     (status.latency_p50_ms, status.latency_p99_ms) =
         (latency.get_quantile_ms(0.5), latency.get_quantile_ms(0.99));
-    status.findings = diagnosis::diagnose_swarm(&status);
     status
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use cellswarm_api::{CellCounts, CellRate, FailureScenario, NodeHealth};
+use cellswarm_api::{CellCounts, CellRate, FailureScenario, NodeHealth, NodeNetwork};
 use cellswarm_node::{DiskHealth, NodeStatistics};
 use cellswarm_types::{CellError, CellName, LatencyHistogram, ReplicaId};
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,7 @@ pub(super) struct NodeReport {
 pub(super) struct Sample {
     time: Instant,
     statistics: NodeStatistics,
+    network: NodeNetwork,
     cells: CellCounts,
     message_counts: BTreeMap<CellName, u64>,
 }
@@ -74,7 +75,13 @@ impl Control {
         let (statistics, cells, used_cells) =
             tokio::try_join!(self.node.get_statistics(), self.count_cells(&scenario), used_cells)?;
         let message_counts = used_cells.into_iter().collect();
-        Ok(Sample { time: Instant::now(), statistics, cells, message_counts })
+        Ok(Sample {
+            time: Instant::now(),
+            network: self.describe_network(),
+            statistics,
+            cells,
+            message_counts,
+        })
     }
 }
 
@@ -99,6 +106,7 @@ fn build_report(previous: &Sample, current: &Sample) -> NodeReport {
 
     let runtime = &current.statistics.runtime;
     let health = NodeHealth {
+        network: current.network.clone(),
         replica_count: runtime.protocol.replica_count,
         hosted_cell_count: runtime.protocol.hosted_cell_count,
         pending_repair_count: runtime.protocol.pending_repair_count,

@@ -28,6 +28,19 @@ fn directory_cells_start_at_their_targets() {
 }
 
 #[test]
+fn stored_labels_that_differ_in_case_stay_separate_domains() {
+    let derive_configs = |labels: [&str; 3]| {
+        let mut genesis = create_genesis(9);
+        for (member, label) in genesis.members.iter_mut().zip(labels.into_iter().cycle()) {
+            member.power = Some(label.into());
+        }
+        genesis.derive_directory_configs().collect::<Vec<_>>()
+    };
+    assert!(derive_configs(["a", "A", "c"]) == derive_configs(["a", "b", "c"]));
+    assert!(derive_configs(["a", "A", "c"]) != derive_configs(["a", "a", "c"]));
+}
+
+#[test]
 fn rejects_invalid_records() {
     let valid = create_genesis(5);
     let duplicates = [&valid.members[..], &valid.members[..1]].concat();

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::extract::{FromRequestParts, Path};
 use axum::http::request::Parts;
-use axum::http::{Extensions, HeaderMap, Uri};
+use axum::http::{Extensions, HeaderMap, Method, Uri};
 use cellswarm_api::Scope;
 use cellswarm_api::headers::{self, DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS};
 use cellswarm_control::{ClientMemory, Control, Credential, Deadline, Resource, build_message_id};
@@ -18,6 +18,8 @@ use serde::de::DeserializeOwned;
 
 use super::{ApiError, ApiResult};
 use crate::state::ServerState;
+
+const ACCESS_TOKEN_PREFIX: &str = "access_token=";
 
 /// An extension of every request, through which its body and response are charged to its token.
 #[derive(Clone, Default)]
@@ -69,7 +71,8 @@ impl FromRequestParts<Arc<ServerState>> for Caller {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, state: &Arc<ServerState>) -> ApiResult<Self> {
-        let token = parse_bearer_token(&parts.headers)?;
+        let token = parse_bearer_token(&parts.headers)
+            .or_else(|error| find_event_source_token(parts).ok_or(error))?;
         let deadline = parse_deadline(&parts.headers)?;
         let credential = state.control.authenticate(token, deadline).await?;
         RequestOwner::from_extensions(&parts.extensions).0.get_or_init(|| credential.clone());
@@ -121,7 +124,9 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for QueryString<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _state: &S) -> ApiResult<Self> {
-        let result = serde_urlencoded::from_str(parts.uri.query().unwrap_or_default());
+        let pairs = parts.uri.query().unwrap_or_default().split('&');
+        let pairs: Vec<_> = pairs.filter(|pair| !pair.starts_with(ACCESS_TOKEN_PREFIX)).collect();
+        let result = serde_urlencoded::from_str(&pairs.join("&"));
         result
             .map(Self)
             .map_err(|error| ApiError::new_invalid(format!("invalid query string: {error}")))
@@ -160,6 +165,15 @@ pub fn parse_bearer_token(headers: &HeaderMap) -> ApiResult<&str> {
             "the request needs one header \"Authorization: Bearer TOKEN\"",
         )),
     }
+}
+
+/// A browser's `EventSource` cannot set headers, so it passes its token as in RFC 6750, section 2.3.
+fn find_event_source_token(parts: &Parts) -> Option<&str> {
+    let accepted_type = get_header_text(&parts.headers, "accept").ok()??;
+    if parts.method != Method::GET || accepted_type != "text/event-stream" {
+        return None;
+    }
+    parts.uri.query()?.split('&').find_map(|pair| pair.strip_prefix(ACCESS_TOKEN_PREFIX))
 }
 
 pub fn parse_deadline(headers: &HeaderMap) -> ApiResult<Deadline> {

@@ -3,6 +3,7 @@
 //! A handler's `utoipa::path` attribute both registers its route and describes it in
 //! `/openapi.json`, so the two cannot differ.
 
+mod addresses;
 mod backup;
 mod cells;
 mod dashboard;
@@ -27,13 +28,14 @@ use cellswarm_api::paths;
 use cellswarm_types::ErrorCode;
 use utoipa_axum::router::OpenApiRouter;
 
-use crate::http::ApiError;
+use crate::http::{ApiError, create_cors_layer};
 use crate::state::ServerState;
 
 pub type ApiRouter = OpenApiRouter<Arc<ServerState>>;
 
 fn merge_routers() -> ApiRouter {
     ApiRouter::default()
+        .merge(addresses::create_router())
         .merge(backup::create_router())
         .merge(cells::create_router())
         .merge(deployments::create_router())
@@ -47,7 +49,7 @@ fn merge_routers() -> ApiRouter {
         .merge(tokens::create_router())
 }
 
-pub fn create_router(state: Arc<ServerState>) -> Router {
+pub fn create_router(state: Arc<ServerState>, allowed_origins: Vec<String>) -> Router {
     Router::from(merge_routers())
         .merge(dashboard::create_router())
         .route(
@@ -58,6 +60,7 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
         .method_not_allowed_fallback(async |method, uri| {
             refuse_route(ErrorCode::MethodNotAllowed, method, uri)
         })
+        .layer(create_cors_layer(state.control.clone(), allowed_origins))
         .with_state(state)
 }
 

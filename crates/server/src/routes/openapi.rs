@@ -1,11 +1,12 @@
 //! Adds to the generated API description what all routes have in common.
 
 use axum::Json;
+use axum::http::StatusCode;
 use cellswarm_api::ErrorBody;
 use cellswarm_types::ErrorCode;
 use utoipa::openapi::path::{Operation, ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{self, Content, Ref, Required, ResponseBuilder, SecurityRequirement};
+use utoipa::openapi::{self, Content, Ref, RefOr, Required, ResponseBuilder, SecurityRequirement};
 use utoipa::{IntoParams, OpenApi, PartialSchema, ToSchema};
 
 const SECURITY_SCHEME: &str = "token";
@@ -47,15 +48,29 @@ pub fn complete_description(routes: openapi::OpenApi) -> Json<openapi::OpenApi> 
         .components
         .get_or_insert_default()
         .add_security_scheme(SECURITY_SCHEME, bearer_scheme);
-    for (path, item) in
-        description.paths.paths.iter_mut().filter(|(path, _)| path.starts_with("/v1"))
-    {
-        let operations = [&mut item.get, &mut item.post, &mut item.put, &mut item.delete];
+    for (path, item) in &mut description.paths.paths {
+        let operations =
+            [&mut item.get, &mut item.post, &mut item.put, &mut item.patch, &mut item.delete];
         for operation in operations.into_iter().flatten() {
-            complete_operation(path, operation);
+            describe_responses(operation);
+            if path.starts_with("/v1") {
+                complete_operation(path, operation);
+            }
         }
     }
     Json(description)
+}
+
+/// OpenAPI requires a description of each response. The default is the name of its status.
+fn describe_responses(operation: &mut Operation) {
+    for (status, response) in &mut operation.responses.responses {
+        if let RefOr::T(response) = response
+            && response.description.is_empty()
+        {
+            let reason = status.parse().ok().and_then(|code: StatusCode| code.canonical_reason());
+            response.description = reason.unwrap_or(status).to_owned();
+        }
+    }
 }
 
 fn complete_operation(path: &str, operation: &mut Operation) {

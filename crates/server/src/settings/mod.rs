@@ -13,13 +13,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use cellswarm_control::KeyFile;
 use cellswarm_engine::Limits;
-use cellswarm_membership::{DEFAULT_GRACE_PERIOD, DEFAULT_WEIGHT};
+use cellswarm_membership::{DEFAULT_GRACE_PERIOD, DEFAULT_WEIGHT, normalize_label};
 use cellswarm_node::{DEFAULT_DISCOVERY_PORT, NodeConfig};
 use cellswarm_protocol::Settings as ProtocolSettings;
 use cellswarm_storage::{OpenMode, WearBudget, read_hardware_id};
 use clap::builder::BoolishValueParser;
 use clap::{Args, Command, FromArgMatches, ValueEnum, value_parser};
 use rustls::pki_types::{InvalidDnsNameError, ServerName};
+
+use crate::http::parse_origin;
 
 const MAX_CONFIG_BYTES: u64 = 1 << 20;
 const MEGABYTE: u64 = 1_000_000;
@@ -111,6 +113,16 @@ pub struct NodeSettings {
     #[arg(long, env = "CELLSWARM_TLS_NAME", value_name = "NAME", value_delimiter = ',')]
     #[arg(value_parser = parse_tls_name)]
     pub tls_name: Vec<String>,
+    /// Your own certificate chain in PEM, presented instead of the swarm's certificate
+    #[arg(long, env = "CELLSWARM_TLS_CERT_FILE", value_name = "FILE")]
+    pub tls_cert_file: Option<PathBuf>,
+    /// The private key of --tls-cert-file in PEM: RSA, ECDSA or Ed25519
+    #[arg(long, env = "CELLSWARM_TLS_KEY_FILE", value_name = "FILE")]
+    pub tls_key_file: Option<PathBuf>,
+    /// Origins of web pages that may use the API, such as https://farm.example, separated by commas
+    #[arg(long, env = "CELLSWARM_ALLOW_ORIGIN", value_name = "ORIGIN", value_delimiter = ',')]
+    #[arg(value_parser = parse_origin)]
+    pub allow_origin: Vec<String>,
     /// Least severe level to log: error, warn, info, debug or trace
     #[arg(long, env = "CELLSWARM_LOG_LEVEL", value_name = "LEVEL", default_value = "info")]
     pub log_level: tracing::Level,
@@ -186,8 +198,8 @@ impl NodeSettings {
             advertised_address: self.advertise,
             join_addresses: self.join.clone(),
             discovery_port: self.discovery_port,
-            power: self.power.clone().filter(|label| !label.is_empty()),
-            rack: self.rack.clone().filter(|label| !label.is_empty()),
+            power: self.power.as_deref().map(normalize_label).filter(|label| !label.is_empty()),
+            rack: self.rack.as_deref().map(normalize_label).filter(|label| !label.is_empty()),
             weight: self.weight,
             grace_period: Duration::from_secs(self.grace_period_seconds.into()),
             value_cache_bytes: usize::from(self.cache_mib).saturating_mul(1 << 20),

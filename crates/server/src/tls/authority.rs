@@ -3,33 +3,31 @@
 //! Every node derives the same authority without communication, before `init` too. After a key
 //! rotation each former authority signs its successor, so clients that pinned it keep working.
 //! Certificates are valid from 1970 to 9999, because boards and devices have no reliable clock.
-//! Keys are P-256, which browsers and embedded TLS libraries support.
 
 use anyhow::{Context, Result};
 use cellswarm_control::AuthoritySeed;
-use p256::pkcs8::EncodePrivateKey;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, date_time_ymd,
 };
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use ring::digest::{SHA256, digest};
+use rustls::pki_types::CertificateDer;
+
+use super::keys::EcdsaKey;
 
 /// rustls clients accept at most six intermediate certificates.
 const MAX_CROSS_CERTIFICATES: usize = 6;
+const SERIAL_NUMBER_BYTES: usize = 16;
 
 struct Authority {
     parameters: CertificateParams,
-    key: KeyPair,
+    key: EcdsaKey,
 }
 
 impl Authority {
     fn derive(seed: &AuthoritySeed) -> Result<Self> {
-        let mut scalar = *seed;
-        // A P-256 private key must be below the group order, which is above 2^255.
-        scalar[0] &= 0x7f;
-        let key =
-            KeyPair::try_from(p256::SecretKey::from_slice(&scalar)?.to_pkcs8_der()?.as_bytes())?;
-        let name = format!("cellswarm CA {}", hex::encode(&key.public_key_raw()[1..9]));
+        let key = EcdsaKey::from_seed(seed)?;
+        let name = format!("cellswarm CA {}", hex::encode(&key.pair.public_key_raw()[1..9]));
         let mut parameters = create_parameters(&name, Vec::new())?;
         parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
@@ -63,25 +61,28 @@ pub fn export_authority_certificate(seed: &AuthoritySeed) -> Result<String> {
     Ok(authority.parameters.self_signed(&authority.key)?.pem())
 }
 
-/// Returns a server's certificate chain and private key. `seeds` is in order of age, newest first.
+/// Returns the certificate chain of a server's `key`. `seeds` is in order of age, newest first.
 pub fn issue_certificate(
     seeds: &[AuthoritySeed],
+    key: &KeyPair,
     names: Vec<String>,
-) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
+) -> Result<Vec<CertificateDer<'static>>> {
     let seeds = seeds.iter().take(1 + MAX_CROSS_CERTIFICATES);
     let authorities = seeds.map(Authority::derive).collect::<Result<Vec<_>>>()?;
     let common_name = names.first().context("a certificate needs a name")?.clone();
+    // Firefox refuses two certificates of one authority with the same serial number.
+    let hash = digest(&SHA256, &[key.public_key_raw(), names.join(",").as_bytes()].concat());
     let mut parameters = create_parameters(&common_name, names)?;
+    parameters.serial_number = Some(hash.as_ref()[..SERIAL_NUMBER_BYTES].to_vec().into());
     parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
-    let key = KeyPair::generate()?;
 
     let mut chain = Vec::new();
-    let mut subject = (&parameters, &key);
+    let mut subject = (&parameters, key);
     for authority in &authorities {
         chain.push(authority.sign_certificate(subject.0, subject.1)?);
-        subject = (&authority.parameters, &authority.key);
+        subject = (&authority.parameters, &authority.key.pair);
     }
-    Ok((chain, key.into()))
+    Ok(chain)
 }
 
 #[cfg(test)]
@@ -95,12 +96,14 @@ mod tests {
     use rustls::pki_types::pem::PemObject;
 
     use super::*;
+    use crate::tls::keys::{derive_ecdsa_server_key, derive_rsa_server_key};
 
     /// Verifies the certificate of 10.0.0.7, whose authority has the seed 0 and the predecessors 1 to 7.
     fn is_trusted(pinned_seed: u8, server_name: &str, unix_seconds: u64) -> bool {
         let create_seed = |index: u8| [index + 1; 32];
         let seeds: Vec<_> = (0..=7).map(create_seed).collect();
-        let (chain, _) = issue_certificate(&seeds, vec!["10.0.0.7".into()]).unwrap();
+        let key = derive_ecdsa_server_key(&seeds[0]).unwrap();
+        let chain = issue_certificate(&seeds, &key, vec!["10.0.0.7".into()]).unwrap();
         let pinned = export_authority_certificate(&create_seed(pinned_seed)).unwrap();
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_slice(pinned.as_bytes()).unwrap()).unwrap();
@@ -117,6 +120,18 @@ mod tests {
         let trusted: Vec<_> =
             (0..=8).filter(|&seed| is_trusted(seed, "10.0.0.7", 1 << 30)).collect();
         assert_eq!(trusted, [0, 1, 2, 3, 4, 5, 6]);
+    }
+
+    /// Devices pin these bytes, so no change of this crate or a library may alter them.
+    #[test]
+    fn issues_the_same_certificates_in_every_release() {
+        let seed = [1; 32];
+        let fingerprints = [derive_ecdsa_server_key, derive_rsa_server_key].map(|derive_key| {
+            let chain =
+                issue_certificate(&[seed], &derive_key(&seed).unwrap(), vec!["10.0.0.7".into()]);
+            hex::encode(&digest(&SHA256, &chain.unwrap()[0]).as_ref()[..8])
+        });
+        assert_eq!(fingerprints, ["FP1", "FP2"]);
     }
 
     #[test]

@@ -1,0 +1,173 @@
+//! Connects the election to the catalog, the member table, the peers and the kernel.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use cellswarm_floating::timing::{PROBE_TIMEOUT, TICK_INTERVAL};
+use cellswarm_floating::{
+    Candidate, HostNetwork, NetworkChanges, Output, Probe, ProbeReply, QuorumCheck,
+};
+use cellswarm_membership::{Member, Mode};
+use cellswarm_types::{CellError, Priority, ReplicaId};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::AddressService;
+use crate::{Control, Deadline, PeerService, ServiceId};
+
+const SUBNET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+impl PeerService for Probe {
+    const ID: ServiceId = ServiceId::ProbeAddresses;
+    type Reply = ProbeReply;
+}
+
+fn convert_member(member: &Member) -> Candidate {
+    let placed = member.profile.to_placement_member();
+    Candidate {
+        replica: placed.replica,
+        name: placed.name,
+        power: placed.power,
+        rack: placed.rack,
+        is_alive: member.is_alive(),
+    }
+}
+
+impl Control {
+    pub(super) async fn run_election(
+        self: &Arc<Self>,
+        service: &AddressService,
+        stop_signal: impl Future<Output = ()>,
+    ) {
+        let (mut catalog, mut members) = (self.watch_catalog(), self.node.watch_members());
+        catalog.mark_changed();
+        let (mut calls, mut stop_signal) = (JoinSet::new(), pin!(stop_signal));
+        let mut subnet_check_time = Instant::now();
+        loop {
+            let is_idle = service.election.lock().is_idle();
+            let is_configuration_changed = tokio::select! {
+                () = &mut stop_signal => break,
+                Ok(()) = catalog.changed() => true,
+                Ok(()) = members.changed(), if !is_idle => true,
+                Some(_) = calls.join_next() => false,
+                () = sleep(if is_idle { SUBNET_CHECK_INTERVAL } else { TICK_INTERVAL }) => false,
+            };
+            if is_configuration_changed {
+                let pool = self.get_catalog().list_floating_addresses();
+                let members = self.get_members();
+                let candidates =
+                    members.iter().filter(|member| member.is_in_placement()).map(convert_member);
+                service.election.lock().set_configuration(
+                    Instant::now(),
+                    pool,
+                    candidates.collect(),
+                );
+            }
+            if Instant::now() >= subnet_check_time {
+                subnet_check_time = Instant::now() + SUBNET_CHECK_INTERVAL;
+                let subnets = service.access_network(HostNetwork::list_subnets).await;
+                let subnets = subnets.ok().filter(|_| self.is_active_member());
+                service.election.lock().set_subnets(subnets.unwrap_or_default());
+            }
+            self.advance_election(service, &mut calls).await;
+        }
+        service.election.lock().set_subnets(Vec::new());
+        self.advance_election(service, &mut calls).await;
+    }
+
+    /// A node that is draining hands its addresses over, as it does its cells.
+    fn is_active_member(&self) -> bool {
+        self.find_local_member().is_some_and(|member| member.mode == Mode::Active)
+    }
+
+    pub(super) fn find_local_member(&self) -> Option<Member> {
+        let replica = self.node.get_replica_id();
+        self.get_members().iter().find(|member| member.profile.replica == replica).cloned()
+    }
+
+    async fn advance_election(self: &Arc<Self>, service: &AddressService, calls: &mut JoinSet<()>) {
+        let previous_addresses = service.election.lock().list_held_addresses();
+        let Output { probes, quorum_check, changes } =
+            service.election.lock().advance(Instant::now());
+        for (peer, probe) in probes {
+            calls.spawn(self.clone().run_probe(peer, probe));
+        }
+        if let Some(check) = quorum_check {
+            calls.spawn(self.clone().run_quorum_check(check));
+        }
+        if changes == NetworkChanges::default() {
+            return;
+        }
+        for address in &changes.released {
+            tracing::info!(%address, "releasing a floating address");
+        }
+        for address in
+            changes.assigned.iter().filter(|address| !previous_addresses.contains(address))
+        {
+            tracing::info!(%address, "acquiring a floating address");
+        }
+        self.addresses.connections.reset_connections(&changes.released);
+        if let Ok(Err(error)) =
+            service.access_network(move |network| network.apply_changes(&changes)).await
+        {
+            tracing::warn!(%error, "cannot assign a floating address; leaving them to other nodes");
+            service.election.lock().start_hold_down(Instant::now());
+        }
+    }
+
+    /// Returns `None` only after the whole [`PROBE_TIMEOUT`], also if the call is refused at once.
+    async fn send_probe(&self, peer: ReplicaId, probe: &Probe) -> Option<ProbeReply> {
+        let deadline = Deadline::after(PROBE_TIMEOUT);
+        while !deadline.get_remaining_time().is_zero() {
+            if let Ok(reply) = self.call_service(peer, probe, Priority::Control, deadline).await {
+                return Some(reply);
+            }
+            sleep(TICK_INTERVAL.min(deadline.get_remaining_time())).await;
+        }
+        None
+    }
+
+    async fn run_probe(self: Arc<Self>, peer: ReplicaId, probe: Probe) {
+        let reply = self.send_probe(peer, &probe).await;
+        if let Some(service) = self.addresses.service.get() {
+            service.election.lock().handle_probe_result(Instant::now(), peer, reply);
+        }
+    }
+
+    async fn run_quorum_check(self: Arc<Self>, QuorumCheck { peers, required_count }: QuorumCheck) {
+        let probe = Probe::default();
+        let mut replies = FuturesUnordered::new();
+        for peer in peers {
+            replies.push(self.send_probe(peer, &probe));
+        }
+        let mut reply_count = 0;
+        while reply_count < required_count
+            && let Some(reply) = replies.next().await
+        {
+            reply_count += usize::from(reply.is_some());
+        }
+        let Some(service) = self.addresses.service.get() else { return };
+        let mut election = service.election.lock();
+        if reply_count < required_count && !election.list_held_addresses().is_empty() {
+            tracing::warn!(
+                reply_count,
+                required_count,
+                "this node reaches no majority of the members"
+            );
+        }
+        election.handle_quorum_result(Instant::now(), reply_count == required_count);
+    }
+
+    pub(super) async fn handle_address_probe(
+        self: Arc<Self>,
+        _caller: ReplicaId,
+        probe: Probe,
+    ) -> Result<ProbeReply, CellError> {
+        let service = self.addresses.service.get();
+        Ok(service
+            .map(|service| service.election.lock().handle_probe(Instant::now(), probe))
+            .unwrap_or_default())
+    }
+}

@@ -1,0 +1,78 @@
+//! Floating addresses: their pool in the catalog, this node's part in their election, and its report.
+
+mod driver;
+mod pool;
+mod report;
+
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+use cellswarm_floating::{ConnectionRegistry, Election, HostNetwork};
+use parking_lot::Mutex;
+
+use crate::Control;
+
+#[derive(Default)]
+pub(crate) struct AddressState {
+    connections: ConnectionRegistry,
+    service: OnceLock<AddressService>,
+}
+
+struct AddressService {
+    election: Mutex<Election>,
+    /// The error says why this node can hold no address.
+    network: Result<Arc<HostNetwork>, String>,
+}
+
+impl AddressService {
+    /// Runs `operation` on a thread that may block.
+    async fn access_network<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&HostNetwork) -> T + Send + 'static,
+    ) -> Result<T, String> {
+        let network = self.network.clone()?;
+        tokio::task::spawn_blocking(move || operation(&network))
+            .await
+            .map_err(|error| error.to_string())
+    }
+}
+
+fn open_network(has_wildcard_listeners: bool) -> Result<Arc<HostNetwork>, String> {
+    if !has_wildcard_listeners {
+        return Err("--http and --mqtt must listen on 0.0.0.0".into());
+    }
+    HostNetwork::open().map(Arc::new).map_err(|error| {
+        format!("the process needs CAP_NET_ADMIN, CAP_NET_RAW and packet sockets ({error})")
+    })
+}
+
+impl Control {
+    /// The listeners add each connection here, so that its client notices a move of its address.
+    pub fn client_connections(&self) -> &ConnectionRegistry {
+        &self.addresses.connections
+    }
+
+    /// Holds this node's share of the floating addresses until `stop_signal` completes, and then
+    /// releases them. Call it once, when the listeners accept connections.
+    pub async fn serve_floating_addresses(
+        self: Arc<Self>,
+        node_name: String,
+        has_wildcard_listeners: bool,
+        stop_signal: impl Future<Output = ()>,
+    ) {
+        let service = self.addresses.service.get_or_init(|| {
+            let connections = self.addresses.connections.clone();
+            AddressService {
+                election: Election::new(Instant::now(), node_name, connections, rand::random())
+                    .into(),
+                network: open_network(has_wildcard_listeners),
+            }
+        });
+        self.run_election(service, stop_signal).await;
+    }
+
+    pub(crate) fn start_address_services(self: &Arc<Self>) {
+        self.register_service(Self::handle_address_probe);
+        self.register_service(Self::handle_address_check);
+    }
+}

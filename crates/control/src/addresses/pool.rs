@@ -1,0 +1,158 @@
+//! Adds floating addresses to the catalog, and removes them.
+//!
+//! # Invariant
+//!
+//! An address enters the pool only if a node can hold it and no machine answers for it. Otherwise
+//! a typing error could take over the address of a router or a device.
+
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use cellswarm_api::{AddressPool, AddressRange, MAX_FLOATING_ADDRESSES};
+use cellswarm_floating::HostNetwork;
+use cellswarm_types::{CellError, ErrorCode, Priority, ReplicaId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, CatalogEntries, Control, Deadline, PeerService, ServiceId};
+
+const POOL_KEY: &str = "floating-addresses";
+
+/// Asks a node to check the addresses in its subnets for conflicts.
+#[derive(Serialize, Deserialize)]
+pub(super) struct AddressCheck(Vec<Ipv4Addr>);
+
+impl PeerService for AddressCheck {
+    const ID: ServiceId = ServiceId::CheckAddresses;
+    /// The addresses that the node can hold, or why it can hold none.
+    type Reply = Result<Vec<Ipv4Addr>, String>;
+}
+
+impl Catalog {
+    /// Returns the pool in ascending order.
+    pub fn list_floating_addresses(&self) -> Vec<Ipv4Addr> {
+        self.entries.get(POOL_KEY).unwrap_or_default()
+    }
+}
+
+fn create_conflict_error(address: Ipv4Addr, user: &str) -> CellError {
+    ErrorCode::Conflict.with_message(format!(
+        "{address} is in use by {user}; choose unused addresses outside the DHCP range"
+    ))
+}
+
+impl Control {
+    pub async fn add_floating_addresses(
+        &self,
+        range: AddressRange,
+        deadline: Deadline,
+    ) -> Result<AddressPool, CellError> {
+        let pool = self.refresh_catalog(deadline).await?.list_floating_addresses();
+        let new_addresses = range.list_addresses().filter(|address| !pool.contains(address));
+        self.check_addresses(new_addresses.collect(), deadline).await?;
+        self.edit_pool(deadline, |pool| pool.extend(range.list_addresses())).await
+    }
+
+    pub async fn remove_floating_addresses(
+        &self,
+        range: AddressRange,
+        deadline: Deadline,
+    ) -> Result<AddressPool, CellError> {
+        let pool = self.refresh_catalog(deadline).await?.list_floating_addresses();
+        let removed: BTreeSet<_> =
+            range.list_addresses().filter(|address| pool.contains(address)).collect();
+        if removed.is_empty() {
+            return Err(ErrorCode::NotFound.with_message(format!(
+                "{range} contains no floating address; see `cellswarm address list`"
+            )));
+        }
+        self.edit_pool(deadline, |pool| pool.retain(|address| !removed.contains(address))).await
+    }
+
+    async fn edit_pool(
+        &self,
+        deadline: Deadline,
+        edit: impl Fn(&mut BTreeSet<Ipv4Addr>),
+    ) -> Result<AddressPool, CellError> {
+        let edit_entries = |entries: &mut CatalogEntries| {
+            let mut pool = entries.get(POOL_KEY).unwrap_or_default();
+            edit(&mut pool);
+            if pool.len() > MAX_FLOATING_ADDRESSES {
+                return Err(ErrorCode::TooLarge.with_message(format!(
+                    "the pool would have {} floating addresses, above the limit of {MAX_FLOATING_ADDRESSES}",
+                    pool.len()
+                )));
+            }
+            entries.insert(POOL_KEY, &pool);
+            Ok(AddressPool { addresses: pool.into_iter().collect() })
+        };
+        let pool = self.update_catalog(deadline, edit_entries).await?.value;
+        tracing::info!(address_count = pool.addresses.len(), "changed the floating addresses");
+        Ok(pool)
+    }
+
+    /// Asks live nodes, this one first, until one has checked each of `addresses`.
+    async fn check_addresses(
+        &self,
+        addresses: Vec<Ipv4Addr>,
+        deadline: Deadline,
+    ) -> Result<(), CellError> {
+        for member in self.get_members().iter() {
+            let node_ip = member.profile.node_address.ip();
+            if let Some(&address) = addresses.iter().find(|&&address| node_ip == address) {
+                return Err(create_conflict_error(
+                    address,
+                    &format!("node {}", member.profile.name),
+                ));
+            }
+        }
+        let (mut unchecked, mut first_fault) = (AddressCheck(addresses), None);
+        let mut peers = self.sample_live_peers(usize::MAX);
+        peers.push(self.node.get_replica_id());
+        while let Some(address) = unchecked.0.first() {
+            let Some(peer) = peers.pop() else {
+                let fault =
+                    first_fault.as_deref().unwrap_or("it is no host address of any node's subnet");
+                return Err(ErrorCode::InvalidRequest
+                    .with_message(format!("no node can hold {address}: {fault}")));
+            };
+            match self.call_service(peer, &unchecked, Priority::Live, deadline).await? {
+                Ok(checked) => unchecked.0.retain(|address| !checked.contains(address)),
+                Err(fault) => first_fault = first_fault.or(Some(fault)),
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn handle_address_check(
+        self: Arc<Self>,
+        _caller: ReplicaId,
+        AddressCheck(mut addresses): AddressCheck,
+    ) -> Result<Result<Vec<Ipv4Addr>, String>, CellError> {
+        let Some(service) = self.addresses.service.get() else {
+            return Ok(Err("the node is starting".into()));
+        };
+        let check = move |network: &HostNetwork| {
+            let subnets = network.list_subnets();
+            addresses.retain(|&address| subnets.iter().any(|subnet| subnet.can_hold(address)));
+            let conflict =
+                if addresses.is_empty() { Ok(None) } else { network.find_conflict(&addresses) };
+            match conflict {
+                Ok(None) => Ok(addresses),
+                Ok(Some((address, mac))) => {
+                    let mac = mac.map(|byte| format!("{byte:02x}")).join(":");
+                    Err(create_conflict_error(
+                        address,
+                        &format!("the machine with MAC address {mac}"),
+                    ))
+                }
+                Err(error) => Err(ErrorCode::Unavailable
+                    .with_message(format!("cannot probe for the addresses: {error}"))),
+            }
+        };
+        match service.access_network(check).await {
+            Ok(result) => result.map(Ok),
+            Err(fault) => Ok(Err(fault)),
+        }
+    }
+}
