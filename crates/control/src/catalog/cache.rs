@@ -37,6 +37,10 @@ impl Control {
     /// Makes the committed `entries` this node's copy of `shard`, unless that is already as recent.
     pub(super) fn adopt_shard(&self, shard: Shard, entries: CatalogEntries) {
         let revision = entries.get_revision();
+        if shard == Shard::Main && revision > self.get_catalog().revision {
+            // This compares with the current copy, so it must precede the replacement.
+            self.apply_key_ring(&entries.clone().into());
+        }
         let is_adopted = self.catalog.current.send_if_modified(|catalog| {
             let is_newer = revision > catalog.get_shard(shard).get_revision();
             if is_newer {
@@ -51,7 +55,6 @@ impl Control {
         let catalog = self.get_catalog();
         self.credentials.remove_revoked(&catalog);
         if shard == Shard::Main {
-            self.apply_key_ring(&catalog);
             let deployments =
                 catalog.types.iter().map(|(name, current)| (name.clone(), current.deployment));
             self.node.get_type_registry().set_catalog(catalog.revision, deployments);
