@@ -42,7 +42,8 @@ pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<
         Action::Add { range } => (Method::PUT, range),
         Action::Remove { range } => (Method::DELETE, range),
         Action::List => {
-            return output.print_result(&client.get_json(paths::ADDRESSES).await?, format_addresses);
+            return output
+                .print_result(&client.get_json(paths::ADDRESSES).await?, format_addresses);
         }
     };
     let path = format_path(paths::ADDRESS_RANGE, &[&range.to_string()]);
