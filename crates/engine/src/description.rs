@@ -4,6 +4,7 @@ use cellswarm_types::{CellError, ErrorCode, validate_identifier};
 use serde::{Deserialize, Serialize};
 
 use crate::script::compile_script;
+use crate::script::protocol::BUNDLE_HEADER;
 use crate::wasm::WasmModule;
 
 pub const MAX_MODULE_BYTES: usize = 1 << 20;
@@ -20,7 +21,7 @@ pub enum Language {
 }
 
 impl Language {
-    pub(crate) fn from_module(module: &[u8]) -> Self {
+    pub fn from_module(module: &[u8]) -> Self {
         if module.starts_with(b"\0asm") { Self::Wasm } else { Self::JavaScript }
     }
 
@@ -58,7 +59,10 @@ pub fn inspect_module(module: &[u8]) -> Result<ModuleDescription, CellError> {
     let language = Language::from_module(module);
     let (limit, advice) = match language {
         Language::Wasm => (MAX_MODULE_BYTES, "build it with --release and strip = true"),
-        Language::JavaScript => (MAX_SCRIPT_BYTES, "minify it, or deploy a Wasm module"),
+        Language::JavaScript if module.starts_with(BUNDLE_HEADER.as_bytes()) => {
+            (MAX_MODULE_BYTES, "import less")
+        }
+        Language::JavaScript => (MAX_SCRIPT_BYTES, "minify it, or split it into several files"),
     };
     if module.len() > limit {
         return Err(ErrorCode::TooLarge.with_message(format!(

@@ -75,14 +75,19 @@ impl EngineDriver {
         self.outcomes.recv_timeout(OUTCOME_TIMEOUT).expect("a deferred run has an outcome")
     }
 
-    /// Runs `invocation` to its end and applies its writes. Panics on `NotReady`.
-    pub fn run_invocation(&mut self, invocation: Invocation) -> RunOutcome {
-        let is_read_only = invocation.is_read_only;
-        let outcome = match self.engine.run_handler(invocation) {
+    /// Runs `invocation` to its end. Panics on `NotReady`.
+    pub fn execute_invocation(&mut self, invocation: Invocation) -> RunOutcome {
+        match self.engine.run_handler(invocation) {
             RunStatus::Finished(outcome) => outcome,
             RunStatus::Deferred => self.wait_for_outcome().1,
             RunStatus::NotReady => panic!("the engine is not ready"),
-        };
+        }
+    }
+
+    /// Executes `invocation` and applies its writes.
+    pub fn run_invocation(&mut self, invocation: Invocation) -> RunOutcome {
+        let is_read_only = invocation.is_read_only;
+        let outcome = self.execute_invocation(invocation);
         if let (Ok(effects), false) = (&outcome.result, is_read_only) {
             self.state_deployment = outcome.deployment;
             for (key, value) in &effects.writes {

@@ -1,14 +1,17 @@
 //! Converts a JavaScript exception to an error that names its stack in the original source.
 
+use std::collections::BTreeMap;
+
 use cellswarm_host::limits::MAX_MEMORY_BYTES;
 use cellswarm_types::{CellError, ErrorCode, codec};
 use rquickjs::{Coerced, Ctx, Value};
 
 use crate::json::format_value;
+use crate::modules::parse_module_name;
 use crate::transpile::LineMap;
 
-/// The file name of the user's module in stack traces.
-pub const SCRIPT_NAME: &str = "cell.js";
+/// The path of each file, by index, and its line map unless it is a dependency.
+pub type SourceMap = BTreeMap<usize, (String, Option<LineMap>)>;
 
 /// Leaves room for the stack within the limit on an error message.
 const MAX_MESSAGE_BYTES: usize = 700;
@@ -61,7 +64,7 @@ fn format_exception(exception: &Value) -> Option<String> {
     exception.get::<Coerced<String>>().ok().map(|text| text.0)
 }
 
-/// Appends the source line of the innermost frame in the user's module. If the module has several
+/// Appends the source line of the innermost frame in the user's own files. If they have several
 /// frames in `stack`, also appends one line for each.
 pub fn append_stack(mut error: CellError, stack: &str, line_map: &[u8]) -> CellError {
     let line_map = codec::decode(line_map).unwrap_or_default();
@@ -70,18 +73,21 @@ pub fn append_stack(mut error: CellError, stack: &str, line_map: &[u8]) -> CellE
     frames.dedup();
     let message = &mut error.message;
     message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
-    message.extend(frames.first().map(|(_, line)| format!(" (line {line})")));
+    message.extend(frames.first().map(|(_, position)| format!(" ({position})")));
     if frames.len() > 1 {
-        message
-            .extend(frames.iter().map(|(name, line)| format!("\n    at {name:.30} (line {line})")));
+        message.extend(
+            frames.iter().map(|(name, position)| format!("\n    at {name:.30} ({position})")),
+        );
     }
     error
 }
 
-/// Returns the function name and source line of `at NAME (cell.js:LINE:COLUMN)`.
-fn parse_frame<'a>(frame: &'a str, line_map: &LineMap) -> Option<(&'a str, u32)> {
+/// Returns the function name and source position of `at NAME (MODULE:LINE:COLUMN)`.
+fn parse_frame<'a>(frame: &'a str, map: &SourceMap) -> Option<(&'a str, String)> {
     let (name, position) = frame.trim_start().strip_prefix("at ")?.rsplit_once(" (")?;
-    let position = position.strip_prefix(SCRIPT_NAME)?.strip_prefix(':')?.strip_suffix(')')?;
-    let (line, column) = position.split_once(':')?;
-    Some((name, line_map.find_source_line(line.parse().ok()?, column.parse().ok()?)?))
+    let mut fields = position.strip_suffix(')')?.split(':');
+    let (path, line_map) = map.get(&parse_module_name(fields.next()?)?)?;
+    let (line, column) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
+    let line = line_map.as_ref()?.find_source_line(line, column)?;
+    Some((name, if path.is_empty() { format!("line {line}") } else { format!("{path}:{line}") }))
 }

@@ -1,5 +1,5 @@
 //! The child process that compiles and runs JavaScript and TypeScript cells. The node's side is
-//! `cellswarm_engine::script`.
+//! `cellswarm_engine::script`. The command line uses this crate to bundle scripts and to test them.
 //!
 //! # Invariant
 //!
@@ -7,14 +7,18 @@
 //! variables, prototypes or pending jobs.
 
 mod bindings;
+mod bundle;
+mod bundler;
 mod compile;
 mod exception;
 mod exports;
 mod json;
+mod modules;
 mod payload_type;
 mod process_limits;
 mod promises;
 mod sandbox;
+mod test_runner;
 mod transpile;
 
 use std::io::{self, BufReader};
@@ -26,11 +30,15 @@ use cellswarm_engine::script::protocol::{
 };
 use cellswarm_types::RunOutcome;
 
+pub use crate::bundler::read_module;
 use crate::process_limits::{apply_memory_limits, drop_capabilities, set_cpu_timer};
 use crate::sandbox::Sandbox;
+pub use crate::test_runner::{TestResult, run_test_file};
 
 /// The TypeScript declarations of the cell API.
 pub const TYPE_DECLARATIONS: &str = include_str!("../cell.d.ts");
+/// The TypeScript declarations of the module `cellswarm:test`.
+pub const TEST_TYPE_DECLARATIONS: &str = include_str!("../testing.d.ts");
 
 /// Serves requests from the socket on standard input until the node closes it or exits.
 pub fn serve_requests() -> io::Result<()> {

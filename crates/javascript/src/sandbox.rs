@@ -1,4 +1,4 @@
-//! A QuickJS runtime that has evaluated one module. It has no module loader and no I/O.
+//! A QuickJS runtime that has evaluated one script. It has no I/O.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -11,7 +11,7 @@ use cellswarm_host::limits::MAX_MEMORY_BYTES;
 use cellswarm_types::{ErrorCode, codec};
 use rquickjs::context::intrinsic;
 use rquickjs::function::This;
-use rquickjs::{Context, Ctx, Function, Module, Object, Persistent, Runtime, Value, qjs};
+use rquickjs::{Context, Ctx, Function, Persistent, Runtime, Value, qjs};
 
 use crate::bindings::{
     HostState, SharedHostState, call_host, create_host_object, encode_json, fail_run,
@@ -19,6 +19,7 @@ use crate::bindings::{
 use crate::compile::{Prelude, ScriptCode};
 use crate::exception::{Failure, append_stack};
 use crate::exports::{Exports, read_exports};
+use crate::modules::{evaluate_module, install_files};
 use crate::payload_type::PayloadTypes;
 use crate::promises::{fail_on_unhandled_rejection, settle_value, track_rejections};
 
@@ -50,18 +51,19 @@ pub struct Sandbox {
 impl Sandbox {
     /// Runs the top-level code of `code`, an encoded [`ScriptCode`].
     pub fn load_module(prelude: &Prelude, code: &[u8], zone: Arc<str>) -> Result<Self, Failure> {
-        let ScriptCode { bytecode, line_map, payload_types } =
+        let ScriptCode { files, line_map, payload_types } =
             codec::decode(code).expect("this executable encoded the code");
         let context = create_runtime()
             .and_then(|runtime| Context::custom::<Intrinsics>(&runtime))
             .expect("an empty runtime is within the memory limit");
+        let entry_point = install_files(context.runtime(), files);
         let state = Rc::new(RefCell::new(HostState { zone, transaction: None, first_error: None }));
         let (cell, exports) = context.with(|context| {
             let load = || {
                 let cell = Persistent::save(&context, evaluate_prelude(&context, prelude, &state)?);
-                Ok((cell, read_exports(&evaluate_module(&context, bytecode)?)?))
+                Ok((cell, read_exports(&evaluate_module(&context, &entry_point)?)?))
             };
-            fail_on_unhandled_rejection(&context, line_map, load)
+            fail_on_unhandled_rejection(&context, &line_map, load)
         })?;
         Ok(Self { cell, exports, context, state, payload_types, line_map: line_map.to_vec() })
     }
@@ -185,12 +187,4 @@ fn evaluate_prelude<'js>(
     prelude.iter().try_fold(Value::new_undefined(context.clone()), |_, bytecode| {
         evaluate_module(context, bytecode)?.get::<_, Function>("default")?.call((host.clone(),))
     })
-}
-
-/// Runs the top-level code of a module and returns its exports.
-fn evaluate_module<'js>(context: &Ctx<'js>, bytecode: &[u8]) -> rquickjs::Result<Object<'js>> {
-    // SAFETY: bytecode comes only from `compile_module` in this executable, never from a client.
-    let (module, completion) = unsafe { Module::load(context.clone(), bytecode) }?.eval()?;
-    settle_value(completion.into_value())?;
-    module.namespace()
 }

@@ -1,19 +1,18 @@
 //! Converts TypeScript to JavaScript with oxc. JavaScript is parsed as TypeScript too, because a
 //! deployed module has no file name.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use oxc::allocator::Allocator;
 use oxc::ast::ast::{Program, Statement};
 use oxc::codegen::{Codegen, CodegenOptions};
 use oxc::diagnostics::{OxcDiagnostic, Severity};
-use oxc::parser::Parser;
+use oxc::parser::{Parser, ParserReturn};
 use oxc::semantic::SemanticBuilder;
 use oxc::span::SourceType;
 use oxc::transformer::{TransformOptions, Transformer};
 use serde::{Deserialize, Serialize};
-
-use crate::payload_type::{PayloadTypes, extract_payload_types};
 
 /// Pairs of a generated (line, column) and the source line that starts there, all 1-based, sorted.
 #[derive(Default, Serialize, Deserialize)]
@@ -29,23 +28,26 @@ impl LineMap {
 pub struct TranspiledSource {
     pub javascript: String,
     pub line_map: LineMap,
-    pub payload_types: PayloadTypes,
+    /// The specifiers that remain after the imports of types are removed.
+    pub imports: BTreeSet<String>,
+}
+
+pub fn parse_source<'a>(allocator: &'a Allocator, source: &'a str) -> ParserReturn<'a> {
+    Parser::new(allocator, source, SourceType::ts().with_module(true)).parse()
 }
 
 /// The error is the first diagnostic, with its source position.
 pub fn transpile_source(source: &str) -> Result<TranspiledSource, String> {
     let (allocator, path) = (Allocator::default(), Path::new("cell.ts"));
-    let mut parsed = Parser::new(&allocator, source, SourceType::ts().with_module(true)).parse();
+    let mut parsed = parse_source(&allocator, source);
     check_diagnostics(source, parsed.diagnostics)?;
     let builder =
         SemanticBuilder::new_compiler().with_enum_eval(true).with_check_syntax_error(true);
     let analyzed = builder.build(&parsed.program);
     check_diagnostics(source, analyzed.diagnostics)?;
-    let payload_types = extract_payload_types(&parsed.program);
     let transformed = Transformer::new(&allocator, path, &TransformOptions::default())
         .build_with_scoping(analyzed.semantic.into_scoping(), &mut parsed.program);
     check_diagnostics(source, transformed.diagnostics)?;
-    check_diagnostics(source, find_import(&parsed.program))?;
 
     let options = CodegenOptions {
         source_map_path: Some(path.into()),
@@ -60,22 +62,24 @@ pub fn transpile_source(source: &str) -> Result<TranspiledSource, String> {
         })
         .collect();
     positions.dedup_by_key(|(_, source_line)| *source_line);
-    Ok(TranspiledSource { javascript: generated.code, line_map: LineMap(positions), payload_types })
-}
-
-/// The transformer has already removed imports of types.
-fn find_import(program: &Program) -> Option<OxcDiagnostic> {
-    program.body.iter().find_map(|statement| {
-        let Statement::ImportDeclaration(import) = statement else { return None };
-        let message = format!(
-            "cannot import \"{}\": a cell is a single file, so bundle its dependencies into it",
-            import.source.value
-        );
-        Some(OxcDiagnostic::error(message).with_label(import.span))
+    Ok(TranspiledSource {
+        javascript: generated.code,
+        line_map: LineMap(positions),
+        imports: list_imports(&parsed.program),
     })
 }
 
-fn check_diagnostics(
+fn list_imports(program: &Program) -> BTreeSet<String> {
+    let sources = program.body.iter().filter_map(|statement| match statement {
+        Statement::ImportDeclaration(import) => Some(&import.source),
+        Statement::ExportAllDeclaration(export) => Some(&export.source),
+        Statement::ExportNamedDeclaration(export) => export.source.as_ref(),
+        _ => None,
+    });
+    sources.map(|source| source.value.to_string()).collect()
+}
+
+pub fn check_diagnostics(
     source: &str,
     diagnostics: impl IntoIterator<Item = OxcDiagnostic>,
 ) -> Result<(), String> {

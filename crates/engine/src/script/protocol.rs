@@ -15,6 +15,8 @@ pub use crate::run::Attempt;
 
 /// The hidden subcommand that starts a script process.
 pub const WORKER_SUBCOMMAND: &str = "script-worker";
+/// Starts a script that consists of several files.
+pub const BUNDLE_HEADER: &str = "// cellswarm bundle 1\n";
 const MAX_FRAME_BYTES: usize = 16 << 20;
 const HEADER_BYTES: usize = size_of::<u32>();
 

@@ -1,28 +1,33 @@
 //! Converts the syntax tree of type annotations to [`Type`].
 
+use oxc::allocator::Allocator;
 use oxc::ast::ast::{
-    Declaration, Expression, Program, TSEnumDeclaration, TSInterfaceDeclaration, TSLiteral,
-    TSSignature, TSTupleElement, TSType, TSTypeName, TSTypeOperatorOperator,
-    TSTypeParameterDeclaration, TSTypeParameterInstantiation, UnaryExpression, UnaryOperator,
+    Declaration, Expression, TSEnumDeclaration, TSInterfaceDeclaration, TSLiteral, TSSignature,
+    TSTupleElement, TSType, TSTypeName, TSTypeOperatorOperator, TSTypeParameterInstantiation,
+    UnaryExpression, UnaryOperator,
 };
 use oxc::span::GetSpan;
 
-use super::declarations::Declarations;
+use super::declarations::{Declarations, Name, Scope};
 use super::{Field, PayloadTypes, Type};
+use crate::bundle::SourceFile;
+use crate::transpile::parse_source;
 
-/// Reads the annotation of the second parameter of each method of `program`.
-pub fn extract_payload_types<'a>(program: &'a Program<'a>) -> PayloadTypes {
-    let declarations = &Declarations::new(program);
-    let mut converter = Converter {
-        source: program.source_text,
-        declarations,
-        type_parameters: None,
-        output: PayloadTypes::default(),
-    };
-    for (name, signature) in declarations.list_methods(program) {
-        let Some(parameter) = signature.parameters.items.get(1) else { continue };
+/// Reads the annotation of the second parameter of each method that the first of `files` exports.
+pub fn extract_payload_types(files: &[SourceFile]) -> PayloadTypes {
+    let allocator = Allocator::default();
+    let own_files = files.iter().enumerate().filter(|(_, file)| !file.is_dependency);
+    let trees: Vec<_> =
+        own_files.map(|(index, file)| (index, parse_source(&allocator, &file.source))).collect();
+    let mut declarations = Declarations::default();
+    trees.iter().for_each(|(index, parsed)| declarations.add_file(*index, &files[*index], parsed));
+    let (scope, defined_names, output) = Default::default();
+    let mut converter =
+        Converter { files, declarations: &declarations, scope, defined_names, output };
+    for (name, (scope, parameters)) in declarations.list_methods() {
+        let Some(parameter) = parameters.items.get(1) else { continue };
         let Some(annotation) = &parameter.type_annotation else { continue };
-        converter.type_parameters = signature.type_parameters;
+        converter.scope = scope;
         let mut payload_type = converter.convert_type(&annotation.type_annotation);
         if parameter.optional || parameter.initializer.is_some() {
             payload_type = Type::Union(vec![payload_type, Type::Undefined]);
@@ -33,26 +38,31 @@ pub fn extract_payload_types<'a>(program: &'a Program<'a>) -> PayloadTypes {
 }
 
 struct Converter<'a> {
-    source: &'a str,
+    files: &'a [SourceFile],
     declarations: &'a Declarations<'a>,
-    /// Those of the current function, alias or interface. They hide top-level names.
-    type_parameters: Option<&'a TSTypeParameterDeclaration<'a>>,
+    scope: Scope<'a>,
+    /// The declaration of each of `output.definitions`.
+    defined_names: Vec<Name<'a>>,
     output: PayloadTypes,
 }
 
 impl<'a> Converter<'a> {
-    fn convert_type(&mut self, node: &TSType) -> Type {
+    fn convert_type(&mut self, node: &TSType<'a>) -> Type {
         self.try_convert_type(node).unwrap_or_else(|| {
-            let words: Vec<_> = node.span().source_text(self.source).split_whitespace().collect();
+            let words: Vec<_> = node
+                .span()
+                .source_text(&self.files[self.scope.file_index].source)
+                .split_whitespace()
+                .collect();
             Type::Unchecked(words.join(" "))
         })
     }
 
-    fn convert_types(&mut self, nodes: &[TSType]) -> Vec<Type> {
+    fn convert_types(&mut self, nodes: &[TSType<'a>]) -> Vec<Type> {
         nodes.iter().map(|node| self.convert_type(node)).collect()
     }
 
-    fn try_convert_type(&mut self, node: &TSType) -> Option<Type> {
+    fn try_convert_type(&mut self, node: &TSType<'a>) -> Option<Type> {
         Some(match node {
             TSType::TSUndefinedKeyword(_) | TSType::TSVoidKeyword(_) => Type::Undefined,
             TSType::TSNullKeyword(_) => Type::Null,
@@ -87,7 +97,7 @@ impl<'a> Converter<'a> {
             TSType::TSTypeReference(node)
                 if let TSTypeName::IdentifierReference(identifier) = &node.type_name =>
             {
-                self.convert_reference(&identifier.name, node.type_arguments.as_deref())?
+                self.convert_reference(identifier.name.as_str(), node.type_arguments.as_deref())?
             }
             _ => return None,
         })
@@ -109,12 +119,12 @@ impl<'a> Converter<'a> {
     }
 
     fn has_type_parameter(&self, name: &str) -> bool {
-        let mut parameters = self.type_parameters.iter().flat_map(|list| &list.params);
+        let mut parameters = self.scope.type_parameters.iter().flat_map(|list| &list.params);
         parameters.any(|parameter| parameter.name.name == name)
     }
 
     /// Returns `None` for an optional or rest element.
-    fn convert_element(&mut self, element: &TSTupleElement) -> Option<Type> {
+    fn convert_element(&mut self, element: &TSTupleElement<'a>) -> Option<Type> {
         match element.as_ts_type()? {
             TSType::TSNamedTupleMember(member) if member.optional => None,
             TSType::TSNamedTupleMember(member) => self.convert_element(&member.element_type),
@@ -123,7 +133,7 @@ impl<'a> Converter<'a> {
     }
 
     /// Returns `None` for `{}`, which in TypeScript also accepts primitives.
-    fn convert_members(&mut self, members: &[TSSignature]) -> Option<Type> {
+    fn convert_members(&mut self, members: &[TSSignature<'a>]) -> Option<Type> {
         let (mut fields, mut value_type) = (Vec::new(), None);
         for member in members {
             match member {
@@ -152,13 +162,15 @@ impl<'a> Converter<'a> {
 
     fn convert_reference(
         &mut self,
-        name: &str,
-        arguments: Option<&TSTypeParameterInstantiation>,
+        name: &'a str,
+        arguments: Option<&TSTypeParameterInstantiation<'a>>,
     ) -> Option<Type> {
         if self.has_type_parameter(name) {
             return None;
         }
-        if let Some(declarations) = self.declarations.types.get(name) {
+        if let Some((name, declarations)) =
+            self.declarations.resolve_name((self.scope.file_index, name), &self.declarations.types)
+        {
             return Some(Type::Reference(self.define_type(name, declarations)));
         }
         Some(match (name, &arguments?.params[..]) {
@@ -176,19 +188,22 @@ impl<'a> Converter<'a> {
     }
 
     /// Returns the index of the definition of `name`, which is reserved first to end recursion.
-    fn define_type(&mut self, name: &str, declarations: &[&'a Declaration<'a>]) -> usize {
-        let definitions = &mut self.output.definitions;
-        if let Some(index) = definitions.iter().position(|(defined_name, _)| defined_name == name) {
+    fn define_type(&mut self, name: Name<'a>, declarations: &[&'a Declaration<'a>]) -> usize {
+        if let Some(index) =
+            self.defined_names.iter().position(|defined_name| *defined_name == name)
+        {
             return index;
         }
-        let index = definitions.len();
-        definitions.push((name.to_owned(), Type::Unchecked(name.to_owned())));
-        let outer_parameters = self.type_parameters;
+        let index = self.defined_names.len();
+        self.defined_names.push(name);
+        self.output.definitions.push((name.1.to_owned(), Type::Unchecked(name.1.to_owned())));
+        let outer_scope = self.scope;
+        self.scope.file_index = name.0;
         let (mut parts, mut variants) = (Vec::new(), Vec::new());
         for declaration in declarations {
             match declaration {
                 Declaration::TSTypeAliasDeclaration(alias) => {
-                    self.type_parameters = alias.type_parameters.as_deref();
+                    self.scope.type_parameters = alias.type_parameters.as_deref();
                     parts.push(self.convert_type(&alias.type_annotation));
                 }
                 Declaration::TSInterfaceDeclaration(node) => {
@@ -198,7 +213,7 @@ impl<'a> Converter<'a> {
                 _ => {}
             }
         }
-        self.type_parameters = outer_parameters;
+        self.scope = outer_scope;
         self.output.definitions[index].1 = match parts.len() {
             0 if variants.is_empty() => return index,
             0 => Type::Union(variants),
@@ -214,9 +229,9 @@ impl<'a> Converter<'a> {
         interface: &'a TSInterfaceDeclaration<'a>,
         parts: &mut Vec<Type>,
     ) {
-        self.type_parameters = interface.type_parameters.as_deref();
+        self.scope.type_parameters = interface.type_parameters.as_deref();
         parts.extend(interface.extends.iter().filter_map(|base| {
-            let name = &base.expression.get_identifier_reference()?.name;
+            let name = base.expression.get_identifier_reference()?.name.as_str();
             self.convert_reference(name, base.type_arguments.as_deref())
         }));
         parts.extend(self.convert_members(&interface.body.body));

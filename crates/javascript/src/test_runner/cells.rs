@@ -1,0 +1,272 @@
+//! The cells of one test file: the native side of `TestCell`.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use cellswarm_engine::testing::EngineDriver;
+use cellswarm_engine::{Method, inspect_module};
+use cellswarm_host::{ManualClock, get_utc_offset_ms};
+use cellswarm_types::{CalendarTime, CellName, DeploymentNumber, Effects, Invocation, Table};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::bundler::read_module;
+
+/// 2030-01-01T00:00:00Z.
+const START_UNIX_MS: u64 = 1_893_456_000_000;
+/// Ends a test whose timer sets itself again without a delay.
+const MAX_FIRING_COUNT: usize = 200_000;
+
+#[derive(Deserialize)]
+pub enum Request {
+    CreateCell { path: String, name: String },
+    UpgradeType { index: usize, path: String },
+    ApplyOperation { index: usize, operation: Operation },
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all_fields = "camelCase", deny_unknown_fields)]
+pub enum Operation {
+    /// `payload` has no element if it was omitted.
+    Call {
+        method: String,
+        payload: Vec<Value>,
+    },
+    AdvanceTime(u64),
+    SetTime {
+        unix_ms: u64,
+        time_zone: Option<String>,
+        is_verified: Option<bool>,
+    },
+    GetTimerDelay(String),
+    GetState(String),
+    PutState(String, Value),
+}
+
+#[derive(Default, Serialize)]
+struct Response {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    value: Option<Value>,
+    error: Option<String>,
+    events: Vec<Value>,
+    sends: Vec<Value>,
+    log_lines: Vec<String>,
+}
+
+/// The path of a module and its deployment number.
+type DeploymentKey = (String, DeploymentNumber);
+
+struct Deployment {
+    driver: EngineDriver,
+    module: Bytes,
+    methods: Vec<Method>,
+}
+
+impl Deployment {
+    fn find_method(&self, name: &str) -> Option<&Method> {
+        self.methods.iter().find(|method| method.name == name)
+    }
+}
+
+pub struct TestCells {
+    /// The directory of the test file.
+    directory: PathBuf,
+    deployments: BTreeMap<DeploymentKey, Deployment>,
+    cells: Vec<TestCell>,
+}
+
+impl TestCells {
+    pub fn new(directory: PathBuf) -> Self {
+        Self { directory, deployments: BTreeMap::new(), cells: Vec::new() }
+    }
+
+    pub fn execute_request(&mut self, request: Request) -> Result<Value> {
+        match request {
+            Request::CreateCell { path, name } => {
+                let (name, deployment) = (name.parse()?, self.deploy_module((path, 1))?);
+                let mut clock = ManualClock::default();
+                clock.set_calendar(CalendarTime {
+                    unix_ms: START_UNIX_MS,
+                    is_verified: true,
+                    ..Default::default()
+                });
+                let (state, state_deployment) = Default::default();
+                self.cells.push(TestCell {
+                    name,
+                    deployment,
+                    state,
+                    state_deployment,
+                    clock,
+                    run_count: 0,
+                });
+                Ok(json!(self.cells.len() - 1))
+            }
+            Request::UpgradeType { index, path } => {
+                let number = self.cells[index].deployment.1 + 1;
+                self.cells[index].deployment = self.deploy_module((path, number))?;
+                Ok(Value::Null)
+            }
+            Request::ApplyOperation { index, operation } => {
+                let (cell, mut response) = (&mut self.cells[index], Response::default());
+                let deployment =
+                    self.deployments.get_mut(&cell.deployment).expect("it is never removed");
+                match cell.apply_operation(deployment, operation, &mut response) {
+                    Ok(value) => response.value = value,
+                    Err(error) => response.error = Some(format!("{error:#}")),
+                }
+                Ok(json!(response))
+            }
+        }
+    }
+
+    fn deploy_module(&mut self, key: DeploymentKey) -> Result<DeploymentKey> {
+        if !self.deployments.contains_key(&key) {
+            let describe_failure = || format!("cannot load {}", key.0);
+            let module =
+                read_module(&self.directory.join(&key.0)).with_context(describe_failure)?;
+            let methods = inspect_module(&module).with_context(describe_failure)?.methods;
+            let driver = EngineDriver::new(&module);
+            self.deployments
+                .insert(key.clone(), Deployment { driver, module: module.into(), methods });
+        }
+        Ok(key)
+    }
+}
+
+struct TestCell {
+    name: CellName,
+    deployment: DeploymentKey,
+    state: Table,
+    state_deployment: DeploymentNumber,
+    clock: ManualClock,
+    run_count: u64,
+}
+
+impl TestCell {
+    fn apply_operation(
+        &mut self,
+        deployment: &mut Deployment,
+        operation: Operation,
+        response: &mut Response,
+    ) -> Result<Option<Value>> {
+        match operation {
+            Operation::Call { method, mut payload } => {
+                let is_text =
+                    deployment.find_method(&method).is_some_and(|method| method.has_text_payload);
+                let payload = match payload.pop() {
+                    Some(Value::String(text)) if is_text => text,
+                    value => value.map(|value| value.to_string()).unwrap_or_default(),
+                };
+                return self.run_method(deployment, &method, payload.into(), response);
+            }
+            Operation::AdvanceTime(duration_ms) => {
+                let (end_ms, mut firing_count) =
+                    (self.clock.calendar().unix_ms.saturating_add(duration_ms), 0);
+                while let Some(timer) = self.clock.advance_to_next_timer(end_ms) {
+                    firing_count += 1;
+                    ensure!(
+                        firing_count <= MAX_FIRING_COUNT,
+                        "over {MAX_FIRING_COUNT} timers fired in one step"
+                    );
+                    self.run_method(deployment, &timer.method, timer.payload, response)?;
+                }
+            }
+            Operation::SetTime { unix_ms, time_zone, is_verified } => {
+                let zone = time_zone.map_or_else(|| self.clock.calendar().zone.clone(), Into::into);
+                get_utc_offset_ms(0, &zone)?;
+                self.clock.set_calendar(CalendarTime {
+                    unix_ms,
+                    is_verified: is_verified.unwrap_or(true),
+                    zone,
+                });
+            }
+            Operation::GetTimerDelay(name) => {
+                return Ok(self.clock.get_timer_delay_ms(&name).map(Value::from));
+            }
+            Operation::GetState(key) => {
+                return Ok(self.state.get(key.as_bytes()).and_then(decode_value));
+            }
+            Operation::PutState(key, value) => {
+                self.state.set(key.as_bytes(), Some(value.to_string().into()));
+                self.state_deployment = self.deployment.1;
+            }
+        }
+        Ok(None)
+    }
+
+    fn run_method(
+        &mut self,
+        deployment: &mut Deployment,
+        method: &str,
+        payload: Bytes,
+        response: &mut Response,
+    ) -> Result<Option<Value>> {
+        let is_read_only = deployment.find_method(method).is_some_and(|method| method.is_read_only);
+        let driver = &mut deployment.driver;
+        driver.registry.install(
+            self.name.type_name(),
+            self.deployment.1,
+            deployment.module.clone(),
+        );
+        self.run_count += 1;
+        // The invocation is not marked as read-only, so that the outcome keeps its log lines.
+        let outcome = driver.execute_invocation(Invocation {
+            state: self.state.clone(),
+            state_deployment: self.state_deployment,
+            calendar: self.clock.calendar().clone(),
+            random_seed: self.run_count,
+            ..Invocation::new(self.name.clone(), method, payload)
+        });
+        response.log_lines.extend(outcome.log_lines);
+        let effects = outcome.result?;
+        let reply = decode_value(&effects.reply);
+        if !is_read_only {
+            self.commit_effects(effects, response);
+        }
+        Ok(reply)
+    }
+
+    fn commit_effects(&mut self, effects: Effects, response: &mut Response) {
+        self.state_deployment = self.deployment.1;
+        for (key, value) in effects.writes {
+            self.state.set(&key, value);
+        }
+        for (name, setting) in effects.timers {
+            self.clock.set_timer(name, setting);
+        }
+        response.events.extend(effects.events.iter().map(|event| {
+            let retain = (!event.is_retained).then_some(false);
+            let fields =
+                json!({"name": event.name, "retain": retain, "expiresInMs": event.expires_in_ms});
+            create_record(fields, &event.payload)
+        }));
+        response.sends.extend(effects.sends.iter().map(|send| {
+            let fields = json!({
+                "destination": send.destination,
+                "method": send.method,
+                "onReply": send.on_reply,
+                "onError": send.on_error,
+                "expiresInMs": send.expires_in_ms,
+            });
+            create_record(fields, &send.payload)
+        }));
+    }
+}
+
+/// Removes the absent options from the object `fields`, and adds `payload`.
+fn create_record(mut fields: Value, payload: &[u8]) -> Value {
+    if let Value::Object(fields) = &mut fields {
+        fields.retain(|_, value| !value.is_null());
+        fields.extend(decode_value(payload).map(|payload| ("payload".to_owned(), payload)));
+    }
+    fields
+}
+
+/// Returns text that is not JSON as a string, and `None` for no bytes.
+fn decode_value(bytes: &[u8]) -> Option<Value> {
+    let decode =
+        || serde_json::from_slice(bytes).unwrap_or_else(|_| String::from_utf8_lossy(bytes).into());
+    (!bytes.is_empty()).then(decode)
+}
