@@ -8,11 +8,13 @@
 
 use std::collections::BTreeMap;
 
+use cellswarm_types::codec::decode;
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{CellError, EmittedEvent, ErrorCode, Event, Section};
+use cellswarm_types::{CellError, ClockInstant, EmittedEvent, ErrorCode, Event, Expiry, Section};
 
 use super::Transaction;
 use super::events::decode_event;
+use super::timers::{Delay, Timer, TimerKind, list_timers};
 
 const MAX_RETAINED_NAMES: usize = 256;
 /// A run that adds a name must stay within this total of payloads. Other runs may reach twice as
@@ -39,7 +41,7 @@ impl Transaction<'_> {
     pub(super) fn supersede_current_value(&mut self, event: &Event) {
         let key = event.name.as_bytes();
         if event.is_retained || is_mutation_active("retain_one_shot_event") {
-            self.put_encoded(Section::LatestEvents, key, event);
+            self.put_encoded(Section::LatestEvents, key, &(event, self.clock.get_instant()));
         } else if !is_mutation_active("keep_superseded_event") {
             self.set(Section::LatestEvents, key, None);
         }
@@ -48,6 +50,18 @@ impl Transaction<'_> {
     /// An event with a pending timer expires when that is due, in case it waits in a queue.
     pub(super) fn list_current_values(&self) -> Vec<Event> {
         let mut events = self.list_retained_events();
+        for (_, timer) in list_timers(self.value) {
+            for event in events.iter_mut().filter(|event| event.token.version == timer.version) {
+                let own_lifetime = event.get_remaining_lifetime(&self.clock);
+                if let Some(lifetime_ms) = self.get_min_remaining_ms(&timer, event)
+                    && own_lifetime.is_none_or(|own| u128::from(lifetime_ms) < own.as_millis())
+                    && !is_mutation_active("replay_despite_late_timer")
+                {
+                    event.expiry =
+                        Some(Box::new(Expiry { start: self.clock.get_instant(), lifetime_ms }));
+                }
+            }
+        }
         events.retain(|event| !self.has_event_expired(event));
         events.sort_by_key(|event| event.token);
         events
@@ -60,6 +74,31 @@ impl Transaction<'_> {
         event
             .get_remaining_lifetime(&self.clock)
             .is_some_and(|lifetime| lifetime.is_zero() || is_restored)
+    }
+
+    /// Returns the lower bound of the time until `timer` is due, or `None` unless it is a one-shot
+    /// timer that a handler set. `event` is a retained event of the same run.
+    fn get_min_remaining_ms(&self, timer: &Timer, event: &Event) -> Option<u64> {
+        Some(match timer.kind {
+            TimerKind::Period { .. } | TimerKind::Cron(_) | TimerKind::Callback(_) => return None,
+            _ if timer.failure.is_some() => 0,
+            TimerKind::Delay(Delay { start, duration_ms }) => {
+                duration_ms.saturating_sub(self.clock.get_max_elapsed_ms(start).unwrap_or(u64::MAX))
+            }
+            // Verified calendar time measures every outage.
+            TimerKind::At(_)
+                if !self.clock.calendar.is_verified && self.has_unknown_outage_since(event) =>
+            {
+                0
+            }
+            TimerKind::At(unix_ms) => unix_ms.saturating_sub(self.clock.calendar.unix_ms),
+        })
+    }
+
+    fn has_unknown_outage_since(&self, event: &Event) -> bool {
+        let entry = self.value[Section::LatestEvents].get(event.name.as_bytes());
+        let stored = entry.and_then(|entry| decode::<(Event, ClockInstant)>(entry).ok());
+        stored.is_none_or(|(_, instant)| self.clock.has_unknown_outage_since(instant))
     }
 
     fn list_retained_events(&self) -> Vec<Event> {

@@ -22,6 +22,8 @@ pub struct TestEnvironment {
     pub failing_payloads: &'static [&'static str],
     /// The number of deployments after the first.
     pub upgrade_count: u32,
+    /// Each starts a timeline, and leaves the earlier ones without an upper bound.
+    pub unknown_outage_count: u32,
     pub calendar_offset_ms: u64,
     pub is_congested: bool,
     pub log: Vec<LogRecord>,
@@ -153,6 +155,13 @@ impl Environment for TestEnvironment {
         let mut clock =
             ClockReading::from_timestamp(Timestamp(self.now.0 + 1000 * self.swarm_time_offset));
         clock.calendar.unix_ms += self.calendar_offset_ms;
+        for _ in 0..self.unknown_outage_count {
+            let timelines = &mut std::sync::Arc::make_mut(&mut clock.timelines).bounds;
+            let (TimelineId(id), bounds) = timelines[0];
+            timelines[0].1.max_us = None;
+            timelines.insert(0, (TimelineId(id + 1), bounds));
+            clock.calendar.is_verified = false;
+        }
         clock
     }
 

@@ -2,6 +2,7 @@
 
 mod backup;
 mod cluster;
+mod current_values;
 mod damaged_values;
 mod decoding;
 mod deduplication;
