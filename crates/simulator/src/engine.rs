@@ -19,6 +19,7 @@ use serde_json::json;
 
 use crate::EngineParameters;
 use crate::random::Random;
+use crate::time_check::{TimeCheck, run_clock_method};
 
 const EMITTED_KEY: &str = "list-emitted";
 /// Starts the key of the IDs of the sends to one destination whose `onReply` has run.
@@ -40,6 +41,7 @@ pub(crate) struct NativeEngine {
     pub state: Rc<EngineState>,
     pub parameters: EngineParameters,
     pub random: Random,
+    pub time_check: TimeCheck,
     pub catalog_revision: u64,
     /// Receives the run ID and outcome of each deferred run.
     pub deferred_outcomes: Sender<(u64, RunOutcome)>,
@@ -68,7 +70,8 @@ impl Engine for NativeEngine {
         self.catalog_revision
     }
 
-    fn run_handler(&mut self, invocation: Invocation) -> RunStatus {
+    fn run_handler(&mut self, mut invocation: Invocation) -> RunStatus {
+        let fired_timer = self.time_check.check_invocation(&mut invocation);
         if self.state.is_unusable.get() {
             return RunStatus::NotReady;
         }
@@ -79,20 +82,24 @@ impl Engine for NativeEngine {
         }
         self.catalog_revision += u64::from(self.random.draw_bool(DEPLOYMENT_PROBABILITY));
         let is_deferred = self.random.draw_bool(self.parameters.deferral_probability);
-        let result = match self.random.draw_bool(self.parameters.refusal_probability) {
-            true if is_deferred => {
-                Err(ErrorCode::Unavailable.with_message("injected engine failure"))
-            }
-            true => return RunStatus::NotReady,
-            false if invocation.method == "fail" => {
-                Err(ErrorCode::HandlerError.with_message("failed"))
-            }
-            false if invocation.method == "confirm" => Ok(confirm_send(&invocation)),
-            false if invocation.method == "record" && !self.has_method(&invocation) => {
-                Err(ErrorCode::UnknownMethod.with_message("the catalog is stale"))
-            }
-            false => Ok(self.compute_effects(&invocation)),
-        };
+        let result =
+            match self.random.draw_bool(self.parameters.refusal_probability) {
+                true if is_deferred => {
+                    Err(ErrorCode::Unavailable.with_message("injected engine failure"))
+                }
+                true => return RunStatus::NotReady,
+                false if invocation.method == "fail" => {
+                    Err(ErrorCode::HandlerError.with_message("failed"))
+                }
+                false if invocation.method == "confirm" => Ok(confirm_send(&invocation)),
+                false if invocation.method == "record" && !self.has_method(&invocation) => {
+                    Err(ErrorCode::UnknownMethod.with_message("the catalog is stale"))
+                }
+                false => Ok(run_clock_method(&invocation)
+                    .unwrap_or_else(|| self.compute_effects(&invocation))),
+            };
+        let result =
+            result.map(|effects| self.time_check.stamp_effects(&invocation, fired_timer, effects));
         let outcome = RunOutcome { deployment: 1, result, log_lines: Vec::new() };
         if !is_deferred {
             return RunStatus::Finished(outcome);

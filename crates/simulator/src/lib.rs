@@ -20,6 +20,8 @@ mod random;
 mod runner;
 mod simulation;
 mod subscribers;
+mod time_check;
+mod true_clock;
 
 pub use disk::Corruption;
 pub use network::LinkState;

@@ -7,8 +7,12 @@ use std::panic::catch_unwind;
 use std::sync::{Mutex, mpsc};
 
 use crate::faults::FaultSchedule;
+use crate::faults::outages::OutagePhase;
 use crate::random::Random;
 use crate::{Parameters, Simulation, Summary};
+
+/// One in this many seeds starts with an [`OutagePhase`].
+const OUTAGE_SEED_INTERVAL: u64 = 3;
 
 #[derive(Clone, Debug)]
 pub struct Failure {
@@ -34,6 +38,9 @@ pub fn run_seed(seed: u64, mutation: Option<&'static str>) -> Result<Summary, Fa
     let result = catch_unwind(|| {
         let mut random = Random::new(seed);
         let mut simulation = Simulation::new(Parameters::draw_parameters(&mut random));
+        if seed.is_multiple_of(OUTAGE_SEED_INTERVAL) {
+            OutagePhase::new(&mut simulation, Random::new(!seed)).run_phase();
+        }
         let round_count = random.draw_element(&[1, 1, 1, 2]);
         let mut schedule = FaultSchedule::new(&mut simulation, random);
         (0..round_count).for_each(|_| schedule.run_phases());

@@ -6,6 +6,7 @@
 //! of the replica count loses data, and every peer can detect a rolled-back disk.
 
 mod availability;
+pub(crate) mod outages;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -125,9 +126,7 @@ impl<'a> FaultSchedule<'a> {
     /// Usually advances every clock so that hosts must hand cells back to their preferred members.
     fn skip_starting_periods(&mut self) {
         if self.random.draw_bool(0.75) {
-            for node in self.simulation.list_nodes() {
-                self.simulation.skew_clock(node, MAX_STARTING_PERIOD, 100);
-            }
+            self.simulation.skip_time(MAX_STARTING_PERIOD);
         }
     }
 

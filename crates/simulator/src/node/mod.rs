@@ -4,7 +4,9 @@ mod clock;
 mod cpu;
 mod process;
 
+use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cellswarm_checker::NodeIndex;
 use cellswarm_membership::Profile;
@@ -12,6 +14,7 @@ use cellswarm_runtime::{Settings, open_store};
 use cellswarm_storage::{DiskFault, MemoryFileSystem, OpenMode, Origin, StoreOptions};
 use cellswarm_transport::SwarmKey;
 use cellswarm_types::{ReplicaId, Timestamp};
+pub(crate) use clock::MAX_DRIFT_PPM;
 pub use cpu::CpuCosts;
 pub(crate) use process::{Input, Outputs, Process};
 
@@ -19,7 +22,10 @@ use crate::Parameters;
 use crate::disk::DiskDriver;
 use crate::network::create_address;
 use crate::random::Random;
+use crate::time_check::TimeCheck;
+use crate::true_clock::{TrueClock, WallClock};
 
+const WALL_CLOCK_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const PAGE_BYTES: u64 = 128;
 
 /// How a process ends.
@@ -40,12 +46,20 @@ pub(crate) struct Node {
     pub is_destroyed: bool,
     /// True if an injected fault justifies the retirement of the replica ID.
     pub has_damaged_data: bool,
+    pub wall_clock: WallClock,
+    next_sample_time: Timestamp,
+    true_clock: Rc<TrueClock>,
     disk_fault: Option<DiskFault>,
     random: Random,
 }
 
 impl Node {
-    pub fn new(index: NodeIndex, parameters: &Parameters, random: Random) -> Self {
+    pub fn new(
+        index: NodeIndex,
+        parameters: &Parameters,
+        true_clock: Rc<TrueClock>,
+        random: Random,
+    ) -> Self {
         let mut profile =
             Profile::new(format!("node-{index}"), ReplicaId::default(), create_address(index, 0));
         profile.power = Some(format!("power-{}", index % parameters.power_domain_count));
@@ -60,6 +74,9 @@ impl Node {
             is_disk_stalled: false,
             is_destroyed: false,
             has_damaged_data: false,
+            wall_clock: WallClock::default(),
+            next_sample_time: Timestamp(0),
+            true_clock,
             disk_fault: None,
             random,
         }
@@ -114,8 +131,21 @@ impl Node {
             stored,
             disk,
             parameters,
+            TimeCheck(self.true_clock.clone()),
             self.random.split_generator(),
         ));
+        self.wall_clock.restart_clock(self.true_clock.get_unix_ms(), &mut self.random);
+        self.next_sample_time = now;
+        self.sample_wall_clock(now);
+    }
+
+    /// Passes the wall clock to the process, if a sample is due.
+    pub fn sample_wall_clock(&mut self, now: Timestamp) {
+        if let Some(process) = self.process.as_mut().filter(|_| now >= self.next_sample_time) {
+            let sample = self.wall_clock.take_sample(self.true_clock.get_unix_ms());
+            process.runtime.record_wall_clock(process.clock.to_local_time(now), sample);
+            self.next_sample_time = now + WALL_CLOCK_SAMPLE_INTERVAL;
+        }
     }
 
     /// Ends the process, if there is one, in the middle of its pending writes.

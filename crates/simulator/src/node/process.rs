@@ -21,6 +21,7 @@ use crate::disk::DiskDriver;
 use crate::engine::{EngineState, NativeEngine};
 use crate::network::{Datagram, Network};
 use crate::random::Random;
+use crate::time_check::TimeCheck;
 
 /// The transmission time of the datagrams that the socket buffers.
 const SEND_BUFFER_DURATION: Duration = Duration::from_millis(3);
@@ -74,6 +75,7 @@ impl Process {
         stored: StoredState,
         disk: DiskDriver,
         parameters: &Parameters,
+        time_check: TimeCheck,
         mut random: Random,
     ) -> Self {
         let (sender, deferred_outcomes) = channel();
@@ -82,6 +84,7 @@ impl Process {
             state: engine_state.clone(),
             parameters: parameters.engine,
             random: random.split_generator(),
+            time_check,
             catalog_revision: 0,
             deferred_outcomes: sender,
         };
@@ -92,7 +95,7 @@ impl Process {
             runtime: Runtime::new(Timestamp(0), settings, stored, engine, seed)
                 .expect("the profile is valid"),
             disk,
-            clock: Clock::new(now),
+            clock: Clock::new(now, &mut random),
             is_initialized: false,
             wake_time: now,
             engine_state,

@@ -16,7 +16,12 @@ impl Simulation {
     /// Starts a node with an empty disk and a profile that `edit_profile` may change.
     pub fn add_node(&mut self, edit_profile: impl FnOnce(&mut Profile)) -> NodeIndex {
         let index = self.nodes.len();
-        self.nodes.push(Node::new(index, &self.parameters, self.random.split_generator()));
+        self.nodes.push(Node::new(
+            index,
+            &self.parameters,
+            self.true_clock.clone(),
+            self.random.split_generator(),
+        ));
         edit_profile(&mut self.nodes[index].profile);
         self.start_node(index);
         index
@@ -66,6 +71,19 @@ impl Simulation {
 
     /// Advances the clock of `node` by `jump` and sets its rate, if the node is running.
     pub fn skew_clock(&mut self, node: NodeIndex, jump: Duration, rate_percent: u64) {
+        if !jump.is_zero() || rate_percent != 100 {
+            self.true_clock.has_faulty_monotonic_clock.set(true);
+        }
+        self.apply_skew(node, jump, rate_percent);
+    }
+
+    /// Advances true time and every clock by `duration`, as if all processes were paused that long.
+    pub(crate) fn skip_time(&mut self, duration: Duration) {
+        self.true_clock.skipped_duration.update(|skipped| skipped + duration);
+        self.list_nodes().into_iter().for_each(|node| self.apply_skew(node, duration, 100));
+    }
+
+    fn apply_skew(&mut self, node: NodeIndex, jump: Duration, rate_percent: u64) {
         let now = self.now;
         if self.nodes[node].process.is_some() {
             self.wake_process(node).clock.apply_skew(now, jump, rate_percent);

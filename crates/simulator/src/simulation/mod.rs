@@ -3,6 +3,7 @@
 mod control;
 mod verification;
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use crate::network::{Network, get_node_index};
 use crate::node::{Input, Node, Outputs, Process};
 use crate::random::Random;
 use crate::subscribers::Subscribers;
+use crate::true_clock::{START_TIME, TrueClock};
 use crate::{Crash, Parameters};
 
 /// The timeout of a scripted attempt: the promised failover time.
@@ -33,6 +35,7 @@ pub struct Simulation {
     subscribers: Subscribers,
     /// The node that last logged a step of an activation, a transfer or a reconfiguration.
     pub(crate) transitioning_node: Option<NodeIndex>,
+    true_clock: Rc<TrueClock>,
     random: Random,
     /// The fatal errors with which nodes have exited.
     exit_errors: Vec<(NodeIndex, MembershipError)>,
@@ -50,6 +53,7 @@ impl Simulation {
             clients: Clients::new(&parameters, random.split_generator()),
             subscribers: Subscribers::new(Random::new(!parameters.seed)),
             transitioning_node: None,
+            true_clock: Rc::default(),
             random,
             exit_errors: Vec::new(),
             parameters,
@@ -64,7 +68,7 @@ impl Simulation {
     fn initialize_swarm(&mut self) {
         let genesis = Arc::new(Genesis {
             swarm_id: self.random.draw_seed(),
-            creation_time: 1_800_000_000_000,
+            creation_time: START_TIME,
             replica_count: self.parameters.replica_count,
             directory_count: self.parameters.directory_count,
             members: self.nodes.iter().map(|node| node.profile.to_placement_member()).collect(),
@@ -160,6 +164,7 @@ impl Simulation {
                 }
             }
             self.now = next.0.clamp(self.now, deadline);
+            self.true_clock.now.set(self.now);
             match next {
                 (time, _) if time > deadline => return false,
                 (_, Some(index)) => self.run_node(index),
@@ -230,6 +235,7 @@ impl Simulation {
     fn run_node(&mut self, index: NodeIndex) {
         let _span = tracing::info_span!("batch", time = self.now.0, node = index).entered();
         let node = &mut self.nodes[index];
+        node.sample_wall_clock(self.now);
         let Some(process) = &mut node.process else { return };
         let Outputs { results, has_transition } =
             process.run_batch(self.now, node.is_disk_stalled, &mut self.network);

@@ -14,14 +14,17 @@ use crate::{disks, partitions};
 const MAX_SEED_COUNT: u64 = 1000;
 
 /// Each mutation with a part of the description of the violation that it must cause.
-const CAUGHT_BY_SEEDS: [(&str, &str); 18] = [
+const CAUGHT_BY_SEEDS: [(&str, &str); 23] = [
     ("accept_ignores_base", "divergence"),
     ("adopt_first_promise", "history"),
     ("answer_before_commit", "history"),
     ("commit_with_minority", "history"),
     ("create_without_directory", "history"),
     ("evict_pending_source", "sends"),
+    ("ignore_calendar_lease", "time went back"),
     ("ignore_catalog_revision", "sends"),
+    ("keep_upper_bound_across_restart", "calendar:"),
+    ("measure_delays_in_swarm_time", "early timer"),
     ("overwrite_directory_entry", "history"),
     ("prepare_with_minority", "history"),
     ("receipt_omits_backup_number", "backup"),
@@ -33,6 +36,8 @@ const CAUGHT_BY_SEEDS: [(&str, &str); 18] = [
     ("skip_directory_sync", "storage"),
     ("skip_fsync", "storage"),
     ("skip_write_back", "liveness"),
+    ("trust_restored_wall_clock", "calendar:"),
+    ("trust_single_wall_clock", "early timer"),
 ];
 
 const CAUGHT_BY_SCENARIOS: [(&str, fn()); 3] = [
