@@ -8,15 +8,38 @@ must rise.
 
 ## Design
 
-The command reads each cell's whole value by a quorum read and streams it to the file. A node holds
-only the values in flight. The command holds 16 values and the list of names.
+The command reads a snapshot of each cell and streams it to the file. A node holds only the values
+in flight. The command holds 16 values and the list of names. Copying data directories was rejected:
+that is five times the data, and it is tied to the replica IDs.
 
-Two alternatives were rejected by reasoning, and were not built:
+## A consistent cut
 
-- **Copying data directories.** That is five times the data, and it is tied to the replica IDs.
-- **A snapshot that is consistent across cells.** It needs either a pause of all sends for the whole
-  backup, or old values on every host. Without it, a send during a backup can be missing from the
-  file. The manual states this.
+0.2.0 read each cell's current value, on the wrong assumption that a consistent snapshot would be too
+costly, and that the only harm was a lost send. When timers sent doses during a backup, 40 of 50
+pumps were dosed twice after the restore: the pump's copy had the dose, and the older copy of its
+source still had the timer.
+
+| Option | Why not |
+| --- | --- |
+| Pause all sends | A site of 50,000 cells of 16 KB takes 52 minutes at the default rate (computed) |
+| Delay only sends from a copied cell to one that is not copied | The same delay, for half of the sends |
+| Keep the old value in the host's memory | One failover fails the whole backup |
+| Store a second copy of the value | Doubles the cell and its replication traffic at once |
+| **Store an undo log in the value** | Chosen. It costs one copy of each key that changes before the cell is copied. |
+
+Only the last was built. It is a Lai-Yang snapshot: each send, each receipt, and each answer that
+permits an eviction from an inbox carries the cell's backup number, and a cell that sees a higher one
+takes its snapshot first. The channel state needs no recording, because it is the outbox. The third
+kind of message is easy to miss: without it the source's snapshot repeats a send that the
+destination's snapshot has already evicted.
+
+Cells that are created meanwhile can exchange sends with listed ones before either has a snapshot.
+So the command lists again until a round finds only empty snapshots. That would never end while
+cells are created all the time, so a node that has seen the backup gives each new cell an empty
+snapshot. That knowledge is only in memory: it decides when the backup ends, not what is in it.
+
+The backup number is the swarm time of the start, so a snapshot that an interrupted backup leaves
+behind can expire without any coordinator.
 
 ## Faults in the obvious restore
 
@@ -30,7 +53,8 @@ faults in it, and a test now covers each.
    carries a suspension flag, and a second pass clears it.
 2. **A client writes during the restore,** and the import overwrites that too. A catalog entry now
    makes every node refuse calls. It holds the file's checksum and the generation, so it also
-   identifies the restore that may be resumed.
+   identifies the restore that may be resumed. That was not enough: a paused node admitted a call
+   from its stale catalog. The cell itself now refuses an import unless it is empty.
 3. **Deployment numbers differ.** If the file has deployment 2 and the destination has reached 3,
    the restored code becomes 4, and every cell would migrate again. The import renumbers state
    from 2 to 4. State from deployment 1 keeps its number, and migrates once.
@@ -43,7 +67,7 @@ generation too, and a directory cell creates cells in its own generation.
 
 ## Timings
 
-One run each, at commit 85870fe in the dev profile, on loopback, on an 8-core VM shared with other
+These precede the snapshots, which add two small writes per cell. One run each, at commit 85870fe in the dev profile, on loopback, on an 8-core VM shared with other
 builds (load average 45 to 49). The data is `bench --cells 2000 --state-kb 8`: an 18.0 MB file.
 
 | Command | Nodes | Time |

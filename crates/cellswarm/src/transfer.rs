@@ -1,11 +1,11 @@
-//! The flags and the pacing that `backup` and `restore` share.
+//! The flags, the retries and the pacing that `backup` and `restore` share.
 
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
-use cellswarm_client::{Client, ClientConfig};
+use anyhow::{Error, Result};
+use cellswarm_client::{Client, ClientConfig, ClientError};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -19,6 +19,7 @@ const CELL_OVERHEAD_BYTES: usize = 512;
 const MAX_BURST_DURATION: Duration = Duration::from_millis(50);
 /// The largest module or value needs several seconds on each 10 Mbit/s link that it crosses.
 const TIMEOUT_FACTOR: u32 = 3;
+const MAX_RETRY_COUNT: usize = 2;
 
 #[derive(clap::Args)]
 pub struct TransferArguments {
@@ -52,6 +53,20 @@ impl TransferArguments {
             next_time: Mutex::new(Instant::now()),
         }
     }
+}
+
+/// Repeats an idempotent `request` after a timeout, so that a node's failure does not end a transfer.
+pub async fn retry_request<T, E: Into<Error>, F: Future<Output = Result<T, E>>>(
+    request: impl Fn() -> F,
+) -> Result<T> {
+    let is_transient = |error: &ClientError| error.get_code().is_transient();
+    for _ in 0..MAX_RETRY_COUNT {
+        match request().await.map_err(E::into) {
+            Err(error) if error.downcast_ref().is_some_and(is_transient) => {}
+            result => return result,
+        }
+    }
+    request().await.map_err(E::into)
 }
 
 pub struct Pacer {

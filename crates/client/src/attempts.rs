@@ -180,6 +180,10 @@ impl<'a> Schedule<'a> {
     fn poll_attempt(&mut self, now: Instant) -> Result<Option<(usize, Arc<Node>)>, ClientError> {
         let pending_index = self.attempts.iter().rposition(|attempt| attempt.is_pending);
         if now >= self.deadline {
+            // Without hedges, only this reveals a node that has failed with its connections open.
+            if let Some(index) = pending_index.filter(|_| !self.dispatcher.use_hedging) {
+                self.attempts[index].node.health.mark_unresponsive();
+            }
             return Err(self
                 .last_error
                 .take()

@@ -20,7 +20,7 @@ use super::cell::list_all_cells;
 use crate::backup_file::{BackupWriter, CellRecord, Manifest, TypeRecord};
 use crate::progress::create_progress_bar;
 pub use crate::transfer::TransferArguments as Arguments;
-use crate::transfer::{MAX_CONCURRENT_CELLS, Pacer};
+use crate::transfer::{MAX_CONCURRENT_CELLS, Pacer, retry_request};
 
 #[derive(Serialize)]
 struct Report {
@@ -67,7 +67,7 @@ async fn write_backup(arguments: &Arguments) -> Result<Report> {
     let cell_count = export_cells(&client, &pacer, id, &mut writer).await?;
     // A cell that has run a later deployment would refuse the module in the file.
     ensure!(
-        client.list_types().await?.types == deployments,
+        retry_request(|| client.list_types()).await?.types == deployments,
         "a type was deployed during the backup; run it again"
     );
     Ok(Report { cell_count, type_count: manifest.types.len(), file_bytes: writer.commit_file()? })
@@ -101,7 +101,9 @@ async fn export_cells(
     let progress = create_progress_bar("Copying cells", 0);
     let (mut listed_names, mut cell_count) = (BTreeSet::new(), 0);
     loop {
-        let mut names = list_all_cells(client, None).await.context("cannot list every cell")?;
+        let mut names = retry_request(|| list_all_cells(client, None))
+            .await
+            .context("cannot list every cell")?;
         names.retain(|name| listed_names.insert(name.clone()));
         progress.inc_length(names.len() as u64);
         let exports = stream::iter(&names).map(|name| export_cell(client, pacer, id, name));
@@ -135,8 +137,9 @@ async fn export_cell(
             format_path(template, &[name.type_name(), name.instance_name()])
         )
     });
-    let body =
-        client.get_bytes(&value_path).await.with_context(|| format!("cannot read cell {name}"))?;
+    let body = retry_request(|| client.get_bytes(&value_path))
+        .await
+        .with_context(|| format!("cannot read cell {name}"))?;
     // A snapshot that is not released expires.
     _ = client.send_bytes::<()>(Method::DELETE, &snapshot_path, Bytes::new()).await;
     pacer.charge_value(body.len()).await;

@@ -14,7 +14,7 @@ use serde_json::json;
 
 use crate::backup_file::{BackupReader, CellRecord, Manifest};
 use crate::progress::create_progress_bar;
-use crate::transfer::{MAX_CONCURRENT_CELLS, Pacer, TransferArguments};
+use crate::transfer::{MAX_CONCURRENT_CELLS, Pacer, TransferArguments, retry_request};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -122,7 +122,7 @@ async fn import_types_and_cells(
         let path =
             format_import_path(paths::VALUE, name.type_name(), name.instance_name()) + &query;
         pacer.charge_value(value.len()).await;
-        let upload = client.send_bytes::<()>(Method::PUT, &path, value);
+        let upload = retry_request(|| client.send_bytes::<()>(Method::PUT, &path, value.clone()));
         upload.await.with_context(|| format!("cannot restore cell {name}"))
     };
     let progress = create_progress_bar("Restoring cells", backup.cell_count);
@@ -146,8 +146,9 @@ async fn import_settings(client: &Client, manifest: Manifest, keeps_tokens: bool
 
 /// Starts the timers and sends, now that each destination exists, and admits calls.
 async fn finish_restore(client: &Client, suspended_cells: &[CellName]) -> Result<()> {
-    let send_deletion =
-        async |path: String| client.send_bytes::<()>(Method::DELETE, &path, Bytes::new()).await;
+    let send_deletion = async |path: String| {
+        retry_request(|| client.send_bytes::<()>(Method::DELETE, &path, Bytes::new())).await
+    };
     let progress = create_progress_bar("Starting timers", suspended_cells.len() as u64);
     let suspension_paths = progress.wrap_iter(suspended_cells.iter()).map(|name| {
         Ok(format_path(paths::VALUE_SUSPENSION, &[name.type_name(), name.instance_name()]))
@@ -155,5 +156,5 @@ async fn finish_restore(client: &Client, suspended_cells: &[CellName]) -> Result
     stream::iter(suspension_paths)
         .try_for_each_concurrent(MAX_CONCURRENT_CELLS, &send_deletion)
         .await?;
-    Ok(send_deletion(paths::RESTORE.to_owned()).await?)
+    send_deletion(paths::RESTORE.to_owned()).await
 }

@@ -61,7 +61,7 @@ async fn check_total(client: &Client, source_count: u64) -> Result<()> {
 
 async fn run_transfer(config: ClientConfig, subcommand: &str, path: &Path) -> Result<()> {
     let mut command = std::process::Command::new(BINARY);
-    command.args([subcommand, "--max-rate=1000000", "--timeout=20"]).arg(path);
+    command.args([subcommand, "--max-rate=1000000"]).arg(path);
     command.env("CELLSWARM_URL", config.urls.join(",")).env("CELLSWARM_TOKEN", config.token);
     let output = tokio::task::spawn_blocking(move || command.output()).await??;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
