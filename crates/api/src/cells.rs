@@ -33,6 +33,8 @@ pub struct CellInfo {
     pub sender_bytes: u64,
     pub outbox_count: u64,
     pub timers: Vec<TimerInfo>,
+    /// The most recent first.
+    pub errors: Vec<crate::ErrorInfo>,
 }
 
 /// A voter. If it is no longer a member, `name` is its replica ID and its labels are empty.
@@ -48,8 +50,35 @@ pub struct ReplicaInfo {
 pub struct TimerInfo {
     pub name: String,
     pub method: String,
-    pub due_in_ms: u64,
+    /// The time until the next firing or retry. Null for a parked one-shot timer.
+    pub due_in_ms: Option<u64>,
     pub period_ms: Option<u64>,
+    pub cron: Option<String>,
+    /// In RFC 3339 format.
+    pub at: Option<String>,
+    pub status: TimerStatus,
+    /// The number of consecutive failed runs.
+    pub attempt_count: u32,
+    /// The start of the last run's error, if it failed.
+    pub error: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum TimerStatus {
+    Pending,
+    /// Its last run failed, and will be repeated.
+    Retrying,
+    /// Its last run failed, and is not repeated because a later timer has succeeded.
+    Parked,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub struct ForceQuery {
+    /// Proceeds although pending timers or sends may be dropped or fail.
+    pub force: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -15,6 +15,8 @@ pub struct DeploymentInfo {
     pub methods: Vec<MethodInfo>,
     /// The earlier deployment whose module this one restored.
     pub rollback_of: Option<u32>,
+    /// Calendar time in RFC 3339 format. Null for a deployment of release 0.2.0 or earlier.
+    pub deployed_at: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

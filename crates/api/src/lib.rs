@@ -3,6 +3,7 @@
 //! This crate performs no I/O. Outside scripts depend on these names: add fields, never rename them.
 
 mod addresses;
+mod cell_errors;
 mod cells;
 mod deployments;
 mod error;
@@ -17,6 +18,7 @@ mod swarm;
 mod tokens;
 
 pub use addresses::*;
+pub use cell_errors::*;
 pub use cells::*;
 pub use cellswarm_types::CellPattern;
 pub use deployments::*;

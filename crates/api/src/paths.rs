@@ -4,7 +4,8 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 /// `GET` with [`crate::CellListQuery`] returns [`crate::CellList`].
 pub const CELLS: &str = "/v1/cells";
-/// `GET` returns [`crate::CellInfo`]. `DELETE` clears the cell and returns [`crate::CellVersion`].
+/// `GET` returns [`crate::CellInfo`]. `DELETE` with [`crate::ForceQuery`] clears the cell and
+/// returns [`crate::CellVersion`].
 pub const CELL: &str = "/v1/cells/{type}/{name}";
 /// `POST` sends a message.
 pub const CELL_METHOD: &str = "/v1/cells/{type}/{name}/{method}";
@@ -20,6 +21,12 @@ pub const CELL_LOGS: &str = "/v1/cells/{type}/{name}/logs";
 pub const EVENTS: &str = "/v1/events";
 /// `GET` with [`crate::EventQuery`] returns the log lines of many cells as server-sent events.
 pub const LOGS: &str = "/v1/logs";
+/// `DELETE` cancels the timer and returns [`crate::CellVersion`].
+pub const CELL_TIMER: &str = "/v1/cells/{type}/{name}/timers/{timer}";
+/// `POST` makes a failed timer due and returns [`crate::CellVersion`].
+pub const CELL_TIMER_RETRY: &str = "/v1/cells/{type}/{name}/timers/{timer}/retry";
+/// `GET` with [`crate::FailingCellQuery`] returns [`crate::FailingCellList`].
+pub const ERRORS: &str = "/v1/errors";
 /// `GET` returns [`crate::TypeList`].
 pub const TYPES: &str = "/v1/types";
 /// `PUT` deploys the body and returns [`crate::DeploymentInfo`].

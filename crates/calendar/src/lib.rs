@@ -1,4 +1,4 @@
-//! Cron schedules in a site's time zone. This crate reads no clock.
+//! Cron schedules in a site's time zone, and calendar times as text. This crate reads no clock.
 //!
 //! # Invariant
 //!
@@ -7,12 +7,14 @@
 
 mod expression;
 mod local_time;
+mod text;
 
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{CALENDAR_TOLERANCE_MS, CalendarTime, UnixTime};
 use expression::Expression;
 pub use expression::validate_cron;
 pub use local_time::LocalTime;
+pub use text::{format_unix_time, parse_past_time};
 use serde::{Deserialize, Serialize};
 
 /// A firing that lies further in the future happened under a wrong date. Waiting for it would stop

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
 use cellswarm_api::{
-    CellInfo, CellList, CellListQuery, CellVersion, DeploymentInfo, MemberList, StateList,
+    CellInfo, CellList, CellListQuery, CellVersion, DeploymentInfo, FailingCellList, FailingCellQuery, MemberList, StateList,
     StateQuery, TypeList,
 };
 use cellswarm_types::CellName;
@@ -21,6 +21,8 @@ use crate::http::{add_id_headers, format_cell_path};
 use crate::message::{encode_json, parse_json};
 use crate::node::Node;
 use crate::{Client, ClientError};
+
+const FORCE_QUERY: &str = "?force=true";
 
 impl Client {
     /// Returns the members, and updates the routes to them.
@@ -51,6 +53,12 @@ impl Client {
         self.send_bytes(Method::PUT, &format_path(paths::TYPE, &[type_name]), module.into()).await
     }
 
+    /// Like [`Self::deploy_type`], but `module` may lack methods of the current deployment.
+    pub async fn force_deploy_type(&self, type_name: &str, module: impl Into<Bytes>) -> Result<DeploymentInfo, ClientError> {
+        let path = format_path(paths::TYPE, &[type_name]) + FORCE_QUERY;
+        self.send_bytes(Method::PUT, &path, module.into()).await
+    }
+
     /// Deploys each `(name, module)` of `types` unless a type of that name exists.
     pub async fn deploy_missing_types(
         &self,
@@ -70,6 +78,11 @@ impl Client {
         self.get_json(&append_query(paths::CELLS, query)).await
     }
 
+    /// Returns one page of the cells that have errors.
+    pub async fn list_failing_cells(&self, query: &FailingCellQuery) -> Result<FailingCellList, ClientError> {
+        self.get_json(&append_query(paths::ERRORS, query)).await
+    }
+
     pub async fn inspect_cell(&self, cell: &CellName) -> Result<CellInfo, ClientError> {
         self.get_json(&format_cell_path(paths::CELL, cell)).await
     }
@@ -83,12 +96,34 @@ impl Client {
         self.get_json(&append_query(&format_cell_path(paths::CELL_STATE, cell), query)).await
     }
 
-    /// Clears the state, timers and events of `cell`, at most once.
+    /// Clears the state, timers and events of `cell`, at most once. Fails with `conflict` while the
+    /// cell has a pending one-shot timer or send.
     pub async fn delete_cell(&self, cell: &CellName) -> Result<CellVersion, ClientError> {
+        self.administer_cell(cell, Method::DELETE, format_cell_path(paths::CELL, cell)).await
+    }
+
+    /// Like [`Self::delete_cell`], but drops pending timers. Pending sends are still delivered.
+    pub async fn force_delete_cell(&self, cell: &CellName) -> Result<CellVersion, ClientError> {
+        let path = format_cell_path(paths::CELL, cell) + FORCE_QUERY;
+        self.administer_cell(cell, Method::DELETE, path).await
+    }
+
+    /// Makes the failed firing of `timer` due now, even if it is parked.
+    pub async fn retry_timer(&self, cell: &CellName, timer: &str) -> Result<CellVersion, ClientError> {
+        let path = format_path(paths::CELL_TIMER_RETRY, &[cell.type_name(), cell.instance_name(), timer]);
+        self.administer_cell(cell, Method::POST, path).await
+    }
+
+    pub async fn cancel_timer(&self, cell: &CellName, timer: &str) -> Result<CellVersion, ClientError> {
+        let path = format_path(paths::CELL_TIMER, &[cell.type_name(), cell.instance_name(), timer]);
+        self.administer_cell(cell, Method::DELETE, path).await
+    }
+
+    /// Sends a request with a message ID, so that it takes effect at most once.
+    async fn administer_cell(&self, cell: &CellName, method: Method, path: String) -> Result<CellVersion, ClientError> {
         let identity = self.assign_identity(cell).await?;
         let add_headers = |request| add_id_headers(request, &identity);
-        let path = format_cell_path(paths::CELL, cell);
-        parse_json(&self.send_request(Method::DELETE, &path, Bytes::new(), add_headers).await?)
+        parse_json(&self.send_request(method, &path, Bytes::new(), add_headers).await?)
     }
 
     /// Sends `GET path`, and returns the response body.

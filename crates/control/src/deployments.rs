@@ -7,6 +7,7 @@
 
 use bytes::Bytes;
 use cellswarm_api::{DeploymentInfo, MethodInfo};
+use cellswarm_calendar::format_unix_time;
 use cellswarm_types::{CellError, DeploymentNumber, ErrorCode, validate_identifier};
 use tokio::sync::Mutex;
 
@@ -50,6 +51,21 @@ fn append_deployment(
     candidate
 }
 
+/// Any cell of any type may hold a timer or send for a method, so every removal is a conflict.
+fn require_current_methods(entries: &CatalogEntries, candidate: &DeploymentInfo) -> Result<(), CellError> {
+    let Some(current) = read_history(entries, &candidate.type_name).pop() else { return Ok(()) };
+    let mut removed_names: Vec<_> = current.methods.into_iter().map(|method| method.name).collect();
+    removed_names.retain(|name| candidate.methods.iter().all(|method| method.name != *name));
+    if removed_names.is_empty() {
+        return Ok(());
+    }
+    Err(ErrorCode::Conflict.with_message(format!(
+        "the module lacks methods of deployment {} of type \"{}\": {}; pending timers and sends for them \
+         would fail, so keep the methods or use --force (?force=true)",
+        current.deployment, current.type_name, removed_names.join(", ")
+    )))
+}
+
 async fn validate_module(module: Bytes) -> Result<Vec<MethodInfo>, CellError> {
     let guard = VALIDATION_LOCK.lock().await;
     let inspection = tokio::task::spawn_blocking(move || {
@@ -73,11 +89,13 @@ async fn validate_module(module: Bytes) -> Result<Vec<MethodInfo>, CellError> {
 
 impl Control {
     /// Makes `module` the code of `type_name`, with a deployment number of at least `min_deployment`.
+    /// Unless `is_forced`, it must have every method of the current deployment.
     pub async fn deploy_module(
         &self,
         type_name: &str,
         module: Bytes,
         min_deployment: DeploymentNumber,
+is_forced: bool,
         deadline: Deadline,
     ) -> Result<DeploymentInfo, CellError> {
         validate_identifier("type name", type_name)?;
@@ -91,8 +109,9 @@ impl Control {
             module_bytes: id.byte_count,
             methods,
             rollback_of: None,
+deployed_at: None,
         };
-        self.activate_deployment(candidate, module, deadline).await
+        self.activate_deployment(candidate, module, is_forced, deadline).await
     }
 
     /// Returns the retained deployments of `type_name`, oldest first.
@@ -111,6 +130,7 @@ impl Control {
         &self,
         type_name: &str,
         number: DeploymentNumber,
+is_forced: bool,
         deadline: Deadline,
     ) -> Result<DeploymentInfo, CellError> {
         let history = self.list_deployments(type_name, deadline).await?;
@@ -125,8 +145,7 @@ impl Control {
             deadline.run("fetching the earlier module", self.load_module(&earlier)).await??;
         self.activate_deployment(
             DeploymentInfo { rollback_of: Some(number), ..earlier },
-            module,
-            deadline,
+module, is_forced, deadline,
         )
         .await
     }
@@ -134,12 +153,14 @@ impl Control {
     async fn activate_deployment(
         &self,
         candidate: DeploymentInfo,
-        module: Bytes,
-        deadline: Deadline,
+module: Bytes, is_forced: bool, deadline: Deadline,
     ) -> Result<DeploymentInfo, CellError> {
         self.distribute_module(module, deadline.get_remaining_time() / 2).await;
-        let append =
-            |entries: &mut CatalogEntries| Ok(append_deployment(entries, candidate.clone()));
+let deployed_at = Some(format_unix_time(self.node.read_clock().calendar.unix_ms));
+let candidate = DeploymentInfo { deployed_at, ..candidate };
+let append = |entries: &mut CatalogEntries| {
+if !is_forced { require_current_methods(entries, &candidate)?; }
+Ok(append_deployment(entries, candidate.clone())) };
         let deployed = self.update_catalog(deadline, append).await?.value;
         tracing::info!(
             type_name = deployed.type_name,
@@ -168,8 +189,7 @@ mod tests {
             module_hash: hash.to_string(),
             module_bytes: 1,
             methods: Vec::new(),
-            rollback_of: None,
-        };
+rollback_of: None, deployed_at: None,};
         append_deployment(entries, candidate).deployment
     }
 

@@ -5,7 +5,7 @@
 //! One call of `run_handler` spends at most `Budget::INLINE` on the caller's thread and
 //! never compiles a module, so no handler can stall the node's event loop.
 
-use cellswarm_types::{CellId, Engine, Invocation, RunOutcome, RunStatus};
+use cellswarm_types::{CellId, DeploymentNumber, Engine, Invocation, RunOutcome, RunStatus};
 use rustc_hash::FxHashSet;
 
 use crate::inline_quota::InlineQuota;
@@ -67,6 +67,10 @@ impl CellEngine {
 }
 
 impl Engine for CellEngine {
+    fn get_deployment(&self, type_name: &str) -> DeploymentNumber {
+        self.registry.get_deployment(type_name).unwrap_or(0)
+    }
+
     fn get_catalog_revision(&self) -> u64 {
         self.registry.get_deployment_revision()
     }

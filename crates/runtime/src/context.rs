@@ -7,7 +7,7 @@ use cellswarm_membership::Membership;
 use cellswarm_protocol::{Environment, RequestId};
 use cellswarm_transport::{SendError, Transport};
 use cellswarm_types::{
-    CellId, CellResult, ClockReading, Engine, Invocation, LogPosition, LogRecord, PeerStatus,
+    CellId, CellResult, ClockReading, DeploymentNumber, Engine, Invocation, LogPosition, LogRecord, PeerStatus,
     Priority, ReplicaId, ReplicaSet, RunStatus, SwarmTime, Timestamp,
 };
 
@@ -63,6 +63,10 @@ impl<E: Engine> Engine for Context<E> {
             return RunStatus::NotReady;
         }
         self.engine.run_handler(invocation)
+    }
+
+    fn get_deployment(&self, type_name: &str) -> DeploymentNumber {
+        self.engine.get_deployment(type_name)
     }
 
     fn get_catalog_revision(&self) -> u64 {

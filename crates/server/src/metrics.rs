@@ -1,12 +1,13 @@
 //! The node's Prometheus metrics.
 //!
 //! Lower crates keep plain counters, which each scrape copies. No metric has a label that grows
-//! with the number of cells, types or members.
+//! with the number of cells or members.
 
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use cellswarm_node::{DiskHealth, NodeStatistics};
+use cellswarm_types::ErrorSource;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -41,6 +42,7 @@ pub fn encode_metrics(state: &ServerState, statistics: &NodeStatistics) -> Strin
     register_server_metrics(&mut registry, state);
     state.mqtt.metrics.register_metrics(&mut registry);
     register_cell_metrics(&mut registry, statistics);
+    register_error_metrics(&mut registry, state, statistics);
     register_network_metrics(&mut registry, statistics);
     register_disk_metrics(&mut registry, statistics);
     let mut text = String::new();
@@ -85,6 +87,8 @@ fn register_cell_metrics(registry: &mut Registry, statistics: &NodeStatistics) {
         ("tombstones", "Replicas that have moved away", cells.tombstone_count),
         ("pending_requests", "Requests in progress", cells.pending_request_count),
         ("pending_repairs", "Hosted cells that await repair", cells.pending_repair_count),
+        ("failing_timers", "Failed timers that will be retried", cells.failing_timer_count),
+        ("parked_timers", "Failed timers that wait for an operator", cells.parked_timer_count),
         ("resident_value_bytes", "Memory of cached cell values", cells.resident_value_bytes),
         (
             "shedding_load",
@@ -105,6 +109,7 @@ fn register_cell_metrics(registry: &mut Registry, statistics: &NodeStatistics) {
         ("reconfigurations", "Changes of replica sets", cells.reconfigurations_total),
         ("retransmissions", "Protocol messages sent again", cells.retransmissions_total),
         ("value_loads", "Cell values read from disk", cells.value_loads_total),
+        ("damaged_values", "Cell values that failed their checksum", cells.damaged_values_total),
         ("snapshot_bytes", "Bytes of whole values sent", cells.snapshot_bytes_total),
         ("takeovers", "Activations of cells that had lost their host", cells.takeovers_total),
         ("resignations", "Cells given up without a successor", cells.resignations_total),
@@ -119,6 +124,19 @@ fn register_cell_metrics(registry: &mut Registry, statistics: &NodeStatistics) {
     registry.register("takeover_seconds", "Time from campaign to first commit", total_time);
     let max_time = ConstGauge::new(cells.max_takeover_duration.as_secs_f64());
     registry.register("takeover_max_seconds", "Longest takeover since the start", max_time);
+}
+
+fn register_error_metrics(registry: &mut Registry, state: &ServerState, statistics: &NodeStatistics) {
+    let errors = Family::<[(&str, String); 2], Counter>::default();
+    // Each series starts at zero, because `increase` misses the first value of a new one.
+    for type_name in state.control.get_catalog().types.keys() {
+        let totals = statistics.runtime.protocol.cell_errors_total.get(type_name);
+        for source in ErrorSource::ALL {
+            let labels = [("type", type_name.clone()), ("source", source.as_str().to_owned())];
+            errors.get_or_create(&labels).inc_by(totals.map_or(0, |totals| totals[source as usize]));
+        }
+    }
+    registry.register("cell_errors", "Failed calls, timers and sends of hosted cells", errors);
 }
 
 fn register_network_metrics(registry: &mut Registry, statistics: &NodeStatistics) {

@@ -1,10 +1,11 @@
 //! `cellswarm cell`: lists, inspects and deletes cells.
 
 use anyhow::Result;
-use cellswarm_api::{CellInfo, CellListQuery, StateEntry, StateQuery};
+use cellswarm_api::{CellInfo, CellListQuery, StateEntry, StateQuery, TimerInfo, TimerStatus};
 use cellswarm_client::{CellName, Client};
 use serde_json::json;
 
+use super::errors::format_error_table;
 use crate::connection::ConnectionArguments;
 use crate::output::{OutputArguments, format_table};
 
@@ -28,12 +29,18 @@ enum Action {
         #[arg(long = "type", value_name = "TYPE")]
         type_name: Option<String>,
     },
-    /// Show a cell's version, host, replicas, size and timers
+    /// Show a cell's version, host, replicas, size, timers and latest errors
     Inspect(CellArgument),
     /// Print a cell's keys and values
     State(CellArgument),
     /// Clear a cell's state, timers and events. This cannot be undone
-    Delete(CellArgument),
+    Delete {
+        #[command(flatten)]
+        argument: CellArgument,
+        /// Delete although one-shot timers or sends are pending. The timers never fire
+        #[arg(long)]
+        force: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -59,10 +66,10 @@ pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<
             let entries = read_all_entries(&client, &cell).await?;
             output.print_result(&json!({"entries": entries}), |_| format_entries(&entries))
         }
-        Action::Delete(CellArgument { cell }) => output
-            .print_result(&client.delete_cell(&cell).await?, |result| {
-                format!("Deleted the state of {cell} at version {}", result.version)
-            }),
+        Action::Delete { argument: CellArgument { cell }, force } => {
+let result = if force { client.force_delete_cell(&cell).await? } else { client.delete_cell(&cell).await? };
+output.print_result(&result, |result| format!("Deleted the state of {cell} at version {}", result.version))
+}
     }
 }
 
@@ -112,12 +119,25 @@ fn format_cell(info: &CellInfo) -> String {
          Outbox:      {outbox_count}\n\n{}",
         format_table(["REPLICA", "POWER", "RACK"], replicas)
     );
-    if info.timers.is_empty() {
-        return summary;
+    let mut paragraphs = vec![summary];
+    if !info.timers.is_empty() {
+        let rows = info.timers.iter().cloned().map(format_timer);
+        paragraphs.push(format_table(["TIMER", "METHOD", "DUE IN", "SCHEDULE", "STATUS"], rows));
     }
-    let timers = info.timers.iter().cloned().map(|timer| {
-        let period = timer.period_ms.map(|period_ms| format!("{period_ms} ms"));
-        [timer.name, timer.method, format!("{} ms", timer.due_in_ms), period.unwrap_or_default()]
-    });
-    format!("{summary}\n\n{}", format_table(["TIMER", "METHOD", "DUE IN", "PERIOD"], timers))
+    if !info.errors.is_empty() {
+        paragraphs.push(format_error_table(info.errors.iter().map(|error| (cell, error))));
+    }
+    paragraphs.join("\n\n")
+}
+
+fn format_timer(timer: TimerInfo) -> [String; 5] {
+    let due_in = timer.due_in_ms.map(|delay_ms| format!("{delay_ms} ms"));
+    let period = timer.period_ms.map(|period_ms| format!("every {period_ms} ms"));
+    let schedule = period.or(timer.cron).or(timer.at);
+    let status = match timer.status {
+        TimerStatus::Pending => "pending".to_owned(),
+        TimerStatus::Retrying => format!("retrying after attempt {}", timer.attempt_count),
+        TimerStatus::Parked => format!("parked after attempt {}", timer.attempt_count),
+    };
+    [timer.name, timer.method, due_in.unwrap_or_default(), schedule.unwrap_or_default(), status]
 }

@@ -34,6 +34,9 @@ enum Action {
         /// Number of the deployment to restore [default: the previous one]
         #[arg(long, value_name = "NUMBER")]
         to: Option<u32>,
+        /// Roll back although that module lacks methods that pending timers or sends may need
+        #[arg(long)]
+        force: bool,
     },
 }
 
@@ -47,8 +50,8 @@ pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<
             };
             output.print_result(&list, |list| format_deployments(&list.deployments))
         }
-        Action::Rollback { type_name, to } => {
-            let deployment = roll_back_type(&client, &type_name, to).await?;
+        Action::Rollback { type_name, to, force } => {
+            let deployment = roll_back_type(&client, &type_name, to, force).await?;
             output.print_result(&deployment, |deployment| format_deployments([deployment]))
         }
     }
@@ -63,6 +66,7 @@ async fn roll_back_type(
     client: &Client,
     type_name: &str,
     number: Option<u32>,
+is_forced: bool,
 ) -> Result<DeploymentInfo> {
     let history = fetch_history(client, type_name).await?.deployments;
     let previous_number = history.iter().nth_back(1).map(|previous| previous.deployment);
@@ -71,7 +75,7 @@ async fn roll_back_type(
             "type \"{type_name}\" has no earlier deployment; use `cellswarm deploy` to replace it"
         )
     })?;
-    let path = format_path(paths::TYPE_ROLLBACK, &[type_name]);
+    let path = format_path(paths::TYPE_ROLLBACK, &[type_name]) + &format!("?force={is_forced}");
     Ok(client.send_json(Method::POST, &path, &RollbackRequest { deployment }).await?)
 }
 
@@ -82,10 +86,11 @@ pub fn format_deployments<'a>(deployments: impl IntoIterator<Item = &'a Deployme
         [
             info.type_name.clone(),
             format!("{}{}", info.deployment, origin.unwrap_or_default()),
+info.deployed_at.clone().unwrap_or_default(),
             format!("{:.12}", info.module_hash),
             info.module_bytes.to_string(),
             methods.join(","),
         ]
     });
-    format_table(["TYPE", "DEPLOYMENT", "MODULE", "BYTES", "METHODS"], rows)
+    format_table(["TYPE", "DEPLOYMENT", "TIME", "MODULE", "BYTES", "METHODS"], rows)
 }

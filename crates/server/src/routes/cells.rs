@@ -11,17 +11,18 @@ use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
 use bytes::Bytes;
 use cellswarm_api::{
     CellInfo, CellList, CellListQuery, CellVersion, ReplicaInfo, Scope, StateEntry, StateList,
-    StateQuery, TimerInfo, headers, paths,
+    StateQuery, ForceQuery, headers, paths,
 };
-use cellswarm_control::{Call, Resource};
+use cellswarm_control::{Call, describe_error, Resource};
 use cellswarm_types::{
-    CellDescription, ErrorCode, MAX_PAYLOAD_BYTES, Operation, ReplicaId, Request, Response,
+    CellDescription, CellName, ErrorCode, MAX_PAYLOAD_BYTES, Operation, ReplicaId, Request, Response,
     StatePage,
 };
 use utoipa_axum::routes;
 
 use super::ApiRouter;
 use super::openapi::MessageIdHeaders;
+use super::timers::describe_timer;
 use crate::http::{
     ApiError, ApiResult, Caller, CellPath, LimitedBody, QueryString, parse_message_id,
 };
@@ -80,7 +81,7 @@ fn convert_reply(state: &ServerState, reply: Response) -> HttpResponse {
     response
 }
 
-/// Describes a cell: its version, host, replicas and timers.
+/// Describes a cell: its version, host, replicas, timers and latest errors.
 #[utoipa::path(get, path = paths::CELL, responses((status = OK, body = CellInfo)))]
 async fn inspect_cell(
     caller: Caller,
@@ -91,15 +92,6 @@ async fn inspect_cell(
         control.submit_operation(cell.clone(), Operation::Inspect, caller.deadline).await?;
     let description: CellDescription = response.decode_body()?;
     let replicas = description.config.members.iter();
-    let timers = description.timers.into_iter().map(|timer| TimerInfo {
-        name: timer.name,
-        method: timer.method,
-        due_in_ms: timer.due_in_ms.unwrap_or(0),
-        period_ms: match timer.schedule {
-            cellswarm_types::TimerSchedule::Period { period_ms, .. } => Some(period_ms),
-            _ => None,
-        },
-    });
     Ok(Json(CellInfo {
         cell: cell.to_string(),
         version: response.version,
@@ -113,7 +105,8 @@ async fn inspect_cell(
         sender_count: description.sender_count,
         sender_bytes: description.sender_bytes,
         outbox_count: description.outbox_count,
-        timers: timers.collect(),
+        timers: description.timers.into_iter().map(describe_timer).collect(),
+errors: description.errors.into_iter().map(describe_error).collect(),
     }))
 }
 
@@ -131,19 +124,26 @@ fn describe_replica(state: &ServerState, replica: ReplicaId) -> ReplicaInfo {
 }
 
 /// Clears a cell's state, timers and events. Its versions and deduplication records carry on.
-#[utoipa::path(delete, path = paths::CELL, params(MessageIdHeaders),
+/// A pending one-shot timer or send is a `conflict` without `force`.
+#[utoipa::path(delete, path = paths::CELL, params(MessageIdHeaders, ForceQuery),
     responses((status = OK, body = CellVersion)))]
 async fn delete_cell(
     caller: Caller,
     CellPath { cell, .. }: CellPath,
+    QueryString(ForceQuery { force }): QueryString<ForceQuery>,
     headers: HeaderMap,
 ) -> ApiResult<Json<CellVersion>> {
+    administer_cell(caller, cell, &headers, Operation::Delete { is_forced: force }).await
+}
+
+/// Submits a write that needs the scope `admin`, with the message ID in `headers`.
+pub async fn administer_cell(caller: Caller, cell: CellName, headers: &HeaderMap, operation: Operation) -> ApiResult<Json<CellVersion>> {
     let control = caller.authorize_cell(Scope::Admin, &cell).await?;
     let request = Request {
         cell,
-        message_id: parse_message_id(&headers)?,
+        message_id: parse_message_id(headers)?,
         original_id: None,
-        operation: Operation::Delete { is_forced: false },
+        operation,
     };
     let response = control.node().submit(request, caller.deadline.get_remaining_time()).await?;
     Ok(Json(CellVersion { version: response.version }))

@@ -2,12 +2,12 @@
 
 use axum::Json;
 use axum::extract::{FromRequest, Request};
-use cellswarm_api::{DeploymentInfo, DeploymentList, RollbackRequest, Scope, TypeList, paths};
+use cellswarm_api::{DeploymentInfo, DeploymentList, ForceQuery, RollbackRequest, Scope, TypeList, paths};
 use cellswarm_engine::MAX_MODULE_BYTES;
 use utoipa_axum::routes;
 
 use super::ApiRouter;
-use crate::http::{ApiResult, Caller, JsonBody, LimitedBody, PathSegment};
+use crate::http::{ApiResult, Caller, JsonBody, LimitedBody, PathSegment, QueryString};
 
 pub fn create_router() -> ApiRouter {
     ApiRouter::default()
@@ -26,17 +26,19 @@ async fn list_types(caller: Caller) -> ApiResult<Json<TypeList>> {
 }
 
 /// Deploys or upgrades a type. Deploying its current module again changes nothing.
-#[utoipa::path(put, path = paths::TYPE,
+/// Removing a method is a `conflict` without `force`.
+#[utoipa::path(put, path = paths::TYPE, params(ForceQuery),
     request_body(content_type = "application/octet-stream", description = "The module."),
     responses((status = OK, body = DeploymentInfo)))]
 async fn deploy_type(
     caller: Caller,
     PathSegment(type_name): PathSegment,
+    QueryString(ForceQuery { force }): QueryString<ForceQuery>,
     request: Request,
 ) -> ApiResult<Json<DeploymentInfo>> {
     let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
     let body = LimitedBody::<MAX_MODULE_BYTES>::from_request(request, &caller.state).await?;
-    Ok(Json(control.deploy_module(&type_name, body.bytes, 1, caller.deadline).await?))
+    Ok(Json(control.deploy_module(&type_name, body.bytes, 1, force, caller.deadline).await?))
 }
 
 /// Returns the retained deployments of a type.
@@ -53,13 +55,15 @@ async fn list_deployments(
 }
 
 /// Deploys the module of an earlier deployment under a new number.
-#[utoipa::path(post, path = paths::TYPE_ROLLBACK, request_body = RollbackRequest,
+#[utoipa::path(post, path = paths::TYPE_ROLLBACK, params(ForceQuery),
+    request_body = RollbackRequest,
     responses((status = OK, body = DeploymentInfo)))]
 async fn roll_back_type(
     caller: Caller,
     PathSegment(type_name): PathSegment,
+    QueryString(ForceQuery { force }): QueryString<ForceQuery>,
     JsonBody(request): JsonBody<RollbackRequest>,
 ) -> ApiResult<Json<DeploymentInfo>> {
     let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
-    Ok(Json(control.roll_back_type(&type_name, request.deployment, caller.deadline).await?))
+    Ok(Json(control.roll_back_type(&type_name, request.deployment, force, caller.deadline).await?))
 }

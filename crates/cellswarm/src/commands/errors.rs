@@ -1,0 +1,84 @@
+//! `cellswarm errors`: lists the cells whose calls, timers or sends have failed.
+
+use anyhow::Result;
+use cellswarm_api::{ErrorInfo, FailingCellList, FailingCellQuery};
+
+use crate::connection::ConnectionArguments;
+use crate::output::{OutputArguments, format_table};
+
+const PAGE_CELL_COUNT: u32 = 200;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// List only errors of this recent period, such as 12h or 2d, or from this RFC 3339 time on
+    #[arg(long, value_name = "DURATION|TIME")]
+    since: Option<String>,
+    /// List only cells of this type
+    #[arg(long = "type", value_name = "TYPE")]
+    type_name: Option<String>,
+    /// Maximum number of cells
+    #[arg(long, value_name = "COUNT", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
+    limit: u32,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+pub async fn run(Arguments { since, type_name, limit, connection, output }: Arguments) -> Result<()> {
+    let client = connection.create_client()?;
+    let mut query = FailingCellQuery { since, type_name, after: None, limit: Some(limit.min(PAGE_CELL_COUNT)) };
+    let mut list = client.list_failing_cells(&query).await?;
+    while let (Some(_), remaining_count @ 1..) = (&list.next, limit - list.cells.len() as u32) {
+        (query.after, query.limit) = (list.next, Some(remaining_count.min(PAGE_CELL_COUNT)));
+        let page = client.list_failing_cells(&query).await?;
+        list.cell_count = list.cells.len() as u64 + page.cell_count;
+        list.cells.extend(page.cells);
+        list.is_complete &= page.is_complete;
+        list.next = page.next;
+    }
+    output.print_result(&list, format_errors)
+}
+
+/// Each row is the name of a cell and one of its errors.
+pub fn format_error_table<'a>(rows: impl Iterator<Item = (&'a String, &'a ErrorInfo)>) -> String {
+    let rows = rows.map(|(cell, error)| {
+        let target = error.target.as_ref().map(|target| format!(" {target}"));
+        [
+            cell.clone(),
+            error.last_time.clone(),
+            error.count.to_string(),
+            format!("{}{}", error.source, target.unwrap_or_default()),
+            error.method.clone(),
+            format!("{}: {}", error.code, error.message.lines().next().unwrap_or_default()),
+        ]
+    });
+    format_table(["CELL", "LAST FAILURE", "COUNT", "SOURCE", "METHOD", "ERROR"], rows)
+}
+
+fn format_errors(list: &FailingCellList) -> String {
+    let rows = list.cells.iter().flat_map(|cell| cell.errors.iter().map(|error| (&cell.cell, error)));
+    let mut paragraphs = vec![match list.cell_count {
+        0 => "No errors were found".to_owned(),
+        _ => format_error_table(rows),
+    }];
+    let parked_cells = list.cells.iter().filter(|cell| cell.parked_timer_count > 0);
+    if let Some(first) = parked_cells.clone().next() {
+        paragraphs.push(format!(
+            "Cells with parked timers: {}, the first is {}. Retry or cancel each timer with `cellswarm timer`.",
+            parked_cells.count(),
+            first.cell
+        ));
+    }
+    if list.next.is_some() {
+        paragraphs.push(format!(
+            "Showing {} of {} cells. Use --since, --type or --limit.",
+            list.cells.len(),
+            list.cell_count
+        ));
+    }
+    if !list.is_complete {
+        paragraphs.push("Cells that are unavailable may be missing. See `cellswarm status`.".into());
+    }
+    paragraphs.join("\n\n")
+}
