@@ -4,9 +4,10 @@
 
 use std::process::Command;
 
+use cellswarm_types::FencingToken;
 use serde_json::Value;
 
-use crate::support::{ADD_ONE, Swarm, check_output, wait_until};
+use crate::support::{ADD_ONE, Swarm, assert_contains, check_output, wait_until};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/installation/fixtures");
 
@@ -16,16 +17,32 @@ fn list_replica_ids(list: &Value) -> Vec<&Value> {
 
 #[tokio::test]
 async fn opens_a_swarm_of_format_version_1() {
-    verify_fixture(1).await;
+    verify_fixture("format-1", 4).await;
 }
 
 #[tokio::test]
 async fn opens_a_swarm_of_format_version_2() {
-    verify_fixture(2).await;
+    verify_fixture("format-2", 4).await;
 }
 
-async fn verify_fixture(format_version: u32) {
-    let archive_path = format!("{FIXTURE_DIRECTORY}/format-{format_version}.tar.xz");
+#[tokio::test]
+async fn continues_the_timers_sends_and_events_of_format_version_2() {
+    let swarm = verify_fixture("format-2-pending-work", 6).await;
+    let open_stream = |name: &str| {
+        let request = swarm.build_request(0, &format!("GET /v1/cells/valve/a/{name}"));
+        request.with_header("Last-Event-ID: 0-0-0").open_stream()
+    };
+    assert_contains(&open_stream("logs").read_event().unwrap()[1], "opened");
+    let mut events = open_stream("events");
+    assert_eq!([(); 2].map(|()| events.read_event().unwrap()[1].clone()), ["\"open\"", "\"closed\""]);
+
+    // A lost or repeated send changes the sum.
+    let count_ended_sends = |address| swarm.build_call(0, address, "").send().expect_json().as_i64().unwrap();
+    wait_until(|| count_ended_sends("valve/a/finish") + count_ended_sends("valve/b/finish") == 20);
+}
+
+async fn verify_fixture(name: &str, cell_count: usize) -> Swarm {
+    let archive_path = format!("{FIXTURE_DIRECTORY}/{name}.tar.xz");
     let swarm = Swarm::start_with_options(3, |options| {
         check_output(
             Command::new("tar").args(["-xf", &archive_path, "-C"]).arg(&options.directory),
@@ -44,7 +61,7 @@ async fn verify_fixture(format_version: u32) {
         list_replica_ids(&swarm.run_command("members").unwrap()),
         list_replica_ids(&expected_members)
     );
-    assert_eq!(swarm.run_command("cell list").unwrap()["cells"].as_array().unwrap().len(), 4);
+    assert_eq!(swarm.run_command("cell list").unwrap()["cells"].as_array().unwrap().len(), cell_count);
 
     let token = read_file("token");
     for (cell, count) in [("snapshot", 1), ("both", 2), ("log", 1)] {
@@ -59,7 +76,15 @@ async fn verify_fixture(format_version: u32) {
         }
     }
 
+    let request = swarm.build_request(0, "GET /v1/cells/clock/a/events");
+    let mut events = request.with_header("Last-Event-ID: 0-0-0").open_stream();
     let get_tick_count = || swarm.build_call(1, "clock/a/get", "").send().expect_json().as_u64();
     let initial_count = get_tick_count().unwrap();
     wait_until(|| get_tick_count() > Some(initial_count));
+    // Every tick, stored or new, has one event up to the current version.
+    let reply = swarm.build_call(1, "clock/a/get", "").send();
+    let version: u64 = reply.get_header("Cell-Version").unwrap().parse().unwrap();
+    let tokens = std::iter::from_fn(|| events.read_event()?[2].parse::<FencingToken>().ok());
+    assert_eq!(reply.expect_json(), tokens.take_while(|token| token.version <= version).count());
+    swarm
 }
