@@ -19,6 +19,9 @@ pub struct Arguments {
     /// Name of the cell type
     #[arg(long = "type", value_name = "TYPE")]
     type_name: String,
+    /// Deploy although the module lacks methods that pending timers or sends may need
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
     #[command(flatten)]
@@ -30,7 +33,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let module = read_module(&arguments.file).with_context(describe_failure)?;
     let client = arguments.connection.create_client()?;
     let deployment =
-        client.deploy_type(&arguments.type_name, module).await.with_context(describe_failure)?;
+        if arguments.force { client.force_deploy_type(&arguments.type_name, module).await } else { client.deploy_type(&arguments.type_name, module).await };
+let deployment = deployment.with_context(describe_failure)?;
     arguments.output.print_result(&deployment, |deployment| format_deployments([deployment]))
 }
 

@@ -139,7 +139,7 @@ async fn deploy_on_change(client: Client, WatchedModule { type_name, path }: Wat
         else {
             continue;
         };
-        match client.deploy_type(&type_name, module).await {
+        match client.force_deploy_type(&type_name, module).await {
             Ok(info) => eprintln!("Deployed {type_name} (deployment {})", info.deployment),
             Err(error) => {
                 eprintln!("error: cannot deploy {}: {error}", path.display());
