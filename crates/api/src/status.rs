@@ -16,7 +16,12 @@ pub struct SwarmStatus {
     pub pending_repair_count: u64,
     pub tolerated_failures: ToleratedFailures,
     pub messages_per_second: f64,
+    /// Refused and unavailable requests, and failed calls, timers and sends.
     pub errors_per_second: f64,
+    /// Timers whose last run failed, and that will be retried.
+    pub failing_timer_count: u64,
+    /// Failed timers that wait for an operator.
+    pub parked_timer_count: u64,
     pub repair_bytes_per_second: f64,
     /// Measured at the ingress nodes, and rounded up by at most a half. Null without traffic.
     pub latency_p50_ms: Option<u64>,

@@ -14,8 +14,8 @@ use cellswarm_types::{CALENDAR_TOLERANCE_MS, CalendarTime, UnixTime};
 use expression::Expression;
 pub use expression::validate_cron;
 pub use local_time::LocalTime;
-pub use text::{format_unix_time, parse_past_time};
 use serde::{Deserialize, Serialize};
+pub use text::{format_unix_time, parse_past_time};
 
 /// A firing that lies further in the future happened under a wrong date. Waiting for it would stop
 /// the schedule for as long as the date was wrong.

@@ -5,7 +5,8 @@ use jiff::{Span, SpanRelativeTo, Timestamp};
 
 /// Returns UTC with milliseconds, so that the order of the texts is the order of the times.
 pub fn format_unix_time(time: UnixTime) -> String {
-    let timestamp = i64::try_from(time).ok().and_then(|time| Timestamp::from_millisecond(time).ok());
+    let timestamp =
+        i64::try_from(time).ok().and_then(|time| Timestamp::from_millisecond(time).ok());
     format!("{:.3}", timestamp.unwrap_or(Timestamp::MAX))
 }
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
 use cellswarm_api::{
-    CellInfo, CellList, CellListQuery, CellVersion, DeploymentInfo, FailingCellList, FailingCellQuery, MemberList, StateList,
-    StateQuery, TypeList,
+    CellInfo, CellList, CellListQuery, CellVersion, DeploymentInfo, FailingCellList,
+    FailingCellQuery, MemberList, StateList, StateQuery, TypeList,
 };
 use cellswarm_types::CellName;
 use hyper::Method;
@@ -54,7 +54,11 @@ impl Client {
     }
 
     /// Like [`Self::deploy_type`], but `module` may lack methods of the current deployment.
-    pub async fn force_deploy_type(&self, type_name: &str, module: impl Into<Bytes>) -> Result<DeploymentInfo, ClientError> {
+    pub async fn force_deploy_type(
+        &self,
+        type_name: &str,
+        module: impl Into<Bytes>,
+    ) -> Result<DeploymentInfo, ClientError> {
         let path = format_path(paths::TYPE, &[type_name]) + FORCE_QUERY;
         self.send_bytes(Method::PUT, &path, module.into()).await
     }
@@ -79,7 +83,10 @@ impl Client {
     }
 
     /// Returns one page of the cells that have errors.
-    pub async fn list_failing_cells(&self, query: &FailingCellQuery) -> Result<FailingCellList, ClientError> {
+    pub async fn list_failing_cells(
+        &self,
+        query: &FailingCellQuery,
+    ) -> Result<FailingCellList, ClientError> {
         self.get_json(&append_query(paths::ERRORS, query)).await
     }
 
@@ -109,18 +116,32 @@ impl Client {
     }
 
     /// Makes the failed firing of `timer` due now, even if it is parked.
-    pub async fn retry_timer(&self, cell: &CellName, timer: &str) -> Result<CellVersion, ClientError> {
-        let path = format_path(paths::CELL_TIMER_RETRY, &[cell.type_name(), cell.instance_name(), timer]);
+    pub async fn retry_timer(
+        &self,
+        cell: &CellName,
+        timer: &str,
+    ) -> Result<CellVersion, ClientError> {
+        let path =
+            format_path(paths::CELL_TIMER_RETRY, &[cell.type_name(), cell.instance_name(), timer]);
         self.administer_cell(cell, Method::POST, path).await
     }
 
-    pub async fn cancel_timer(&self, cell: &CellName, timer: &str) -> Result<CellVersion, ClientError> {
+    pub async fn cancel_timer(
+        &self,
+        cell: &CellName,
+        timer: &str,
+    ) -> Result<CellVersion, ClientError> {
         let path = format_path(paths::CELL_TIMER, &[cell.type_name(), cell.instance_name(), timer]);
         self.administer_cell(cell, Method::DELETE, path).await
     }
 
     /// Sends a request with a message ID, so that it takes effect at most once.
-    async fn administer_cell(&self, cell: &CellName, method: Method, path: String) -> Result<CellVersion, ClientError> {
+    async fn administer_cell(
+        &self,
+        cell: &CellName,
+        method: Method,
+        path: String,
+    ) -> Result<CellVersion, ClientError> {
         let identity = self.assign_identity(cell).await?;
         let add_headers = |request| add_id_headers(request, &identity);
         parse_json(&self.send_request(method, &path, Bytes::new(), add_headers).await?)

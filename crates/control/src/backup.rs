@@ -115,7 +115,8 @@ impl Control {
         source_deployment: DeploymentNumber,
         deadline: Deadline,
     ) -> Result<RestoredType, CellError> {
-        let deployed = self.deploy_module(type_name, module, source_deployment, true, deadline).await?;
+        let deployed =
+            self.deploy_module(type_name, module, source_deployment, true, deadline).await?;
         let record_number = |entries: &mut CatalogEntries| {
             entries.insert(&format_type_key(type_name), &deployed.deployment);
             Ok(())

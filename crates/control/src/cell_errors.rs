@@ -136,7 +136,8 @@ impl Control {
         loop {
             let reports = self.query_live_members(query).await;
             let is_complete = self.find_missing_member(&reports).is_none();
-            let mut merged = FailureReport { cells: BTreeMap::new(), omitted_count: 0, is_complete };
+            let mut merged =
+                FailureReport { cells: BTreeMap::new(), omitted_count: 0, is_complete };
             for report in reports.into_values() {
                 merged.cells.extend(report.cells);
                 merged.omitted_count += report.omitted_count;
@@ -161,7 +162,8 @@ impl Control {
         let CellDescription { mut errors, timers, .. } = response.decode_body()?;
         errors.retain(|record| {
             let mut failed_timers = timers.iter().filter(|timer| timer.error.is_some());
-            record.last_time >= since || failed_timers.any(|timer| record.target.as_ref() == Some(&timer.name))
+            record.last_time >= since
+                || failed_timers.any(|timer| record.target.as_ref() == Some(&timer.name))
         });
         Ok(FailingCell {
             cell: name.to_string(),
@@ -176,7 +178,8 @@ impl Control {
         _caller: ReplicaId,
         query: FailureQuery,
     ) -> Result<FailureReport, CellError> {
-        let (limit, live_peers) = (query.limit, BTreeSet::from_iter(self.sample_live_peers(usize::MAX)));
+        let (limit, live_peers) =
+            (query.limit, BTreeSet::from_iter(self.sample_live_peers(usize::MAX)));
         // An inner `None` stands for a cell whose errors no node can report now.
         let findings = self.node.filter_replicas(move |replica| {
             let header = &replica.header;
@@ -184,14 +187,20 @@ impl Control {
                 return None;
             }
             match replica.failures {
-                Some(summary) => query.matches_summary(&summary).then(|| Some((header.name.to_string(), summary))),
+                Some(summary) => query
+                    .matches_summary(&summary)
+                    .then(|| Some((header.name.to_string(), summary))),
                 None if live_peers.contains(&header.accepted.ballot.proposer) => None,
                 None => Some(None),
             }
         });
         let findings = findings.await?;
         let is_complete = findings.iter().all(Option::is_some);
-        let mut report = FailureReport { cells: findings.into_iter().flatten().collect(), omitted_count: 0, is_complete };
+        let mut report = FailureReport {
+            cells: findings.into_iter().flatten().collect(),
+            omitted_count: 0,
+            is_complete,
+        };
         report.truncate(limit);
         Ok(report)
     }

@@ -52,7 +52,10 @@ fn append_deployment(
 }
 
 /// Any cell of any type may hold a timer or send for a method, so every removal is a conflict.
-fn require_current_methods(entries: &CatalogEntries, candidate: &DeploymentInfo) -> Result<(), CellError> {
+fn require_current_methods(
+    entries: &CatalogEntries,
+    candidate: &DeploymentInfo,
+) -> Result<(), CellError> {
     let Some(current) = read_history(entries, &candidate.type_name).pop() else { return Ok(()) };
     let mut removed_names: Vec<_> = current.methods.into_iter().map(|method| method.name).collect();
     removed_names.retain(|name| candidate.methods.iter().all(|method| method.name != *name));
@@ -95,7 +98,7 @@ impl Control {
         type_name: &str,
         module: Bytes,
         min_deployment: DeploymentNumber,
-is_forced: bool,
+        is_forced: bool,
         deadline: Deadline,
     ) -> Result<DeploymentInfo, CellError> {
         validate_identifier("type name", type_name)?;
@@ -109,7 +112,7 @@ is_forced: bool,
             module_bytes: id.byte_count,
             methods,
             rollback_of: None,
-deployed_at: None,
+            deployed_at: None,
         };
         self.activate_deployment(candidate, module, is_forced, deadline).await
     }
@@ -130,7 +133,7 @@ deployed_at: None,
         &self,
         type_name: &str,
         number: DeploymentNumber,
-is_forced: bool,
+        is_forced: bool,
         deadline: Deadline,
     ) -> Result<DeploymentInfo, CellError> {
         let history = self.list_deployments(type_name, deadline).await?;
@@ -145,7 +148,9 @@ is_forced: bool,
             deadline.run("fetching the earlier module", self.load_module(&earlier)).await??;
         self.activate_deployment(
             DeploymentInfo { rollback_of: Some(number), ..earlier },
-module, is_forced, deadline,
+            module,
+            is_forced,
+            deadline,
         )
         .await
     }
@@ -153,14 +158,19 @@ module, is_forced, deadline,
     async fn activate_deployment(
         &self,
         candidate: DeploymentInfo,
-module: Bytes, is_forced: bool, deadline: Deadline,
+        module: Bytes,
+        is_forced: bool,
+        deadline: Deadline,
     ) -> Result<DeploymentInfo, CellError> {
         self.distribute_module(module, deadline.get_remaining_time() / 2).await;
-let deployed_at = Some(format_unix_time(self.node.read_clock().calendar.unix_ms));
-let candidate = DeploymentInfo { deployed_at, ..candidate };
-let append = |entries: &mut CatalogEntries| {
-if !is_forced { require_current_methods(entries, &candidate)?; }
-Ok(append_deployment(entries, candidate.clone())) };
+        let deployed_at = Some(format_unix_time(self.node.read_clock().calendar.unix_ms));
+        let candidate = DeploymentInfo { deployed_at, ..candidate };
+        let append = |entries: &mut CatalogEntries| {
+            if !is_forced {
+                require_current_methods(entries, &candidate)?;
+            }
+            Ok(append_deployment(entries, candidate.clone()))
+        };
         let deployed = self.update_catalog(deadline, append).await?.value;
         tracing::info!(
             type_name = deployed.type_name,
@@ -189,7 +199,9 @@ mod tests {
             module_hash: hash.to_string(),
             module_bytes: 1,
             methods: Vec::new(),
-rollback_of: None, deployed_at: None,};
+            rollback_of: None,
+            deployed_at: None,
+        };
         append_deployment(entries, candidate).deployment
     }
 

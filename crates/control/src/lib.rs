@@ -7,6 +7,7 @@ mod addresses;
 mod authorization;
 mod backup;
 mod catalog;
+mod cell_errors;
 mod credential;
 mod deadline;
 mod deployments;
@@ -33,6 +34,7 @@ use cellswarm_node::NodeHandle;
 
 pub use authorization::Call;
 pub use catalog::{Catalog, CatalogEntries, Committed};
+pub use cell_errors::describe_error;
 pub use cellswarm_protocol::get_observed_time;
 pub use credential::{Credential, Resource};
 pub use deadline::Deadline;
@@ -79,6 +81,7 @@ impl Control {
         control.register_service(Self::handle_replica_removal);
         control.register_service(Self::handle_vote_ability_query);
         control.register_service(Self::handle_stop_check);
+        control.register_service(Self::handle_failure_query);
         control.start_recovery_services();
         tokio::spawn(control.clone().maintain_key_file());
         control

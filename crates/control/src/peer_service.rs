@@ -46,6 +46,7 @@ pub enum ServiceId {
     FreezeCells = 39,
     FetchCopy = 40,
     InstallCell = 41,
+    QueryFailures = 48,
     ProbeAddresses = 60,
     CheckAddresses = 61,
 }

@@ -7,8 +7,8 @@ use cellswarm_membership::Membership;
 use cellswarm_protocol::{Environment, RequestId};
 use cellswarm_transport::{SendError, Transport};
 use cellswarm_types::{
-    CellId, CellResult, ClockReading, DeploymentNumber, Engine, Invocation, LogPosition, LogRecord, PeerStatus,
-    Priority, ReplicaId, ReplicaSet, RunStatus, SwarmTime, Timestamp,
+    CellId, CellResult, ClockReading, DeploymentNumber, Engine, Invocation, LogPosition, LogRecord,
+    PeerStatus, Priority, ReplicaId, ReplicaSet, RunStatus, SwarmTime, Timestamp,
 };
 
 use crate::disk::DiskQueue;

@@ -126,14 +126,20 @@ fn register_cell_metrics(registry: &mut Registry, statistics: &NodeStatistics) {
     registry.register("takeover_max_seconds", "Longest takeover since the start", max_time);
 }
 
-fn register_error_metrics(registry: &mut Registry, state: &ServerState, statistics: &NodeStatistics) {
+fn register_error_metrics(
+    registry: &mut Registry,
+    state: &ServerState,
+    statistics: &NodeStatistics,
+) {
     let errors = Family::<[(&str, String); 2], Counter>::default();
     // Each series starts at zero, because `increase` misses the first value of a new one.
     for type_name in state.control.get_catalog().types.keys() {
         let totals = statistics.runtime.protocol.cell_errors_total.get(type_name);
         for source in ErrorSource::ALL {
             let labels = [("type", type_name.clone()), ("source", source.as_str().to_owned())];
-            errors.get_or_create(&labels).inc_by(totals.map_or(0, |totals| totals[source as usize]));
+            errors
+                .get_or_create(&labels)
+                .inc_by(totals.map_or(0, |totals| totals[source as usize]));
         }
     }
     registry.register("cell_errors", "Failed calls, timers and sends of hosted cells", errors);

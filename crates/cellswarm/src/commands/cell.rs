@@ -1,11 +1,12 @@
 //! `cellswarm cell`: lists, inspects and deletes cells.
 
 use anyhow::Result;
-use cellswarm_api::{CellInfo, CellListQuery, StateEntry, StateQuery, TimerInfo, TimerStatus};
+use cellswarm_api::{
+    CellInfo, CellListQuery, ErrorInfo, StateEntry, StateQuery, TimerInfo, TimerStatus,
+};
 use cellswarm_client::{CellName, Client};
 use serde_json::json;
 
-use super::errors::format_error_table;
 use crate::connection::ConnectionArguments;
 use crate::output::{OutputArguments, format_table};
 
@@ -67,9 +68,15 @@ pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<
             output.print_result(&json!({"entries": entries}), |_| format_entries(&entries))
         }
         Action::Delete { argument: CellArgument { cell }, force } => {
-let result = if force { client.force_delete_cell(&cell).await? } else { client.delete_cell(&cell).await? };
-output.print_result(&result, |result| format!("Deleted the state of {cell} at version {}", result.version))
-}
+            let result = if force {
+                client.force_delete_cell(&cell).await?
+            } else {
+                client.delete_cell(&cell).await?
+            };
+            output.print_result(&result, |result| {
+                format!("Deleted the state of {cell} at version {}", result.version)
+            })
+        }
     }
 }
 
@@ -140,4 +147,20 @@ fn format_timer(timer: TimerInfo) -> [String; 5] {
         TimerStatus::Parked => format!("parked after attempt {}", timer.attempt_count),
     };
     [timer.name, timer.method, due_in.unwrap_or_default(), schedule.unwrap_or_default(), status]
+}
+
+/// Each row is the name of a cell and one of its errors.
+pub fn format_error_table<'a>(rows: impl Iterator<Item = (&'a String, &'a ErrorInfo)>) -> String {
+    let rows = rows.map(|(cell, error)| {
+        let target = error.target.as_ref().map(|target| format!(" {target}"));
+        [
+            cell.clone(),
+            error.last_time.clone(),
+            error.count.to_string(),
+            format!("{}{}", error.source, target.unwrap_or_default()),
+            error.method.clone(),
+            format!("{}: {}", error.code, error.message.lines().next().unwrap_or_default()),
+        ]
+    });
+    format_table(["CELL", "LAST FAILURE", "COUNT", "SOURCE", "METHOD", "ERROR"], rows)
 }

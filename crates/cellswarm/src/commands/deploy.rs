@@ -32,9 +32,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let describe_failure = || format!("cannot deploy {}", arguments.file.display());
     let module = read_module(&arguments.file).with_context(describe_failure)?;
     let client = arguments.connection.create_client()?;
-    let deployment =
-        if arguments.force { client.force_deploy_type(&arguments.type_name, module).await } else { client.deploy_type(&arguments.type_name, module).await };
-let deployment = deployment.with_context(describe_failure)?;
+    let deployment = if arguments.force {
+        client.force_deploy_type(&arguments.type_name, module).await
+    } else {
+        client.deploy_type(&arguments.type_name, module).await
+    };
+    let deployment = deployment.with_context(describe_failure)?;
     arguments.output.print_result(&deployment, |deployment| format_deployments([deployment]))
 }
 

@@ -66,7 +66,7 @@ async fn roll_back_type(
     client: &Client,
     type_name: &str,
     number: Option<u32>,
-is_forced: bool,
+    is_forced: bool,
 ) -> Result<DeploymentInfo> {
     let history = fetch_history(client, type_name).await?.deployments;
     let previous_number = history.iter().nth_back(1).map(|previous| previous.deployment);
@@ -86,7 +86,7 @@ pub fn format_deployments<'a>(deployments: impl IntoIterator<Item = &'a Deployme
         [
             info.type_name.clone(),
             format!("{}{}", info.deployment, origin.unwrap_or_default()),
-info.deployed_at.clone().unwrap_or_default(),
+            info.deployed_at.clone().unwrap_or_default(),
             format!("{:.12}", info.module_hash),
             info.module_bytes.to_string(),
             methods.join(","),

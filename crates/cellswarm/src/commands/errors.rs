@@ -1,10 +1,11 @@
 //! `cellswarm errors`: lists the cells whose calls, timers or sends have failed.
 
 use anyhow::Result;
-use cellswarm_api::{ErrorInfo, FailingCellList, FailingCellQuery};
+use cellswarm_api::{FailingCellList, FailingCellQuery};
 
+use super::cell::format_error_table;
 use crate::connection::ConnectionArguments;
-use crate::output::{OutputArguments, format_table};
+use crate::output::OutputArguments;
 
 const PAGE_CELL_COUNT: u32 = 200;
 
@@ -38,22 +39,6 @@ pub async fn run(Arguments { since, type_name, limit, connection, output }: Argu
         list.next = page.next;
     }
     output.print_result(&list, format_errors)
-}
-
-/// Each row is the name of a cell and one of its errors.
-pub fn format_error_table<'a>(rows: impl Iterator<Item = (&'a String, &'a ErrorInfo)>) -> String {
-    let rows = rows.map(|(cell, error)| {
-        let target = error.target.as_ref().map(|target| format!(" {target}"));
-        [
-            cell.clone(),
-            error.last_time.clone(),
-            error.count.to_string(),
-            format!("{}{}", error.source, target.unwrap_or_default()),
-            error.method.clone(),
-            format!("{}: {}", error.code, error.message.lines().next().unwrap_or_default()),
-        ]
-    });
-    format_table(["CELL", "LAST FAILURE", "COUNT", "SOURCE", "METHOD", "ERROR"], rows)
 }
 
 fn format_errors(list: &FailingCellList) -> String {

@@ -45,7 +45,10 @@ fn list_replica_indexes(swarm: &Swarm, cell: &str) -> Vec<usize> {
 async fn fault_24_stop_runs_after_the_rollback_of_a_bad_migration() {
     let swarm = Swarm::start(3).await;
     let mut relay = start_dose(&swarm, 4000);
-    swarm.deploy_script("doser", &DOSER.replace("  dose(", "migrate() { throw Error('bad'); }, dose("));
+    swarm.deploy_script(
+        "doser",
+        &DOSER.replace("  dose(", "migrate() { throw Error('bad'); }, dose("),
+    );
     wait_until(|| list_timers(&swarm)[0]["attempt_count"] == 5);
     let timer = list_timers(&swarm)[0].take();
     assert_eq!(timer["status"], "retrying");
@@ -53,7 +56,8 @@ async fn fault_24_stop_runs_after_the_rollback_of_a_bad_migration() {
     let status = swarm.run_command("status").unwrap();
     assert_contains(&status["findings"].to_string(), "failing_timers");
 
-    let retry_time = Instant::now() + Duration::from_millis(timer["due_in_ms"].as_u64().unwrap() / 2);
+    let retry_time =
+        Instant::now() + Duration::from_millis(timer["due_in_ms"].as_u64().unwrap() / 2);
     swarm.run_command("deployment rollback --type doser").unwrap();
     assert_eq!(read_command(&mut relay), OFF);
     assert!(Instant::now() < retry_time, "the timer waited for its back-off");

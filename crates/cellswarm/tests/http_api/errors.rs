@@ -28,11 +28,14 @@ async fn lists_failed_calls_timers_and_sends_through_failover_and_restart() {
     report_reading(&swarm, "sensor/working", 7);
     report_reading(&swarm, "sensor/call", 15);
     report_reading(&swarm, "sensor/call", 16);
-    for call in ["sensor/timer schedule", "sensor/send forward", "sensor/call flood", "sensor/call flood"] {
+    for call in
+        ["sensor/timer schedule", "sensor/send forward", "sensor/call flood", "sensor/call flood"]
+    {
         swarm.run_command(&format!("call {call}")).unwrap();
     }
     wait_until(|| swarm.run_command("errors").unwrap()["cell_count"] == 4);
-    let metrics: String = (0..3).map(|index| swarm.build_request(index, "GET /metrics").send().body).collect();
+    let metrics: String =
+        (0..3).map(|index| swarm.build_request(index, "GET /metrics").send().body).collect();
     assert_contains(&metrics, r#"cellswarm_cell_errors_total{type="sensor",source="call"} 2"#);
     assert_contains(&metrics, r#"cellswarm_cell_errors_total{type="sensor",source="send"} 1"#);
 
@@ -41,7 +44,10 @@ async fn lists_failed_calls_timers_and_sends_through_failover_and_restart() {
         assert_eq!(list_cell_names(&list), ["sensor/call", "sensor/send", "sensor/timer"]);
         assert_eq!(list["is_complete"], true);
         let [call, send, timer] = [0, 1, 2].map(|index| &list["cells"][index]["errors"][0]);
-        assert_eq!(json!([call["count"], send["target"], timer["target"]]), json!([2, "probe/destination", "later"]));
+        assert_eq!(
+            json!([call["count"], send["target"], timer["target"]]),
+            json!([2, "probe/destination", "later"])
+        );
         assert_contains(call["message"].as_str().unwrap(), "pH 16 is impossible");
         assert!(call["first_time"].as_str() >= Some(deployment["deployed_at"].as_str().unwrap()));
     };
@@ -60,7 +66,10 @@ async fn lists_failed_calls_timers_and_sends_through_failover_and_restart() {
     let (_, token) = swarm.create_token("--scope read --type probe");
     let list = swarm.build_request(0, "GET /v1/errors").with_token(&token).send().expect_json();
     assert_eq!(list_cell_names(&list), ["probe/destination"]);
-    swarm.build_request(0, "GET /v1/errors?since=yesterday").send().expect_error(400, "invalid_request");
+    swarm
+        .build_request(0, "GET /v1/errors?since=yesterday")
+        .send()
+        .expect_error(400, "invalid_request");
     swarm.run_command("cell delete probe/destination").unwrap();
     assert_eq!(swarm.run_command("errors --type probe").unwrap()["cell_count"], 0);
 }

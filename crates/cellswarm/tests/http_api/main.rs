@@ -4,6 +4,8 @@
 mod backup;
 mod calls;
 mod deployments;
+mod doses;
+mod errors;
 mod events;
 mod keys;
 mod labels;
@@ -13,5 +15,6 @@ mod recovery;
 mod sends;
 mod startup;
 mod support;
+mod timers;
 mod tls;
 mod tokens;

@@ -59,7 +59,11 @@ async fn calendar_timers_follow_the_time_and_zone_of_the_site() {
 async fn parked_timers_stay_visible_until_they_are_retried_or_cancelled() {
     let swarm = Swarm::start(3).await;
     swarm.deploy_script("room", SCRIPT);
-    call_cell(&swarm, "set", json!({"bad1": {"delayMs": 0}, "bad2": {"delayMs": 0}, "stop": {"delayMs": 100}}));
+    call_cell(
+        &swarm,
+        "set",
+        json!({"bad1": {"delayMs": 0}, "bad2": {"delayMs": 0}, "stop": {"delayMs": 100}}),
+    );
     wait_until(|| swarm.run_command("status").unwrap()["parked_timer_count"] == 2);
     call_cell(&swarm, "fix", Value::Null);
     assert_firings(&swarm, &["stop"]);
@@ -67,7 +71,8 @@ async fn parked_timers_stay_visible_until_they_are_retried_or_cancelled() {
         let output = swarm.build_command(command).output().unwrap().stdout;
         assert_contains(&String::from_utf8(output).unwrap(), "parked");
     }
-    let metrics: String = (0..3).map(|index| swarm.build_request(index, "GET /metrics").send().body).collect();
+    let metrics: String =
+        (0..3).map(|index| swarm.build_request(index, "GET /metrics").send().body).collect();
     assert_contains(&metrics, "cellswarm_parked_timers 2");
 
     let (_, token) = swarm.create_token("--scope call");

@@ -34,10 +34,14 @@ async fn continues_the_timers_sends_and_events_of_format_version_2() {
     };
     assert_contains(&open_stream("logs").read_event().unwrap()[1], "opened");
     let mut events = open_stream("events");
-    assert_eq!([(); 2].map(|()| events.read_event().unwrap()[1].clone()), ["\"open\"", "\"closed\""]);
+    assert_eq!(
+        [(); 2].map(|()| events.read_event().unwrap()[1].clone()),
+        ["\"open\"", "\"closed\""]
+    );
 
     // A lost or repeated send changes the sum.
-    let count_ended_sends = |address| swarm.build_call(0, address, "").send().expect_json().as_i64().unwrap();
+    let count_ended_sends =
+        |address| swarm.build_call(0, address, "").send().expect_json().as_i64().unwrap();
     wait_until(|| count_ended_sends("valve/a/finish") + count_ended_sends("valve/b/finish") == 20);
 }
 
@@ -61,7 +65,10 @@ async fn verify_fixture(name: &str, cell_count: usize) -> Swarm {
         list_replica_ids(&swarm.run_command("members").unwrap()),
         list_replica_ids(&expected_members)
     );
-    assert_eq!(swarm.run_command("cell list").unwrap()["cells"].as_array().unwrap().len(), cell_count);
+    assert_eq!(
+        swarm.run_command("cell list").unwrap()["cells"].as_array().unwrap().len(),
+        cell_count
+    );
 
     let token = read_file("token");
     for (cell, count) in [("snapshot", 1), ("both", 2), ("log", 1)] {

@@ -19,6 +19,7 @@ struct Diagnosis<'a> {
 pub(super) fn diagnose_swarm(status: &SwarmStatus) -> Vec<Finding> {
     let mut diagnosis = Diagnosis { status, findings: Vec::new() };
     diagnosis.check_cells();
+    diagnosis.check_timers();
     diagnosis.check_nodes();
     diagnosis.check_topology();
     diagnosis.check_labels();
@@ -69,6 +70,26 @@ impl<'a> Diagnosis<'a> {
                     cells.at_risk
                 ),
                 "Stop no further node until the others are back or repair has finished.",
+            );
+        }
+    }
+
+    fn check_timers(&mut self) {
+        let SwarmStatus { failing_timer_count, parked_timer_count, .. } = *self.status;
+        if failing_timer_count > 0 {
+            self.add_finding(
+                Error,
+                "failing_timers",
+                format!("Timers that have failed and are being retried: {failing_timer_count}"),
+                "Run `cellswarm errors`. Deploying a fix, or a rollback, retries them at once.",
+            );
+        }
+        if parked_timer_count > 0 {
+            self.add_finding(
+                Error,
+                "parked_timers",
+                format!("Timers that have failed and are parked: {parked_timer_count}"),
+                "Run `cellswarm errors`, then `cellswarm timer retry` or `timer cancel` for each.",
             );
         }
     }

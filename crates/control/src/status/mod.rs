@@ -65,21 +65,26 @@ impl Control {
     ) -> Result<CellCounts, CellError> {
         cell_counts::validate_scenario(scenario, &self.get_members())?;
         let replies = self.query_live_members(scenario).await;
-        let members = self.get_members();
-        let is_missing = |member: &&Member| {
-            is_live_member(member) && !replies.contains_key(&member.profile.replica)
-        };
-        if let Some(member) = members.iter().find(is_missing) {
-            return Err(ErrorCode::Unavailable.with_message(format!(
-                "node {} did not report its cells; retry",
-                member.profile.name
-            )));
+        if let Some(name) = self.find_missing_member(&replies) {
+            return Err(ErrorCode::Unavailable
+                .with_message(format!("node {name} did not report its cells; retry")));
         }
         Ok(replies.into_values().fold(CellCounts::default(), cell_counts::merge_counts))
     }
 
+    /// Returns the name of a live member that has no reply in `replies`.
+    pub(crate) fn find_missing_member<T>(
+        &self,
+        replies: &BTreeMap<ReplicaId, T>,
+    ) -> Option<String> {
+        let is_missing = |member: &&Member| {
+            is_live_member(member) && !replies.contains_key(&member.profile.replica)
+        };
+        Some(self.get_members().iter().find(is_missing)?.profile.name.clone())
+    }
+
     /// Returns the replies of the live members that answer in time.
-    async fn query_live_members<S: PeerService>(
+    pub(crate) async fn query_live_members<S: PeerService>(
         &self,
         request: &S,
     ) -> BTreeMap<ReplicaId, S::Reply> {
@@ -135,6 +140,8 @@ fn build_status(
             status.pending_repair_count += report.health.pending_repair_count;
             status.messages_per_second += report.health.messages_per_second;
             status.errors_per_second += report.errors_per_second;
+            status.failing_timer_count += report.failing_timer_count;
+            status.parked_timer_count += report.parked_timer_count;
             status.repair_bytes_per_second += report.repair_bytes_per_second;
             status.hottest_cells.extend(report.hottest_cells);
             latency = latency + report.latency;

@@ -30,6 +30,8 @@ pub(super) struct NodeReport {
     pub health: NodeHealth,
     pub cells: CellCounts,
     pub errors_per_second: f64,
+    pub failing_timer_count: u64,
+    pub parked_timer_count: u64,
     pub repair_bytes_per_second: f64,
     pub latency: LatencyHistogram,
     pub hottest_cells: Vec<CellRate>,
@@ -124,8 +126,12 @@ fn build_report(previous: &Sample, current: &Sample) -> NodeReport {
         health,
         cells: current.cells.clone(),
         errors_per_second: get_rate(|node| {
-            node.runtime.protocol.overloaded_total + node.runtime.protocol.unavailable_total
+            let protocol = &node.runtime.protocol;
+            let cell_error_count: u64 = protocol.cell_errors_total.values().flatten().sum();
+            protocol.overloaded_total + protocol.unavailable_total + cell_error_count
         }),
+        failing_timer_count: runtime.protocol.failing_timer_count,
+        parked_timer_count: runtime.protocol.parked_timer_count,
         repair_bytes_per_second: get_rate(|node| node.runtime.protocol.snapshot_bytes_total),
         latency: runtime.protocol.request_latency
             - previous.statistics.runtime.protocol.request_latency,

@@ -10,13 +10,13 @@ use axum::routing::post;
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
 use bytes::Bytes;
 use cellswarm_api::{
-    CellInfo, CellList, CellListQuery, CellVersion, ReplicaInfo, Scope, StateEntry, StateList,
-    StateQuery, ForceQuery, headers, paths,
+    CellInfo, CellList, CellListQuery, CellVersion, ForceQuery, ReplicaInfo, Scope, StateEntry,
+    StateList, StateQuery, headers, paths,
 };
-use cellswarm_control::{Call, describe_error, Resource};
+use cellswarm_control::{Call, Resource, describe_error};
 use cellswarm_types::{
-    CellDescription, CellName, ErrorCode, MAX_PAYLOAD_BYTES, Operation, ReplicaId, Request, Response,
-    StatePage,
+    CellDescription, CellName, ErrorCode, MAX_PAYLOAD_BYTES, Operation, ReplicaId, Request,
+    Response, StatePage,
 };
 use utoipa_axum::routes;
 
@@ -106,7 +106,7 @@ async fn inspect_cell(
         sender_bytes: description.sender_bytes,
         outbox_count: description.outbox_count,
         timers: description.timers.into_iter().map(describe_timer).collect(),
-errors: description.errors.into_iter().map(describe_error).collect(),
+        errors: description.errors.into_iter().map(describe_error).collect(),
     }))
 }
 
@@ -137,14 +137,15 @@ async fn delete_cell(
 }
 
 /// Submits a write that needs the scope `admin`, with the message ID in `headers`.
-pub async fn administer_cell(caller: Caller, cell: CellName, headers: &HeaderMap, operation: Operation) -> ApiResult<Json<CellVersion>> {
+pub async fn administer_cell(
+    caller: Caller,
+    cell: CellName,
+    headers: &HeaderMap,
+    operation: Operation,
+) -> ApiResult<Json<CellVersion>> {
     let control = caller.authorize_cell(Scope::Admin, &cell).await?;
-    let request = Request {
-        cell,
-        message_id: parse_message_id(headers)?,
-        original_id: None,
-        operation,
-    };
+    let request =
+        Request { cell, message_id: parse_message_id(headers)?, original_id: None, operation };
     let response = control.node().submit(request, caller.deadline.get_remaining_time()).await?;
     Ok(Json(CellVersion { version: response.version }))
 }

@@ -2,7 +2,9 @@
 
 use axum::Json;
 use axum::extract::{FromRequest, Request};
-use cellswarm_api::{DeploymentInfo, DeploymentList, ForceQuery, RollbackRequest, Scope, TypeList, paths};
+use cellswarm_api::{
+    DeploymentInfo, DeploymentList, ForceQuery, RollbackRequest, Scope, TypeList, paths,
+};
 use cellswarm_engine::MAX_MODULE_BYTES;
 use utoipa_axum::routes;
 

@@ -5,6 +5,7 @@
 
 mod addresses;
 mod backup;
+mod cell_errors;
 mod cells;
 mod dashboard;
 mod deployments;
@@ -17,6 +18,7 @@ mod pipeline;
 mod probes;
 mod status;
 mod swarm;
+mod timers;
 mod tokens;
 
 use std::sync::Arc;
@@ -37,6 +39,7 @@ fn merge_routers() -> ApiRouter {
     ApiRouter::default()
         .merge(addresses::create_router())
         .merge(backup::create_router())
+        .merge(cell_errors::create_router())
         .merge(cells::create_router())
         .merge(deployments::create_router())
         .merge(events::create_router())
@@ -46,6 +49,7 @@ fn merge_routers() -> ApiRouter {
         .merge(probes::create_router())
         .merge(status::create_router())
         .merge(swarm::create_router())
+        .merge(timers::create_router())
         .merge(tokens::create_router())
 }
 

@@ -49,7 +49,8 @@ async fn cancel_timer(
 }
 
 pub fn describe_timer(timer: TimerDescription) -> TimerInfo {
-    let TimerDescription { name, method, schedule, due_in_ms, attempt_count, is_parked, error } = timer;
+    let TimerDescription { name, method, schedule, due_in_ms, attempt_count, is_parked, error } =
+        timer;
     let (period_ms, cron, at) = match schedule {
         TimerSchedule::Delay { .. } => (None, None, None),
         TimerSchedule::Period { period_ms, .. } => (Some(period_ms), None, None),
