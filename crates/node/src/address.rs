@@ -132,6 +132,7 @@ fn list_interface_ips() -> impl Iterator<Item = IpAddr> {
     let interfaces = getifaddrs().into_iter().flatten();
     interfaces
         .filter(|interface| interface.flags.contains(InterfaceFlags::IFF_RUNNING))
+        .filter(|interface| interface.interface_name != cellswarm_floating::ADDRESS_LABEL)
         .filter_map(|interface| Some(convert_address(interface.address?)?.ip()))
         .filter(|ip| !matches!(ip, IpAddr::V6(ip) if ip.is_unicast_link_local()))
 }

@@ -7,9 +7,10 @@
 //! Clients cannot exhaust the file descriptors of the process, which storage needs too.
 
 use std::io;
+use std::os::fd::{AsRawFd, RawFd};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use cellswarm_floating::TrackedSocket;
@@ -34,8 +35,6 @@ const RESERVED_FILE_DESCRIPTORS: u64 = 256;
 const TLS_HANDSHAKE_BYTE: u8 = 22;
 /// With the default of rustls, 512 slow readers would hold 32 MiB of encrypted records.
 const MAX_UNSENT_TLS_BYTES: usize = 8 << 10;
-
-pub type ClientStream = Either<CountedStream, Box<TlsStream<CountedStream>>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
@@ -101,28 +100,27 @@ pub async fn accept_connections<F: Future<Output = ()> + Send>(
         };
         let Some((permit, admission)) = state.connection_limit.acquire_permit() else { continue };
         let Ok(local_address) = socket.local_addr() else { continue };
-        let socket =
-            state.control.client_connections().track_socket(socket, local_address, client_address);
         let requires_tls = !allow_plain && !client_address.ip().to_canonical().is_loopback();
         let (task_state, serve_connection) = (state.clone(), serve_connection.clone());
         state.connection_tasks.spawn(async move {
-            let handshake =
-                Box::pin(open_stream(CountedStream { socket, _permit: permit }, &task_state));
-            let Ok(Ok(stream)) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await else {
+            let handshake = Box::pin(open_transport(socket, &task_state));
+            let Ok(Ok(transport)) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await else {
                 return;
             };
-            let admission = match (&stream, admission) {
+            let admission = match (&transport.0, admission) {
                 (Either::Left(_), Admission::Accepted) if requires_tls => Admission::Unencrypted,
                 _ => admission,
             };
-            serve_connection(stream, admission).await;
+            let connections = task_state.control.client_connections();
+            let transport = connections.track_socket(transport, local_address, client_address);
+            serve_connection(ClientStream { transport, _permit: permit }, admission).await;
         });
     }
 }
 
-async fn open_stream(stream: CountedStream, state: &ServerState) -> anyhow::Result<ClientStream> {
-    stream.socket.get_ref().set_nodelay(true)?;
-    let options = SockRef::from(stream.socket.get_ref());
+async fn open_transport(socket: TcpStream, state: &ServerState) -> anyhow::Result<Transport> {
+    socket.set_nodelay(true)?;
+    let options = SockRef::from(&socket);
     options.set_tcp_keepalive(
         &TcpKeepalive::new()
             .with_time(UNRESPONSIVE_CLIENT_TIMEOUT / 2)
@@ -132,41 +130,66 @@ async fn open_stream(stream: CountedStream, state: &ServerState) -> anyhow::Resu
     options.set_tcp_user_timeout(Some(UNRESPONSIVE_CLIENT_TIMEOUT))?;
 
     let mut first_byte = [0];
-    stream.socket.get_ref().peek(&mut first_byte).await?;
+    socket.peek(&mut first_byte).await?;
     if first_byte != [TLS_HANDSHAKE_BYTE] {
-        return Ok(Either::Left(stream));
+        return Ok(Transport(Either::Left(socket)));
     }
-    let local_address = stream.socket.get_ref().local_addr()?.ip().to_canonical();
+    let local_address = socket.local_addr()?.ip().to_canonical();
     let seeds = state.control.list_authority_seeds();
     let mut stream =
-        state.tls.accept_stream(stream, seeds, local_address, &state.handshake_throttle).await?;
+        state.tls.accept_stream(socket, seeds, local_address, &state.handshake_throttle).await?;
     stream.get_mut().1.set_buffer_limit(Some(MAX_UNSENT_TLS_BYTES));
-    Ok(Either::Right(Box::new(stream)))
+    SockRef::from(stream.get_ref().0).set_linger(Some(Duration::ZERO))?;
+    Ok(Transport(Either::Right(Box::new(stream))))
+}
+
+/// A TLS connection ends with `close_notify` or, if the process dies, with a reset. OpenSSL reports
+/// a bare FIN as a protocol error, after which libmosquitto does not reconnect.
+struct Transport(Either<TcpStream, Box<TlsStream<TcpStream>>>);
+
+impl Drop for Transport {
+    fn drop(&mut self) {
+        let context = &mut Context::from_waker(Waker::noop());
+        if let Either::Right(stream) = &mut self.0
+            && Pin::new(&mut *stream).poll_shutdown(context).is_ready()
+        {
+            _ = SockRef::from(stream.get_ref().0).set_linger(None);
+        }
+    }
+}
+
+impl AsRawFd for Transport {
+    fn as_raw_fd(&self) -> RawFd {
+        match &self.0 {
+            Either::Left(socket) => socket.as_raw_fd(),
+            Either::Right(stream) => stream.get_ref().0.as_raw_fd(),
+        }
+    }
 }
 
 /// A socket that counts against the connection limit until it is dropped, after an upgrade too.
-pub struct CountedStream {
-    socket: TrackedSocket<TcpStream>,
+pub struct ClientStream {
+    transport: TrackedSocket<Transport>,
     _permit: OwnedSemaphorePermit,
 }
 
-impl AsyncRead for CountedStream {
+impl AsyncRead for ClientStream {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(self.socket.get_mut()).poll_read(context, buffer)
+        Pin::new(&mut self.transport.get_mut().0).poll_read(context, buffer)
     }
 }
 
-impl AsyncWrite for CountedStream {
+impl AsyncWrite for ClientStream {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(self.socket.get_mut()).poll_write(context, buffer)
+        Pin::new(&mut self.transport.get_mut().0).poll_write(context, buffer)
     }
 
     fn poll_write_vectored(
@@ -174,18 +197,18 @@ impl AsyncWrite for CountedStream {
         context: &mut Context<'_>,
         buffers: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(self.socket.get_mut()).poll_write_vectored(context, buffers)
+        Pin::new(&mut self.transport.get_mut().0).poll_write_vectored(context, buffers)
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.socket.get_ref().is_write_vectored()
+        self.transport.get_ref().0.is_write_vectored()
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(self.socket.get_mut()).poll_flush(context)
+        Pin::new(&mut self.transport.get_mut().0).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(self.socket.get_mut()).poll_shutdown(context)
+        Pin::new(&mut self.transport.get_mut().0).poll_shutdown(context)
     }
 }

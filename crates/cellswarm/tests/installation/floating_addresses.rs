@@ -31,6 +31,7 @@ enum Fault {
     CutFromNodes,
     Kill,
     Pause,
+    Shutdown,
 }
 
 /// A subscriber's process, and each line that it prints with its time.
@@ -130,13 +131,14 @@ impl Fault {
             Self::CutFromNodes => format_drop_rules("ip", "ip protocol udp"),
             Self::Kill => format!("kill -KILL {pid}"),
             Self::Pause => format!("kill -STOP {pid}"),
+            Self::Shutdown => format!("kill -TERM {pid}"),
         };
         site.run_script(index, &script).unwrap();
     }
 
     fn undo(self, site: &mut ImagedSite, index: usize) {
         let script = match self {
-            Self::PowerLoss | Self::Kill => {
+            Self::PowerLoss | Self::Kill | Self::Shutdown => {
                 site.kill_board(index);
                 start_board(site, index);
                 "ip link set eth0 up".into()
@@ -185,7 +187,14 @@ fn idle_relays_get_their_command_after_their_board_fails() {
     };
     let certificate = fetch_certificate(&site);
 
-    for fault in [Fault::PowerLoss, Fault::Cut, Fault::CutFromNodes, Fault::Kill, Fault::Pause] {
+    for fault in [
+        Fault::PowerLoss,
+        Fault::Cut,
+        Fault::CutFromNodes,
+        Fault::Kill,
+        Fault::Pause,
+        Fault::Shutdown,
+    ] {
         // The connections become idle, so that no retransmission reveals the fault to a client.
         std::thread::sleep(Duration::from_secs(1));
         let start_time = Instant::now();
