@@ -147,21 +147,23 @@ pub struct ResponseCodec {
 
 impl ResponseCodec {
     pub fn encode_frame(&mut self, tag: u32, result: &CellResult, output: &mut Vec<u8>) {
-        let mut writer = FrameWriter::new(tag, output);
         let response = match result {
             Ok(response) => response,
-            Err(error) => {
-                let is_repeat = self.last_overload_error.as_ref() == Some(error);
-                writer.write_field(IS_REPEATED_OVERLOAD, is_repeat.then_some(()));
-                writer
-                    .write_field(IS_ERROR, (!is_repeat).then(|| self.record_error(error.clone())));
-                return writer.finish_frame(&[]);
-            }
+            Err(error) => return self.encode_error(tag, error, output),
         };
+        let mut writer = FrameWriter::new(tag, output);
         writer.write_field(IS_DUPLICATE, response.is_duplicate.then_some(()));
         writer.write_if_changed(HAS_HOST, response.host, &mut self.host);
         encode_into(&response.version, writer.output);
         writer.finish_frame(&response.body);
+    }
+
+    pub fn encode_error(&mut self, tag: u32, error: &CellError, output: &mut Vec<u8>) {
+        let mut writer = FrameWriter::new(tag, output);
+        let is_repeat = self.last_overload_error.as_ref() == Some(error);
+        writer.write_field(IS_REPEATED_OVERLOAD, is_repeat.then_some(()));
+        writer.write_field(IS_ERROR, (!is_repeat).then(|| self.record_error(error.clone())));
+        writer.finish_frame(&[]);
     }
 
     /// Decodes the first frame of `input` and advances past it. Returns `None` if it is incomplete.

@@ -18,6 +18,7 @@ use cellswarm_types::{
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::ConnectionWindow;
 use crate::event_loop::EventLoop;
 use crate::lifecycle::run_blocking;
 use crate::shared::{
@@ -74,6 +75,10 @@ impl NodeHandle {
     ) {
         let channel = ResultChannel::Tagged(tag, results.clone());
         self.queue_request(request, timeout, OverloadPolicy::Wait, channel);
+    }
+
+    pub fn create_connection_window(&self) -> ConnectionWindow {
+        ConnectionWindow::new(self.shared.offered_load.clone())
     }
 
     /// Calls `service` on `peer`, which may be this node. The handler may run more than once.

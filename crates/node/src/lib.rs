@@ -5,6 +5,7 @@
 
 mod address;
 mod config;
+mod connection_window;
 mod discovery;
 mod error;
 mod event_loop;
@@ -20,6 +21,7 @@ mod wall_clock;
 pub use cellswarm_protocol::ReplicaSummary;
 pub use cellswarm_runtime::{CalendarSource, DiskHealth, MAX_CALL_BYTES, TimeSettings};
 pub use config::NodeConfig;
+pub use connection_window::ConnectionWindow;
 pub use discovery::DEFAULT_DISCOVERY_PORT;
 pub use error::NodeError;
 pub use event_loop::pause::wait_for_pause_end;

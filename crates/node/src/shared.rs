@@ -16,10 +16,11 @@ use cellswarm_types::{
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::connection_window::OfferedLoad;
 use crate::event_loop::EventLoop;
 use crate::{NodeConfig, TaggedResult};
 
-pub const MAX_QUEUED_REQUESTS: usize = 16_384;
+pub const MAX_QUEUED_REQUESTS: usize = 8192;
 
 /// Runs on the event loop, between two inputs.
 pub type Job = Box<dyn FnOnce(&mut EventLoop) + Send>;
@@ -33,6 +34,7 @@ pub struct Shared {
     pub genesis: watch::Sender<Option<Arc<Genesis>>>,
     pub catalog_version: watch::Sender<u64>,
     pub type_registry: TypeRegistry,
+    pub(crate) offered_load: Arc<OfferedLoad>,
     pub files: NamedFiles,
     pub file_system: Arc<dyn FileSystem>,
     state: Mutex<MutableState>,
@@ -70,6 +72,7 @@ impl Shared {
             genesis: watch::Sender::default(),
             catalog_version: watch::Sender::default(),
             type_registry: TypeRegistry::default(),
+            offered_load: Arc::default(),
             files,
             file_system,
             state: Mutex::new(MutableState {

@@ -22,6 +22,8 @@ const REQUEST_OVERHEAD_BYTES: usize = 512;
 const BYTES_PER_COST_UNIT: usize = 1024;
 /// About the time in which a commit releases memory.
 const MEMORY_CREDIT_DELAY_MS: u16 = 100;
+/// Few values, so that most refusals on a connection repeat the previous one.
+const RETRY_DELAYS_MS: [u32; 3] = [50, 200, 800];
 const MAX_RELAY_COUNT: usize = 3;
 
 pub(crate) fn classify_request(request: &Request, origin: Origin) -> WorkClass {
@@ -58,11 +60,15 @@ fn count_payload_bytes(request: &Request) -> usize {
 
 /// The text names no cell, so that the binary protocol sends a repeat of it in three bytes. With a
 /// text for each cell, refusals fill the link whose congestion causes them.
-pub fn create_overload_error(_retry_delay: Duration) -> CellError {
-    ErrorCode::Overloaded.with_message(
+pub fn create_overload_error(retry_delay: Duration) -> CellError {
+    let error = ErrorCode::Overloaded.with_message(
         "the cell or its node has more requests than it can serve; this attempt had no effect, \
          retry after a delay",
-    )
+    );
+    let delay_ms = RETRY_DELAYS_MS
+        .into_iter()
+        .rfind(|&delay_ms| u128::from(delay_ms) <= retry_delay.as_millis());
+    CellError { retry_after_ms: delay_ms.or(Some(RETRY_DELAYS_MS[0])), ..error }
 }
 
 /// The deliveries that this node's replicas hold, by ingress and request number.

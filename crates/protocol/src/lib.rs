@@ -38,6 +38,6 @@ pub use environment::{Environment, RequestId, Settings};
 pub use ingress::OverloadPolicy;
 pub use message::{Message, RegisterMessage};
 pub use protocol::Protocol;
-pub use scheduler::SharedPool;
+pub use scheduler::{SharedPool, UsageTracker};
 pub use statistics::{ReplicaSummary, Statistics};
 pub use subscription::SubscriptionMessage;

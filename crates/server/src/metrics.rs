@@ -31,6 +31,14 @@ impl Default for HttpMetrics {
 }
 
 impl HttpMetrics {
+    /// Counts responses of `overloaded` that took no time.
+    pub fn record_refusals(&self, refusal_count: u64) {
+        if refusal_count > 0 {
+            let labels = [("status", StatusCode::TOO_MANY_REQUESTS.as_u16())];
+            self.responses.get_or_create(&labels).inc_by(refusal_count);
+        }
+    }
+
     pub fn record_response(&self, status: StatusCode, latency: Duration) {
         self.responses.get_or_create(&[("status", status.as_u16())]).inc();
         self.latency.observe(latency.as_secs_f64());

@@ -4,3 +4,5 @@
 pub const NEW_REQUEST_BYTES: usize = 4 << 20;
 /// The same for sends and for requests to system cells.
 pub const COMMITTED_REQUEST_BYTES: usize = 1 << 20;
+/// Replies that wait for their commit or confirmation.
+pub const WITHHELD_REPLY_BYTES: usize = 2 << 20;

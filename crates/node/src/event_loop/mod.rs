@@ -12,6 +12,7 @@ mod subscribers;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -33,7 +34,8 @@ use crate::{NodeConfig, NodeError, NodeStatistics};
 use shutdown::Shutdown;
 use subscribers::Subscribers;
 
-const MAX_REQUESTS_PER_ITERATION: usize = 128;
+/// High enough that requests wait at the admission point, which is fair, and not in the channel.
+const MAX_REQUESTS_PER_ITERATION: usize = 1024;
 /// Datagrams complete admitted requests, so an iteration takes more of them than of new requests.
 const MAX_RECEIVE_BATCHES_PER_ITERATION: usize = 16;
 /// After this long, an iteration stops receiving, so that its votes and replies are sent.
@@ -143,10 +145,10 @@ impl EventLoop {
     }
 
     pub fn get_statistics(&self) -> NodeStatistics {
-        NodeStatistics {
-            runtime: self.runtime.get_statistics(),
-            storage: self.storage.get_statistics(),
-        }
+        let mut runtime = self.runtime.get_statistics();
+        runtime.protocol.overloaded_total +=
+            self.shared.offered_load.refusal_count.load(Relaxed) as u64;
+        NodeStatistics { runtime, storage: self.storage.get_statistics() }
     }
 
     /// Returns `Pending` if nothing remains to do until an input or the timer wakes the task.

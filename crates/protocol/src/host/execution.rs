@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use cellswarm_types::memory::WITHHELD_REPLY_BYTES;
 use cellswarm_types::{Invocation, Operation, RunOutcome, RunStatus, Timestamp, fits_share};
 
 use super::{Host, PendingWork};
@@ -14,16 +15,12 @@ use crate::delivery::Delivery;
 use crate::message::ReplyStatus;
 use crate::record::Record;
 
-/// A busy cell yields to its neighbours after this many steps.
-const MAX_STEPS_PER_POLL: usize = 64;
 /// Execution waits while more than this is proposed and not committed.
 const MAX_UNCOMMITTED_BYTES: usize = 64 << 10;
 /// Execution also waits while longer replies than this are withheld, by the cell or by all cells.
 const MAX_CELL_ANSWER_BYTES: usize = 256 << 10;
-const MAX_NODE_ANSWER_BYTES: usize = 4 << 20;
+
 const ANSWER_MEMORY_RETRY_INTERVAL: Duration = Duration::from_millis(10);
-/// Limits the effect of a pause of the process on the mean duration of a run.
-const MAX_RUN_DURATION_SAMPLE: Duration = Duration::from_secs(1);
 /// A later timer is left to the polls that maintenance causes, so that it cannot pile up entries
 /// in the schedule.
 const MAX_SCHEDULED_DELAY: Duration = Duration::from_secs(10);
@@ -37,7 +34,6 @@ pub(super) enum Job {
 pub(super) struct DeferredJob {
     pub run_id: u64,
     pub job: Job,
-    pub started_at: Timestamp,
     pub outcome: Option<RunOutcome>,
 }
 
@@ -68,7 +64,7 @@ impl Host {
         record: &mut Record,
         queue: &mut VecDeque<Delivery>,
     ) -> Option<Timestamp> {
-        for _ in 0..MAX_STEPS_PER_POLL {
+        for _ in 0..context.node.scheduler.get_step_limit() {
             if !self.has_runnable_step(context, record, queue) {
                 return self
                     .deferred_job
@@ -80,8 +76,8 @@ impl Host {
                 return None;
             }
             let free_bytes =
-                MAX_NODE_ANSWER_BYTES.saturating_sub(context.node.withheld_answer_bytes);
-            let next_bytes = self.peak_answer_bytes as usize + 1;
+                WITHHELD_REPLY_BYTES.saturating_sub(context.node.withheld_answer_bytes);
+            let next_bytes = (self.peak_answer_bytes as usize).clamp(1, WITHHELD_REPLY_BYTES / 4);
             if !fits_share(self.gate.byte_count() + next_bytes, next_bytes, free_bytes) {
                 return Some(context.now + ANSWER_MEMORY_RETRY_INTERVAL);
             }
@@ -135,10 +131,9 @@ impl Host {
         record: &mut Record,
         queue: &mut VecDeque<Delivery>,
     ) -> Result<(), Blocked> {
-        if let Some(DeferredJob { job, started_at, outcome: Some(outcome), .. }) =
+        if let Some(DeferredJob { job, outcome: Some(outcome), .. }) =
             self.deferred_job.take().map(|deferred| *deferred)
         {
-            self.record_run_duration(context.now - started_at);
             return self.finish_job(context, record, queue, job, outcome);
         } else if self.pending_work.is_none() {
             self.transact(context, record, |_| {});
@@ -203,16 +198,10 @@ impl Host {
     ) -> Result<(), Blocked> {
         match context.run_handler(RunOwner::Host(record.cell), invocation) {
             (_, RunStatus::Finished(outcome)) => {
-                self.record_run_duration(Duration::ZERO);
                 self.finish_job(context, record, queue, job, outcome)
             }
             (run_id, RunStatus::Deferred) => {
-                self.deferred_job = Some(Box::new(DeferredJob {
-                    run_id,
-                    job,
-                    started_at: context.now,
-                    outcome: None,
-                }));
+                self.deferred_job = Some(Box::new(DeferredJob { run_id, job, outcome: None }));
                 Err(Blocked(None))
             }
             (_, RunStatus::NotReady) => Err(self.postpone_job(context, record, queue, job)),
@@ -233,11 +222,6 @@ impl Host {
         self.is_engine_unusable =
             context.node.engine_health.record_failure(&record.header().name, context.now);
         Blocked(Some(context.now + ENGINE_RETRY_INTERVAL))
-    }
-
-    fn record_run_duration(&mut self, duration: Duration) {
-        self.mean_run_duration =
-            (self.mean_run_duration * 7 + duration.min(MAX_RUN_DURATION_SAMPLE)) / 8;
     }
 
     fn finish_job(
@@ -282,7 +266,7 @@ impl Host {
         answer: Answer,
         is_write: bool,
     ) {
-        delivery.feedback = self.create_feedback(context, &delivery);
+        delivery.feedback = self.intake.record_answer(context, &delivery);
         let statistics = &mut context.node.statistics;
         statistics.duplicates_total += u64::from(answer.is_duplicate);
         self.message_count += 1;

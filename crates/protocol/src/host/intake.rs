@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use cellswarm_types::{CellId, Timestamp, WorkClass};
 
-use super::Host;
 use crate::context::Context;
 use crate::delivery::Delivery;
 use crate::message::Feedback;
@@ -14,13 +13,19 @@ use crate::scheduler::{CONTROL_INTERVAL, TARGET_DELAY};
 
 /// With a longer queue, a host would run only requests whose answers come too late.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
+/// A queue of this length holds a flood, and not a few concurrent callers of a slow handler. It gets
+/// a lower limit, because the ingresses repeat each request that waits for long.
+const FLOOD_QUEUE_LENGTH: usize = 64;
+const MAX_FLOOD_QUEUE_DELAY: Duration = Duration::from_millis(150);
+/// Limits the effect of a pause of the process on the mean service time.
+const MAX_SERVICE_TIME_SAMPLE: Duration = Duration::from_millis(500);
 const MIN_CREDIT_DELAY_MS: u16 = 4;
 const MAX_CREDIT_DELAY_MS: u16 = 1000;
 
 /// Grows by a quarter in each control interval with too many requests, and shrinks by a sixteenth
 /// in each other one.
 #[derive(Default)]
-pub(super) struct CreditDelay {
+struct CreditDelay {
     delay_ms: u16,
     updated_at: Timestamp,
     has_excess: bool,
@@ -48,7 +53,15 @@ impl CreditDelay {
     }
 }
 
-impl Host {
+#[derive(Default)]
+pub(crate) struct Intake {
+    credit_delay: CreditDelay,
+    /// A moving average of the time that a request spends at the head of the queue.
+    mean_service_time: Duration,
+    last_answer_at: Option<Timestamp>,
+}
+
+impl Intake {
     /// True if `delivery` must not join `queue`, the waiting requests of `cell`.
     pub fn must_refuse_request(
         &self,
@@ -69,10 +82,12 @@ impl Host {
             // The cells that wait for the engine share the limit.
             max_delay /= context.node.deferred_runs.len().max(1) as u32;
         }
-        self.mean_run_duration * queue.len() as u32 > max_delay
-            || queue
-                .front()
-                .is_some_and(|oldest| context.now - oldest.received_at > MAX_QUEUE_DELAY)
+        let expected_delay = self.mean_service_time * queue.len() as u32;
+        let oldest_delay =
+            queue.front().map_or(Duration::ZERO, |oldest| context.now - oldest.received_at);
+        let is_flooded = queue.len() >= FLOOD_QUEUE_LENGTH
+            && expected_delay.min(oldest_delay) > MAX_FLOOD_QUEUE_DELAY;
+        is_flooded || expected_delay > max_delay || oldest_delay > MAX_QUEUE_DELAY
     }
 
     pub fn create_refusal_feedback(&mut self, now: Timestamp) -> Feedback {
@@ -80,8 +95,11 @@ impl Host {
     }
 
     /// Returns the feedback for `delivery`, which has just run.
-    pub(super) fn create_feedback(&mut self, context: &Context, delivery: &Delivery) -> Feedback {
+    pub fn record_answer(&mut self, context: &Context, delivery: &Delivery) -> Feedback {
         let (now, scheduler) = (context.now, &context.node.scheduler);
+        let head_since = self.last_answer_at.replace(now).unwrap_or(now).max(delivery.received_at);
+        let service_time = MAX_SERVICE_TIME_SAMPLE.min(now - head_since);
+        self.mean_service_time = (self.mean_service_time * 15 + service_time) / 16;
         let has_excess = scheduler.load.is_congested()
             && scheduler.hosted_usage.is_above_share(delivery.forwarded.request.cell.id().0);
         Feedback {

@@ -26,7 +26,7 @@ use cellswarm_types::{
 use event_gate::EventGate;
 use execution::{DeferredJob, Job};
 use inbox_evictor::InboxEvictor;
-use intake::CreditDelay;
+use intake::Intake;
 use outbox_sender::OutboxSender;
 use output_gate::OutputGate;
 use pending_work::PendingWork;
@@ -73,9 +73,7 @@ pub(crate) struct Host {
     inbox: Option<Box<InboxEvictor>>,
     may_need_inbox_eviction: bool,
     deferred_job: Option<Box<DeferredJob>>,
-    /// A moving average, in which a run on the event loop counts as zero.
-    mean_run_duration: Duration,
-    credit_delay: CreditDelay,
+    pub intake: Intake,
     was_last_job_timer: bool,
     /// The longest recent reply. It decays with each shorter one.
     peak_answer_bytes: u32,
@@ -101,8 +99,7 @@ impl Host {
             inbox: None,
             may_need_inbox_eviction: false,
             deferred_job: None,
-            mean_run_duration: Duration::ZERO,
-            credit_delay: CreditDelay::default(),
+            intake: Intake::default(),
             was_last_job_timer: false,
             peak_answer_bytes: 0,
             event_gate: EventGate::new(adopted.version),

@@ -5,9 +5,12 @@
 
 use cellswarm_types::{ReplicaId, Timestamp};
 
-use crate::scheduler::{CONTROL_INTERVAL, LoadMonitor};
+use crate::scheduler::{CONTROL_INTERVAL, LoadMonitor, TARGET_DELAY};
 
-const MIN_SIZE: u32 = 8;
+/// Added in each congested interval. It keeps a floor of 32 when the window is not the cause.
+const CONGESTED_INCREMENT: u32 = 4;
+/// The fraction that an interval removes at an infinite delay. At twice the target it is half.
+const MAX_DECREASE: f32 = 0.125;
 const INITIAL_SIZE: u32 = 64;
 /// The window grows slowly for this many intervals after congestion.
 const SLOW_GROWTH_INTERVALS: u32 = 40;
@@ -66,11 +69,16 @@ impl Window {
         let answering_count = std::mem::take(&mut self.answering_hosts).count_ones();
         let congested_count = std::mem::take(&mut self.congested_hosts).count_ones();
         let used_size = self.in_flight_cost.min(self.size);
-        let is_congested = load.is_congested()
-            || congested_count >= MIN_CONGESTED_HOSTS.max(answering_count / 2 + 1);
-        self.size = if is_congested {
+        let are_hosts_congested =
+            congested_count >= MIN_CONGESTED_HOSTS.max(answering_count / 2 + 1);
+        let delay = load
+            .is_congested()
+            .then(|| load.get_delay())
+            .or(are_hosts_congested.then_some(TARGET_DELAY * 3 / 2));
+        self.size = if let Some(delay) = delay {
             self.slow_growth_end = now + CONTROL_INTERVAL * SLOW_GROWTH_INTERVALS;
-            MIN_SIZE.max(self.size * 7 / 8)
+            let decrease = MAX_DECREASE * (1.0 - TARGET_DELAY.div_duration_f32(delay));
+            self.size.min((self.size as f32 * (1.0 - decrease)) as u32 + CONGESTED_INCREMENT)
         } else if now < self.slow_growth_end {
             self.size.max(used_size + used_size / 16 + 1)
         } else {

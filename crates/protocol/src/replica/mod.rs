@@ -112,8 +112,8 @@ impl Replica {
         let Some(delivery) = delivery.register(context) else { return };
         if let Role::Host(host) = &mut self.role {
             let cell = self.record.cell;
-            if host.must_refuse_request(context, cell, &self.queue, &delivery) {
-                let feedback = host.create_refusal_feedback(context.now);
+            if host.intake.must_refuse_request(context, cell, &self.queue, &delivery) {
+                let feedback = host.intake.create_refusal_feedback(context.now);
                 return delivery.refuse(context, feedback);
             }
             let cost = get_request_cost(&delivery.forwarded.request);

@@ -17,11 +17,15 @@ use cellswarm_types::{CellId, ClassSelector, Timestamp, WorkClass};
 pub(crate) use load::{CONTROL_INTERVAL, LoadMonitor, TARGET_DELAY};
 pub(crate) use pool::RequestMemory;
 pub use pool::SharedPool;
-pub(crate) use usage::UsageTracker;
+pub use usage::UsageTracker;
 
 /// A turn ends after this many handler runs, so that the node reads its socket again.
 const MAX_TURN_MESSAGES: u64 = 1024;
-const MAX_CONGESTED_TURN_MESSAGES: u64 = 64;
+const MAX_CONGESTED_TURN_MESSAGES: u64 = 128;
+/// A busy cell yields to the others after at most this many steps. The protocol reads no clock
+/// during a turn, so it finds a number that keeps turns short from the delay that they cause.
+const MAX_STEPS_PER_POLL: usize = 64;
+const MIN_STEPS_PER_POLL: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Scheduler {
@@ -33,6 +37,7 @@ pub(crate) struct Scheduler {
     selector: ClassSelector,
     /// The node's message count at which the current turn ends.
     turn_end_count: u64,
+    step_limit: Option<usize>,
 }
 
 impl Scheduler {
@@ -41,10 +46,21 @@ impl Scheduler {
         let oldest_cells = self.ready_cells.iter().filter_map(VecDeque::front);
         let ready_delay = oldest_cells.map(|&(time, _)| now - time).max().unwrap_or_default();
         self.load.record_delay(now, queue_delay.max(ready_delay));
+        let step_limit = self.get_step_limit();
+        let step_limit = if self.load.get_delay() > TARGET_DELAY / 2 {
+            step_limit * 3 / 4
+        } else {
+            step_limit + 1
+        };
+        self.step_limit = Some(step_limit.clamp(MIN_STEPS_PER_POLL, MAX_STEPS_PER_POLL));
         self.hosted_usage.decay_usage(now);
         let is_congested = self.load.was_recently_congested(now);
         self.turn_end_count = message_count
             + if is_congested { MAX_CONGESTED_TURN_MESSAGES } else { MAX_TURN_MESSAGES };
+    }
+
+    pub fn get_step_limit(&self) -> usize {
+        self.step_limit.unwrap_or(MAX_STEPS_PER_POLL)
     }
 
     pub fn push_ready_cell(&mut self, now: Timestamp, class: WorkClass, cell: CellId) {

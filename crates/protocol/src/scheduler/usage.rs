@@ -13,7 +13,7 @@ const MIN_SHARE: u32 = 4;
 
 /// A count-min sketch with two counters per key. A collision can only raise an estimate.
 #[derive(Default)]
-pub(crate) struct UsageTracker {
+pub struct UsageTracker {
     /// Empty until the first use.
     counters: Vec<u32>,
     usage_sum: u64,
