@@ -116,6 +116,7 @@ impl Node {
             join_addresses: self.join_addresses.literal_addresses.clone(),
             grace_period: self.config.grace_period,
             value_cache_bytes: self.config.value_cache_bytes,
+            max_inbox_bytes: cellswarm_protocol::Settings::DEFAULT_MAX_INBOX_BYTES,
         };
         EventLoop::new(shared, &self.config, settings, store, stored)
     }

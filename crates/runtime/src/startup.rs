@@ -24,6 +24,7 @@ pub struct Settings {
     pub join_addresses: Vec<SocketAddr>,
     pub grace_period: Duration,
     pub value_cache_bytes: usize,
+    pub max_inbox_bytes: usize,
 }
 
 impl Settings {
@@ -34,6 +35,7 @@ impl Settings {
             join_addresses: Vec::new(),
             grace_period: DEFAULT_GRACE_PERIOD,
             value_cache_bytes: cellswarm_protocol::Settings::DEFAULT_VALUE_CACHE_BYTES,
+            max_inbox_bytes: cellswarm_protocol::Settings::DEFAULT_MAX_INBOX_BYTES,
         }
     }
 }

@@ -32,13 +32,18 @@ pub(super) struct GenesisState {
     /// The arguments of the protocol, until it starts.
     stored_cells: BTreeMap<CellId, StoredCell>,
     value_cache_bytes: usize,
+    max_inbox_bytes: usize,
     next_request_time: Timestamp,
     transfer_peers: Vec<ReplicaId>,
 }
 
 impl GenesisState {
-    pub fn new(stored_cells: BTreeMap<CellId, StoredCell>, value_cache_bytes: usize) -> Self {
-        Self { stored_cells, value_cache_bytes, ..Self::default() }
+    pub fn new(
+        stored_cells: BTreeMap<CellId, StoredCell>,
+        value_cache_bytes: usize,
+        max_inbox_bytes: usize,
+    ) -> Self {
+        Self { stored_cells, value_cache_bytes, max_inbox_bytes, ..Self::default() }
     }
 }
 
@@ -89,6 +94,7 @@ impl<E: Engine> Runtime<E> {
             self.rng.random(),
         );
         settings.value_cache_bytes = self.genesis.value_cache_bytes;
+        settings.max_inbox_bytes = self.genesis.max_inbox_bytes;
         let mut protocol = Protocol::new(settings, std::mem::take(&mut self.genesis.stored_cells));
         for (name, config) in genesis.derive_directory_configs() {
             if config.contains(context.replica) {

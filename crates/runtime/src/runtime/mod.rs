@@ -67,7 +67,14 @@ impl<E: Engine> Runtime<E> {
         seed: [u8; 32],
     ) -> Result<Self, ProfileError> {
         let StoredState { recovered, genesis, members, observations, clock } = stored;
-        let Settings { profile, key, join_addresses, grace_period, value_cache_bytes } = settings;
+        let Settings {
+            profile,
+            key,
+            join_addresses,
+            grace_period,
+            value_cache_bytes,
+            max_inbox_bytes,
+        } = settings;
         assert_eq!(profile.replica, recovered.replica, "the profile names another replica ID");
         let mut rng = StdRng::from_seed(seed);
         let boot_count = recovered.boots.get_boot_count();
@@ -100,7 +107,7 @@ impl<E: Engine> Runtime<E> {
             context,
             protocol: None,
             calls: PeerCalls::new(rng.random()),
-            genesis: GenesisState::new(recovered.cells, value_cache_bytes),
+            genesis: GenesisState::new(recovered.cells, value_cache_bytes, max_inbox_bytes),
             gossip: GossipState::default(),
             files: FileSchedule::default(),
             rng,

@@ -122,6 +122,7 @@ impl Node {
             join_addresses: (0..node_count).map(|index| create_address(index, 0)).collect(),
             grace_period: parameters.grace_period,
             value_cache_bytes: parameters.value_cache_bytes,
+            max_inbox_bytes: parameters.max_inbox_bytes,
             ..Settings::new(self.profile.clone(), SwarmKey::from_bytes([1; 32]))
         };
         let disk = DiskDriver::new(now, store, parameters.max_disk_latency);
