@@ -12,6 +12,7 @@ mod labels;
 mod limits;
 mod maintenance;
 mod recovery;
+mod relays;
 mod sends;
 mod startup;
 mod support;
