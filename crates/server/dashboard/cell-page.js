@@ -12,10 +12,11 @@ import {
   setChildren,
   truncateText,
 } from "./dom.js";
+import { renderCellErrors } from "./errors.js";
 
 const REFRESH_INTERVAL_MS = 2000;
 const MAX_SHOWN_EVENTS = 50;
-const VALUE_TABLE_IDS = ["replicas", "timers", "state", "events", "logs"];
+const VALUE_TABLE_IDS = ["replicas", "timers", "cell-errors", "state", "events", "logs"];
 
 function renderReplicas(replicas, members) {
   const rows = replicas.map(({ name, power, rack, replica_id }) => {
@@ -25,6 +26,12 @@ function renderReplicas(replicas, members) {
     return [name, power, rack, status];
   });
   renderTable("replicas", ["Node", "Power", "Rack", "Status"], rows);
+}
+
+function formatDueTime({ due_in_ms, status }) {
+  const seconds = due_in_ms === null ? "" : formatNumber(due_in_ms / 1000);
+  if (status === "pending") return seconds;
+  return createElement("strong", { class: "error" }, `${status} ${seconds}`);
 }
 
 function renderDescription(info) {
@@ -38,14 +45,15 @@ function renderDescription(info) {
   ]);
   renderTable(
     "timers",
-    ["Timer", "Method", "Due in, s", "Period, s"],
+    ["Timer", "Method", "Due in, s", "Repeats"],
     info.timers.map((timer) => [
       timer.name,
       timer.method,
-      formatNumber(timer.due_in_ms / 1000),
-      timer.period_ms ? timer.period_ms / 1000 : "",
+      formatDueTime(timer),
+      timer.cron ?? (timer.period_ms ? `${timer.period_ms / 1000} s` : ""),
     ]),
   );
+  renderCellErrors(info.errors);
 }
 
 function renderMethods(methods) {

@@ -9,6 +9,7 @@ import {
   renderTable,
   setChildren,
 } from "./dom.js";
+import { refreshFailingCells } from "./errors.js";
 import { renderPlot } from "./plot.js";
 import { refreshPrediction, renderSiteMap } from "./site-map.js";
 
@@ -82,6 +83,6 @@ export async function refreshOverview(signal) {
       ...cells.at_risk_examples.map((cell) => [createCellLink(cell), "at risk"]),
     ],
   );
-  await refreshPrediction();
+  await Promise.all([refreshPrediction(), refreshFailingCells(signal)]);
   return status.refresh_interval_ms;
 }

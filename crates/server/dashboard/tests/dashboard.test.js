@@ -1,8 +1,11 @@
-// Drives the dashboard in Chromium. If SCREENSHOT_DIRECTORY is set, it saves each page there.
+// Drives the dashboard in Chromium, over HTTPS.
+// If SCREENSHOT_DIRECTORY is set, it saves each page there.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { mkdirSync } from "node:fs";
 import { after, before, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 
 import { Client } from "cellswarm-client";
 import { chromium } from "playwright-core";
@@ -10,21 +13,44 @@ import { chromium } from "playwright-core";
 import { startCluster } from "../../../../clients/typescript/tests/cluster.js";
 
 const MARKUP = "<img src=x onerror=alert(1)>";
+const PUMP_SOURCE = `export const readOnly = ["count"];
+export default {
+  dose(cell: Cell, { milliliters }: { milliliters: number }) {
+    cell.state.put("count", (cell.state.get("count") ?? 0) + 1);
+    cell.log("dosed", milliliters);
+    return cell.name + " dose " + cell.state.get("count");
+  },
+  count: (cell: Cell) => cell.state.get("count") ?? 0,
+  fail() { throw new Error("the tank is empty"); },
+};`;
 const pageErrors = [];
 let cluster, client, browser, page;
+
+/** Returns a home directory whose certificate store trusts the swarm's CA. */
+function createTrustingHome() {
+  const { command, data_dir: dataDirectory } = cluster.nodes[0];
+  const keyFile = /--key-file[= ](\S+)/.exec(command.join(" "))[1];
+  const exportArguments = ["key", "export-ca", "--key-file", keyFile];
+  const input = execFileSync(process.env.CELLSWARM_BINARY, exportArguments);
+  const home = `${dataDirectory}-browser`;
+  mkdirSync(`${home}/.pki/nssdb`, { recursive: true });
+  const storeArguments = ["-d", `sql:${home}/.pki/nssdb`, "-A", "-t", "C,,", "-n", "cellswarm"];
+  execFileSync("certutil", [...storeArguments, "-a"], { input });
+  return home;
+}
 
 before(async () => {
   cluster = await startCluster(5);
   client = new Client(cluster.nodes[0].url, cluster.token, { timeoutMs: 30_000 });
   const executablePath =
     process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  browser = await chromium.launch({ executablePath });
+  browser = await chromium.launch({ executablePath, env: { HOME: createTrustingHome() } });
   page = await browser.newPage();
   page.on("pageerror", (error) => pageErrors.push(error));
-  page.on("request", (request) =>
-    assert.equal(new URL(request.url()).origin, cluster.nodes[0].url),
-  );
-  await page.goto(cluster.nodes[0].url);
+  const origins = cluster.nodes.map((node) => node.url.replace("http:", "https:"));
+  page.on("request", (request) => assert.ok(origins.includes(new URL(request.url()).origin)));
+  await page.goto(origins[0]);
+  await client.deployType("pump", PUMP_SOURCE);
 });
 
 after(async () => {
@@ -40,6 +66,28 @@ function waitForText(selector, hasText) {
 async function submitField(label, text) {
   await page.getByLabel(label, { exact: true }).fill(text);
   await page.keyboard.press("Enter");
+}
+
+async function openPump(name) {
+  await submitField("Cell", name);
+  await waitForText("#cell-name", name.trim());
+  await page.getByLabel("Method").fill("dose");
+  await page.getByLabel("Payload").fill('{"milliliters": 5}');
+}
+
+function getButton(name) {
+  return page.getByRole("button", { name, exact: true });
+}
+
+function openOverview() {
+  return page.getByRole("link", { name: "cellswarm" }).click();
+}
+
+async function assertFitsPhone() {
+  const size = page.viewportSize();
+  await page.setViewportSize({ width: 320, height: 600 });
+  assert.equal(await page.evaluate("document.documentElement.scrollWidth"), 320);
+  await page.setViewportSize(size);
 }
 
 async function saveScreenshot(name) {
@@ -70,7 +118,69 @@ test("the cell page calls a cell and shows names and state as text", async () =>
   assert.equal(await page.locator("#replicas tr").count(), 6);
   assert.equal(await page.locator("img").count(), 0);
   await saveScreenshot("cell");
-  await page.getByRole("link", { name: "cellswarm" }).click();
+  await assertFitsPhone();
+});
+
+test("a double click doses once, and a new message doses again", async () => {
+  await openPump("pump/acid");
+  await waitForText("#state", "does not exist");
+  await waitForText("#methods", "milliliters: number");
+  await getButton("Send").dblclick();
+  await waitForText("#reply", "dose 1");
+  await getButton("Send").click();
+  await waitForText("#reply-note", "did not run again");
+  assert.equal(await client.call("pump/acid", "count"), 1);
+  await getButton("New message").click();
+  await getButton("Send").click();
+  await waitForText("#reply", "dose 2");
+  await waitForText("#logs", /\d{4}-\d\d-\d\d.*dosed 5/);
+});
+
+test("sending again after a lost reply and a reload doses once", async () => {
+  await openPump("pump/base");
+  const dropReply = async (route) => {
+    await route.fetch({ url: route.request().url().replace("https:", "http:") });
+    await route.abort();
+  };
+  await page.route("**/dose", dropReply, { times: 1 });
+  await getButton("Send").click();
+  await waitForText("#reply-note", "outcome is unknown");
+  await page.reload();
+  await openPump("pump/base");
+  await getButton("Send").click();
+  await waitForText("#reply-note", "did not run again");
+  assert.equal(await client.call("pump/base", "count"), 1);
+});
+
+test("a name is trimmed, and a late reply stays off another cell's page", async () => {
+  const heldRoute = new Promise((resolve) => page.route("**/dose", resolve, { times: 1 }));
+  await getButton("Send").click();
+  const route = await heldRoute;
+  await openPump("pump/acid ");
+  await route.fulfill({ body: "late reply" });
+  await waitForText("#state", "count2");
+  await setTimeout(200);
+  assert.equal(await page.locator("#reply").innerText(), "");
+});
+
+test("cells are found by a part of their name", async () => {
+  await page.getByLabel("Cell", { exact: true }).fill("cid");
+  await getButton("List cells").click();
+  await waitForText("#cell-names", "pump/acid");
+  assert.deepEqual(await page.locator("#cell-names a").allInnerTexts(), ["pump/acid"]);
+});
+
+test("a failing cell is listed, and its link keeps the focus through a change", async () => {
+  await assert.rejects(client.call("pump/acid", "fail"));
+  await openPump("pump/acid");
+  await waitForText("#cell-errors", "the tank is empty");
+  await openOverview();
+  await waitForText("#failing-cells", "the tank is empty");
+  await page.locator("#failing-cells a").focus();
+  await assert.rejects(client.call("pump/base", "fail"));
+  await waitForText("#failing-cells", "pump/base");
+  assert.equal(await page.evaluate("document.activeElement.textContent"), "pump/acid");
+  await assertFitsPhone();
 });
 
 test("a busy cell is listed as hot", { timeout: 30_000 }, async ({ signal }) => {
@@ -78,6 +188,32 @@ test("a busy cell is listed as hot", { timeout: 30_000 }, async ({ signal }) => 
   while (!signal.aborted && !(await link.count()))
     await client.call("kv/busy", "add", { key: "count", amount: 1 });
   assert.notEqual(await page.locator("#latency-plot polyline").first().getAttribute("points"), "");
+});
+
+test("when its node goes silent, the page says so, continues elsewhere and leaves a gap", async () => {
+  const segments = page.locator("#throughput-plot polyline.good");
+  const segmentCount = await segments.count();
+  const [node, ...otherNodes] = cluster.nodes;
+  for (const { power } of otherNodes.slice(0, 2)) await page.getByLabel(power).check();
+  await waitForText("#prediction", `${otherNodes[1].power}: 0 cells unavailable`);
+  process.kill(node.pid, "SIGSTOP");
+  try {
+    await waitForText(".stale #error", "out of date");
+    await waitForText("#origin", "Connected through https://");
+    await waitForText(".domain", `${node.power} has failed`);
+    await waitForText("#prediction.error", /[1-9]\d* cells unavailable/);
+    assert.ok((await segments.count()) > segmentCount);
+    for (const { power } of otherNodes.slice(0, 2)) await page.getByLabel(power).uncheck();
+    await openPump("pump/acid");
+    await waitForText("#replicas .error", "down");
+    await getButton("Send").click();
+    await waitForText("#reply", "dose 3");
+  } finally {
+    process.kill(node.pid, "SIGCONT");
+  }
+  await openOverview();
+  await page.reload();
+  await waitForText("#summary", "5 / 5");
 });
 
 test("a prediction matches the failure that follows", async () => {
@@ -91,6 +227,13 @@ test("a prediction matches the failure that follows", async () => {
   await waitForText("#findings", `${count} cells have no live majority`);
   assert.equal(await page.locator(".node.error").count(), 3);
   await saveScreenshot("failure");
+});
+
+test("an unavailable cell shows its state as unknown", async () => {
+  await openPump("pump/acid");
+  await waitForText("#error", "unavailable");
+  assert.equal(await page.locator("#state").innerText(), "Unknown");
+  await openOverview();
 });
 
 test("the map shows 1,000 nodes", async () => {

@@ -24,6 +24,7 @@ pub fn create_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "cell-list.js",
         "cell-page.js",
         "dom.js",
+        "errors.js",
         "main.js",
         "overview.js",
         "plot.js",
