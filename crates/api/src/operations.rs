@@ -24,6 +24,14 @@ pub struct StopCheckRequest {
     pub nodes: Vec<String>,
 }
 
+/// The members that have one of the names, or the power label.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct MemberSelection {
+    pub nodes: Vec<String>,
+    pub power_domain: Option<String>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StopCheck {
     /// The cells that have one of the nodes as a voter.

@@ -43,6 +43,8 @@ pub const FAILURE_PREDICTION: &str = "/v1/status/prediction";
 pub const MEMBERS: &str = "/v1/members";
 /// `GET` returns [`crate::MemberActivity`]. `DELETE` removes the member.
 pub const MEMBER: &str = "/v1/members/{name}";
+/// `PUT` with [`crate::MemberSelection`] removes those members and returns their names.
+pub const REMOVED_MEMBERS: &str = "/v1/removed-members";
 /// `POST` with [`crate::StopCheckRequest`] returns [`crate::StopCheck`].
 pub const STOP_CHECK: &str = "/v1/stop-check";
 /// `POST` with [`crate::RecoveryRequest`] returns [`crate::RecoveryPage`].

@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
-use cellswarm_api::{MemberActivity, MemberInfo, MemberMode};
-use cellswarm_membership::{Liveness, Member, Mode, PlacementMember};
+use cellswarm_api::{MemberActivity, MemberInfo, MemberMode, MemberSelection, StopCheck};
+use cellswarm_membership::{Liveness, Member, Mode, PlacementMember, normalize_label};
 use cellswarm_types::{CellError, ErrorCode, Priority, ReplicaId};
 use serde::{Deserialize, Serialize};
 
@@ -43,9 +43,9 @@ impl PeerService for QueryActivity {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct RemoveReplica(ReplicaId);
+pub(crate) struct RemoveReplicas(Vec<ReplicaId>);
 
-impl PeerService for RemoveReplica {
+impl PeerService for RemoveReplicas {
     const ID: ServiceId = ServiceId::RemoveReplica;
     type Reply = ();
 }
@@ -85,33 +85,72 @@ impl Control {
         .await
     }
 
-    /// Returns when the removal is durable on every other live member. A removed node exits at once,
-    /// so it cannot answer the request that removes it.
-    pub async fn remove_member(&self, name: &str, deadline: Deadline) -> Result<(), CellError> {
-        let member = self.find_member(name)?;
-        let replica = member.profile.replica;
-        self.list_remaining_members(&[replica])?;
-        let check = self.check_stop(&[name.to_owned()], deadline).await?;
-        if member.is_alive() && check.cell_count > 0 {
+    /// Returns the names of the selected members when their removal is durable on every other live
+    /// member. Repeating it completes an interrupted removal.
+    pub async fn remove_members(
+        &self,
+        selection: &MemberSelection,
+        deadline: Deadline,
+    ) -> Result<Vec<String>, CellError> {
+        let selected = self.select_members(selection)?;
+        let replicas: Vec<_> = selected.iter().map(|member| member.profile.replica).collect();
+        self.list_remaining_members(&replicas)?;
+        let list_names = |is_included: fn(&Member) -> bool| -> Vec<String> {
+            let included = selected.iter().filter(|member| is_included(member));
+            included.map(|member| member.profile.name.clone()).collect()
+        };
+        let check_stop = async |names: &[String]| match names {
+            [] => Ok(StopCheck::default()),
+            _ => self.check_stop(names, deadline).await,
+        };
+        let live_names = list_names(Member::is_alive);
+        let cell_count = check_stop(&live_names).await?.cell_count;
+        if cell_count > 0 {
             return Err(ErrorCode::Conflict.with_message(format!(
-                "{name} is alive and votes in {} cells; run `cellswarm decommission` without --dead",
-                check.cell_count
+                "{} is alive and votes in {cell_count} cells; run `cellswarm decommission` without --dead",
+                live_names.join(", "),
             )));
         }
-        if check.blocking_cell_count > 0 {
+        let names = list_names(|member| member.mode != Mode::Removed);
+        let blocking_cell_count = check_stop(&names).await?.blocking_cell_count;
+        if blocking_cell_count > 0 {
             return Err(ErrorCode::Unavailable.with_message(format!(
-                "{} cells have no current majority without {name}; start the nodes that are down, \
-                 or see `cellswarm recover`",
-                check.blocking_cell_count
+                "{blocking_cell_count} cells have no current majority without {}; start the nodes \
+                 that are down, or see `cellswarm recover`",
+                names.join(", ")
             )));
         }
-        if replica == self.node.get_replica_id() {
-            let message = format!("{name} cannot remove itself; pass the --url of another node");
+        // A removed node exits at once, so it could not answer the request that removes it.
+        if replicas.contains(&self.node.get_replica_id()) {
+            let message = "a node cannot remove itself; pass the --url of another node";
             return Err(ErrorCode::Unavailable.with_message(message));
         }
         let mut others = Vec::clone(&self.get_members());
-        others.retain(|other| other.is_alive() && other.profile.replica != replica);
-        self.call_members(&others, &RemoveReplica(replica), deadline).await.map(drop)
+        others.retain(|other| other.is_alive() && !replicas.contains(&other.profile.replica));
+        self.call_members(&others, &RemoveReplicas(replicas), deadline).await?;
+        Ok(list_names(|_| true))
+    }
+
+    /// The result includes members that were removed recently.
+    fn select_members(&self, selection: &MemberSelection) -> Result<Vec<Member>, CellError> {
+        let MemberSelection { nodes, power_domain } = selection;
+        let is_in_domain = |member: &Member| {
+            let labels = member.profile.power.as_ref().zip(power_domain.as_ref());
+            labels.is_some_and(|(label, domain)| normalize_label(label) == normalize_label(domain))
+        };
+        let mut members = Vec::clone(&self.get_members());
+        members.retain(|member| nodes.contains(&member.profile.name) || is_in_domain(member));
+        let is_unknown =
+            |name: &&String| members.iter().all(|member| member.profile.name != **name);
+        if let Some(name) = nodes.iter().find(is_unknown) {
+            return Err(create_unknown_member_error(name));
+        }
+        if let Some(domain) = power_domain.as_ref().filter(|_| !members.iter().any(is_in_domain)) {
+            let message =
+                format!("no member has the power label \"{domain:.80}\"; see `cellswarm members`");
+            return Err(ErrorCode::NotFound.with_message(message));
+        }
+        Ok(members)
     }
 
     pub(crate) fn find_member(&self, name: &str) -> Result<Member, CellError> {
@@ -163,9 +202,9 @@ impl Control {
     pub(crate) async fn handle_replica_removal(
         self: Arc<Self>,
         _caller: ReplicaId,
-        RemoveReplica(replica): RemoveReplica,
+        RemoveReplicas(replicas): RemoveReplicas,
     ) -> Result<(), CellError> {
-        self.node.remove_replicas(vec![replica]).await
+        self.node.remove_replicas(replicas).await
     }
 
     pub(crate) async fn handle_mode_change(

@@ -1,8 +1,8 @@
-//! `cellswarm decommission`: moves a node's replicas to other nodes, then removes it.
+//! `cellswarm decommission`: moves the replicas of nodes elsewhere, then removes those nodes.
 
 use anyhow::{Result, ensure};
-use cellswarm_api::paths::{self, format_path};
-use cellswarm_api::{MemberInfo, MemberMode};
+use cellswarm_api::paths;
+use cellswarm_api::{MemberInfo, MemberMode, MemberSelection};
 use cellswarm_client::Method;
 use serde_json::json;
 
@@ -11,10 +11,15 @@ use crate::output::OutputArguments;
 use crate::progress::create_progress_bar;
 
 #[derive(clap::Args)]
+#[command(mut_arg("timeout", |timeout| timeout.default_value("60")))]
 pub struct Arguments {
-    /// Name of the node
-    node: String,
-    /// Remove a node that is down at once; its cells are then repaired from their other replicas
+    /// Names of the nodes
+    #[arg(required_unless_present = "power_domain")]
+    nodes: Vec<String>,
+    /// With --dead: every node of this power domain
+    #[arg(long = "power", value_name = "LABEL", requires = "dead")]
+    power_domain: Option<String>,
+    /// Remove nodes that are down at once; their cells are then repaired from the other replicas
     #[arg(long)]
     dead: bool,
     #[command(flatten)]
@@ -23,16 +28,25 @@ pub struct Arguments {
     output: OutputArguments,
 }
 
-pub async fn run(Arguments { node, dead, maintenance, output }: Arguments) -> Result<()> {
+pub async fn run(
+    Arguments { nodes, power_domain, dead, maintenance, output }: Arguments,
+) -> Result<()> {
     let swarm = maintenance.create_client_with_fallback()?;
-    let member = find_member(&swarm.client.list_members().await?.members, &node)?;
+    let members = swarm.client.list_members().await?.members;
     if !dead {
-        move_replicas(&swarm, &member).await?;
+        let leaving = nodes.iter().map(|name| find_member(&members, name));
+        for member in leaving.collect::<Result<Vec<_>>>()? {
+            move_replicas(&swarm, &member).await?;
+        }
     }
-    let path = format_path(paths::MEMBER, &[&node]);
-    swarm.client.send_bytes::<()>(Method::DELETE, &path, Default::default()).await?;
-    output.print_result(&json!({"removed": node}), |_| {
-        format!("Removed {node}. It can join again only with an empty data directory")
+    let request = MemberSelection { nodes, power_domain };
+    let names: Vec<String> =
+        swarm.client.send_json(Method::PUT, paths::REMOVED_MEMBERS, &request).await?;
+    let name_list = names.join(", ");
+    output.print_result(&json!({"removed": name_list, "nodes": names}), |_| {
+        format!(
+            "Removed {name_list}. A removed node can join again only with an empty data directory"
+        )
     })
 }
 

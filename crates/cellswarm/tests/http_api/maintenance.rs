@@ -109,6 +109,30 @@ async fn drains_and_removes_nodes_until_too_few_would_remain() {
 }
 
 #[tokio::test]
+async fn removes_a_dead_strip_together_and_accepts_a_repeat() {
+    let mut swarm = Swarm::start(7).await;
+    swarm.increment_counters(40);
+    for index in [0, 6] {
+        swarm.cluster.nodes[index].kill_process();
+    }
+    let remove_strip = || swarm.run_command("decommission --dead --power Strip-1");
+    wait_until(|| remove_strip().inspect_err(|error| assert_contains(error, "is alive")).is_ok());
+    for selection in ["--power strip-1", "node-1 node-7"] {
+        let result = swarm.run_command(&format!("decommission --dead {selection}")).unwrap();
+        assert_eq!(result["removed"], "node-1, node-7");
+    }
+    for (selection, expected) in
+        [("--power strip-9", "no member"), ("node-2 node-9", "not a member")]
+    {
+        assert_contains(
+            &swarm.run_command(&format!("decommission --dead {selection}")).unwrap_err(),
+            expected,
+        );
+    }
+    assert_eq!(swarm.run_command("members").unwrap()["members"].as_array().unwrap().len(), 5);
+}
+
+#[tokio::test]
 async fn a_node_that_is_down_lags_even_in_idle_cells() {
     let mut swarm = Swarm::start(3).await;
     swarm.cluster.nodes[2].kill_process();

@@ -2,7 +2,8 @@
 
 use axum::Json;
 use cellswarm_api::{
-    MemberActivity, RecoveryPage, RecoveryRequest, Scope, StopCheck, StopCheckRequest, paths,
+    MemberActivity, MemberSelection, RecoveryPage, RecoveryRequest, Scope, StopCheck,
+    StopCheckRequest, paths,
 };
 use utoipa_axum::routes;
 
@@ -12,6 +13,7 @@ use crate::http::{ApiResult, Caller, JsonBody, PathSegment};
 pub fn create_router() -> ApiRouter {
     ApiRouter::default()
         .routes(routes!(get_member_activity, remove_member))
+        .routes(routes!(remove_members))
         .routes(routes!(check_stop))
         .routes(routes!(recover_cells))
 }
@@ -30,7 +32,19 @@ async fn get_member_activity(
 /// Permanently removes a member that is down or has no replicas, unless a cell depends on it.
 #[utoipa::path(delete, path = paths::MEMBER, responses((status = OK)))]
 async fn remove_member(caller: Caller, PathSegment(name): PathSegment) -> ApiResult<Json<()>> {
-    Ok(Json(caller.authorize(Scope::Admin, None)?.remove_member(&name, caller.deadline).await?))
+    let selection = MemberSelection { nodes: vec![name], power_domain: None };
+    remove_members(caller, JsonBody(selection)).await.map(|_| Json(()))
+}
+
+/// Permanently removes several members together, and returns their names. It can be repeated.
+#[utoipa::path(put, path = paths::REMOVED_MEMBERS, request_body = MemberSelection,
+    responses((status = OK, body = Vec<String>)))]
+async fn remove_members(
+    caller: Caller,
+    JsonBody(selection): JsonBody<MemberSelection>,
+) -> ApiResult<Json<Vec<String>>> {
+    let control = caller.authorize(Scope::Admin, None)?;
+    Ok(Json(control.remove_members(&selection, caller.deadline).await?))
 }
 
 /// Counts the cells that would lose their majority if the nodes stopped now. Changes nothing.
