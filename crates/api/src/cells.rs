@@ -94,6 +94,8 @@ pub struct CellListQuery {
     /// Lists only cells of this type.
     #[serde(rename = "type")]
     pub type_name: Option<String>,
+    /// Lists only cells whose `TYPE/NAME` contains this text, in any letter case.
+    pub search: Option<String>,
     /// The `next` of the previous page.
     pub after: Option<String>,
     /// The maximum number of cells: 1 to 10,000, by default 1,000.
@@ -102,6 +104,8 @@ pub struct CellListQuery {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CellList {
+    /// Distinguishes cells of the same name in different swarms.
+    pub swarm_id: String,
     /// `TYPE/NAME` of each cell, in directory order.
     pub cells: Vec<String>,
     /// The `after` of the next page; null on the last page.

@@ -39,10 +39,15 @@ impl ContextFile {
 }
 
 fn get_file_path() -> Result<PathBuf> {
-    let config_directory = std::env::var_os("XDG_CONFIG_HOME")
+    Ok(get_user_directory("XDG_CONFIG_HOME", ".config")?.join("contexts.json"))
+}
+
+/// Returns this program's directory under `$variable`, or else under `~/default_directory`.
+pub fn get_user_directory(variable: &str, default_directory: &str) -> Result<PathBuf> {
+    let base_directory = std::env::var_os(variable)
         .filter(|directory| !directory.is_empty())
         .map(PathBuf::from)
-        .or_else(|| Some(std::env::home_dir()?.join(".config")))
-        .context("cannot locate the contexts file; set HOME or XDG_CONFIG_HOME")?;
-    Ok(config_directory.join("cellswarm/contexts.json"))
+        .or_else(|| Some(std::env::home_dir()?.join(default_directory)))
+        .with_context(|| format!("cannot locate ~/{default_directory}; set HOME or {variable}"))?;
+    Ok(base_directory.join("cellswarm"))
 }

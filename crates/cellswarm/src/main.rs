@@ -2,6 +2,7 @@
 
 mod allocator;
 mod backup_file;
+mod cell_selection;
 mod commands;
 mod connection;
 mod contexts;

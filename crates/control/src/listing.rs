@@ -69,12 +69,17 @@ impl Control {
         deadline: Deadline,
     ) -> Result<CellList, CellError> {
         let (mut cursor, limit) = parse_query(query)?;
+        let search = query.search.as_deref().map(str::to_lowercase);
         let is_listed = |name: &CellName| {
             let is_selected =
                 query.type_name.as_ref().is_none_or(|selected| selected == name.type_name());
-            is_selected && !name.is_system() && is_visible(name)
+            let is_found =
+                search.as_ref().is_none_or(|text| name.as_str().to_lowercase().contains(text));
+            is_selected && is_found && !name.is_system() && is_visible(name)
         };
-        let directory_count = self.get_genesis()?.directory_count;
+        let genesis = self.get_genesis()?;
+        let (swarm_id, directory_count) =
+            (format!("{:016x}", genesis.swarm_id), genesis.directory_count);
         let reserved_time = deadline.get_remaining_time() / 2;
         let mut cells = Vec::new();
         let mut read_count = 1;
@@ -88,7 +93,7 @@ impl Control {
                     cursor.after = Some(name.id());
                     cells.extend(is_listed(name).then(|| name.to_string()));
                     if cells.len() == limit {
-                        return Ok(CellList { cells, next: Some(cursor.to_string()) });
+                        return Ok(CellList { swarm_id, cells, next: Some(cursor.to_string()) });
                     }
                 }
                 if page.len() == DIRECTORY_PAGE_LENGTH as usize {
@@ -102,6 +107,7 @@ impl Control {
             }
         }
         Ok(CellList {
+            swarm_id,
             cells,
             next: (cursor.directory_index < directory_count).then(|| cursor.to_string()),
         })

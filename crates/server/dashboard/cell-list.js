@@ -9,7 +9,7 @@ const POLL_INTERVAL_MS = 200;
 /** Returns a function that loads any requested names and returns the time until its next call. */
 export function openCellList(text, signal) {
   const names = [];
-  const query = new URLSearchParams({ pattern: `*${text}*`, limit: PAGE_LENGTH });
+  const query = new URLSearchParams({ search: text, limit: PAGE_LENGTH });
   const moreButton = getElement("more-cells");
   let requestedCount = PAGE_LENGTH;
   let hasMore = true;

@@ -52,7 +52,7 @@ function createFinding({ severity, message, remedy }) {
 /** Returns the time until the next refresh. */
 export async function refreshOverview(signal) {
   const status = await requestJson("/v1/status", { signal });
-  const { nodes, cells } = status;
+  const { nodes, cells, time } = status;
   setMembers(nodes);
   const liveCount = nodes.filter((node) => node.health).length;
   renderSummary("summary", [
@@ -63,6 +63,11 @@ export async function refreshOverview(signal) {
     ["messages/s", formatNumber(status.messages_per_second)],
     ["errors/s", status.errors_per_second.toFixed(1), status.errors_per_second ? "error" : "good"],
     ["repair kB/s", formatNumber(status.repair_bytes_per_second / 1000)],
+    [
+      time.is_verified ? time.zone : "unverified time",
+      time.local_time.slice(0, 16).replace("T", " "),
+      time.is_verified ? "" : "warning",
+    ],
   ]);
   setChildren("findings", ...status.findings.map(createFinding));
   renderPlots(status);

@@ -81,7 +81,7 @@ pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<
 }
 
 pub async fn list_all_cells(client: &Client, type_name: Option<String>) -> Result<Vec<String>> {
-    let mut query = CellListQuery { type_name, after: None, limit: Some(PAGE_CELL_COUNT) };
+    let mut query = CellListQuery { type_name, limit: Some(PAGE_CELL_COUNT), ..Default::default() };
     let mut cells = Vec::new();
     loop {
         let page = client.list_cells(&query).await?;

@@ -26,9 +26,12 @@ pub struct Arguments {
     output: OutputArguments,
 }
 
-pub async fn run(Arguments { since, type_name, limit, connection, output }: Arguments) -> Result<()> {
+pub async fn run(
+    Arguments { since, type_name, limit, connection, output }: Arguments,
+) -> Result<()> {
     let client = connection.create_client()?;
-    let mut query = FailingCellQuery { since, type_name, after: None, limit: Some(limit.min(PAGE_CELL_COUNT)) };
+    let mut query =
+        FailingCellQuery { since, type_name, after: None, limit: Some(limit.min(PAGE_CELL_COUNT)) };
     let mut list = client.list_failing_cells(&query).await?;
     while let (Some(_), remaining_count @ 1..) = (&list.next, limit - list.cells.len() as u32) {
         (query.after, query.limit) = (list.next, Some(remaining_count.min(PAGE_CELL_COUNT)));
@@ -42,7 +45,8 @@ pub async fn run(Arguments { since, type_name, limit, connection, output }: Argu
 }
 
 fn format_errors(list: &FailingCellList) -> String {
-    let rows = list.cells.iter().flat_map(|cell| cell.errors.iter().map(|error| (&cell.cell, error)));
+    let rows =
+        list.cells.iter().flat_map(|cell| cell.errors.iter().map(|error| (&cell.cell, error)));
     let mut paragraphs = vec![match list.cell_count {
         0 => "No errors were found".to_owned(),
         _ => format_error_table(rows),
@@ -63,7 +67,8 @@ fn format_errors(list: &FailingCellList) -> String {
         ));
     }
     if !list.is_complete {
-        paragraphs.push("Cells that are unavailable may be missing. See `cellswarm status`.".into());
+        paragraphs
+            .push("Cells that are unavailable may be missing. See `cellswarm status`.".into());
     }
     paragraphs.join("\n\n")
 }

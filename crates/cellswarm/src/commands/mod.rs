@@ -14,6 +14,7 @@ mod deployment;
 mod dev;
 mod doctor;
 mod drain;
+mod errors;
 mod init;
 mod key;
 mod keygen;
@@ -26,7 +27,10 @@ mod restore;
 mod route;
 mod status;
 mod tail;
+mod timer;
 mod token;
+
+pub use cell::list_all_cells;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -48,12 +52,16 @@ pub enum Command {
     Deploy(deploy::Arguments),
     /// List or roll back deployments
     Deployment(deployment::Arguments),
-    /// Send one message to a cell, with safe retries
+    /// Send one message to a cell, or to every matching cell, with safe retries
     Call(call::Arguments),
     /// Follow a cell's events and log lines
     Tail(tail::Arguments),
     /// List, inspect or delete cells
     Cell(cell::Arguments),
+    /// Retry or cancel a timer of a cell
+    Timer(timer::Arguments),
+    /// List the cells whose calls, timers or sends have failed, and why
+    Errors(errors::Arguments),
     /// Name risky topology, slow disks and other problems, each with its remedy
     Doctor(doctor::Arguments),
     /// Summarize nodes, cells and traffic, and the failures that the swarm survives
@@ -104,6 +112,8 @@ impl Command {
             Self::Call(arguments) => call::run(arguments).await,
             Self::Tail(arguments) => tail::run(arguments).await,
             Self::Cell(arguments) => cell::run(arguments).await,
+            Self::Timer(arguments) => timer::run(arguments).await,
+            Self::Errors(arguments) => errors::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
             Self::Doctor(arguments) => doctor::run(arguments).await,
             Self::Members(arguments) => members::run(arguments).await,

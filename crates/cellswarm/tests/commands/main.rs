@@ -5,4 +5,5 @@ mod binary_protocol;
 mod cells;
 mod contexts;
 mod dev;
+mod many_cells;
 mod project;

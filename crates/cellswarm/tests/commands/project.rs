@@ -75,6 +75,7 @@ impl Project {
         let mut command = Command::new(BINARY);
         command.args(command_line.split(' ')).current_dir(&self.directory).kill_on_drop(true);
         command.env_clear().env("XDG_CONFIG_HOME", self.get_path("config"));
+        command.env("XDG_STATE_HOME", self.get_path("state"));
         command
     }
 }

@@ -243,8 +243,10 @@ test("the map shows 1,000 nodes", async () => {
     power: `strip-${Math.floor(index / 25)}`,
     rack: `rack-${Math.floor(index / 15)}`,
   }));
+  status.time.is_verified = false;
   await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
   await waitForText("#summary", "987 / 1000");
+  await waitForText("#summary .warning", "unverified time");
   assert.equal(await page.locator(".domain").count(), 40);
   await saveScreenshot("large-site");
 });

@@ -1,25 +1,37 @@
 //! `cellswarm call`: sends one message and prints the reply.
 
+mod all_cells;
+mod progress_file;
+
 use std::io::Read;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use cellswarm_client::{CellName, ClientError, ExplicitId, Message};
+use cellswarm_client::{CellName, Client, ClientError, ExplicitId, Message, Reply};
 use cellswarm_types::MAX_PAYLOAD_BYTES;
 use serde::Serialize;
 use serde::de::IgnoredAny;
 
+use self::all_cells::BulkCall;
 use crate::connection::ConnectionArguments;
 use crate::output::OutputArguments;
 use crate::payload::Payload;
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// The cell, or with --all a pattern such as 'bed/room-3-*'
     #[arg(value_name = "TYPE/NAME")]
-    cell: CellName,
+    cell: String,
     method: String,
     /// The payload, or `-` to send the bytes of stdin unchanged [default: empty]
     #[arg(value_name = "JSON", allow_negative_numbers = true)]
     payload: Option<String>,
+    /// Call every existing cell that matches, and print one JSON line for each. After a failure or
+    /// an interruption, repeating the command on this computer takes effect once in each cell
+    #[arg(long, conflicts_with = "sender")]
+    all: bool,
+    /// With --all: discard the progress of an unfinished run, and call every cell anew
+    #[arg(long, requires = "all")]
+    restart: bool,
     /// Sender of the message ID. Repeating a command with the same ID takes effect once
     #[arg(long, requires = "sequence")]
     sender: Option<String>,
@@ -44,10 +56,36 @@ struct CallResult {
     payload: Payload,
 }
 
+impl From<Reply> for CallResult {
+    fn from(reply: Reply) -> Self {
+        Self {
+            version: reply.version,
+            host: reply.host.map(|host| host.to_string()),
+            is_duplicate: reply.is_duplicate,
+            payload: Payload::from_bytes(&reply.body),
+        }
+    }
+}
+
 pub async fn run(arguments: Arguments) -> Result<()> {
     let Arguments { cell, method, .. } = &arguments;
     let payload = read_payload(arguments.payload.as_deref())?;
+    if arguments.all {
+        let client = Client::new(arguments.connection.resolve_config()?)?;
+        let call = BulkCall {
+            client,
+            pattern: cell.parse()?,
+            method: method.clone(),
+            payload: payload.into(),
+        };
+        return call.call_cells(arguments.restart).await;
+    }
+    let cell: &CellName = &cell.parse()?;
     let client = arguments.connection.create_client()?;
+    ensure!(
+        !cell.as_str().contains('*') || client.get_version(cell).await? > 0,
+        "no cell has the name {cell}; pass --all to call every cell that matches it"
+    );
     let mut message = match arguments.sender.clone().zip(arguments.sequence) {
         Some((sender, sequence)) => Message::with_id(
             cell,
@@ -64,13 +102,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         ),
         error => error.into(),
     })?;
-    let result = CallResult {
-        version: reply.version,
-        host: reply.host.map(|host| host.to_string()),
-        is_duplicate: reply.is_duplicate,
-        payload: Payload::from_bytes(&reply.body),
-    };
-    arguments.output.print_result(&result, |result| result.payload.to_string())
+    arguments.output.print_result(&CallResult::from(reply), |result| result.payload.to_string())
 }
 
 fn read_payload(argument: Option<&str>) -> Result<Vec<u8>> {

@@ -1,0 +1,146 @@
+//! `cellswarm call --all`: sends one message to every matching cell, and resumes an earlier run.
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use cellswarm_api::{CellListQuery, MethodInfo};
+use cellswarm_client::{CellName, Client, ClientError, ErrorCode, ExplicitId, Message, Reply};
+use cellswarm_types::CellPattern;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde_json::json;
+
+use super::CallResult;
+use super::progress_file::{Progress, ProgressFile};
+use crate::cell_selection::{MAX_CONCURRENT_CELLS, list_matching_cells};
+use crate::output::print_line;
+use crate::progress::create_progress_bar;
+
+pub struct BulkCall {
+    pub client: Client,
+    pub pattern: CellPattern,
+    pub method: String,
+    pub payload: Bytes,
+}
+
+/// Formats the outcome of a message, and returns the cell's progress unless that is unchanged.
+fn describe_outcome(
+    cell: &CellName,
+    result: Result<Reply, ClientError>,
+) -> (String, Option<Progress>) {
+    let mut fields = match result {
+        Ok(reply) => json!(CallResult::from(reply)),
+        Err(error) if error.get_code() == ErrorCode::AlreadyApplied => {
+            json!({"is_duplicate": true})
+        }
+        Err(error) => {
+            let code = error.get_code();
+            // Only an outcome that the cell has recorded rules out the effect of an earlier run.
+            let is_recorded = matches!(
+                code,
+                ErrorCode::HandlerError | ErrorCode::HandlerTrapped | ErrorCode::StateTooLarge
+            ) || matches!(&error, ClientError::Rejected(error) if error.is_duplicate);
+            let fields = json!({"cell": cell, "error": code, "message": error.to_string()});
+            return (fields.to_string(), is_recorded.then_some(Progress::Refused));
+        }
+    };
+    fields["cell"] = cell.as_str().into();
+    (fields.to_string(), Some(Progress::Succeeded(fields.to_string())))
+}
+
+impl BulkCall {
+    pub async fn call_cells(self, discards_progress: bool) -> Result<()> {
+        let Self { client, pattern, method, payload } = &self;
+        let cells = list_matching_cells(client, pattern).await?;
+        ensure!(!cells.is_empty(), "no cell matches {pattern}; see `cellswarm cell list`");
+        let is_read_only = self.is_read_only().await?;
+        let query = CellListQuery { limit: Some(1), ..CellListQuery::default() };
+        let key = (client.list_cells(&query).await?.swarm_id, pattern, method, payload);
+        let (file, mut earlier_progress) =
+            ProgressFile::open(&key, discards_progress || is_read_only)?;
+        if !earlier_progress.is_empty() {
+            eprintln!(
+                "Resuming an unfinished run of this command; --restart calls every cell anew"
+            );
+        }
+
+        let cell_count = cells.len();
+        let sender = format!("call-all-{:032x}", rand::random::<u128>());
+        let preparations = stream::iter(cells).map(|cell| {
+            let progress = earlier_progress.remove(cell.as_str());
+            tokio::spawn(assign_id(client.clone(), cell, progress, sender.clone()))
+        });
+        let groups =
+            preparations.buffer_unordered(MAX_CONCURRENT_CELLS).ready_chunks(MAX_CONCURRENT_CELLS);
+        let stored_groups = groups.map(|group| {
+            let group = group.into_iter().collect::<Result<Vec<_>, _>>()?;
+            for (cell, progress) in &group {
+                if let Ok(progress @ Progress::Sent { .. }) = progress {
+                    file.append_progress(cell.as_str(), progress)?;
+                }
+            }
+            file.sync_data()?;
+            anyhow::Ok(stream::iter(group).map(anyhow::Ok))
+        });
+        let calls = stored_groups
+            .try_flatten()
+            .map_ok(|(cell, progress)| self.call_cell(&file, cell, progress));
+        let progress_bar = create_progress_bar("Calling cells", cell_count as u64);
+        let mut outcomes = std::pin::pin!(calls.try_buffer_unordered(MAX_CONCURRENT_CELLS));
+        let mut failed_count = 0;
+        while let Some((line, has_succeeded)) = outcomes.try_next().await? {
+            failed_count += usize::from(!has_succeeded);
+            progress_bar.suspend(|| print_line(line))?;
+            progress_bar.inc(1);
+        }
+        ensure!(
+            failed_count == 0,
+            "{failed_count} of {cell_count} calls failed; repeat the command to retry only those"
+        );
+        file.remove_file()
+    }
+
+    async fn is_read_only(&self) -> Result<bool> {
+        let types = self.client.list_types().await?.types.into_iter();
+        let mut methods = types
+            .filter(|deployment| self.pattern.matches_type(&deployment.type_name))
+            .flat_map(|deployment| deployment.methods);
+        Ok(methods.all(|MethodInfo { name, is_read_only, .. }| name != self.method || is_read_only))
+    }
+
+    /// Returns the cell's line of output, and true if the message has taken effect.
+    async fn call_cell(
+        &self,
+        file: &ProgressFile,
+        cell: CellName,
+        progress: Result<Progress, ClientError>,
+    ) -> Result<(String, bool)> {
+        let result = match progress {
+            Ok(Progress::Sent { sender, since }) => {
+                let id = ExplicitId { sender, sequence: 1, since: Some(since) };
+                let mut message = Message::with_id(&cell, &self.method, self.payload.clone(), id);
+                self.client.send_message(&mut message).await
+            }
+            Ok(Progress::Succeeded(line)) => return Ok((line, true)),
+            Ok(Progress::Refused) => unreachable!("`assign_id` replaces a refused message"),
+            Err(error) => Err(error),
+        };
+        let (line, progress) = describe_outcome(&cell, result);
+        progress.iter().try_for_each(|progress| file.append_progress(cell.as_str(), progress))?;
+        Ok((line, matches!(progress, Some(Progress::Succeeded(_)))))
+    }
+}
+
+/// Returns the cell's earlier progress, or a new message ID if no earlier message can take effect.
+async fn assign_id(
+    client: Client,
+    cell: CellName,
+    earlier_progress: Option<Progress>,
+    sender: String,
+) -> (CellName, Result<Progress, ClientError>) {
+    let progress = match earlier_progress {
+        None | Some(Progress::Refused) => {
+            client.get_version(&cell).await.map(|since| Progress::Sent { sender, since })
+        }
+        Some(progress) => Ok(progress),
+    };
+    (cell, progress)
+}

@@ -1,0 +1,61 @@
+//! `call --all`.
+
+use cellswarm_client::Client;
+use futures_util::future::try_join_all;
+use serde_json::{Value, json};
+
+use crate::project::{ADD_PAYLOAD, Project};
+
+async fn create_counters(client: &Client, names: impl Iterator<Item = String>) {
+    let create_counter =
+        async |name: String| client.call(&name.parse().unwrap(), "add", ADD_PAYLOAD).await;
+    for names in names.collect::<Vec<_>>().chunks(100) {
+        try_join_all(names.iter().cloned().map(create_counter)).await.unwrap();
+    }
+}
+
+async fn read_counters(project: &Project, pattern: &str) -> Vec<Value> {
+    let output =
+        project.run_command(&format!(r#"call {pattern} get {{"key":"count"}} --all"#)).await;
+    let lines = output.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    lines.map(|line| line["payload"]["value"].clone()).collect()
+}
+
+#[tokio::test]
+async fn takes_effect_once_in_each_cell_after_interruptions() {
+    // The output exceeds the capacity of a pipe, so a run cannot finish before it is killed.
+    const CELL_COUNT: usize = 1500;
+    let project = Project::new();
+    let cluster = project.start_cluster().await;
+    let client = Client::new(cluster.build_client_config()).unwrap();
+    let names = (0..CELL_COUNT).map(|index| format!("kv/bed-{index}"));
+    create_counters(&client, names.chain(["kv/other".to_owned()])).await;
+    let command_line = format!("call kv/bed-* add {ADD_PAYLOAD} --all");
+    for _ in 0..2 {
+        let mut command = project.spawn_command(&command_line);
+        command.read_json_line().await;
+        project.assert_failure(&command_line, "already running").await;
+        command.child.kill().await.unwrap();
+    }
+    for expected in [2, 3] {
+        assert_eq!(project.run_command(&command_line).await.lines().count(), CELL_COUNT);
+        assert_eq!(read_counters(&project, "kv/bed-*").await, vec![json!(expected); CELL_COUNT]);
+    }
+    assert_eq!(read_counters(&project, "*/other").await, [1]);
+}
+
+#[tokio::test]
+async fn retries_only_the_cells_that_failed() {
+    let project = Project::new();
+    let cluster = project.start_cluster().await;
+    let client = Client::new(cluster.build_client_config()).unwrap();
+    create_counters(&client, ["kv/a", "kv/b"].map(String::from).into_iter()).await;
+    project.run_command(r#"call kv/b put {"key":"count","value":"text"}"#).await;
+    let command_line = format!("call kv/* add {ADD_PAYLOAD}");
+    project.assert_failure(&command_line, "pass --all").await;
+    project.assert_failure(&format!("{command_line} --all"), "1 of 2 calls failed").await;
+    project.run_command(r#"call kv/b put {"key":"count","value":1}"#).await;
+    project.run_command(&format!("{command_line} --all")).await;
+    assert_eq!(read_counters(&project, "kv/*").await, [2, 2]);
+    project.assert_failure("call kv/c* get --all", "no cell matches").await;
+}
