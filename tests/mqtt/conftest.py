@@ -1,30 +1,30 @@
 import uuid
-from pathlib import Path
 
 import paho.mqtt.client as mqtt
 import pytest
-from dev_cluster import run_dev_cluster
-from support import Device, Swarm
-
-ROUTES = [
-    "esphome --topic {device}/sensor/ph/state --method record",
-    "presence --topic tele/{device}/LWT --method record",
-    "humidity --topic tele/{device}/SENSOR --method record --field /AM2301/Humidity",
-    "temperature --topic tele/{device}/SENSOR --method record --field /AM2301/Temperature",
-    "power --topic cmnd/{device}/POWER --event pump --field /on --map true=ON --map false=OFF",
-    "open --topic valve/{device} --event open",
-    "close --topic valve/{device} --event close",
-]
+from raw_client import RawClient
+from support import Device, run_swarm
 
 
 @pytest.fixture(scope="session")
 def swarm(tmp_path_factory):
-    with run_dev_cluster(tmp_path_factory.mktemp("cluster")) as cluster:
-        swarm = Swarm(cluster)
-        swarm.run_command("deploy --type recorder", Path(__file__).with_name("recorder.js"))
-        for route in ROUTES:
-            swarm.run_command(f"route add {route} --cell recorder/{{device}}")
+    with run_swarm(tmp_path_factory.mktemp("cluster")) as swarm:
         yield swarm
+
+
+@pytest.fixture
+def connect_raw(swarm):
+    """Connects a `RawClient`, by default with a persistent session."""
+    clients = []
+
+    def create_client(client_id, node_index=0, token=None, **options):
+        clients.append(RawClient(swarm.get_port(node_index)))
+        clients[-1].open_session(token or swarm.token, client_id, **options)
+        return clients[-1]
+
+    yield create_client
+    for client in clients:
+        client.close_socket()
 
 
 @pytest.fixture

@@ -1,16 +1,24 @@
 // A cell type that records the payloads that it receives, and emits the events that it is told to.
 
 export const readOnly = ["list"];
+export const textPayload = ["recordText"];
 
 export default {
   record(cell, payload) {
     cell.state.put("records", [...(cell.state.get("records") ?? []), payload]);
   },
+  recordText(cell, text) {
+    this.record(cell, text);
+  },
+  echo(cell, payload) {
+    this.record(cell, payload);
+    cell.emit("echo", payload, { retain: false });
+  },
   list(cell) {
     return cell.state.get("records") ?? [];
   },
   emit(cell, events) {
-    for (const [name, payload] of events) cell.emit(name, payload);
+    for (const [name, payload, options] of events) cell.emit(name, payload, options);
   },
   fail() {
     throw new Error("the handler refuses every payload");

@@ -1,16 +1,35 @@
 """A paho client with blocking calls, and the CLI and mosquitto commands of a cluster."""
 
+import collections
+import contextlib
 import json
+import os
 import queue
+import signal
 import socket
 import subprocess
 import time
 import urllib.request
+from pathlib import Path
 
 import paho.mqtt.client as mqtt
-from dev_cluster import BINARY
+from dev_cluster import BINARY, run_dev_cluster
+from paho.mqtt.packettypes import PacketTypes
+from paho.mqtt.properties import Properties
 
 TIMEOUT_SECONDS = 30
+UNSHARE_COMMAND = ["unshare", "--map-root-user", "--net"]
+ONE_SHOT = {"retain": False}
+ROUTES = [
+    "esphome --topic {device}/sensor/ph/state --method record",
+    "presence --topic tele/{device}/LWT --method record",
+    "humidity --topic tele/{device}/SENSOR --method record --field /AM2301/Humidity",
+    "temperature --topic tele/{device}/SENSOR --method record --field /AM2301/Temperature",
+    "power --topic cmnd/{device}/POWER --event pump --field /on --map true=ON --map false=OFF",
+    "switch --topic stat/{device}/POWER --method recordText",
+    "open --topic valve/{device} --event open",
+    "close --topic valve/{device} --event close",
+]
 
 
 def wait_until(condition):
@@ -18,6 +37,42 @@ def wait_until(condition):
     while not condition():
         assert time.monotonic() < deadline, "the condition is still false at the deadline"
         time.sleep(0.05)
+
+
+def build_properties(packet_type, **values):
+    properties = Properties(packet_type)
+    for name, value in values.items():
+        setattr(properties, name, value)
+    return properties
+
+
+def stop_process(pid):
+    """Returns when SIGSTOP has taken effect in every thread."""
+    os.kill(pid, signal.SIGSTOP)
+    tasks = Path(f"/proc/{pid}/task")
+    wait_until(lambda: all("(stopped)" in path.read_text() for path in tasks.glob("*/status")))
+
+
+@contextlib.contextmanager
+def pause_nodes(nodes):
+    try:
+        for node in nodes:
+            stop_process(node["pid"])
+        yield
+    finally:
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def run_swarm(directory, node_count=5):
+    """Yields a cluster with the type `recorder` and with `ROUTES`."""
+    with run_dev_cluster(directory, node_count=node_count) as cluster:
+        swarm = Swarm(cluster)
+        swarm.run_command("deploy --type recorder", Path(__file__).with_name("recorder.js"))
+        for route in ROUTES:
+            swarm.run_command(f"route add {route} --cell recorder/{{device}}")
+        yield swarm
 
 
 class Swarm:
@@ -38,9 +93,11 @@ class Swarm:
         return json.loads(result.stdout)
 
     def call_method(self, cell, method, payload=None):
-        url = f"{self.nodes[-1]['url']}/v1/cells/{cell}/{method}"
+        return self.read_json(f"/v1/cells/{cell}/{method}", json.dumps(payload).encode())
+
+    def read_json(self, path, body=None):
         headers = {"Authorization": f"Bearer {self.token}", "Cell-Timeout-Ms": "30000"}
-        request = urllib.request.Request(url, json.dumps(payload).encode(), headers)
+        request = urllib.request.Request(self.nodes[-1]["url"] + path, body, headers)
         with urllib.request.urlopen(request) as response:
             return json.loads(response.read() or "null")
 
@@ -49,6 +106,14 @@ class Swarm:
 
     def emit_events(self, name, *events):
         self.call_method(f"recorder/{name}", "emit", events)
+
+    def count_drops(self, name):
+        """Counts by reason the dropped messages whose topic contains `name`."""
+        counts = collections.Counter()
+        for drop in self.run_command("route drops")["drops"]:
+            if name in drop["topic"]:
+                counts[drop["reason"]] += drop["count"]
+        return counts
 
     def read_metric(self, name, node_index=0):
         with urllib.request.urlopen(f"{self.nodes[node_index]['url']}/metrics") as response:
@@ -69,7 +134,14 @@ class Device:
     """Queues the arguments of each paho callback. It never reconnects."""
 
     def __init__(
-        self, port, token, protocol=mqtt.MQTTv5, client_id="", will=None, **connect_options
+        self,
+        port,
+        token,
+        protocol=mqtt.MQTTv5,
+        client_id="",
+        will=None,
+        will_delay_seconds=0,
+        **connect_options,
     ):
         self.client = mqtt.Client(
             mqtt.CallbackAPIVersion.VERSION2,
@@ -83,11 +155,13 @@ class Device:
             setattr(self.client, f"on_{name}", lambda *values, calls=calls: calls.put(values[2:]))
         self.client.username_pw_set("device", token)
         if will:
-            self.client.will_set(*will, qos=1, retain=True)
+            delay = build_properties(PacketTypes.WILLMESSAGE, WillDelayInterval=will_delay_seconds)
+            self.client.will_set(*will, qos=1, retain=True, properties=delay)
         self.client.connect("127.0.0.1", port, **connect_options)
         self.client.socket().setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.client.loop_start()
-        self.connect_reason = self.wait_for_callback("connect")[1]
+        flags, self.connect_reason, _ = self.wait_for_callback("connect")
+        self.is_session_present = flags.session_present
 
     def wait_for_callback(self, name):
         return self.callbacks[name].get(timeout=TIMEOUT_SECONDS)

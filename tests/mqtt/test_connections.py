@@ -1,35 +1,37 @@
-import contextlib
-import socket
 import subprocess
 from pathlib import Path
 
 import pytest
 from dev_cluster import BINARY
-from support import TIMEOUT_SECONDS, wait_until
+from paho.mqtt.packettypes import PacketTypes
+from raw_client import CONNACK, PUBCOMP, PUBREC, PUBREL, RawClient, encode_connect
+from support import build_properties, wait_until
 
 
-def encode_strings(*strings):
-    return b"".join(len(text).to_bytes(2, "big") + text.encode() for text in strings)
+@pytest.fixture
+def connect_with_will(connect_raw, name):
+    will = (f"tele/{name}/LWT", "Offline")
+    return lambda **options: connect_raw(name, is_clean=True, will=will, **options)
 
 
-def encode_packet(first_byte, body):
-    assert len(body) < 128
-    return bytes([first_byte, len(body)]) + body
+@pytest.mark.parametrize(("client_id", "level", "return_code"), [("device", 6, 1), ("", 4, 2)])
+def test_refuses_a_connect_with_its_return_code(swarm, client_id, level, return_code):
+    client = RawClient(swarm.get_port(0))
+    client.send_bytes(encode_connect(swarm.token, client_id, level=level))
+    assert client.receive_packet() == (CONNACK, bytes([0, return_code]))
+    assert client.receive_packet() is None
+    client.close_socket()
 
 
-@contextlib.contextmanager
-def open_raw_connection(swarm, name, keep_alive=0):
-    """Yields the send and read functions of an MQTT 3.1.1 connection that has a will."""
-    header = encode_strings("MQTT") + bytes([4, 0xC6, 0, keep_alive])
-    payload = encode_strings(name, f"tele/{name}/LWT", "Offline", "", swarm.token)
-    address = ("127.0.0.1", swarm.get_port(0))
-    with (
-        socket.create_connection(address, TIMEOUT_SECONDS) as stream,
-        stream.makefile("rb") as reader,
-    ):
-        stream.sendall(encode_packet(0x10, header + payload))
-        assert reader.read(4) == b"\x20\x02\x00\x00"
-        yield stream.sendall, reader.read
+def test_disconnects_a_client_that_uses_an_unavailable_feature(connect_device):
+    device = connect_device()
+    device.client.publish("a", properties=build_properties(PacketTypes.PUBLISH, TopicAlias=1))
+    assert device.wait_for_disconnection() == "Topic alias invalid"
+    device = connect_device()
+    device.client.subscribe(
+        "a", properties=build_properties(PacketTypes.SUBSCRIBE, SubscriptionIdentifier=1)
+    )
+    assert device.wait_for_disconnection() == "Subscription identifiers not supported"
 
 
 def test_refuses_an_unknown_token(connect_device, protocol):
@@ -57,10 +59,10 @@ def test_serves_tls_on_the_same_port(swarm, name, tmp_path):
     assert swarm.list_records(name) == [7]
 
 
-def test_runs_the_will_after_a_keep_alive_timeout(swarm, name):
-    with open_raw_connection(swarm, name, keep_alive=1) as (send_bytes, read_bytes):
-        send_bytes(b"\xc0\x00")
-        assert read_bytes() == b"\xd0\x00"
+def test_runs_the_will_after_a_keep_alive_timeout(swarm, connect_with_will, name):
+    client = connect_with_will(keep_alive=1)
+    client.exchange_ping()
+    assert client.receive_packet() is None
     wait_until(lambda: swarm.list_records(name) == ["Offline"])
 
 
@@ -70,32 +72,45 @@ def test_discards_the_will_after_disconnect(swarm, connect_device, name, protoco
     assert swarm.list_records(name) == []
 
 
-def test_discards_the_will_of_a_client_that_has_reconnected(swarm, connect_device, name):
-    with open_raw_connection(swarm, name):
-        device = connect_device(node_index=1, client_id=name, will=(f"tele/{name}/LWT", "Offline"))
-        device.publish_message(f"tele/{name}/LWT", "Online")
+def test_discards_the_will_of_a_client_that_has_reconnected(
+    swarm, connect_device, connect_with_will, name
+):
+    old_client = connect_with_will()
+    device = connect_device(node_index=1, client_id=name, will=(f"tele/{name}/LWT", "Offline"))
+    device.publish_message(f"tele/{name}/LWT", "Online")
+    old_client.close_socket()
     wait_until(lambda: swarm.read_metric("connections") == 0)
     assert swarm.list_records(name) == ["Online"]
 
 
-def test_applies_a_repeated_qos_2_packet_once_until_its_release(swarm, name):
-    body = encode_strings(f"{name}/sensor/ph/state") + b"\x00\x05" + b"7"
-    with open_raw_connection(swarm, name) as (send_bytes, read_bytes):
-        for expected in [[7], [7, 7]]:
-            send_bytes(encode_packet(0x34, body) + encode_packet(0x3C, body))
-            assert read_bytes(8) == b"\x50\x02\x00\x05" * 2
-            send_bytes(b"\x62\x02\x00\x05")
-            assert read_bytes(4) == b"\x70\x02\x00\x05"
-            assert swarm.list_records(name) == expected
+def test_applies_a_repeated_qos_2_packet_once_until_its_release(swarm, connect_raw, name):
+    client = connect_raw(name, is_clean=True)
+    for expected in [[7], [7, 7]]:
+        for is_duplicate in [False, True]:
+            client.send_publish(f"{name}/sensor/ph/state", 7, qos=2, is_duplicate=is_duplicate)
+        client.expect_acknowledgement(PUBREC)
+        client.expect_acknowledgement(PUBREC)
+        client.send_acknowledgement(PUBREL)
+        client.expect_acknowledgement(PUBCOMP)
+        assert swarm.list_records(name) == expected
 
 
 @pytest.mark.parametrize(
     "packet",
-    [b"\x30\xff\xff\x7f", b"\x30\x02\x00\x09", b"\x00\x00", b"\x20\x02\x00\x00"],
-    ids=["oversized", "truncated_topic", "reserved_type", "server_packet"],
+    [
+        pytest.param(b"\x82\xff\xff\x7f", id="oversized_subscribe"),
+        pytest.param(b"\x30\x02\x00\x09", id="truncated_topic"),
+        pytest.param(b"\x30\x03\x00\x01#", id="wildcard_topic"),
+        pytest.param(b"\x36\x05\x00\x01a\x00\x01", id="qos_3"),
+        pytest.param(b"\x30\xff\xff\xff\xff\x01", id="invalid_length"),
+        pytest.param(b"\x60\x02\x00\x01", id="reserved_flags"),
+        pytest.param(b"\x00\x00", id="reserved_type"),
+        pytest.param(b"\x20\x02\x00\x00", id="server_packet"),
+        pytest.param(encode_connect("", "device"), id="second_connect"),
+    ],
 )
-def test_closes_the_connection_on_an_invalid_packet(swarm, name, packet):
-    with open_raw_connection(swarm, name) as (send_bytes, read_bytes):
-        send_bytes(packet)
-        assert read_bytes() == b""
+def test_closes_the_connection_on_an_invalid_packet(swarm, connect_with_will, name, packet):
+    client = connect_with_will()
+    client.send_bytes(packet)
+    assert client.receive_packet() is None
     wait_until(lambda: swarm.list_records(name) == ["Offline"])

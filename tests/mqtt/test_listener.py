@@ -6,9 +6,8 @@ from pathlib import Path
 
 import pytest
 from dev_cluster import run_dev_cluster
-from support import Swarm
+from support import UNSHARE_COMMAND, Swarm
 
-UNSHARE_COMMAND = ["unshare", "--map-root-user", "--net"]
 CLIENT_ADDRESS = "192.0.2.1"
 
 

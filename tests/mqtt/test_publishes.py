@@ -74,7 +74,8 @@ def test_serves_the_topics_of_esphome_and_tasmota(swarm, connect_device, name, p
     ]:
         assert not device.publish_message(topic, payload, retain=True).is_failure
     assert swarm.list_records(name) == ["Online", 6.25, 60, 21.5]
-    assert swarm.read_metric('publishes_total{outcome="unrouted"}') == unrouted_count + 2
+    assert swarm.read_metric('publishes_total{outcome="unrouted"}') == unrouted_count + 1
+    assert swarm.count_drops(name) == {"unrouted": 1, "empty_retained": 1}
 
 
 def test_deduplicates_by_message_id_across_nodes_and_versions(swarm, connect_device, name):
@@ -114,13 +115,73 @@ def test_reports_failures_with_version_5_reason_codes(swarm, connect_device, nam
     assert swarm.list_records(name) == [1]
 
 
-def test_refuses_a_version_3_publish_by_disconnecting(connect_device, name):
+@pytest.mark.parametrize("qos", [1, 2])
+def test_fault_27_acknowledges_every_permanent_failure_in_version_3(
+    swarm, connect_device, name, qos
+):
+    token = swarm.run_command(f"token create {name} --scope call --type recorder")["token"]
+    device = connect_device(protocol=mqtt.MQTTv311, token=token)
+    for value in range(3):
+        for topic in [f"kv/{name}/put", f"recorder/{name}/absent", f"recorder/{name}/fail"]:
+            device.publish_message(f"cells/{topic}", value, qos)
+        device.publish_message(f"cells/recorder/{name}/record", value, qos)
+    assert swarm.list_records(name) == [0, 1, 2]
+    assert swarm.count_drops(name) == {"forbidden": 3, "unknown_method": 3, "handler_error": 3}
+
+
+@pytest.mark.parametrize(
+    ("topic", "payload", "expected_records", "expected_drops"),
+    [
+        ("stat/{}/POWER", "ON", ["ON"], {}),
+        ("stat/{}/POWER", '"ON"', ['"ON"'], {}),
+        ("stat/{}/POWER", "nan", ["nan"], {}),
+        ("tele/{}/LWT", "ON", ["ON"], {}),
+        ("tele/{}/LWT", r'{"a": -inf, "nan": "\" nan \\"}', [{"a": None, "nan": '" nan \\'}], {}),
+        ("{}/sensor/ph/state", "nan", [], {"not_a_number": 1}),
+        ("{}/sensor/ph/state", "", [], {"empty_retained": 1}),
+        (
+            "tele/{}/SENSOR",
+            '{"AM2301":{"Temperature":21,"Humidity":nan}}',
+            [21],
+            {"not_a_number": 1},
+        ),
+        ("tele/{}/SENSOR", '{"AM2301":{"Temperature":21}}', [21], {"missing_field": 1}),
+        ("tele/{}/SENSOR", '{"AM2301":', [], {"invalid_payload": 2}),
+    ],
+)
+def test_converts_a_payload_or_reports_why_not(
+    swarm, connect_device, name, topic, payload, expected_records, expected_drops
+):
+    assert not connect_device().publish_message(topic.format(name), payload, retain=True).is_failure
+    assert (swarm.list_records(name), swarm.count_drops(name)) == (expected_records, expected_drops)
+
+
+def test_reports_the_publishes_of_a_sensor_that_restarted_its_sequence(swarm, connect_device, name):
     device = connect_device(protocol=mqtt.MQTTv311)
-    device.publish_message(f"cells/absent/{name}/record", "1", qos=0)
-    device.publish_message(f"cells/recorder/{name}/fail", "1")
-    device.client.publish(f"cells/absent/{name}/record", "1", qos=1)
-    device.wait_for_disconnection()
-    assert device.callbacks["publish"].empty()
+    for sequence, value in [*enumerate(range(40)), (0, 7), (38, 7), (39, 39)]:
+        device.publish_message(f"cells/recorder/{name}/record/probe/{sequence}", value)
+    assert swarm.list_records(name) == list(range(40))
+    drops = swarm.count_drops(name)
+    assert drops.total() == 3 and {"sequence_reused", "duplicate"} <= set(drops)
+
+
+def test_discards_an_oversized_publish_to_an_unrouted_topic(swarm, connect_device, name, protocol):
+    device = connect_device(protocol=protocol)
+    for qos in [0, 1, 2]:
+        assert not device.publish_message(
+            f"{name}/bridge/definitions", "x" * 228_000, qos
+        ).is_failure
+        device.publish_message(f"{name}/sensor/ph/state", qos)
+    assert (swarm.list_records(name), swarm.count_drops(name)) == ([0, 1, 2], {"unrouted": 3})
+
+
+def test_keeps_a_throttled_client_connected_beyond_its_keep_alive(swarm, connect_device, name):
+    token = swarm.run_command(f"token create {name} --scope call --max-request-rate 20")["token"]
+    device = connect_device(token=token, protocol=mqtt.MQTTv311, keepalive=2)
+    for value in range(160):
+        device.client.publish(f"cells/recorder/{name}/record", value)
+    wait_until(lambda: swarm.list_records(name) == list(range(160)))
+    assert device.callbacks["disconnect"].empty()
 
 
 def test_delays_publishes_above_the_rate_limit(swarm, connect_device, name):

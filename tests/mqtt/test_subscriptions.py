@@ -1,6 +1,9 @@
+import time
+
 import pytest
 from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
+from support import ONE_SHOT, build_properties, wait_until
 
 
 @pytest.mark.parametrize("qos", [0, 1, 2])
@@ -30,14 +33,19 @@ def test_sends_the_last_of_the_events_that_share_a_topic(swarm, connect_device, 
 
 
 def test_skips_to_the_current_value_after_a_gap(swarm, connect_device, name):
-    device = connect_device()
+    properties = build_properties(PacketTypes.CONNECT, SessionExpiryInterval=60)
+    options = {"client_id": name, "clean_start": False, "properties": properties}
+    device = connect_device(**options)
     device.add_subscription(f"cmnd/{name}/POWER")
+    device.close_connection()
+    wait_until(lambda: swarm.read_metric("connections") == 0)
     gap_count = swarm.read_metric("event_gaps_total")
     filler = [("filler", "x" * 8000)] * 10
     swarm.emit_events(name, ("pump", {"on": True}), ("pump", {"on": False}), *filler)
-    message = device.receive_message()
+    message = connect_device(**options).receive_message()
     assert (message.payload, message.retain) == (b"OFF", True)
     assert dict(message.properties.UserProperty)["cell-event-id"].endswith("-1")
+    assert dict(message.properties.UserProperty)["cell-event-gap"] == "true"
     assert swarm.read_metric("event_gaps_total") == gap_count + 1
 
 
@@ -53,9 +61,8 @@ def test_merges_overlapping_filters_and_stops_after_unsubscribe(swarm, connect_d
     assert device.receive_payloads(1) == ["4"]
 
 
-def test_refuses_filters_that_name_no_cell_or_exceed_the_limit(connect_device, protocol):
+def test_refuses_filters_beyond_the_limit(connect_device, protocol):
     device = connect_device(protocol=protocol)
-    assert device.add_subscription("cells/recorder/+/events/#").is_failure
     device.client.subscribe([(f"other/{index}", 0) for index in range(129)])
     reasons = device.wait_for_callback("subscribe")[1]
     assert [reason.is_failure for reason in reasons] == [False] * 128 + [True]
@@ -81,6 +88,9 @@ def test_applies_route_changes_to_open_connections(swarm, connect_device, name):
         ("add invalid --topic a/+ --cell kv/a --method put", "without '\\+'"),
         ("add invalid --topic a --cell kv/{name} --method put", "lacks"),
         ("add invalid --topic cells/a --cell kv/a --method put", "built in"),
+        ("add invalid --topic a --cell absent/a --method put", "is not deployed"),
+        ("add invalid --topic a --cell absent/a --event pump", "is not deployed"),
+        ("add invalid --topic a --cell kv/a --method putt", "its methods are: add"),
         ("remove absent", "no route is named"),
     ],
 )
@@ -96,3 +106,61 @@ def test_continues_after_an_event_above_the_maximum_packet_size(swarm, connect_d
     device.add_subscription(f"cells/recorder/{name}/events/+")
     swarm.emit_events(name, ("large", "x" * 1000), ("small", 1))
     assert device.receive_payloads(1) == ["1"]
+
+
+@pytest.mark.parametrize("topic_filter", ["cmnd/+/POWER", "cmnd/#", "+/+/POWER"])
+def test_serves_a_filter_across_cells_within_the_tokens_limits(
+    swarm, connect_device, name, topic_filter
+):
+    token = swarm.run_command(f"token create {name} --scope read --cell recorder/{name}-*")["token"]
+    swarm.emit_events(f"{name}-old", ("pump", {"on": True}), ("pump", {"on": False}))
+    device = connect_device(token=token)
+    assert device.add_subscription(topic_filter) == "Granted QoS 1"
+    first = device.receive_message()
+    swarm.emit_events(f"forbidden-{name}", ("pump", {"on": True}))
+    swarm.emit_events(f"{name}-new", ("pump", {"on": True}))
+    assert [(message.topic, message.payload) for message in [first, device.receive_message()]] == [
+        (f"cmnd/{name}-old/POWER", b"OFF"),
+        (f"cmnd/{name}-new/POWER", b"ON"),
+    ]
+
+
+def test_sends_each_event_once_if_a_cross_cell_filter_overlaps_another(swarm, connect_device, name):
+    device = connect_device()
+    for cell in [name, "+"]:
+        device.add_subscription(f"cells/recorder/{cell}/events/{name}")
+    for value in range(20):
+        swarm.emit_events(name, (name, value, ONE_SHOT))
+    assert device.receive_payloads(20) == [str(value) for value in range(20)]
+
+
+def test_delivers_a_burst_of_2000_events_from_one_cell(swarm, connect_device, name):
+    device = connect_device()
+    device.add_subscription(f"valve/{name}")
+    for start in range(0, 2000, 200):
+        swarm.emit_events(name, *[("open", value) for value in range(start, start + 200)])
+    assert device.receive_payloads(2000) == [str(value) for value in range(2000)]
+
+
+def test_never_replays_a_one_shot_command_or_the_value_that_it_replaced(
+    swarm, connect_device, name
+):
+    swarm.emit_events(name, ("open", "OPEN"), ("open", "PULSE", ONE_SHOT))
+    device = connect_device()
+    device.add_subscription(f"valve/{name}")
+    swarm.emit_events(name, ("close", "CLOSE"))
+    assert device.receive_payloads(1) == ["CLOSE"]
+
+
+def test_checks_the_expiry_when_the_receive_window_opens(swarm, connect_device, name):
+    device = connect_device(properties=build_properties(PacketTypes.CONNECT, ReceiveMaximum=1))
+    device.client.manual_ack_set(True)
+    device.add_subscription(f"valve/{name}")
+    swarm.emit_events(
+        name, ("open", 1, {"expiresInMs": 60_000}), ("open", 2, {"expiresInMs": 1000}), ("open", 3)
+    )
+    first = device.receive_message()
+    assert 0 < first.properties.MessageExpiryInterval <= 60
+    time.sleep(1)
+    device.client.ack(first.mid, first.qos)
+    assert device.receive_payloads(1) == ["3"]

@@ -1,276 +1,366 @@
-//! The packet loop of one authenticated connection.
+//! The state machine of one authenticated connection. It needs one task and one timer.
 //!
 //! # Invariant
 //!
-//! A success is acknowledged only after its commit. A publish that was read runs even if the
-//! connection has ended, because a QoS 0 client may disconnect right after sending it.
+//! Neither overload nor an unavailable cell closes a connection. It stops reading instead, and keeps
+//! the client's keep-alive satisfied.
 
-use std::collections::BTreeSet;
 use std::num::NonZeroU16;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use cellswarm_api::Scope;
-use cellswarm_control::Deadline;
 use cellswarm_types::{CellError, ErrorCode};
-use rmqtt_codec::types::{Publish, QoS};
-use rmqtt_codec::v5::{
-    Connect, Disconnect, DisconnectReasonCode, LastWill, Packet, PublishAck, PublishAckReason,
-    Subscribe, SubscribeAck, Unsubscribe, UnsubscribeAck,
-};
-use tokio::time::{Instant, sleep_until};
+use rmqtt_codec::v5::{Disconnect, DisconnectReasonCode, Packet, PublishAck, PublishAck2};
+use tokio::time::{Instant, Sleep, sleep_until};
 
-use crate::inbound::{Completion, PublishQueue};
-use crate::outbound::DeliveryQueue;
-use crate::session::{OPERATION_TIMEOUT, Session, create_takeover_error, retry_overloaded};
-use crate::subscriptions::Subscriptions;
-use crate::wire::{CloseReason, PacketStream, create_release};
+use crate::inbound::PublishQueue;
+use crate::outbound::Outbound;
+use crate::record::{EntryKey, RecordEvent, RecordWriter, decode_value};
+use crate::retry::compute_retry_delay;
+use crate::session::{Session, Signal};
+use crate::termination::Termination;
+use crate::wire::{CloseReason, FixedHeader, PacketStream, is_failure_code};
 
-/// Reason codes from this value up report a failure (MQTT 5, section 2.4).
-const MIN_FAILURE_CODE: u8 = 0x80;
+/// A cell remembers a newer connection of the client for 10 minutes. A node that was suspended for
+/// the sum of these two durations closes the connection without reading what arrived before.
+const MAX_WAKE_INTERVAL: Duration = Duration::from_secs(120);
+const MAX_WAKE_LATENESS: Duration = Duration::from_secs(120);
+/// Lets the node's other tasks run during a flood.
+const MAX_PACKETS_PER_POLL: usize = 64;
+
+/// What the inbound and the outbound half of a connection share.
+pub struct Link {
+    pub session: Arc<Session>,
+    pub packets: PacketStream,
+    pub record: RecordWriter,
+    pub receive_maximum: Option<NonZeroU16>,
+    /// The time of the current poll.
+    pub now: Instant,
+    /// The earliest time that was requested during the current poll.
+    wake_time: Instant,
+    timer: Pin<Box<Sleep>>,
+}
+
+impl Link {
+    pub fn new(
+        session: Arc<Session>,
+        packets: PacketStream,
+        record: RecordWriter,
+        receive_maximum: Option<NonZeroU16>,
+    ) -> Self {
+        let now = Instant::now();
+        Self {
+            session,
+            packets,
+            record,
+            receive_maximum,
+            now,
+            wake_time: now,
+            timer: Box::pin(sleep_until(now)),
+        }
+    }
+
+    /// Requests a poll at `time` or earlier. Each poll must repeat the request.
+    pub fn request_wake(&mut self, time: Instant) {
+        self.wake_time = self.wake_time.min(time);
+    }
+
+    pub fn start_poll(&mut self) {
+        self.now = Instant::now();
+        self.wake_time = self.now + MAX_WAKE_INTERVAL;
+    }
+
+    /// A timer that is too early stays, so that traffic does not reset it for each packet.
+    pub fn finish_poll(&mut self, context: &mut Context) {
+        if self.timer.deadline() <= self.now || self.wake_time < self.timer.deadline() {
+            self.timer.as_mut().reset(self.wake_time);
+        }
+        if self.timer.as_mut().poll(context).is_ready() {
+            context.waker().wake_by_ref();
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum ReadState {
+    AwaitingClient,
+    /// A queue or the memory budget is full.
+    Throttled,
+    Closed,
+}
 
 pub struct Connection {
-    packets: PacketStream,
-    session: Arc<Session>,
+    link: Link,
     publishes: PublishQueue,
-    /// The QoS 2 publishes that await their PUBREL. The 16-bit ID bounds the size.
-    unreleased_ids: BTreeSet<NonZeroU16>,
-    subscriptions: Subscriptions,
-    deliveries: DeliveryQueue,
-    will: Option<LastWill>,
+    /// `None` until the client has a subscription.
+    outbound: Option<Box<Outbound>>,
+    termination: Termination,
     /// Zero disables the timeout.
-    idle_timeout: Duration,
+    keep_alive: Duration,
+    /// When the last packet arrived, or reading was last throttled.
+    last_read_time: Instant,
+    last_ping_response_time: Instant,
+    read_state: ReadState,
+}
+
+pub fn convert_record_error(error: CellError) -> CloseReason {
+    if error.code == ErrorCode::Conflict { CloseReason::new_takeover() } else { error.into() }
 }
 
 impl Connection {
-    pub fn new(packets: PacketStream, session: Arc<Session>, connect: Connect) -> Self {
+    pub fn new(
+        link: Link,
+        publishes: PublishQueue,
+        termination: Termination,
+        keep_alive: Duration,
+    ) -> Self {
+        link.session.server.metrics.connections.inc();
         Self {
-            packets,
-            publishes: PublishQueue::new(session.clone()),
-            unreleased_ids: BTreeSet::new(),
-            subscriptions: Subscriptions::new(session.clone()),
-            deliveries: DeliveryQueue::new(
-                connect.receive_max,
-                &session.credential.memory.responses,
-            ),
-            session,
-            will: connect.last_will,
-            idle_timeout: Duration::from_secs(connect.keep_alive.into()) * 3 / 2,
+            last_read_time: link.now,
+            last_ping_response_time: link.now,
+            link,
+            publishes,
+            outbound: None,
+            termination,
+            keep_alive,
+            read_state: ReadState::AwaitingClient,
         }
-    }
-
-    pub async fn serve_client(mut self) {
-        let session = self.session.clone();
-        let server = &session.server;
-        let result = tokio::select! {
-            biased;
-            () = server.shutdown.cancelled() => {
-                Err(CloseReason::new(DisconnectReasonCode::ServerShuttingDown, "the node is stopping"))
-            }
-            () = session.takeover.cancelled() => Err(create_takeover_error().into()),
-            error = server.control.wait_for_revocation(&session.credential) => Err(error.into()),
-            result = self.exchange_packets() => result,
-        };
-        // A client would resend unacknowledged publishes, and those without an ID would run twice.
-        while server.shutdown.is_cancelled()
-            && let Some(completion) = self.publishes.wait_for_completion().await
-            && self.acknowledge_publish(completion).await.is_ok()
-        {}
-        if let Err(CloseReason { code, message }) = result {
-            session.log_disconnection(&message);
-            server
-                .metrics
-                .fenced_connections
-                .inc_by((code == DisconnectReasonCode::SessionTakenOver).into());
-            let disconnect = Disconnect {
-                reason_code: code,
-                reason_string: Some(message.into()),
-                ..Disconnect::default()
-            };
-            _ = self.packets.send_packet(disconnect).await;
-        }
-        drop((self.packets, self.subscriptions));
-        finish_session(&session, self.publishes, self.will).await;
     }
 
     /// Returns `Ok` when the client has closed the connection.
-    async fn exchange_packets(&mut self) -> Result<(), CloseReason> {
-        let mut catalog = self.session.server.control.watch_catalog();
-        let mut idle_since = Instant::now();
-        loop {
-            let is_reading = !self.publishes.is_full();
-            let has_idle_timeout = is_reading && !self.idle_timeout.is_zero();
-            // The timeout comes last, so that a packet that is already buffered prevents it.
-            tokio::select! {
-                biased;
-                Some(completion) = self.publishes.wait_for_completion() => {
-                    self.acknowledge_publish(completion).await?;
-                }
-                Ok(()) = catalog.changed() => {
-                    self.subscriptions.refresh_filters();
-                    self.subscriptions.update_feeds(&mut self.deliveries).await?;
-                }
-                batch = self.subscriptions.receive_publishes(), if self.deliveries.is_empty() => {
-                    self.deliveries.push_publishes(batch?)?;
-                }
-                packet = self.packets.receive_packet(), if is_reading => {
-                    match packet? {
-                        None => return Ok(()),
-                        Some(Packet::Disconnect(Disconnect { reason_code, .. })) => {
-                            self.will.take_if(|_| reason_code == DisconnectReasonCode::NormalDisconnection);
-                            return Ok(());
-                        }
-                        Some(packet) => self.handle_packet(packet).await?,
-                    }
-                    idle_since = Instant::now();
-                }
-                () = sleep_until(idle_since + self.idle_timeout), if has_idle_timeout => {
-                    let message = format!("no packet arrived for {:?}", self.idle_timeout);
-                    return Err(CloseReason::new(DisconnectReasonCode::KeepAliveTimeout, message));
-                }
-            }
-            if !is_reading {
-                idle_since = Instant::now();
-            }
-            self.send_deliveries().await?;
+    pub fn poll_exchange(&mut self, context: &mut Context) -> Poll<Result<(), CloseReason>> {
+        self.link.start_poll();
+        if self.link.now > self.link.timer.deadline() + MAX_WAKE_LATENESS {
+            return Err(CloseReason::new(
+                DisconnectReasonCode::ServerBusy,
+                "the node was suspended",
+            ))
+            .into();
         }
+        self.handle_signals(context)?;
+        self.poll_record(context)?;
+        self.read_state = self.read_packets(context)?;
+        if self.read_state == ReadState::Closed {
+            return Ok(()).into();
+        }
+        let was_full = self.is_any_queue_full();
+        self.publishes.poll_progress(context, &mut self.link)?;
+        if let Some(outbound) = &mut self.outbound {
+            outbound.poll_progress(context, &mut self.link)?;
+        }
+        self.check_keep_alive()?;
+        let was_write_blocked = !self.link.packets.has_write_capacity();
+        _ = self.link.packets.poll_flush(context);
+        if self.poll_record(context)?
+            || (was_full && !self.is_any_queue_full())
+            || (was_write_blocked && self.link.packets.has_write_capacity())
+        {
+            context.waker().wake_by_ref();
+        }
+        self.link.finish_poll(context);
+        Poll::Pending
     }
 
-    async fn send_deliveries(&mut self) -> Result<(), CloseReason> {
-        while let Some(publish) = self.deliveries.poll_publish() {
-            let packet_id = publish.packet_id;
-            if self.packets.send_or_discard_packet(publish).await? {
-                self.session.server.metrics.deliveries.inc();
-            } else if let Some(packet_id) = packet_id {
-                // No acknowledgement follows, so the ID would occupy the window permanently.
-                self.deliveries.handle_acknowledgement(packet_id);
+    pub async fn close_connection(self: Box<Self>, result: Result<(), CloseReason>) {
+        let Self { mut link, publishes, outbound, termination, .. } = *self;
+        if let Some(outbound) = outbound {
+            outbound.store_positions(&mut link);
+        }
+        termination.close_connection(&mut link, publishes, result.err()).await;
+        link.session.server.metrics.connections.dec();
+    }
+
+    fn handle_signals(&mut self, context: &Context) -> Result<(), CloseReason> {
+        let session = &self.link.session;
+        for signal in session.take_signals(context) {
+            match signal {
+                Signal::Shutdown => {
+                    return Err(CloseReason::new(
+                        DisconnectReasonCode::ServerShuttingDown,
+                        "the node is stopping",
+                    ));
+                }
+                Signal::VerifyOwnership => _ = self.link.record.request_verification(),
+                Signal::CatalogChanged if session.credential.is_revoked() => {
+                    return Err(CloseReason::new(
+                        DisconnectReasonCode::NotAuthorized,
+                        "the token is revoked",
+                    ));
+                }
+                Signal::CatalogChanged => {
+                    self.outbound
+                        .iter_mut()
+                        .for_each(|outbound| outbound.subscriptions.refresh_routes(session));
+                }
+                Signal::Isolated
+                    if self
+                        .outbound
+                        .as_ref()
+                        .is_some_and(|outbound| outbound.subscriptions.has_unavailable_feed()) =>
+                {
+                    return Err(CloseReason::new_isolation());
+                }
+                Signal::Isolated => {}
             }
         }
         Ok(())
     }
 
-    async fn handle_packet(&mut self, packet: Packet) -> Result<(), CloseReason> {
-        let response = match packet {
-            Packet::Publish(publish) => return Ok(self.handle_publish(&publish)?),
-            Packet::PublishRelease(release) => {
-                self.unreleased_ids.remove(&release.packet_id);
-                Packet::PublishComplete(create_release(release.packet_id))
+    /// Returns true if the record has loaded or committed something.
+    fn poll_record(&mut self, context: &mut Context) -> Result<bool, CloseReason> {
+        let mut has_progress = false;
+        while let Poll::Ready(event) = self.link.record.poll_event(context) {
+            has_progress = true;
+            let RecordEvent::Loaded(entries) = event.map_err(convert_record_error)? else {
+                continue;
+            };
+            self.link.session.signal_other_connections();
+            for (key, value) in &entries {
+                if let EntryKey::Receipt(packet_id) = key {
+                    self.publishes.receipts.load_receipt(*packet_id, decode_value(value)?);
+                }
             }
-            Packet::PublishReceived(ack) if u8::from(ack.reason_code) < MIN_FAILURE_CODE => {
-                Packet::PublishRelease(create_release(ack.packet_id))
+            if self.outbound.is_some() || !entries.is_empty() {
+                let (outbound, link) = self.get_outbound();
+                outbound.load_entries(link, entries)?;
+            }
+        }
+        if let Some(time) = self.link.record.get_stall_time().filter(|&time| time > self.link.now) {
+            self.link.request_wake(time);
+        }
+        Ok(has_progress)
+    }
+
+    fn get_outbound(&mut self) -> (&mut Outbound, &mut Link) {
+        (self.outbound.get_or_insert_with(|| Outbound::new(&self.link).into()), &mut self.link)
+    }
+
+    fn is_subscription_queue_full(&self) -> bool {
+        self.link.record.is_full()
+            || self.outbound.as_ref().is_some_and(|outbound| outbound.subscriptions.is_full())
+    }
+
+    fn is_any_queue_full(&self) -> bool {
+        self.publishes.is_full() || self.is_subscription_queue_full()
+    }
+
+    fn read_packets(&mut self, context: &mut Context) -> Result<ReadState, CloseReason> {
+        if self.read_state == ReadState::Throttled {
+            self.last_read_time = self.link.now;
+        }
+        for _ in 0..MAX_PACKETS_PER_POLL {
+            if !self.link.packets.has_response_capacity() {
+                return Ok(ReadState::AwaitingClient);
+            }
+            let Poll::Ready(header) = self.link.packets.poll_header(context)? else {
+                return Ok(ReadState::AwaitingClient);
+            };
+            let Some(header) = header else { return Ok(ReadState::Closed) };
+            if (header.is_publish() && self.publishes.is_full())
+                || (header.is_subscription_change() && self.is_subscription_queue_full())
+            {
+                return Ok(ReadState::Throttled);
+            } else if !self.publishes.reserve_memory(header) {
+                self.link.request_wake(self.link.now + compute_retry_delay(1));
+                return Ok(ReadState::Throttled);
+            }
+            let Poll::Ready(packet) = self.link.packets.poll_packet(context, header)? else {
+                return Ok(ReadState::AwaitingClient);
+            };
+            match packet {
+                None => return Ok(ReadState::Closed),
+                Some(Packet::Disconnect(disconnect)) => {
+                    return self.handle_disconnect(&disconnect).map(|()| ReadState::Closed);
+                }
+                Some(packet) => self.handle_packet(packet, header)?,
+            }
+            self.publishes.poll_resolution(context, &mut self.link);
+            self.publishes.release_packet_memory();
+            self.last_read_time = self.link.now;
+        }
+        context.waker().wake_by_ref();
+        Ok(ReadState::AwaitingClient)
+    }
+
+    fn handle_packet(&mut self, packet: Packet, header: FixedHeader) -> Result<(), CloseReason> {
+        match packet {
+            Packet::Publish(publish) => {
+                self.publishes.push_publish(&mut self.link, publish, header)?
+            }
+            Packet::PublishRelease(release) => {
+                self.publishes.handle_release(&mut self.link, release.packet_id)?
+            }
+            Packet::PingRequest => self.send_ping_response(),
+            packet => self.handle_subscriber_packet(packet)?,
+        }
+        Ok(())
+    }
+
+    fn handle_subscriber_packet(&mut self, packet: Packet) -> Result<(), CloseReason> {
+        let (outbound, link) = self.get_outbound();
+        match packet {
+            Packet::PublishReceived(ack) if !is_failure_code(ack.reason_code) => {
+                outbound.deliveries.handle_receipt(link, ack.packet_id)
             }
             Packet::PublishAck(PublishAck { packet_id, .. })
             | Packet::PublishReceived(PublishAck { packet_id, .. })
-            | Packet::PublishComplete(rmqtt_codec::v5::PublishAck2 { packet_id, .. }) => {
-                self.deliveries.handle_acknowledgement(packet_id);
-                return Ok(());
+            | Packet::PublishComplete(PublishAck2 { packet_id, .. }) => {
+                outbound.deliveries.handle_completion(&mut link.record, packet_id)
             }
-            Packet::Subscribe(subscribe) => self.handle_subscribe(subscribe).await?.into(),
-            Packet::Unsubscribe(Unsubscribe { packet_id, topic_filters, .. }) => {
-                let status = topic_filters
-                    .iter()
-                    .map(|filter| self.subscriptions.remove_filter(filter))
-                    .collect();
-                self.subscriptions.update_feeds(&mut self.deliveries).await?;
-                UnsubscribeAck { packet_id, properties: Vec::new(), reason_string: None, status }
-                    .into()
+            Packet::Subscribe(subscribe) if subscribe.id.is_some() => {
+                let code = DisconnectReasonCode::SubscriptionIdentifiersNotSupported;
+                return Err(CloseReason::new(code, "subscription identifiers are not available"));
             }
-            Packet::PingRequest => Packet::PingResponse,
-            _ => return Err(CloseReason::new_unexpected_packet()),
-        };
-        self.packets.send_packet(response).await
+            Packet::Subscribe(subscribe) => {
+                outbound.subscriptions.handle_subscribe(link, subscribe)
+            }
+            Packet::Unsubscribe(unsubscribe) => {
+                outbound.subscriptions.handle_unsubscribe(link, unsubscribe)
+            }
+            _ => {
+                return Err(CloseReason::new_protocol_error(
+                    "the packet type is not valid in this state",
+                ));
+            }
+        }
+        Ok(())
     }
 
-    fn handle_publish(&mut self, publish: &Publish) -> Result<(), CellError> {
-        let packet_id = publish.packet_id.filter(|_| publish.qos == QoS::ExactlyOnce);
-        if packet_id.is_some_and(|packet_id| !self.unreleased_ids.insert(packet_id)) {
-            self.publishes.push_duplicate(publish);
+    fn handle_disconnect(&mut self, disconnect: &Disconnect) -> Result<(), CloseReason> {
+        if let Some(expiry_seconds) = disconnect.session_expiry_interval_secs {
+            self.termination.set_expiry(expiry_seconds)?;
+        }
+        if disconnect.reason_code == DisconnectReasonCode::NormalDisconnection {
+            self.termination.will = None;
+        }
+        Ok(())
+    }
+
+    fn send_ping_response(&mut self) {
+        self.link.packets.queue_packet(Packet::PingResponse);
+        self.last_ping_response_time = self.link.now;
+    }
+
+    fn check_keep_alive(&mut self) -> Result<(), CloseReason> {
+        let (now, timeout) = (self.link.now, self.keep_alive * 3 / 2);
+        if self.keep_alive.is_zero() {
             return Ok(());
-        }
-        self.publishes.push_publish(publish)
-    }
-
-    async fn handle_subscribe(
-        &mut self,
-        subscribe: Subscribe,
-    ) -> Result<SubscribeAck, CloseReason> {
-        let Session { server, credential, .. } = &*self.session;
-        let authorize_request =
-            || async { server.control.authorize(credential, Scope::Read, None) };
-        retry_overloaded(Deadline::after(OPERATION_TIMEOUT), authorize_request).await?;
-        let filters = subscribe.topic_filters.iter();
-        let status = filters
-            .map(|(filter, options)| self.subscriptions.add_filter(filter, *options))
-            .collect();
-        self.subscriptions.update_feeds(&mut self.deliveries).await?;
-        Ok(SubscribeAck {
-            packet_id: subscribe.packet_id,
-            properties: Vec::new(),
-            reason_string: None,
-            status,
-        })
-    }
-
-    async fn acknowledge_publish(&mut self, completion: Completion) -> Result<(), CloseReason> {
-        let Completion { qos, packet_id, result, .. } = completion;
-        // MQTT 3.1.1 can refuse a publish only by closing the connection. A handler's error is a
-        // committed answer, and a client that resent the publish would reconnect forever.
-        let must_close_to_refuse = packet_id.is_some() && !self.packets.is_version_5();
-        let (reason_code, reason_string) = match result {
-            Ok(0) => (PublishAckReason::NoMatchingSubscribers, None),
-            Ok(_) => (PublishAckReason::Success, None),
-            Err(error)
-                if error.code.is_transient()
-                    || (must_close_to_refuse && error.code != ErrorCode::HandlerError) =>
-            {
-                return Err(error.into());
+        } else if self.read_state == ReadState::Throttled {
+            // The client's PINGREQ waits behind the unread packets, so it is answered in advance.
+            if now >= self.last_ping_response_time + self.keep_alive / 2 {
+                self.send_ping_response();
             }
-            Err(error) => (convert_error_code(error.code), Some(error.to_string().into())),
-        };
-        let Some(packet_id) = packet_id else { return Ok(()) };
-        if reason_string.is_some() && self.packets.is_version_5() {
-            self.unreleased_ids.remove(&packet_id);
+            self.link.request_wake(self.last_ping_response_time + self.keep_alive / 2);
+        } else if now < self.last_read_time + timeout {
+            self.link.request_wake(self.last_read_time + timeout);
+        } else {
+            return Err(CloseReason::new(
+                DisconnectReasonCode::KeepAliveTimeout,
+                format!("no packet arrived for {timeout:?}"),
+            ));
         }
-        let ack = PublishAck { packet_id, reason_code, reason_string, properties: Vec::new() };
-        let create_packet =
-            if qos == QoS::ExactlyOnce { Packet::PublishReceived } else { Packet::PublishAck };
-        self.packets.send_packet(create_packet(ack)).await
-    }
-}
-
-fn convert_error_code(code: ErrorCode) -> PublishAckReason {
-    match code {
-        ErrorCode::Unauthorized | ErrorCode::Forbidden => PublishAckReason::NotAuthorized,
-        ErrorCode::InvalidRequest | ErrorCode::UnknownType | ErrorCode::UnknownMethod => {
-            PublishAckReason::TopicNameInvalid
-        }
-        ErrorCode::StateTooLarge | ErrorCode::OutboxFull | ErrorCode::TooManySenders => {
-            PublishAckReason::QuotaExceeded
-        }
-        _ => PublishAckReason::ImplementationSpecificError,
-    }
-}
-
-/// Runs the remaining publishes, and then the will unless the client has connected again.
-async fn finish_session(session: &Session, mut publishes: PublishQueue, will: Option<LastWill>) {
-    while publishes.wait_for_completion().await.is_some() {}
-    let is_fenced =
-        session.release_ownership().await.is_err_and(|error| error.code == ErrorCode::Conflict);
-    let Some(will) = will.filter(|_| !is_fenced && !session.takeover.is_cancelled()) else {
-        return;
-    };
-    let LastWill { qos, retain, topic, message: payload, user_properties, .. } = will;
-    let publish = Publish {
-        dup: false,
-        retain,
-        qos,
-        topic,
-        packet_id: None,
-        payload,
-        properties: Some(user_properties.into()),
-    };
-    match publishes.push_publish(&publish) {
-        Ok(()) => drop(publishes.wait_for_completion().await),
-        Err(error) => session.log_failed_publish(&publish.topic, &error),
+        Ok(())
     }
 }

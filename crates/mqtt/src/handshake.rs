@@ -1,19 +1,37 @@
-//! Answers a client's CONNECT packet. The password is the token, and no session is ever resumed.
+//! Answers a client's CONNECT packet. The password is the token.
 
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use cellswarm_control::Deadline;
 use cellswarm_types::{CellError, ErrorCode};
+use futures_util::FutureExt;
+use rmqtt_codec::error::DecodeError;
 use rmqtt_codec::types::QoS;
-use rmqtt_codec::v5::{Connect, ConnectAck, ConnectAckReason, Packet};
+use rmqtt_codec::v5::{Connect, ConnectAck, ConnectAckReason};
+use tokio::time::timeout;
 
 use crate::MqttServer;
-use crate::inbound::MAX_PENDING_PUBLISHES;
-use crate::session::{OPERATION_TIMEOUT, Session};
-use crate::wire::{MAX_PACKET_BYTES, PacketStream};
+use crate::connection::{Connection, Link};
+use crate::inbound::{MAX_PENDING_PUBLISHES, PublishQueue};
+use crate::pattern::is_valid_topic;
+use crate::record::{ClaimRequest, RecordWriter};
+use crate::retry::OPERATION_TIMEOUT;
+use crate::session::Session;
+use crate::termination::{CLOSE_TIMEOUT, MAX_SESSION_EXPIRY_SECONDS, Termination};
+use crate::will::Will;
+use crate::wire::PacketStream;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this long, a client is accepted although its record has not answered. Its epoch is then
+/// the clock's reading in the middle of the wait. That orders it correctly against earlier and later
+/// connections as long as the nodes' swarm clocks differ by less than half of the wait.
+const CLAIM_TIMEOUT: Duration = Duration::from_millis(800);
+/// The same for a client that asks to resume a session. It outlasts most failovers, because that
+/// client is otherwise told that no session is present.
+const RESUMING_CLAIM_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// Why the listener does not admit a connection.
 #[derive(Clone, Copy, Debug)]
@@ -22,49 +40,118 @@ pub enum Refusal {
     OverLimit,
 }
 
+struct ConnectError(ConnectAckReason, String);
+
+impl From<CellError> for ConnectError {
+    fn from(error: CellError) -> Self {
+        let code = match error.code {
+            ErrorCode::Unauthorized => ConnectAckReason::BadUserNameOrPassword,
+            ErrorCode::StateTooLarge => ConnectAckReason::QuotaExceeded,
+            _ => ConnectAckReason::ServerUnavailable,
+        };
+        Self(code, error.message)
+    }
+}
+
+impl From<DecodeError> for ConnectError {
+    fn from(error: DecodeError) -> Self {
+        let (code, advice) = match error {
+            DecodeError::InvalidProtocol | DecodeError::UnsupportedProtocolLevel => {
+                (ConnectAckReason::UnsupportedProtocolVersion, "use MQTT 3.1.1 or 5")
+            }
+            DecodeError::InvalidClientId => (
+                ConnectAckReason::ClientIdentifierNotValid,
+                "a persistent session needs a client ID",
+            ),
+            DecodeError::MaxSizeExceeded { .. } => {
+                (ConnectAckReason::PacketTooLarge, "shorten the will")
+            }
+            _ => (ConnectAckReason::MalformedPacket, "the first packet must be a valid CONNECT"),
+        };
+        Self(code, format!("{error}; {advice}"))
+    }
+}
+
+struct Admission {
+    session: Arc<Session>,
+    record: RecordWriter,
+    termination: Termination,
+    is_session_present: bool,
+}
+
 /// Returns `None` if the connection must be closed.
 pub async fn accept_client(
-    server: &Arc<MqttServer>,
-    packets: &mut PacketStream,
+    server: Arc<MqttServer>,
+    mut packets: PacketStream,
     refusal: Option<Refusal>,
-) -> Option<(Arc<Session>, Box<Connect>)> {
-    let first_packet = tokio::time::timeout(CONNECT_TIMEOUT, packets.receive_packet()).await;
-    let Ok(Ok(Some(Packet::Connect(mut connect)))) = first_packet else { return None };
-    if let Some(byte_count) = connect.max_packet_size {
-        packets.set_max_outbound_bytes(byte_count.get());
+) -> Option<Box<Connection>> {
+    let connect = match timeout(CONNECT_TIMEOUT, poll_fn(|context| packets.poll_connect(context)))
+        .await
+        .ok()?
+    {
+        Ok(connect) => connect?,
+        Err(error) => return refuse_client(&server, packets, "", error.into()).await,
+    };
+    // A CONNECT that waited at a paused node must not take over from the client's next connection.
+    if poll_fn(|context| Poll::Ready(packets.is_abandoned(context))).await
+        && !connect.client_id.is_empty()
+    {
+        let error = ConnectError(
+            ConnectAckReason::UnspecifiedError,
+            "the client closed the connection before CONNACK".into(),
+        );
+        return refuse_client(&server, packets, &connect.client_id, error).await;
     }
-    let mut ack = ConnectAck {
-        session_expiry_interval_secs: Some(0),
+    let Admission { session, record, termination, is_session_present } =
+        match admit_client(&server, &connect, refusal).await {
+            Ok(admission) => admission,
+            Err(error) => return refuse_client(&server, packets, &connect.client_id, error).await,
+        };
+    // No Maximum Packet Size is stated: a larger publish is discarded visibly here, not in the client.
+    packets.queue_packet(ConnectAck {
+        session_present: is_session_present,
+        session_expiry_interval_secs: Some(termination.expiry_seconds),
+        assigned_client_id: connect
+            .client_id
+            .is_empty()
+            .then(|| session.client_label.as_ref().into()),
         receive_max: MAX_PENDING_PUBLISHES,
         max_qos: QoS::ExactlyOnce,
-        max_packet_size: Some(MAX_PACKET_BYTES),
         subscription_identifiers_available: false,
         shared_subscription_available: false,
         ..ConnectAck::default()
-    };
-    if connect.client_id.is_empty() {
-        connect.client_id = format!("auto-{:016x}", rand::random::<u64>()).into();
-        ack.assigned_client_id = Some(connect.client_id.clone());
-    }
-    let result = open_session(server, &connect, refusal).await;
-    if let Err((code, reason)) = &result {
-        server.metrics.refused_connections.inc();
-        tracing::info!(
-            client = format!("{:.80}", &*connect.client_id),
-            reason,
-            "refused an MQTT connection"
-        );
-        (ack.reason_code, ack.reason_string) = (*code, Some(reason.as_str().into()));
-    }
-    packets.send_packet(ack).await.ok()?;
-    Some((result.ok()?, connect))
+    });
+    let publishes = PublishQueue::new(&session, termination.epoch, is_session_present);
+    let link = Link::new(session, packets, record, connect.receive_max);
+    Some(
+        Connection::new(
+            link,
+            publishes,
+            termination,
+            Duration::from_secs(connect.keep_alive.into()),
+        )
+        .into(),
+    )
 }
 
-async fn open_session(
-    server: &Arc<MqttServer>,
-    connect: &Connect,
-    refusal: Option<Refusal>,
-) -> Result<Arc<Session>, (ConnectAckReason, String)> {
+async fn refuse_client(
+    server: &MqttServer,
+    mut packets: PacketStream,
+    client_id: &str,
+    ConnectError(reason_code, reason): ConnectError,
+) -> Option<Box<Connection>> {
+    server.metrics.refused_connections.inc();
+    tracing::info!(client = format!("{client_id:.80}"), reason, "refused an MQTT connection");
+    packets.queue_packet(ConnectAck {
+        reason_code,
+        reason_string: Some(reason.into()),
+        ..ConnectAck::default()
+    });
+    _ = timeout(CLOSE_TIMEOUT, packets.close_gracefully()).await;
+    None
+}
+
+fn validate_connect(connect: &Connect, refusal: Option<Refusal>) -> Result<(), ConnectError> {
     let (code, reason) = match refusal {
         Some(Refusal::Unencrypted) => (
             ConnectAckReason::NotAuthorized,
@@ -78,31 +165,72 @@ async fn open_session(
         None if connect.auth_method.is_some() => {
             (ConnectAckReason::BadAuthenticationMethod, "send the token as the password")
         }
-        None => {
-            return authenticate_client(server, connect).await.map_err(|error| match error.code {
-                ErrorCode::Unauthorized => (ConnectAckReason::BadUserNameOrPassword, error.message),
-                _ => (ConnectAckReason::ServerUnavailable, error.message),
-            });
+        None if connect.client_id.contains('\0') => {
+            (ConnectAckReason::MalformedPacket, "the client ID contains U+0000")
         }
+        None if connect.last_will.as_ref().is_some_and(|will| !is_valid_topic(&will.topic)) => {
+            (ConnectAckReason::TopicNameInvalid, "the will's topic is empty or has a wildcard")
+        }
+        None => return Ok(()),
     };
-    Err((code, reason.into()))
+    Err(ConnectError(code, reason.into()))
 }
 
-async fn authenticate_client(
+async fn admit_client(
     server: &Arc<MqttServer>,
     connect: &Connect,
-) -> Result<Arc<Session>, CellError> {
+    refusal: Option<Refusal>,
+) -> Result<Admission, ConnectError> {
+    validate_connect(connect, refusal)?;
     let token = String::from_utf8_lossy(connect.password.as_deref().unwrap_or_default());
     let credential =
         server.control.authenticate(&token, Deadline::after(OPERATION_TIMEOUT)).await?;
-    let session = Arc::new(Session::new(server.clone(), credential, &connect.client_id));
-    let has_routed_will = connect
-        .last_will
-        .as_ref()
-        .is_some_and(|will| server.get_routes().match_routes(&will.topic).next().is_some());
-    // The previous connection's "offline" must not follow this connection's "online".
-    if has_routed_will {
-        session.acquire_ownership().await?;
-    }
-    Ok(session)
+    let client_id = match &*connect.client_id {
+        "" => &format!("auto-{:016x}", rand::random::<u64>()),
+        client_id => client_id,
+    };
+    let session =
+        Session::new(server.clone(), credential, server.control.get_genesis()?.swarm_id, client_id);
+    Ok(open_session(session.into(), connect).await?)
+}
+
+async fn open_session(session: Arc<Session>, connect: &Connect) -> Result<Admission, CellError> {
+    let server = session.server.clone();
+    let will = connect.last_will.as_ref().map(|will| Arc::new(Will::new(&session, will)));
+    let expiry_seconds = connect.session_expiry_interval_secs.min(MAX_SESSION_EXPIRY_SECONDS);
+    let mut request = ClaimRequest {
+        server: server.clone(),
+        record: session.get_record(),
+        connection_id: rand::random(),
+        is_clean_start: connect.clean_start,
+        expiry_seconds,
+        will: will.clone(),
+        provisional_epoch: None,
+    };
+    let claim_timeout = if connect.clean_start { CLAIM_TIMEOUT } else { RESUMING_CLAIM_TIMEOUT };
+    // The clock is read before the wait, which lasts longer if the node is paused.
+    let clock_epoch =
+        server.convert_to_epoch(server.get_swarm_time() + CLAIM_TIMEOUT.as_millis() as u64 / 2)?;
+    let (epoch, is_session_present, claim) =
+        if connect.client_id.is_empty() && will.is_none() && expiry_seconds == 0 {
+            (server.convert_to_epoch(0)?, false, None)
+        } else if let Ok(claim) = timeout(claim_timeout, request.claim_record()).await {
+            let claim = claim?;
+            (claim.owner.epoch, claim.is_resumed(), Some(std::future::ready(Ok(claim)).boxed()))
+        } else {
+            tracing::info!(
+                client = &*session.client_label,
+                "accepting an MQTT client whose session record is unavailable"
+            );
+            server.metrics.provisional_connections.inc();
+            request.provisional_epoch = Some(clock_epoch);
+            (clock_epoch, false, Some(async move { request.claim_record().await }.boxed()))
+        };
+    let is_persistent = expiry_seconds > 0 || is_session_present;
+    Ok(Admission {
+        record: RecordWriter::new(session.get_record(), claim, is_persistent),
+        termination: Termination { epoch, has_stored_will: will.is_some(), will, expiry_seconds },
+        session,
+        is_session_present,
+    })
 }

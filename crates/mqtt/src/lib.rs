@@ -2,19 +2,29 @@
 //!
 //! This is no general broker: a message reaches another client only through a cell. The caller
 //! owns the listener and TLS, and `cellswarm_control::Control` makes every authorization decision.
+//!
+//! A connection passes through `handshake`, `connection` and `termination`. While it is open,
+//! `inbound` runs its publishes and `outbound` sends it events. What must outlive the node is in
+//! the client's replicated `record`.
 
 mod connection;
-mod feed;
+mod drops;
+mod epoch;
 mod handshake;
 mod inbound;
 mod metrics;
 mod outbound;
 mod pattern;
+mod payload;
+mod peers;
+mod record;
+mod retry;
 mod route;
 mod route_table;
 mod server;
 mod session;
-mod subscriptions;
+mod termination;
+mod will;
 mod wire;
 
 pub use handshake::Refusal;

@@ -3,16 +3,30 @@
 //! A level has at most one capture, so matching takes linear time. A captured value is never
 //! parsed again, and never contains `/`.
 
-use std::collections::BTreeMap;
-
 use cellswarm_types::{CellError, ErrorCode, validate_identifier};
+use smallvec::SmallVec;
 
 const MAX_PATTERN_BYTES: usize = 256;
 const MAX_FILTER_BYTES: usize = 512;
 const WILDCARDS: [char; 2] = ['+', '#'];
 
 /// Maps capture names to values.
-pub type Captures = BTreeMap<String, String>;
+#[derive(Clone, Default)]
+pub struct Captures<'a>(SmallVec<[(&'a str, &'a str); 5]>);
+
+impl<'a> Captures<'a> {
+    pub fn get(&self, name: &str) -> Option<&'a str> {
+        self.0.iter().find(|(other, _)| *other == name).map(|(_, value)| *value)
+    }
+
+    /// Returns the value of `name`, which becomes `value` if it had none.
+    pub fn get_or_insert(&mut self, name: &'a str, value: &'a str) -> &'a str {
+        self.get(name).unwrap_or_else(|| {
+            self.0.push((name, value));
+            value
+        })
+    }
+}
 
 #[derive(Debug, PartialEq)]
 enum Level {
@@ -37,16 +51,14 @@ impl Level {
     }
 
     /// A name that is already in `captures` matches only its value.
-    fn match_text(&self, text: &str, captures: &mut Captures) -> bool {
+    fn match_text<'a>(&'a self, text: &'a str, captures: &mut Captures<'a>) -> bool {
         match self {
             Self::Literal(literal) => literal == text,
             Self::Capture { prefix, name, suffix } => text
                 .strip_prefix(prefix)
                 .and_then(|remainder| remainder.strip_suffix(suffix))
                 .filter(|value| !value.is_empty())
-                .is_some_and(|value| {
-                    captures.entry(name.clone()).or_insert_with(|| value.into()) == value
-                }),
+                .is_some_and(|value| captures.get_or_insert(name, value) == value),
         }
     }
 }
@@ -75,8 +87,12 @@ impl Pattern {
     }
 
     /// Returns `captures` with those of `filter` added, if some topic matches both `self` and
-    /// `filter`. A wildcard captures nothing. A topic name is a filter without wildcards.
-    pub fn match_filter(&self, filter: &str, mut captures: Captures) -> Option<Captures> {
+    /// `filter`. A wildcard captures nothing.
+    pub fn match_filter<'a>(
+        &'a self,
+        filter: &'a str,
+        mut captures: Captures<'a>,
+    ) -> Option<Captures<'a>> {
         let mut levels = self.0.iter();
         for text in filter.split('/') {
             if text == "#" {
@@ -90,16 +106,43 @@ impl Pattern {
         levels.next().is_none().then_some(captures)
     }
 
+    /// Returns `captures` with those of `text` added, if `text` matches. It has no wildcards.
+    pub fn match_text<'a>(
+        &'a self,
+        text: &'a str,
+        mut captures: Captures<'a>,
+    ) -> Option<Captures<'a>> {
+        let mut texts = text.split('/');
+        let mut match_level = |level: &'a Level| {
+            texts.next().is_some_and(|text| level.match_text(text, &mut captures))
+        };
+        (self.0.iter().all(&mut match_level) && texts.next().is_none()).then_some(captures)
+    }
+
     /// Returns `None` if a capture has no value.
     pub fn render_text(&self, captures: &Captures) -> Option<String> {
-        let levels = self.0.iter().map(|level| match level {
-            Level::Literal(literal) => Some(literal.clone()),
-            Level::Capture { prefix, name, suffix } => {
-                Some(format!("{prefix}{}{suffix}", captures.get(name)?))
-            }
-        });
-        Some(levels.collect::<Option<Vec<_>>>()?.join("/"))
+        let is_complete = self.list_capture_names().all(|name| captures.get(name).is_some());
+        is_complete.then(|| self.render_with_default(captures, ""))
     }
+
+    /// Uses `default` for each capture that has no value.
+    pub fn render_with_default(&self, captures: &Captures, default: &str) -> String {
+        let mut parts = SmallVec::<[&str; 16]>::new();
+        for level in &self.0 {
+            match level {
+                Level::Literal(literal) => parts.extend(["/", literal]),
+                Level::Capture { prefix, name, suffix } => {
+                    parts.extend(["/", prefix, captures.get(name).unwrap_or(default), suffix]);
+                }
+            }
+        }
+        parts[1..].concat()
+    }
+}
+
+/// A filter that starts with a wildcard matches no topic that starts with `$` (MQTT-4.7.2-1).
+pub fn is_hidden_from_filter(topic: &str, filter: &str) -> bool {
+    topic.starts_with('$') && filter.starts_with(WILDCARDS)
 }
 
 /// Checks a topic name against MQTT 5, section 4.7.
@@ -136,7 +179,7 @@ mod tests {
             ("cmnd/pump-7/POWER/+", None),
         ];
         for (filter, expected) in cases {
-            let captures = pattern.match_filter(filter, Captures::new());
+            let captures = pattern.match_filter(filter, Captures::default());
             let topic = captures.map(|captures| pattern.render_text(&captures));
             assert_eq!(topic.as_ref().map(Option::as_deref), expected, "{filter}");
         }
@@ -145,7 +188,7 @@ mod tests {
     #[test]
     fn requires_equal_values_for_a_repeated_capture() {
         let pattern = Pattern::parse("topic", "{bed}/{bed}").unwrap();
-        let is_match = |topic| pattern.match_filter(topic, Captures::new()).is_some();
+        let is_match = |topic| pattern.match_filter(topic, Captures::default()).is_some();
         assert_eq!(["a/a", "a/b"].map(is_match), [true, false]);
     }
 

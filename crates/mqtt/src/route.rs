@@ -1,9 +1,7 @@
-//! One validated route, and its conversion of payloads.
+//! One validated route.
 
-use bytes::Bytes;
 use cellswarm_api::Route;
 use cellswarm_types::{CellError, CellName, ErrorCode, validate_identifier};
-use serde_json::Value;
 
 use crate::pattern::{Captures, Pattern};
 
@@ -19,7 +17,7 @@ pub struct CompiledRoute {
     pub cell: Pattern,
     /// The method name or the event name.
     pub target: Pattern,
-    definition: Route,
+    pub definition: Route,
 }
 
 pub fn create_invalid_error(message: impl Into<String>) -> CellError {
@@ -44,8 +42,8 @@ impl CompiledRoute {
     }
 
     fn validate_definition(&self) -> Result<(), CellError> {
-        let sample: Captures =
-            self.topic.list_capture_names().map(|name| (name.into(), "x".into())).collect();
+        let mut sample = Captures::default();
+        self.topic.list_capture_names().for_each(|name| _ = sample.get_or_insert(name, "x"));
         let rendered = self.cell.render_text(&sample).zip(self.target.render_text(&sample));
         let (cell, target) = rendered.ok_or_else(|| {
             create_invalid_error(format!(
@@ -55,7 +53,7 @@ impl CompiledRoute {
         })?;
         cell.parse::<CellName>()?;
         validate_identifier("method or event", &target)?;
-        if sample.contains_key(SEQUENCE_CAPTURE) != sample.contains_key(SENDER_CAPTURE) {
+        if sample.get(SEQUENCE_CAPTURE).is_some() != sample.get(SENDER_CAPTURE).is_some() {
             return Err(create_invalid_error(
                 "a message ID needs both {sender} and {sequence} in the topic",
             ));
@@ -71,34 +69,11 @@ impl CompiledRoute {
     pub fn is_event_route(&self) -> bool {
         self.definition.event.is_some()
     }
-
-    /// Applies `field` and then `values`. Devices get strings without quotes, and handlers get
-    /// text as JSON. Returns `None` if the payload lacks the field. Built-in routes convert nothing.
-    pub fn convert_payload(&self, payload: &Bytes) -> Option<Bytes> {
-        if self.name.is_none() {
-            return Some(payload.clone());
-        }
-        let selected = match &self.definition.field {
-            None => payload.clone(),
-            Some(field) => {
-                serde_json::from_slice::<Value>(payload).ok()?.pointer(field)?.to_string().into()
-            }
-        };
-        let Ok(text) = str::from_utf8(&selected) else { return Some(selected) };
-        let json = serde_json::from_str::<Value>(text).ok();
-        let bare_value = json.as_ref().and_then(Value::as_str).unwrap_or(text);
-        Some(match self.definition.values.get(bare_value) {
-            Some(replacement) => replacement.clone().into(),
-            None if self.is_event_route() => bare_value.to_owned().into(),
-            None if json.is_none() && !text.is_empty() => Value::from(text).to_string().into(),
-            None => selected.clone(),
-        })
-    }
 }
 
 #[cfg(test)]
 mod tests {
-    use serde_json::json;
+    use serde_json::{Value, json};
 
     use super::*;
 
@@ -123,29 +98,6 @@ mod tests {
         for (overrides, expected) in cases {
             let message = compile_route(overrides).unwrap_err().message;
             assert!(message.contains(expected), "{message}");
-        }
-    }
-
-    #[test]
-    fn selects_a_field_and_replaces_values() {
-        let cases = [
-            (
-                json!({"event": "a", "field": "/on", "values": {"true": "ON"}}),
-                r#"{"on":true}"#,
-                Some("ON"),
-            ),
-            (json!({"event": "a", "field": "/mode"}), r#"{"mode":"heat"}"#, Some("heat")),
-            (json!({"event": "a"}), r#""heat""#, Some("heat")),
-            (json!({"method": "a"}), "ON", Some(r#""ON""#)),
-            (json!({"method": "a"}), "21.5", Some("21.5")),
-            (json!({"method": "a", "field": "/mode"}), r#"{"mode":"heat"}"#, Some(r#""heat""#)),
-            (json!({"method": "a", "values": {"ON": "true"}}), "ON", Some("true")),
-            (json!({"method": "a", "field": "/on"}), "{}", None),
-            (json!({"method": "a", "field": "/on"}), "ON", None),
-        ];
-        for (overrides, payload, expected) in cases {
-            let converted = compile_route(overrides).unwrap().convert_payload(&payload.into());
-            assert_eq!(converted, expected.map(Bytes::from), "{payload}");
         }
     }
 }

@@ -1,23 +1,21 @@
 //! The swarm's routes: their catalog entries, and the compiled table of one catalog revision.
 
-use std::sync::Arc;
-
 use cellswarm_api::{Route, RouteList};
 use cellswarm_control::{Catalog, CatalogEntries, Control, Deadline};
 use cellswarm_types::{CellError, ErrorCode, validate_identifier};
 
-use crate::pattern::Captures;
+use crate::pattern::{Captures, Pattern};
 use crate::route::{CompiledRoute, create_invalid_error};
 
 const ROUTE_PREFIX: &str = "route/";
-const MAX_ROUTE_COUNT: usize = 256;
+pub const MAX_ROUTE_COUNT: usize = 256;
 const MAX_ROUTE_BYTES: usize = 1024;
 /// Only the built-in routes match the topics with this prefix.
 pub const RESERVED_TOPIC_PREFIX: &str = "cells/";
 
 pub struct RouteTable {
     pub revision: u64,
-    routes: Vec<Arc<CompiledRoute>>,
+    routes: Vec<CompiledRoute>,
 }
 
 impl RouteTable {
@@ -39,22 +37,42 @@ impl RouteTable {
             built_in.map(|route| (None, route)).chain(stored).filter_map(|(name, route)| {
                 let log_error =
                     |error: &CellError| tracing::error!(%error, "ignoring an invalid route");
-                CompiledRoute::new(name, route).inspect_err(log_error).ok().map(Arc::new)
+                CompiledRoute::new(name, route).inspect_err(log_error).ok()
             });
         Self { revision: catalog.revision, routes: routes.collect() }
     }
 
-    /// Iterates over the routes, of both directions, whose topic overlaps `filter`.
-    pub fn match_routes(
-        &self,
-        filter: &str,
-    ) -> impl Iterator<Item = (&Arc<CompiledRoute>, Captures)> {
-        let is_reserved = filter.starts_with(RESERVED_TOPIC_PREFIX);
-        let routes = self.routes.iter().filter(move |route| !is_reserved || route.name.is_none());
-        routes.filter_map(move |route| {
-            Some((route, route.topic.match_filter(filter, Captures::new())?))
+    /// Iterates over the method routes that match `topic`.
+    pub fn match_topic<'a>(
+        &'a self,
+        topic: &'a str,
+    ) -> impl Iterator<Item = (&'a CompiledRoute, Captures<'a>)> {
+        let routes =
+            self.routes.iter().filter(|route| !route.is_event_route() && may_serve(route, topic));
+        routes
+            .filter_map(|route| Some((route, route.topic.match_text(topic, Captures::default())?)))
+    }
+
+    /// Iterates over the event routes whose topic overlaps `filter`.
+    pub fn match_filter<'a>(
+        &'a self,
+        filter: &'a str,
+    ) -> impl Iterator<Item = (&'a CompiledRoute, Captures<'a>)> {
+        let routes = self.list_event_routes().filter(|route| may_serve(route, filter));
+        routes.filter_map(|route| {
+            Some((route, route.topic.match_filter(filter, Captures::default())?))
         })
     }
+
+    pub fn list_event_routes(&self) -> impl Iterator<Item = &CompiledRoute> {
+        self.routes.iter().filter(|route| route.is_event_route())
+    }
+}
+
+/// A capture in the first level matches neither the built-in topics nor those such as `$SYS/...`.
+pub fn may_serve(route: &CompiledRoute, topic: &str) -> bool {
+    (route.name.is_none() || !topic.starts_with(RESERVED_TOPIC_PREFIX))
+        && topic.starts_with('$') == route.definition.topic.starts_with('$')
 }
 
 fn scan_routes(entries: &CatalogEntries) -> impl Iterator<Item = (String, Route)> {
@@ -68,7 +86,7 @@ pub async fn list_routes(control: &Control, deadline: Deadline) -> Result<RouteL
     Ok(RouteList { routes: scan_routes(&catalog.entries).collect() })
 }
 
-/// Adds the route `name`, or replaces it. Its cell type need not be deployed yet.
+/// Adds the route `name`, or replaces it.
 pub async fn put_route(
     control: &Control,
     name: &str,
@@ -76,7 +94,7 @@ pub async fn put_route(
     deadline: Deadline,
 ) -> Result<(), CellError> {
     validate_identifier("route name", name)?;
-    CompiledRoute::new(Some(name.into()), route.clone())?;
+    let compiled = CompiledRoute::new(Some(name.into()), route.clone())?;
     if route.topic.starts_with(RESERVED_TOPIC_PREFIX) {
         return Err(create_invalid_error(format!(
             "topics that start with \"{RESERVED_TOPIC_PREFIX}\" are built in; choose another topic"
@@ -88,6 +106,11 @@ pub async fn put_route(
             "the route is {byte_count} bytes of JSON, above the limit of {MAX_ROUTE_BYTES}"
         )));
     }
+    let catalog = control.refresh_catalog(deadline).await?;
+    // A backup can hold a route whose method a later deployment removed.
+    if catalog.check_no_restore().is_ok() {
+        check_destination(&compiled, &catalog)?;
+    }
     let insert_route = |entries: &mut CatalogEntries| {
         entries.insert(&format!("{ROUTE_PREFIX}{name}"), route);
         if scan_routes(entries).count() > MAX_ROUTE_COUNT {
@@ -98,6 +121,30 @@ pub async fn put_route(
         Ok(())
     };
     control.update_catalog(deadline, insert_route).await.map(drop)
+}
+
+/// Fails unless some deployed type, and one of its methods, matches the patterns of `route`.
+fn check_destination(route: &CompiledRoute, catalog: &Catalog) -> Result<(), CellError> {
+    let type_text = route.definition.cell.split('/').next().unwrap_or_default();
+    let type_pattern = Pattern::parse("type", type_text)?;
+    let is_match =
+        |pattern: &Pattern, text: &str| pattern.match_text(text, Captures::default()).is_some();
+    let types: Vec<_> =
+        catalog.types.values().filter(|info| is_match(&type_pattern, &info.type_name)).collect();
+    if types.is_empty() {
+        catalog.get_current_deployment(type_text)?;
+    }
+    let names: Vec<_> =
+        types.iter().flat_map(|info| &info.methods).map(|method| &*method.name).collect();
+    match &route.definition.method {
+        Some(method) if !names.iter().any(|name| is_match(&route.target, name)) => {
+            Err(ErrorCode::UnknownMethod.with_message(format!(
+                "type \"{type_text}\" has no method \"{method}\"; its methods are: {:.1000}",
+                names.join(", ")
+            )))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Returns the removed route.

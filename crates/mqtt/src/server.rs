@@ -1,63 +1,96 @@
 //! The state that all MQTT connections of a node share.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use cellswarm_control::Control;
+use cellswarm_membership::Incarnation;
+use cellswarm_types::{CellError, SwarmTime};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
-use crate::connection::Connection;
+use crate::drops::{DropReason, DropTable};
+use crate::epoch::ConnectionEpoch;
 use crate::handshake::{Refusal, accept_client};
 use crate::metrics::MqttMetrics;
+use crate::record::{Sweeper, start_sweeps};
 use crate::route_table::RouteTable;
-use crate::session::{ClientKey, Session};
+use crate::session::{Registry, Signal};
 use crate::wire::{ByteStream, PacketStream};
+
+const MAX_PENDING_NOTIFICATIONS: usize = 64;
+/// The connections that may still be finishing publishes or wills after their sockets have closed.
+const MAX_CLOSED_CONNECTIONS: usize = 512;
 
 pub struct MqttServer {
     pub metrics: MqttMetrics,
     pub(crate) control: Arc<Control>,
     pub(crate) shutdown: CancellationToken,
+    pub(crate) registry: Registry,
+    pub(crate) sweeper: Sweeper,
+    pub(crate) drops: Mutex<DropTable>,
+    pub(crate) notification_permits: Arc<Semaphore>,
+    pub(crate) termination_permits: Semaphore,
     routes: Mutex<Arc<RouteTable>>,
-    sessions: Mutex<HashMap<ClientKey, Weak<Session>>>,
 }
 
 impl MqttServer {
-    pub fn new(control: Arc<Control>, shutdown: CancellationToken) -> Self {
-        let routes = Mutex::new(Arc::new(RouteTable::new(&control.get_catalog())));
-        Self {
+    /// Starts the background tasks. They also serve the clients of failed nodes, so a node runs them
+    /// even if it has no MQTT listener.
+    pub fn start(control: Arc<Control>, shutdown: CancellationToken) -> Arc<Self> {
+        let server = Arc::new(Self {
             metrics: MqttMetrics::default(),
+            routes: Mutex::new(Arc::new(RouteTable::new(&control.get_catalog()))),
             control,
             shutdown,
-            routes,
-            sessions: Mutex::default(),
-        }
+            registry: Registry::default(),
+            sweeper: Sweeper::default(),
+            drops: Mutex::default(),
+            termination_permits: Semaphore::new(MAX_CLOSED_CONNECTIONS),
+            notification_permits: Semaphore::new(MAX_PENDING_NOTIFICATIONS).into(),
+        });
+        server.register_peer_service();
+        start_sweeps(&server);
+        tokio::spawn(server.clone().distribute_signals());
+        server
     }
 
     /// Serves one client until its connection ends. With a `refusal`, only reports that.
-    pub async fn serve_connection(
+    pub fn serve_connection<S: ByteStream>(
         self: Arc<Self>,
-        stream: impl ByteStream,
+        stream: S,
         refusal: Option<Refusal>,
-    ) {
-        let mut packets = PacketStream::new(stream);
-        let Some((session, connect)) = accept_client(&self, &mut packets, refusal).await else {
-            return;
-        };
-        let previous = self.sessions.lock().insert(session.client_key, Arc::downgrade(&session));
-        if let Some(previous) = previous.and_then(|previous| previous.upgrade()) {
-            previous.takeover.cancel();
+    ) -> impl Future<Output = ()> + use<S> {
+        // Boxing keeps the state of the first and last phase out of every open connection's task.
+        let handshake = Box::pin(accept_client(self, PacketStream::new(stream), refusal));
+        async move {
+            let Some(mut connection) = handshake.await else { return };
+            let result = std::future::poll_fn(|context| connection.poll_exchange(context)).await;
+            Box::pin(connection.close_connection(result)).await;
         }
-        self.metrics.connections.inc();
-        Connection::new(packets, session.clone(), *connect).serve_client().await;
-        self.metrics.connections.dec();
-        let mut sessions = self.sessions.lock();
-        if sessions
-            .get(&session.client_key)
-            .is_some_and(|current| current.as_ptr() == Arc::as_ptr(&session))
-        {
-            sessions.remove(&session.client_key);
+    }
+
+    /// Watches the node's state once, on behalf of all connections.
+    async fn distribute_signals(self: Arc<Self>) {
+        let mut catalog = self.control.watch_catalog();
+        let mut members = self.control.node().watch_members();
+        let mut incarnation = self.get_incarnation();
+        while !self.shutdown.is_cancelled() {
+            tokio::select! {
+                () = self.shutdown.cancelled() => {}
+                Ok(()) = catalog.changed() => self.registry.signal_all_clients(Signal::CatalogChanged),
+                // A node raises its incarnation when it learns that others considered it failed.
+                Ok(()) = members.changed() => {
+                    if std::mem::replace(&mut incarnation, self.get_incarnation()) != incarnation {
+                        self.registry.signal_all_clients(Signal::VerifyOwnership);
+                    }
+                    if self.is_isolated() {
+                        self.registry.signal_all_clients(Signal::Isolated);
+                    }
+                }
+            }
         }
+        self.registry.signal_all_clients(Signal::Shutdown);
     }
 
     /// Returns the routes of this node's current catalog.
@@ -68,5 +101,40 @@ impl MqttServer {
             *routes = Arc::new(RouteTable::new(&catalog));
         }
         routes.clone()
+    }
+
+    pub(crate) fn get_swarm_time(&self) -> SwarmTime {
+        self.control.node().read_clock().swarm_time
+    }
+
+    pub(crate) fn convert_to_epoch(&self, time: SwarmTime) -> Result<ConnectionEpoch, CellError> {
+        let creation_time = self.control.get_genesis()?.creation_time;
+        Ok(ConnectionEpoch::from_swarm_age(time.saturating_sub(creation_time)))
+    }
+
+    pub(crate) fn get_incarnation(&self) -> Option<Incarnation> {
+        let (members, replica) = (self.control.get_members(), self.control.node().get_replica_id());
+        members
+            .iter()
+            .find(|member| member.profile.replica == replica)
+            .map(|member| member.incarnation)
+    }
+
+    /// True if this node sees no majority of the members, so its clients may do better elsewhere.
+    pub(crate) fn is_isolated(&self) -> bool {
+        let members = self.control.get_members();
+        let placed_members = members.iter().filter(|member| member.is_in_placement());
+        2 * placed_members.clone().filter(|member| member.is_alive()).count()
+            <= placed_members.count()
+    }
+
+    pub(crate) fn record_dropped_publish(
+        &self,
+        client_label: &str,
+        topic: &str,
+        reason: &DropReason,
+    ) {
+        self.metrics.record_dropped_publish(reason.name);
+        self.drops.lock().record_drop(client_label, topic, reason);
     }
 }

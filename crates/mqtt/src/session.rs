@@ -1,165 +1,138 @@
-//! The identity of one connection, and its replicated record in a system cell.
-//!
-//! # Invariant
-//!
-//! The record names the one connection that owns a client ID. A cursor commits only on the condition
-//! of that ownership, and an event is sent only after its cursor has committed. A connection
-//! acquires ownership before its first read. So whatever an older connection may still send was
-//! committed before that read, and is never newer than what the new connection sends first.
+//! The identity of one connection, and the registry through which its node signals it.
 
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::task::Context;
 
-use bytes::Bytes;
-use cellswarm_api::headers::DEFAULT_TIMEOUT_MS;
-use cellswarm_control::{Credential, Deadline};
-use cellswarm_types::{
-    CellError, CellName, CellResult, ErrorCode, FencingToken, KeyState, Operation, StatePage, codec,
-};
-use tokio::sync::OnceCell;
-use tokio_util::sync::CancellationToken;
+use cellswarm_control::Credential;
+use cellswarm_types::codec;
+use futures_util::task::AtomicWaker;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::MqttServer;
+use crate::drops::DropReason;
+use crate::record::{ClientKey, Record};
 
-/// Includes the time for a failover.
-pub const OPERATION_TIMEOUT: Duration = Duration::from_millis(DEFAULT_TIMEOUT_MS);
-const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// All nodes of a swarm must use the same value.
-const RECORD_CELL_COUNT: u128 = 64;
-const MAX_RECORD_SCAN_BYTES: u32 = 32 << 10;
+#[derive(Clone, Copy)]
+pub enum Signal {
+    /// Another connection or a sweep may have replaced the owner of the record.
+    VerifyOwnership = 1,
+    CatalogChanged = 2,
+    Shutdown = 4,
+    /// The node sees no majority of the members.
+    Isolated = 8,
+}
 
-/// The hash of a token and a client ID, so that no token can fence the clients of another.
-pub type ClientKey = u128;
+#[derive(Default)]
+struct Signals {
+    pending: AtomicU8,
+    waker: AtomicWaker,
+}
 
+impl Signals {
+    fn raise_signal(&self, signal: Signal) {
+        self.pending.fetch_or(signal as u8, Ordering::AcqRel);
+        self.waker.wake();
+    }
+}
+
+/// The authenticated connections of a node. A client has several while one replaces another.
+#[derive(Default)]
+pub struct Registry(Mutex<HashMap<ClientKey, ClientSignals>>);
+
+type ClientSignals = SmallVec<[Arc<Signals>; 1]>;
+
+impl Registry {
+    pub fn contains_client(&self, client_key: ClientKey) -> bool {
+        self.0.lock().contains_key(&client_key)
+    }
+
+    pub fn signal_client(&self, client_key: ClientKey, signal: Signal) {
+        let clients = self.0.lock();
+        clients
+            .get(&client_key)
+            .into_iter()
+            .flatten()
+            .for_each(|signals| signals.raise_signal(signal));
+    }
+
+    pub fn signal_all_clients(&self, signal: Signal) {
+        self.0.lock().values().flatten().for_each(|signals| signals.raise_signal(signal));
+    }
+}
+
+/// It is in the registry from before it claims its record until it has released it.
 pub struct Session {
     pub server: Arc<MqttServer>,
     pub credential: Arc<Credential>,
     pub client_key: ClientKey,
-    /// Cancelled when the same client connects to this node again.
-    pub takeover: CancellationToken,
     /// The start of the client ID, for logs.
-    client_label: String,
-    connection_id: u64,
-    ownership: OnceCell<()>,
-    warning_count: AtomicU64,
-}
-
-/// Repeats `attempt` while it fails with `overloaded`, which has no effect, and `deadline` allows.
-pub async fn retry_overloaded<T, F: Future<Output = Result<T, CellError>>>(
-    deadline: Deadline,
-    attempt: impl Fn() -> F,
-) -> Result<T, CellError> {
-    loop {
-        let result = attempt().await;
-        let is_overloaded = result.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded);
-        if !is_overloaded || deadline.get_remaining_time() < 2 * OVERLOAD_RETRY_DELAY {
-            return result;
-        }
-        tokio::time::sleep(OVERLOAD_RETRY_DELAY.mul_f64(rand::random_range(0.5..1.5))).await;
-    }
-}
-
-pub fn create_takeover_error() -> CellError {
-    ErrorCode::Conflict
-        .with_message("a newer connection has the same client ID; give each device its own")
+    pub client_label: Box<str>,
+    signals: Arc<Signals>,
 }
 
 impl Session {
-    pub fn new(server: Arc<MqttServer>, credential: Arc<Credential>, client_id: &str) -> Self {
+    pub fn new(
+        server: Arc<MqttServer>,
+        credential: Arc<Credential>,
+        swarm_id: u64,
+        client_id: &str,
+    ) -> Self {
+        // Restored cells keep their senders, but epochs start again in the new swarm.
+        let identity = codec::encode(&(swarm_id, credential.catalog_key(), client_id));
+        let client_key = ClientKey(xxh3_128(&identity).to_le_bytes());
+        let signals = Arc::<Signals>::default();
+        server.registry.0.lock().entry(client_key).or_default().push(signals.clone());
         Self {
-            client_key: xxh3_128(&codec::encode(&(credential.catalog_key(), client_id))),
             server,
             credential,
-            takeover: CancellationToken::new(),
-            client_label: format!("{client_id:.80}"),
-            connection_id: rand::random(),
-            ownership: OnceCell::new(),
-            warning_count: AtomicU64::new(0),
+            client_key,
+            client_label: format!("{client_id:.80}").into(),
+            signals,
         }
     }
 
-    /// Logs the 1st, 2nd, 4th, 8th... failure, so that a faulty device cannot fill the log.
-    pub fn log_failed_publish(&self, topic: &str, error: &CellError) {
-        let failure_count = self.warning_count.fetch_add(1, Ordering::Relaxed) + 1;
-        if failure_count.is_power_of_two() {
-            let (topic, error) = (format!("{topic:.200}"), error.to_string());
-            tracing::warn!(
-                client = self.client_label,
-                topic,
-                error,
-                failure_count,
-                "an MQTT publish failed"
-            );
+    pub fn get_record(&self) -> Record {
+        Record { control: self.server.control.clone(), client_key: self.client_key }
+    }
+
+    /// Makes the client's other connections on this node check their ownership.
+    pub fn signal_other_connections(&self) {
+        let clients = self.server.registry.0.lock();
+        let others =
+            clients[&self.client_key].iter().filter(|signals| !Arc::ptr_eq(signals, &self.signals));
+        others.for_each(|signals| signals.raise_signal(Signal::VerifyOwnership));
+    }
+
+    /// Returns the signals that were raised since the last call.
+    pub fn take_signals(&self, context: &Context) -> impl Iterator<Item = Signal> + use<> {
+        self.signals.waker.register(context.waker());
+        let pending = self.signals.pending.swap(0, Ordering::AcqRel);
+        let signals =
+            [Signal::Shutdown, Signal::CatalogChanged, Signal::VerifyOwnership, Signal::Isolated];
+        signals.into_iter().filter(move |&signal| pending & signal as u8 != 0)
+    }
+
+    pub fn record_dropped_publish(&self, topic: &str, reason: &DropReason) {
+        self.server.record_dropped_publish(&self.client_label, topic, reason);
+    }
+
+    pub fn record_skipped_delivery(&self, topic: &str, reason: &DropReason) {
+        self.server.metrics.skipped_deliveries.inc();
+        self.server.drops.lock().record_drop(&self.client_label, topic, reason);
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        let mut clients = self.server.registry.0.lock();
+        let connections = clients.entry(self.client_key).or_default();
+        connections.retain(|signals| !Arc::ptr_eq(signals, &self.signals));
+        if connections.is_empty() {
+            clients.remove(&self.client_key);
         }
-    }
-
-    pub fn log_disconnection(&self, reason: &str) {
-        tracing::info!(client = self.client_label, reason, "closing an MQTT connection");
-    }
-
-    /// Fences every earlier connection of this client, on any node. Later calls do nothing.
-    pub async fn acquire_ownership(&self) -> Result<(), CellError> {
-        let write_owner = || async {
-            let writes = vec![self.build_owner_entry()];
-            self.submit_operation(Operation::Transact { conditions: Vec::new(), writes })
-                .await
-                .map(drop)
-        };
-        self.ownership.get_or_try_init(write_owner).await.copied()
-    }
-
-    /// Permits sending the events of `cell` up to `cursor`. Fails with `conflict` once fenced.
-    pub async fn commit_cursor(
-        &self,
-        cell: &CellName,
-        cursor: FencingToken,
-    ) -> Result<(), CellError> {
-        let key = [&self.build_record_prefix()[..], &cell.id().0.to_be_bytes()].concat();
-        self.write_as_owner(vec![(key.into(), Some(codec::encode(&cursor).into()))]).await
-    }
-
-    /// Deletes the record, which keeps earlier connections fenced. Fails with `conflict` once fenced.
-    pub async fn release_ownership(&self) -> Result<(), CellError> {
-        if !self.ownership.initialized() {
-            return Ok(());
-        }
-        let scan = Operation::Scan {
-            prefix: self.build_record_prefix(),
-            after: None,
-            max_bytes: MAX_RECORD_SCAN_BYTES,
-        };
-        let page: StatePage = self.submit_operation(scan).await?.decode_body()?;
-        self.write_as_owner(page.entries.into_iter().map(|(key, _)| (key, None)).collect()).await
-    }
-
-    fn build_record_prefix(&self) -> Bytes {
-        Bytes::copy_from_slice(&self.client_key.to_be_bytes())
-    }
-
-    fn build_owner_entry(&self) -> KeyState {
-        (
-            self.build_record_prefix(),
-            Some(Bytes::copy_from_slice(&self.connection_id.to_be_bytes())),
-        )
-    }
-
-    async fn write_as_owner(&self, writes: Vec<KeyState>) -> Result<(), CellError> {
-        let conditions = vec![self.build_owner_entry()];
-        match self.submit_operation(Operation::Transact { conditions, writes }).await {
-            Err(error) if error.code == ErrorCode::Conflict => Err(create_takeover_error()),
-            result => result.map(drop),
-        }
-    }
-
-    async fn submit_operation(&self, operation: Operation) -> CellResult {
-        let cell = CellName::new_system("mqtt", &(self.client_key % RECORD_CELL_COUNT).to_string());
-        let deadline = Deadline::after(OPERATION_TIMEOUT);
-        let control = &self.server.control;
-        retry_overloaded(deadline, || {
-            control.submit_operation(cell.clone(), operation.clone(), deadline)
-        })
-        .await
     }
 }

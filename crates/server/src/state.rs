@@ -34,7 +34,7 @@ impl ServerState {
     pub fn new(control: Arc<Control>, settings: &NodeSettings) -> Self {
         let shutdown = CancellationToken::new();
         Self {
-            mqtt: Arc::new(MqttServer::new(control.clone(), shutdown.clone())),
+            mqtt: MqttServer::start(control.clone(), shutdown.clone()),
             control,
             metrics: HttpMetrics::default(),
             tls: TlsServer::new(settings.tls_name.clone()),

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use cellswarm_api::paths::{self, format_path};
-use cellswarm_api::{Route, RouteList};
+use cellswarm_api::{DropList, Route, RouteList};
 use cellswarm_client::Method;
 
 use crate::connection::ConnectionArguments;
@@ -45,6 +45,8 @@ enum Action {
     },
     /// List the routes
     List,
+    /// List the MQTT messages that the nodes have recently dropped, with the reasons
+    Drops,
     /// Remove a route on every node
     Remove {
         /// Name from `route list`
@@ -63,6 +65,9 @@ pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<
             output.print_result(&route, |_| format!("Added the route {name}."))
         }
         Action::List => output.print_result(&client.get_json(paths::ROUTES).await?, format_routes),
+        Action::Drops => {
+            output.print_result(&client.get_json(paths::MQTT_DROPS).await?, format_drops)
+        }
         Action::Remove { name } => {
             let path = format_path(paths::ROUTE, &[&name]);
             let route: Route = client.send_bytes(Method::DELETE, &path, Default::default()).await?;
@@ -75,6 +80,19 @@ fn parse_replacement(text: &str) -> Result<(String, String)> {
     let (original, replacement) =
         text.split_once('=').context("expected FROM=TO, such as true=ON")?;
     Ok((original.into(), replacement.into()))
+}
+
+fn format_drops(list: &DropList) -> String {
+    let rows = list.drops.iter().cloned().map(|drops| {
+        let (age, count) = (format!("{} s ago", drops.age_ms / 1000), drops.count.to_string());
+        [age, count, drops.node, drops.client_id, drops.topic, drops.reason, drops.message]
+    });
+    let table =
+        format_table(["LAST", "COUNT", "NODE", "CLIENT", "TOPIC", "REASON", "MESSAGE"], rows);
+    match &list.unreachable_nodes[..] {
+        [] => table,
+        nodes => format!("{table}\nThese nodes did not answer: {}", nodes.join(", ")),
+    }
 }
 
 fn format_routes(list: &RouteList) -> String {

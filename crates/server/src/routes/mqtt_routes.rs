@@ -1,14 +1,24 @@
-//! `/v1/routes`: adds, lists and removes the routes between MQTT topics and cells.
+//! `/v1/routes` and `/v1/mqtt`: the routes between MQTT topics and cells, and dropped messages.
 
 use axum::Json;
-use cellswarm_api::{Route, RouteList, Scope, paths};
+use cellswarm_api::{DropList, Route, RouteList, Scope, paths};
 use utoipa_axum::routes;
 
 use super::ApiRouter;
 use crate::http::{ApiResult, Caller, JsonBody, PathSegment};
 
 pub fn create_router() -> ApiRouter {
-    ApiRouter::default().routes(routes!(list_routes)).routes(routes!(put_route, remove_route))
+    ApiRouter::default()
+        .routes(routes!(list_routes))
+        .routes(routes!(put_route, remove_route))
+        .routes(routes!(list_drops))
+}
+
+/// Lists the MQTT messages that the nodes have recently dropped, with the reasons.
+#[utoipa::path(get, path = paths::MQTT_DROPS, responses((status = OK, body = DropList)))]
+async fn list_drops(caller: Caller) -> ApiResult<Json<DropList>> {
+    caller.authorize(Scope::Admin, None)?;
+    Ok(Json(caller.state.mqtt.collect_drops().await))
 }
 
 /// Lists the MQTT routes.

@@ -1,0 +1,272 @@
+//! Runs one connection's calls concurrently, and repeats those that fail with a transient error.
+//!
+//! # Invariant
+//!
+//! Calls to one cell take effect once each, in the order of their sequences: each names the previous
+//! unanswered call to its cell as its predecessor, and keeps its message ID on every attempt.
+
+use std::collections::VecDeque;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use cellswarm_node::TaggedResult;
+use cellswarm_types::{CellError, CellId, CellResult, ErrorCode, MessageId, SenderKind, SwarmTime};
+use rmqtt_codec::v5::{DisconnectReasonCode, PublishAckReason};
+use smallvec::SmallVec;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::Instant;
+
+use super::resolution::{CallPosition, ResolvedCall};
+use crate::drops::DropReason;
+use crate::epoch::ConnectionEpoch;
+use crate::record::{RecordWriter, Revision};
+use crate::retry::compute_retry_delay;
+use crate::session::Session;
+use crate::wire::CloseReason;
+
+/// Twice the time of a failover. A QoS 0 publish is dropped if its cell is unavailable for as long.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_UNAVAILABLE_CELLS: usize = 256;
+
+/// The sequences of calls that have ended, and their outcomes.
+pub type Outcomes = SmallVec<[(u64, Result<(), DropReason>); 1]>;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum CallState {
+    /// A QoS 2 publish whose message ID depends on a record that is not loaded yet.
+    AwaitingReceipt,
+    /// It may start when the revision is committed.
+    Ready(Revision),
+    InFlight,
+    Delayed(Instant),
+}
+
+struct PendingCall {
+    sequence: u64,
+    call: ResolvedCall,
+    /// `None` for a read-only call, which has no effect to order.
+    ordered_cell: Option<CellId>,
+    issue_time: SwarmTime,
+    is_qos_0: bool,
+    state: CallState,
+    retry_count: u32,
+}
+
+#[derive(Default)]
+pub struct CallQueue {
+    /// In order of sequence. The caller bounds its length, and thereby that of `results`.
+    calls: VecDeque<PendingCall>,
+    results: Option<(UnboundedSender<TaggedResult>, UnboundedReceiver<TaggedResult>)>,
+    /// The cells whose last call timed out.
+    unavailable_cells: Vec<CellId>,
+}
+
+impl CallQueue {
+    pub fn push_call(
+        &mut self,
+        sequence: u64,
+        call: ResolvedCall,
+        issue_time: SwarmTime,
+        is_qos_0: bool,
+        state: CallState,
+    ) -> Result<(), DropReason> {
+        let (name, cell) = (&call.request.cell, call.request.cell.id());
+        // One call detects the cell's return. More would fill the queue and block the other cells.
+        if is_qos_0
+            && self.unavailable_cells.contains(&cell)
+            && self.calls.iter().any(|other| other.ordered_cell == Some(cell))
+        {
+            return Err(ErrorCode::Unavailable
+                .with_message(format!("cell {name} is unavailable"))
+                .into());
+        }
+        let ordered_cell = call.request.operation.needs_message_id().then_some(cell);
+        // Most devices have one publish in flight.
+        self.calls.reserve_exact(usize::from(self.calls.is_empty()));
+        self.calls.push_back(PendingCall {
+            sequence,
+            call,
+            ordered_cell,
+            issue_time,
+            is_qos_0,
+            state,
+            retry_count: 0,
+        });
+        Ok(())
+    }
+
+    /// Lets the calls in `sequences` start at `revision`. `build_id` maps a route hash to an ID.
+    pub fn assign_message_ids(
+        &mut self,
+        sequences: &std::ops::Range<u64>,
+        revision: Revision,
+        build_id: impl Fn(u64) -> MessageId,
+    ) {
+        for pending in self.calls.iter_mut().filter(|pending| sequences.contains(&pending.sequence))
+        {
+            let ResolvedCall { request, route_hash } = &mut pending.call;
+            request.original_id.get_or_insert_with(|| build_id(*route_hash).into());
+            pending.state = CallState::Ready(revision);
+        }
+    }
+
+    /// Submits the calls that may start, and returns the time of the next retry.
+    pub fn submit_calls(
+        &mut self,
+        session: &Session,
+        record: &RecordWriter,
+        now: Instant,
+    ) -> Option<Instant> {
+        let mut next_retry_time: Option<Instant> = None;
+        for index in 0..self.calls.len() {
+            match self.calls[index].state {
+                CallState::Ready(revision) if record.is_committed(revision) => {
+                    self.submit_call(session, index)
+                }
+                CallState::Delayed(time) if time <= now => self.submit_call(session, index),
+                CallState::Delayed(time) => {
+                    next_retry_time = Some(next_retry_time.map_or(time, |next| next.min(time)))
+                }
+                _ => {}
+            }
+        }
+        next_retry_time
+    }
+
+    /// Does nothing while the predecessor is waiting or being retried, so that an overloaded cell
+    /// gets one call at a time from this connection.
+    fn submit_call(&mut self, session: &Session, index: usize) {
+        let PendingCall { sequence, ordered_cell, issue_time, ref call, .. } = self.calls[index];
+        let mut earlier_calls = self
+            .calls
+            .range(..index)
+            .filter(|other| ordered_cell.is_some() && other.ordered_cell == ordered_cell);
+        let predecessor = earlier_calls.next_back();
+        if predecessor
+            .is_some_and(|other| other.state != CallState::InFlight || other.retry_count > 0)
+        {
+            return;
+        }
+        let position = CallPosition {
+            sequence,
+            oldest_sequence: earlier_calls
+                .next()
+                .or(predecessor)
+                .map_or(sequence, |other| other.sequence),
+            predecessor: predecessor.map(|other| other.sequence),
+            issue_time,
+        };
+        let request = call.build_request(session.client_key, position);
+        let (results, _) = self.results.get_or_insert_with(unbounded_channel);
+        session.server.control.node().submit_tagged_waiting(
+            request,
+            CALL_TIMEOUT,
+            sequence,
+            results,
+        );
+        self.calls[index].state = CallState::InFlight;
+    }
+
+    /// Processes one result. After an error, the failed call stays in the queue and blocks its
+    /// successors.
+    pub fn poll_outcomes(
+        &mut self,
+        context: &mut Context,
+        session: &Session,
+        now: Instant,
+    ) -> Poll<Result<Outcomes, CloseReason>> {
+        let Some((_, results)) = self.results.as_mut().filter(|_| !self.calls.is_empty()) else {
+            return Poll::Pending;
+        };
+        let (sequence, result) = ready!(results.poll_recv(context)).expect("self owns a sender");
+        let Ok(index) = self.calls.binary_search_by_key(&sequence, |pending| pending.sequence)
+        else {
+            return Ok(Outcomes::new()).into();
+        };
+        match result {
+            Err(error) if error.code == ErrorCode::Unavailable && session.server.is_isolated() => {
+                Err(CloseReason::new_isolation())
+            }
+            Err(error) if error.code.is_transient() => {
+                Ok(self.handle_transient_error(index, error, now))
+            }
+            Err(CellError {
+                code: ErrorCode::SequenceExpired | ErrorCode::SequenceReused,
+                sequence: Some(details),
+                message,
+                ..
+            }) => {
+                let [highest, own] =
+                    [details.highest_sequence, sequence].map(ConnectionEpoch::from_sequence);
+                Err(match highest > own {
+                    true => CloseReason::new_takeover(),
+                    false => CloseReason::new(DisconnectReasonCode::ServerBusy, message),
+                })
+            }
+            result => Ok([(sequence, self.complete_call(index, result))].into()),
+        }
+        .into()
+    }
+
+    fn handle_transient_error(&mut self, index: usize, error: CellError, now: Instant) -> Outcomes {
+        let pending = &mut self.calls[index];
+        pending.state = CallState::Delayed(
+            now + compute_retry_delay(pending.retry_count).max(error.get_retry_delay()),
+        );
+        pending.retry_count += 1;
+        let (ordered_cell, mut outcomes) = (pending.ordered_cell, Outcomes::new());
+        let find_oldest = |calls: &VecDeque<PendingCall>| {
+            calls.iter().position(|other| other.ordered_cell == ordered_cell)
+        };
+        if error.code != ErrorCode::Unavailable || find_oldest(&self.calls) != Some(index) {
+            return outcomes;
+        }
+        if self.unavailable_cells.len() < MAX_UNAVAILABLE_CELLS {
+            self.unavailable_cells
+                .extend(ordered_cell.filter(|cell| !self.unavailable_cells.contains(cell)));
+        }
+        // Only the oldest calls can be abandoned, because only they end up below the cell's floor.
+        while let Some(oldest) =
+            find_oldest(&self.calls).filter(|&oldest| self.calls[oldest].is_qos_0)
+        {
+            outcomes.extend(
+                self.calls
+                    .remove(oldest)
+                    .map(|pending| (pending.sequence, Err(error.clone().into()))),
+            );
+        }
+        outcomes
+    }
+
+    fn complete_call(&mut self, index: usize, result: CellResult) -> Result<(), DropReason> {
+        let pending = self.calls.remove(index).expect("the caller found the index");
+        self.unavailable_cells.retain(|&cell| Some(cell) != pending.ordered_cell);
+        if pending.retry_count > 0 {
+            let successors =
+                self.calls.iter_mut().filter(|other| other.ordered_cell == pending.ordered_cell);
+            for successor in successors.filter(|other| matches!(other.state, CallState::Delayed(_)))
+            {
+                (successor.state, successor.retry_count) =
+                    (CallState::Ready(Revision::default()), 0);
+            }
+        }
+        if self.calls.is_empty() {
+            self.calls.shrink_to(4);
+        }
+        let has_device_id =
+            pending.call.request.original_id.is_some_and(|id| id.kind == SenderKind::Client);
+        match result {
+            Ok(response) if response.is_duplicate && has_device_id => {
+                let message = "the same message ID and payload took effect earlier; a sender must not restart its sequence";
+                Err(DropReason {
+                    code: PublishAckReason::Success,
+                    ..DropReason::new("duplicate", message)
+                })
+            }
+            Ok(_) | Err(CellError { code: ErrorCode::AlreadyApplied, sequence: Some(_), .. }) => {
+                Ok(())
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! Turns a publish into one authorized call for each route that matches it.
+
+use std::time::{Duration, Instant};
+
+use cellswarm_api::headers;
+use cellswarm_control::{Call, Catalog, Credential, Deadline, build_message_id};
+use cellswarm_types::{
+    CellError, CellName, ErrorCode, MessageId, Request, SenderId, SenderKind, SwarmTime,
+};
+use rmqtt_codec::types::Publish;
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::MqttServer;
+use crate::drops::DropReason;
+use crate::pattern::Captures;
+use crate::payload::convert_inbound_payload;
+use crate::record::ClientKey;
+use crate::retry::{OPERATION_TIMEOUT, retry_transient};
+use crate::route::{CompiledRoute, SENDER_CAPTURE, SEQUENCE_CAPTURE, create_invalid_error};
+use crate::route_table::RESERVED_TOPIC_PREFIX;
+
+const MAX_CACHED_MISSES: usize = 16;
+const MISS_LIFETIME: Duration = Duration::from_secs(5);
+
+pub type RouteResults<T> = SmallVec<[Result<T, DropReason>; 1]>;
+
+pub struct ResolvedCall {
+    /// Its `original_id` is the message ID that the device supplied.
+    pub request: Request,
+    /// Distinguishes the calls of one publish.
+    pub route_hash: u64,
+}
+
+/// The position of a call among its connection's unanswered calls to the same cell.
+pub struct CallPosition {
+    pub sequence: u64,
+    pub oldest_sequence: u64,
+    pub predecessor: Option<u64>,
+    pub issue_time: SwarmTime,
+}
+
+pub fn convert_to_seconds(time: SwarmTime) -> u64 {
+    time / 1000
+}
+
+impl ResolvedCall {
+    /// Returns a request that runs only after its predecessor, and then keeps everything below
+    /// `oldest_sequence` from running, which includes all calls of older connections.
+    pub fn build_request(&self, client_key: ClientKey, position: CallPosition) -> Request {
+        let CallPosition { sequence, oldest_sequence, predecessor, issue_time } = position;
+        let message_id = MessageId {
+            kind: SenderKind::Connection {
+                issued_at_s: convert_to_seconds(issue_time),
+                predecessor,
+            },
+            retry_window: Some(sequence - oldest_sequence),
+            ..MessageId::new(SenderId(xxh3_64(&client_key.0)), sequence)
+        };
+        Request { message_id: Some(message_id), ..self.request.clone() }
+    }
+}
+
+/// The unknown types and methods that a quorum read of the catalog has recently confirmed. Without
+/// it, each repetition of a misspelt topic would delay the connection's other publishes by a read.
+#[derive(Default)]
+pub struct MissCache(Vec<Miss>);
+
+struct Miss {
+    type_name: String,
+    method: String,
+    catalog_revision: u64,
+    time: Instant,
+    error: CellError,
+}
+
+/// Waits while the token's rate limit is reached, or the catalog must be read and is unavailable.
+pub async fn resolve_publish(
+    server: &MqttServer,
+    credential: &Credential,
+    publish: &Publish,
+    misses: &mut MissCache,
+) -> RouteResults<ResolvedCall> {
+    loop {
+        let catalog = server.control.get_catalog();
+        let mut results = RouteResults::new();
+        for result in match_routes(server, &catalog, publish) {
+            results.push(match result {
+                Err(reason) => Err(reason),
+                Ok((call, route_hash)) => {
+                    match authorize_call(server, credential, call, misses).await {
+                        Ok(request) => Ok(ResolvedCall { request, route_hash }),
+                        Err(error) => Err(error.into()),
+                    }
+                }
+            });
+        }
+        // A newer catalog may declare another payload format.
+        if server.control.get_catalog().revision == catalog.revision {
+            return results;
+        }
+    }
+}
+
+async fn authorize_call(
+    server: &MqttServer,
+    credential: &Credential,
+    call: Call,
+    MissCache(misses): &mut MissCache,
+) -> Result<Request, CellError> {
+    let get_revision = || server.control.get_catalog().revision;
+    misses.retain(|miss| {
+        miss.catalog_revision == get_revision() && miss.time.elapsed() < MISS_LIFETIME
+    });
+    let is_same_method =
+        |miss: &&Miss| miss.type_name == call.cell.type_name() && miss.method == call.method;
+    if let Some(miss) = misses.iter().find(is_same_method) {
+        return Err(miss.error.clone());
+    }
+    let build_call =
+        || server.control.build_call(credential, call.clone(), Deadline::after(OPERATION_TIMEOUT));
+    let result = retry_transient(build_call).await;
+    if let Err(error) = &result
+        && matches!(error.code, ErrorCode::UnknownType | ErrorCode::UnknownMethod)
+        && misses.len() < MAX_CACHED_MISSES
+    {
+        misses.push(Miss {
+            type_name: call.cell.type_name().into(),
+            method: call.method,
+            catalog_revision: get_revision(),
+            time: Instant::now(),
+            error: error.clone(),
+        });
+    }
+    result.map(|request| Request {
+        message_id: None,
+        original_id: request.message_id.map(Box::new),
+        ..request
+    })
+}
+
+/// Returns at least one result.
+fn match_routes(
+    server: &MqttServer,
+    catalog: &Catalog,
+    publish: &Publish,
+) -> RouteResults<(Call, u64)> {
+    if publish.retain && publish.payload.is_empty() {
+        let message = "an empty retained publish only clears a retained message";
+        return [Err(DropReason::new("empty_retained", message))].into();
+    }
+    let routes = server.get_routes();
+    let build_result = |(route, captures): (&CompiledRoute, Captures)| {
+        let route_hash = xxh3_64(route.name.as_deref().unwrap_or_default().as_bytes());
+        Ok((build_route_call(catalog, publish, route, &captures)?, route_hash))
+    };
+    let mut results: RouteResults<_> =
+        routes.match_topic(&publish.topic).map(build_result).collect();
+    if results.is_empty() {
+        results.push(Err(match publish.topic.starts_with(RESERVED_TOPIC_PREFIX) {
+            true => create_invalid_error(
+                "the topic must have the form cells/TYPE/NAME/METHOD[/SENDER/SEQUENCE]",
+            )
+            .into(),
+            false => DropReason::new("unrouted", "no route matches the topic"),
+        }));
+    }
+    results
+}
+
+fn build_route_call(
+    catalog: &Catalog,
+    publish: &Publish,
+    route: &CompiledRoute,
+    captures: &Captures,
+) -> Result<Call, DropReason> {
+    let cell: CellName = route.cell.render_with_default(captures, "").parse()?;
+    let method = route.target.render_with_default(captures, "");
+    let payload = match route.name {
+        None => publish.payload.clone(),
+        Some(_) => {
+            let mut methods =
+                catalog.types.get(cell.type_name()).into_iter().flat_map(|info| &info.methods);
+            let has_text_payload = methods.any(|info| info.has_text_payload && info.name == method);
+            convert_inbound_payload(&route.definition, &publish.payload, has_text_payload)?
+        }
+    };
+    Ok(Call { cell, method, payload, message_id: parse_message_id(publish, route, captures)? })
+}
+
+/// Reads the ID from the topic's captures, or from user properties named as the HTTP headers.
+fn parse_message_id(
+    publish: &Publish,
+    route: &CompiledRoute,
+    captures: &Captures,
+) -> Result<Option<MessageId>, CellError> {
+    let find_property = |name: &str| {
+        let mut properties = publish.properties.as_ref()?.user_properties.iter();
+        properties.find(|(key, _)| key.eq_ignore_ascii_case(name)).map(|(_, value)| &**value)
+    };
+    let find_value = |capture: &str, property| captures.get(capture).or(find_property(property));
+    let mut message_id = build_message_id(
+        find_value(SENDER_CAPTURE, headers::SENDER),
+        parse_number(find_value(SEQUENCE_CAPTURE, headers::SEQUENCE))?,
+        parse_number(find_property(headers::SINCE))?,
+        parse_number(find_property(headers::RETRY_WINDOW))?,
+    )?;
+    // Two routes can turn one publish into two calls to one cell, which need distinct IDs.
+    if let (Some(id), Some(name)) = (&mut message_id, &route.name) {
+        id.sender.0 = xxh3_64_with_seed(name.as_bytes(), id.sender.0);
+    }
+    Ok(message_id)
+}
+
+fn parse_number(text: Option<&str>) -> Result<Option<u64>, CellError> {
+    let Some(text) = text else { return Ok(None) };
+    text.parse().map(Some).map_err(|_| {
+        create_invalid_error(format!(
+            "\"{text:.80}\" in the message ID must be an unsigned 64-bit integer"
+        ))
+    })
+}

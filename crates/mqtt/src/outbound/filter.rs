@@ -1,0 +1,136 @@
+//! A topic filter: which cells it selects through the routes, and which topics an event has under it.
+
+use cellswarm_control::Credential;
+use cellswarm_types::{CellName, CellPattern, CellSelector};
+use rmqtt_codec::types::QoS;
+use rmqtt_codec::v5::SubscribeAckReason;
+use serde::{Deserialize, Serialize};
+
+use crate::pattern::{Captures, is_hidden_from_filter};
+use crate::route::CompiledRoute;
+use crate::route_table::{RouteTable, may_serve};
+
+/// This format is stored.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct FilterOptions {
+    pub qos: QoS,
+    pub retains_as_published: bool,
+    pub receives_current_values: bool,
+}
+
+pub struct Filter {
+    pub text: Box<str>,
+    pub options: FilterOptions,
+    /// The number of the last change of filters at which it asked for current values, or 0.
+    pub replay_number: u32,
+}
+
+/// The events that one filter needs from one route.
+pub struct Source {
+    pub cells: CellSelector,
+    pub event_name: Option<Box<str>>,
+}
+
+/// A filter that overlaps no route is accepted, because devices subscribe to many topics of their
+/// own. One that overlaps only routes that cannot serve it is refused.
+pub fn resolve_sources(
+    routes: &RouteTable,
+    credential: &Credential,
+    filter: &str,
+) -> Result<Vec<Source>, SubscribeAckReason> {
+    let (mut sources, mut refusal) = (Vec::new(), None);
+    for (route, captures) in routes.match_filter(filter) {
+        match resolve_source(route, &captures, credential) {
+            Ok(source) => sources.push(source),
+            Err(reason) => refusal = Some(reason),
+        }
+    }
+    refusal.filter(|_| sources.is_empty()).map_or(Ok(sources), Err)
+}
+
+fn resolve_source(
+    route: &CompiledRoute,
+    captures: &Captures,
+    credential: &Credential,
+) -> Result<Source, SubscribeAckReason> {
+    let is_known = |name: &str| {
+        let mut event_captures =
+            route.cell.list_capture_names().chain(route.target.list_capture_names());
+        captures.get(name).is_some() || event_captures.any(|other| other == name)
+    };
+    if !route.topic.list_capture_names().all(is_known) {
+        return Err(SubscribeAckReason::WildcardSubscriptionsNotSupported);
+    }
+    let cells = match route.cell.render_text(captures) {
+        Some(name) => name.parse().map(CellSelector::Cell),
+        None => route
+            .cell
+            .render_with_default(captures, "*")
+            .parse::<CellPattern>()
+            .map(CellSelector::Pattern),
+    };
+    let cells = cells.map_err(|_| SubscribeAckReason::TopicFilterInvalid)?;
+    let is_authorized = match &cells {
+        CellSelector::Cell(cell) => credential.covers_cell(cell),
+        CellSelector::Pattern(pattern) => {
+            let (type_pattern, _) = pattern.split_parts();
+            type_pattern.contains('*') || credential.covers_type(type_pattern)
+        }
+    };
+    let source = Source { cells, event_name: route.target.render_text(captures).map(Box::from) };
+    is_authorized.then_some(source).ok_or(SubscribeAckReason::NotAuthorized)
+}
+
+/// One topic of an event, with the combined options of all filters that match it (MQTT-3.3.4-2).
+pub struct TopicMatch<'a> {
+    pub route: &'a CompiledRoute,
+    pub topic: String,
+    pub qos: QoS,
+    pub retains_as_published: bool,
+    pub replay_number: u32,
+}
+
+pub fn match_event<'a>(
+    routes: &'a RouteTable,
+    filters: &[Filter],
+    cell: &CellName,
+    event_name: &str,
+) -> Vec<TopicMatch<'a>> {
+    let mut matches: Vec<TopicMatch> = Vec::new();
+    for route in routes.list_event_routes() {
+        let captures = route.target.match_text(event_name, Captures::default());
+        let Some(captures) =
+            captures.and_then(|captures| route.cell.match_text(cell.as_str(), captures))
+        else {
+            continue;
+        };
+        for Filter { text, options, replay_number } in filters {
+            let topic = route
+                .topic
+                .match_filter(text, captures.clone())
+                .and_then(|captures| route.topic.render_text(&captures));
+            let Some(topic) = topic
+                .filter(|topic| may_serve(route, topic) && !is_hidden_from_filter(topic, text))
+            else {
+                continue;
+            };
+            let (FilterOptions { qos, retains_as_published, .. }, replay_number) =
+                (*options, *replay_number);
+            match matches.iter_mut().find(|other| other.topic == topic) {
+                None => matches.push(TopicMatch {
+                    route,
+                    topic,
+                    qos,
+                    retains_as_published,
+                    replay_number,
+                }),
+                Some(other) => {
+                    other.qos = other.qos.max(qos);
+                    other.retains_as_published |= retains_as_published;
+                    other.replay_number = other.replay_number.max(replay_number);
+                }
+            }
+        }
+    }
+    matches
+}

@@ -1,0 +1,278 @@
+//! The topic filters of one connection, the feeds that serve them, and their SUBACK packets.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use cellswarm_node::Subscriber;
+use cellswarm_types::{EventPosition, SubscriptionId};
+use rmqtt_codec::types::QoS;
+use rmqtt_codec::v5::{
+    Packet, RetainHandling, Subscribe, SubscribeAck, SubscribeAckReason, SubscriptionOptions,
+    Unsubscribe, UnsubscribeAck, UnsubscribeAckReason,
+};
+
+use super::feed::{Feed, FeedState, get_position_key, subscribe_source};
+use super::filter::{Filter, FilterOptions, Source, resolve_sources};
+use crate::connection::Link;
+use crate::drops::DropReason;
+use crate::pattern::is_valid_filter;
+use crate::record::{EntryKey, Revision};
+use crate::route_table::RouteTable;
+use crate::session::Session;
+
+const MAX_FILTER_COUNT: usize = 128;
+const MAX_PENDING_ACKNOWLEDGEMENTS: usize = 2 * MAX_FILTER_COUNT;
+
+/// After a change of filters or routes, [`Self::update_feeds`] must precede the next event.
+pub struct Subscriptions {
+    pub subscriber: Subscriber,
+    pub routes: Arc<RouteTable>,
+    pub filters: Vec<Filter>,
+    pub feeds: Vec<Feed>,
+    /// Counts the calls of `update_feeds`, from 1.
+    change_number: u32,
+    has_changes: bool,
+    /// The positions of a resumed session, until its feeds exist.
+    stored_positions: BTreeMap<EntryKey, EventPosition>,
+    /// SUBACK and UNSUBACK packets, which wait for new feeds to start and for `revision`.
+    acknowledgements: VecDeque<Packet>,
+    pub revision: Revision,
+}
+
+impl Subscriptions {
+    pub fn new(session: &Session) -> Self {
+        Self {
+            subscriber: session.server.control.node().create_subscriber(),
+            routes: session.server.get_routes(),
+            filters: Vec::new(),
+            feeds: Vec::new(),
+            change_number: 1,
+            has_changes: false,
+            stored_positions: BTreeMap::new(),
+            acknowledgements: VecDeque::new(),
+            revision: Revision::default(),
+        }
+    }
+
+    /// True if the connection must read no further SUBSCRIBE or UNSUBSCRIBE now.
+    pub fn is_full(&self) -> bool {
+        self.acknowledgements.len() >= MAX_PENDING_ACKNOWLEDGEMENTS
+    }
+
+    pub fn has_unavailable_feed(&self) -> bool {
+        self.feeds.iter().any(|feed| feed.state == FeedState::Unavailable)
+    }
+
+    pub fn find_feed_index(&self, subscription: SubscriptionId) -> Option<usize> {
+        self.feeds.iter().position(|feed| feed.subscription == subscription)
+    }
+
+    pub fn handle_subscribe(
+        &mut self,
+        link: &mut Link,
+        Subscribe { packet_id, topic_filters, .. }: Subscribe,
+    ) {
+        let add_filter = |(text, options): &(_, SubscriptionOptions)| {
+            let text: &str = AsRef::as_ref(text);
+            self.add_filter(link, text, *options).unwrap_or_else(|refusal| {
+                let reason = DropReason::new("subscription_refused", format!("{refusal:?}"));
+                link.session.record_skipped_delivery(text, &reason);
+                refusal
+            })
+        };
+        let status = topic_filters.iter().map(add_filter).collect();
+        self.acknowledgements.push_back(
+            SubscribeAck { packet_id, properties: Vec::new(), reason_string: None, status }.into(),
+        );
+    }
+
+    pub fn handle_unsubscribe(
+        &mut self,
+        link: &mut Link,
+        Unsubscribe { packet_id, topic_filters, .. }: Unsubscribe,
+    ) {
+        let status = topic_filters.iter().map(|text| self.remove_filter(link, text)).collect();
+        self.acknowledgements.push_back(
+            UnsubscribeAck { packet_id, properties: Vec::new(), reason_string: None, status }
+                .into(),
+        );
+    }
+
+    fn add_filter(
+        &mut self,
+        link: &mut Link,
+        text: &str,
+        requested: SubscriptionOptions,
+    ) -> Result<SubscribeAckReason, SubscribeAckReason> {
+        let index = self.filters.iter().position(|filter| &*filter.text == text);
+        if !is_valid_filter(text) {
+            return Err(SubscribeAckReason::TopicFilterInvalid);
+        } else if text.starts_with("$share/") {
+            return Err(SubscribeAckReason::SharedSubscriptionNotSupported);
+        } else if index.is_none() && self.filters.len() >= MAX_FILTER_COUNT {
+            return Err(SubscribeAckReason::QuotaExceeded);
+        }
+        resolve_sources(&self.routes, &link.session.credential, text)?;
+        let options = FilterOptions {
+            qos: requested.qos,
+            // Otherwise the bridged broker would keep the first value as its retained message.
+            retains_as_published: requested.retain_as_published || link.packets.is_bridge(),
+            receives_current_values: requested.retain_handling != RetainHandling::NoAtSubscribe,
+        };
+        let replay_number = match (requested.retain_handling, index) {
+            (RetainHandling::AtSubscribe, _) | (RetainHandling::AtSubscribeNew, None) => {
+                self.change_number
+            }
+            _ => 0,
+        };
+        let filter = Filter { text: text.into(), options, replay_number };
+        match index {
+            Some(index) => self.filters[index] = filter,
+            None => self.filters.push(filter),
+        }
+        self.revision = link.record.put_entry(EntryKey::Filter(text.into()), &options);
+        self.has_changes = true;
+        Ok(match options.qos {
+            QoS::AtMostOnce => SubscribeAckReason::GrantedQos0,
+            QoS::AtLeastOnce => SubscribeAckReason::GrantedQos1,
+            QoS::ExactlyOnce => SubscribeAckReason::GrantedQos2,
+        })
+    }
+
+    fn remove_filter(&mut self, link: &mut Link, text: &str) -> UnsubscribeAckReason {
+        let was_present = self.filters.extract_if(.., |filter| &*filter.text == text).count() > 0;
+        if was_present || (!link.record.is_loaded() && is_valid_filter(text)) {
+            self.revision = link.record.delete_entry(EntryKey::Filter(text.into()));
+        }
+        self.has_changes |= was_present;
+        if was_present {
+            UnsubscribeAckReason::Success
+        } else {
+            UnsubscribeAckReason::NoSubscriptionExisted
+        }
+    }
+
+    pub fn load_filter(&mut self, text: String, options: FilterOptions) {
+        // Only at QoS 2 does the record tell which current values the client has.
+        let is_replayed = options.receives_current_values && options.qos != QoS::ExactlyOnce;
+        let replay_number = if is_replayed { self.change_number } else { 0 };
+        self.filters.push(Filter { text: text.into(), options, replay_number });
+        self.has_changes = true;
+    }
+
+    pub fn load_position(&mut self, key: EntryKey, position: EventPosition) {
+        match self.feeds.iter_mut().find(|feed| get_position_key(&feed.source.cells) == key) {
+            Some(feed) => {
+                (feed.position, feed.state, feed.is_behind) = (position, FeedState::Resuming, true)
+            }
+            None => _ = self.stored_positions.insert(key, position),
+        }
+        self.has_changes = true;
+    }
+
+    /// Adopts the current routes. A filter that a new route serves gets its current values.
+    pub fn refresh_routes(&mut self, session: &Session) {
+        let previous = std::mem::replace(&mut self.routes, session.server.get_routes());
+        if previous.list_event_routes().eq(self.routes.list_event_routes()) {
+            return;
+        }
+        for filter in &mut self.filters {
+            if self
+                .routes
+                .match_filter(&filter.text)
+                .any(|(route, _)| previous.list_event_routes().all(|other| other != route))
+            {
+                filter.replay_number = self.change_number;
+            }
+        }
+        self.has_changes = true;
+    }
+
+    /// Starts, restarts and stops feeds to match the filters.
+    pub fn update_feeds(&mut self, link: &mut Link) {
+        if !std::mem::take(&mut self.has_changes) {
+            return;
+        }
+        let mut previous_feeds = std::mem::take(&mut self.feeds);
+        for (source, is_replayed) in self.merge_sources(&link.session) {
+            let feed =
+                match previous_feeds.iter().position(|feed| feed.source.cells == source.cells) {
+                    None => self.start_feed(link, source),
+                    Some(index) => {
+                        let mut feed = previous_feeds.swap_remove(index);
+                        if is_replayed || feed.source.event_name != source.event_name {
+                            feed.source = source;
+                            feed.min_replay_number = feed.min_replay_number.min(self.change_number);
+                            feed.restart_subscription(&mut self.subscriber);
+                        }
+                        feed
+                    }
+                };
+            self.feeds.push(feed);
+        }
+        for feed in previous_feeds {
+            self.subscriber.unsubscribe(feed.subscription);
+            self.revision = link.record.delete_entry(get_position_key(&feed.source.cells));
+        }
+        for key in std::mem::take(&mut self.stored_positions).into_keys() {
+            link.record.delete_entry(key);
+        }
+        self.change_number = self.change_number.saturating_add(1);
+        self.feeds.shrink_to_fit();
+        self.filters.shrink_to_fit();
+    }
+
+    /// Returns one source for each cell or pattern, and whether a filter wants its current values.
+    fn merge_sources(&self, session: &Session) -> Vec<(Source, bool)> {
+        let mut merged: Vec<(Source, bool)> = Vec::new();
+        for filter in &self.filters {
+            let is_replayed = filter.replay_number == self.change_number;
+            for source in
+                resolve_sources(&self.routes, &session.credential, &filter.text).unwrap_or_default()
+            {
+                match merged.iter_mut().find(|(other, _)| other.cells == source.cells) {
+                    None => merged.push((source, is_replayed)),
+                    Some((other, is_other_replayed)) => {
+                        other.event_name.take_if(|name| Some(&*name) != source.event_name.as_ref());
+                        *is_other_replayed |= is_replayed;
+                    }
+                }
+            }
+        }
+        merged
+    }
+
+    fn start_feed(&mut self, link: &Link, source: Source) -> Feed {
+        let stored = self.stored_positions.remove(&get_position_key(&source.cells));
+        Feed {
+            subscription: subscribe_source(
+                &mut self.subscriber,
+                &source,
+                stored.unwrap_or(EventPosition::Now),
+            ),
+            source,
+            state: if stored.is_some() { FeedState::Resuming } else { FeedState::New },
+            position: stored
+                .unwrap_or_else(|| EventPosition::Since(link.session.server.get_swarm_time())),
+            min_replay_number: self.change_number,
+            is_behind: false,
+        }
+    }
+
+    /// A SUBACK is sent once every later event will reach the session. Returns true if one waits
+    /// only for the record, which is brief, so that events can follow it.
+    pub fn send_acknowledgements(&mut self, link: &mut Link) -> bool {
+        if self.acknowledgements.is_empty()
+            || self.feeds.iter().any(|feed| feed.state == FeedState::New)
+        {
+            return false;
+        } else if !link.record.is_committed(self.revision) && !link.record.is_unavailable(link.now)
+        {
+            return true;
+        }
+        for packet in std::mem::take(&mut self.acknowledgements) {
+            link.packets.queue_packet(packet);
+        }
+        false
+    }
+}

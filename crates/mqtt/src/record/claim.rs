@@ -1,0 +1,123 @@
+//! Makes a new connection the owner of its client's record, and loads the session.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cellswarm_types::{CellError, ErrorCode};
+
+use super::{EntryKey, KeyKind, Owner, Record, create_takeover_error, encode_value};
+use crate::MqttServer;
+use crate::epoch::ConnectionEpoch;
+use crate::retry::retry_transient;
+use crate::will::Will;
+
+pub struct ClaimRequest {
+    pub server: Arc<MqttServer>,
+    pub record: Record,
+    pub connection_id: u64,
+    pub is_clean_start: bool,
+    pub expiry_seconds: u32,
+    pub will: Option<Arc<Will>>,
+    /// Set if the connection was accepted, with this epoch, before its claim completed.
+    pub provisional_epoch: Option<ConnectionEpoch>,
+}
+
+pub struct Claim {
+    pub owner: Owner,
+    pub entries: Vec<(EntryKey, Bytes)>,
+}
+
+impl Claim {
+    pub fn is_resumed(&self) -> bool {
+        self.owner.session_id != self.owner.connection_id
+    }
+}
+
+impl ClaimRequest {
+    /// Waits while the record is unavailable. Fails with `conflict` if the record's epoch is not
+    /// below `provisional_epoch`, and with `state_too_large` if its shard is full.
+    pub async fn claim_record(&self) -> Result<Claim, CellError> {
+        let owner = loop {
+            if let Some(owner) = retry_transient(|| self.write_owner()).await? {
+                break owner;
+            }
+        };
+        let entries = match owner.expiry_seconds > 0 || owner.session_id != self.connection_id {
+            true => retry_transient(|| self.load_entries(&owner)).await?,
+            false => Vec::new(),
+        };
+        Ok(Claim { owner, entries })
+    }
+
+    /// Returns `None` if the owner changed between the read and the write.
+    async fn write_owner(&self) -> Result<Option<Owner>, CellError> {
+        let Self { server, record, .. } = self;
+        let previous: Option<Owner> = record.read_value(KeyKind::Owner).await?;
+        let owner = self.build_owner(previous)?;
+        let writes = vec![
+            (record.build_key(KeyKind::Owner), Some(encode_value(&owner))),
+            (record.build_key(KeyKind::Will), self.will.as_ref().map(encode_value)),
+        ];
+        match record.write_values(previous.as_ref(), writes).await {
+            Err(error) if error.code == ErrorCode::Conflict => return Ok(None),
+            result => result?,
+        }
+        if let Some(previous) = previous
+            && previous.disconnect_time.is_none()
+            && previous.node != owner.node
+        {
+            server.notify_previous_owner(previous.node, record.client_key);
+        }
+        Ok(Some(owner))
+    }
+
+    fn build_owner(&self, previous: Option<Owner>) -> Result<Owner, CellError> {
+        let Self { server, connection_id, .. } = self;
+        let clock = server.control.node().read_clock();
+        let (min_epoch, session_id) = match previous {
+            None => (None, *connection_id),
+            // An earlier attempt with an unknown outcome has succeeded.
+            Some(own) if own.connection_id == *connection_id => (Some(own.epoch), own.session_id),
+            Some(other) => {
+                let is_resumed = !self.is_clean_start && other.is_resumable(&clock);
+                (
+                    Some(other.epoch.get_successor()),
+                    if is_resumed { other.session_id } else { *connection_id },
+                )
+            }
+        };
+        let epoch = match self.provisional_epoch {
+            Some(epoch) if Some(epoch) < min_epoch => return Err(create_takeover_error()),
+            Some(epoch) => epoch,
+            None => {
+                let epoch = server.convert_to_epoch(clock.swarm_time)?;
+                min_epoch.map_or(epoch, |min_epoch| min_epoch.max(epoch))
+            }
+        };
+        Ok(Owner {
+            connection_id: *connection_id,
+            session_id,
+            epoch,
+            node: server.control.node().get_replica_id(),
+            boot_count: server.get_incarnation().map_or(0, |incarnation| incarnation.boot_count),
+            expiry_seconds: self.expiry_seconds,
+            will_delay_seconds: self.will.as_ref().map(|will| will.delay_seconds),
+            disconnect_time: None,
+        })
+    }
+
+    /// Returns the entries of the session of `owner`, and deletes those of ended sessions.
+    async fn load_entries(&self, owner: &Owner) -> Result<Vec<(EntryKey, Bytes)>, CellError> {
+        let (mut entries, mut deletions) = (Vec::new(), Vec::new());
+        for ((session_id, key), value) in self.record.read_entries().await? {
+            match session_id == owner.session_id {
+                true => entries.push((key, value)),
+                false => deletions.push((self.record.build_entry_key(session_id, &key), None)),
+            }
+        }
+        if !deletions.is_empty() {
+            self.record.write_values(Some(owner), deletions).await?;
+        }
+        Ok(entries)
+    }
+}

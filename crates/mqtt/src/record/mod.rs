@@ -1,0 +1,228 @@
+//! The replicated record of a client ID, which lets any node resume its session or run its will.
+//!
+//! Records are spread over [`SHARD_COUNT`] system cells. A record consists of an [`Owner`], a will,
+//! and the entries of a persistent session. These formats are stored, so variants are only appended.
+//!
+//! # Invariant
+//!
+//! Every write is conditional on the owner. So after a connection has claimed the record, no older
+//! connection and no sweep that saw the older owner can change it.
+
+mod claim;
+mod sweep;
+mod writer;
+
+use std::num::NonZeroU16;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellswarm_control::{Control, Deadline};
+use cellswarm_types::{
+    CellError, CellId, CellName, ClockInstant, ClockReading, ErrorCode, KeyState, Operation,
+    ReplicaId, StatePage, codec,
+};
+pub use claim::{Claim, ClaimRequest};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+pub use sweep::{Sweeper, start_sweeps};
+pub use writer::{RecordEvent, RecordWriter, Revision};
+
+use crate::epoch::ConnectionEpoch;
+use crate::retry::OPERATION_TIMEOUT;
+
+/// All nodes of a swarm must use the same value.
+pub const SHARD_COUNT: usize = 64;
+const MAX_PAGE_BYTES: u32 = 32 << 10;
+/// A record outlives its connection by this much, so that the next connection's epoch, which then
+/// comes from a clock, is higher even if that clock is behind.
+const MIN_RETENTION_SECONDS: u32 = 60;
+
+/// The hash of a token and a client ID, so that no token can take over the clients of another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClientKey(pub [u8; 16]);
+
+impl ClientKey {
+    pub fn get_shard_index(self) -> usize {
+        usize::from(self.0[0]) % SHARD_COUNT
+    }
+}
+
+/// The first byte of a key.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum KeyKind {
+    Owner,
+    Will,
+    Entry,
+}
+
+/// Names one entry of a persistent session.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum EntryKey {
+    Filter(String),
+    /// A QoS 2 publish from the client that it has not released.
+    Receipt(NonZeroU16),
+    /// A publish to the client that it has not acknowledged.
+    Delivery(NonZeroU16),
+    /// The position up to which a feed's events have become deliveries, by hash of its source.
+    Position(u64),
+    /// The last event of a cell that was delivered on a topic, by hash of the topic.
+    Cursor(CellId, u64),
+}
+
+/// The latest connection of a client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    /// Random.
+    pub connection_id: u64,
+    /// The `connection_id` of the connection that started the session.
+    pub session_id: u64,
+    pub epoch: ConnectionEpoch,
+    pub node: ReplicaId,
+    pub boot_count: u64,
+    pub expiry_seconds: u32,
+    /// `None` if no will remains to be run.
+    pub will_delay_seconds: Option<u32>,
+    pub disconnect_time: Option<ClockInstant>,
+}
+
+impl Owner {
+    /// Returns the time until `seconds` after the disconnection, or `None` while connected.
+    fn get_remaining_time(&self, clock: &ClockReading, seconds: u32) -> Option<Duration> {
+        Some(Duration::from_millis(
+            clock.get_remaining_ms(self.disconnect_time?, u64::from(seconds) * 1000),
+        ))
+    }
+
+    /// A will is due after its delay, or when the session ends (MQTT-3.1.2-8).
+    fn get_remaining_will_delay(&self, clock: &ClockReading) -> Option<Duration> {
+        self.get_remaining_time(clock, self.will_delay_seconds?.min(self.expiry_seconds))
+    }
+
+    fn is_resumable(&self, clock: &ClockReading) -> bool {
+        self.expiry_seconds > 0
+            && self.get_remaining_time(clock, self.expiry_seconds) != Some(Duration::ZERO)
+    }
+
+    fn is_deletable(&self, clock: &ClockReading) -> bool {
+        let seconds = self.expiry_seconds.max(MIN_RETENTION_SECONDS);
+        self.get_remaining_time(clock, seconds) == Some(Duration::ZERO)
+    }
+}
+
+pub fn encode_value(value: &impl Serialize) -> Bytes {
+    codec::encode(value).into()
+}
+
+pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, CellError> {
+    codec::decode(bytes).map_err(|error| {
+        ErrorCode::InvalidRequest.with_message(format!("cannot decode MQTT session data: {error}"))
+    })
+}
+
+fn get_shard_cell(shard_index: usize) -> CellName {
+    CellName::new_system("session", &shard_index.to_string())
+}
+
+/// Returns the keys that start with `prefix`, without it, and their values.
+async fn scan_shard(
+    control: &Control,
+    shard_index: usize,
+    prefix: Bytes,
+) -> Result<Vec<(Bytes, Bytes)>, CellError> {
+    let (mut entries, mut after) = (Vec::new(), None);
+    loop {
+        let scan = Operation::Scan { prefix: prefix.clone(), after, max_bytes: MAX_PAGE_BYTES };
+        let deadline = Deadline::after(OPERATION_TIMEOUT);
+        let page: StatePage =
+            match control.submit_operation(get_shard_cell(shard_index), scan, deadline).await {
+                Err(error) if error.code == ErrorCode::UnknownCell => StatePage::default(),
+                result => result?.decode_body()?,
+            };
+        after = page.entries.last().map(|(key, _)| key.clone());
+        entries.extend(
+            page.entries.into_iter().map(|(key, value)| (key.slice(prefix.len()..), value)),
+        );
+        if !page.has_more {
+            return Ok(entries);
+        }
+    }
+}
+
+/// Reads and writes the record of one client.
+#[derive(Clone)]
+pub struct Record {
+    pub control: Arc<Control>,
+    pub client_key: ClientKey,
+}
+
+impl Record {
+    fn build_key(&self, kind: KeyKind) -> Bytes {
+        encode_value(&(kind, self.client_key))
+    }
+
+    fn build_entry_key(&self, session_id: u64, key: &EntryKey) -> Bytes {
+        encode_value(&(KeyKind::Entry, self.client_key, session_id, key))
+    }
+
+    async fn scan_keys(&self, kind: KeyKind) -> Result<Vec<(Bytes, Bytes)>, CellError> {
+        scan_shard(&self.control, self.client_key.get_shard_index(), self.build_key(kind)).await
+    }
+
+    async fn read_value<T: DeserializeOwned>(&self, kind: KeyKind) -> Result<Option<T>, CellError> {
+        self.scan_keys(kind).await?.first().map(|(_, value)| decode_value(value)).transpose()
+    }
+
+    /// Returns the entries of all sessions of the client, each with its session ID.
+    async fn read_entries(&self) -> Result<Vec<((u64, EntryKey), Bytes)>, CellError> {
+        let entries = self.scan_keys(KeyKind::Entry).await?;
+        entries.into_iter().map(|(key, value)| Ok((decode_value(&key)?, value))).collect()
+    }
+
+    /// Fails with `conflict` unless a quorum read finds the connection of `owner` in the record.
+    pub async fn verify_owner(&self, owner: &Owner) -> Result<(), CellError> {
+        match self.read_value::<Owner>(KeyKind::Owner).await? {
+            Some(current) if current == *owner => Ok(()),
+            _ => Err(create_takeover_error()),
+        }
+    }
+
+    /// Applies `writes`. Fails with `conflict` unless the owner is `expected`.
+    async fn write_values(
+        &self,
+        expected: Option<&Owner>,
+        writes: Vec<KeyState>,
+    ) -> Result<(), CellError> {
+        let conditions = vec![(self.build_key(KeyKind::Owner), expected.map(encode_value))];
+        let cell = get_shard_cell(self.client_key.get_shard_index());
+        let operation = Operation::Transact { conditions, writes };
+        self.control
+            .submit_operation(cell, operation, Deadline::after(OPERATION_TIMEOUT))
+            .await
+            .map(drop)
+    }
+
+    /// Replaces the owner `expected` with `owner`. It can be repeated after an unknown outcome.
+    pub async fn replace_owner(&self, expected: &Owner, owner: &Owner) -> Result<(), CellError> {
+        let mut writes = vec![(self.build_key(KeyKind::Owner), Some(encode_value(owner)))];
+        if owner.will_delay_seconds.is_none() {
+            writes.push((self.build_key(KeyKind::Will), None));
+        }
+        match self.write_values(Some(expected), writes).await {
+            Err(error) if error.code == ErrorCode::Conflict => self.verify_owner(owner).await,
+            result => result,
+        }
+    }
+
+    async fn delete_record(&self, expected: &Owner) -> Result<(), CellError> {
+        let entries = self.read_entries().await?;
+        let keys =
+            entries.iter().map(|((session_id, key), _)| self.build_entry_key(*session_id, key));
+        let keys = keys.chain([self.build_key(KeyKind::Owner)]);
+        self.write_values(Some(expected), keys.map(|key| (key, None)).collect()).await
+    }
+}
+
+fn create_takeover_error() -> CellError {
+    ErrorCode::Conflict.with_message("the connection no longer owns its client ID")
+}

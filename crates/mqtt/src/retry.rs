@@ -1,0 +1,32 @@
+//! The timeouts and delays of operations on cells.
+
+use std::time::Duration;
+
+use cellswarm_api::headers::DEFAULT_TIMEOUT_MS;
+use cellswarm_types::CellError;
+
+/// Includes the time for a failover.
+pub const OPERATION_TIMEOUT: Duration = Duration::from_millis(DEFAULT_TIMEOUT_MS);
+const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_DOUBLING_COUNT: u32 = 4;
+
+/// Returns the randomized, exponentially growing delay after `retry_count` earlier retries.
+pub fn compute_retry_delay(retry_count: u32) -> Duration {
+    let delay = INITIAL_RETRY_DELAY * (1 << retry_count.min(MAX_DOUBLING_COUNT));
+    delay.mul_f64(rand::random_range(0.5..1.5))
+}
+
+/// Repeats `attempt`, which must be idempotent, until its result is not a transient error.
+pub async fn retry_transient<T, F: Future<Output = Result<T, CellError>>>(
+    mut attempt: impl FnMut() -> F,
+) -> Result<T, CellError> {
+    let mut retry_count = 0;
+    loop {
+        match attempt().await {
+            Err(error) if error.code.is_transient() => {}
+            result => return result,
+        }
+        Box::pin(tokio::time::sleep(compute_retry_delay(retry_count))).await;
+        retry_count += 1;
+    }
+}

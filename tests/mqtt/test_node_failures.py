@@ -1,0 +1,282 @@
+"""A device's own node loses power, is paused or is cut off. Each test has its own cluster."""
+
+import contextlib
+import os
+import signal
+import socket
+import subprocess
+import sys
+import threading
+import time
+
+import paho.mqtt.client as mqtt
+import pytest
+from raw_client import PUBACK, PUBCOMP, PUBREC, PUBREL, RawClient, encode_connect
+from support import ONE_SHOT, UNSHARE_COMMAND, pause_nodes, run_swarm, stop_process, wait_until
+
+NAMESPACE_VARIABLE = "CELLSWARM_TEST_NAMESPACE"
+
+
+@pytest.fixture
+def swarm(tmp_path):
+    with run_swarm(tmp_path, node_count=7) as swarm:
+        yield swarm
+
+
+@contextlib.contextmanager
+def cut_power(node):
+    """Like a power loss, a stopped process closes no connection."""
+    stop_process(node["pid"])
+    try:
+        yield
+    finally:
+        os.kill(node["pid"], signal.SIGKILL)
+
+
+def pause_node(node):
+    return pause_nodes([node])
+
+
+@contextlib.contextmanager
+def partition_node(node):
+    """Drops the node's traffic with other nodes. Its clients still reach it."""
+    arguments = " ".join(node["command"]).replace("=", " ").split()
+    port = arguments[arguments.index("--listen") + 1].split(":")[1]
+    rules = f"type filter hook input priority 0; udp dport {port} drop; udp sport {port} drop;"
+    subprocess.run(
+        ["nft", "-f", "-"],
+        input=f"table ip test {{ chain input {{ {rules} }}; }}",
+        text=True,
+        check=True,
+    )
+    yield
+    subprocess.check_call(["nft", "delete", "table", "ip", "test"])
+
+
+IS_IN_NAMESPACE = os.environ.get(NAMESPACE_VARIABLE) == os.readlink("/proc/self/ns/net")
+for_each_fault = pytest.mark.parametrize(
+    "inject_fault", [partition_node] if IS_IN_NAMESPACE else [cut_power, pause_node]
+)
+
+
+def test_repeats_the_fault_tests_in_a_network_namespace():
+    if subprocess.run([*UNSHARE_COMMAND, "true"]).returncode:
+        pytest.skip("this user cannot create a network namespace")
+    script = f'ip link set lo up && {NAMESPACE_VARIABLE}=$(readlink /proc/self/ns/net) exec "$@"'
+    command = [sys.executable, "-m", "pytest", "-qpno:cacheprovider", "-kpartition_node", __file__]
+    subprocess.check_call([*UNSHARE_COMMAND, "sh", "-c", script, "sh", *command])
+
+
+class InterruptedPublish:
+    """A sensor whose node fails after `step_count` steps of the exchange of reading 1."""
+
+    def __init__(self, swarm, connect_raw, qos, step_count):
+        self.swarm, self.qos, self.name = swarm, qos, f"sensor-{qos}-{step_count}"
+        self.topic = f"cells/recorder/{self.name}/record"
+        self.client, self.step_count = connect_raw(self.name), step_count
+
+    def run_steps(self, steps, value, is_duplicate=False):
+        client = self.client
+        actions = [
+            lambda: client.send_publish(self.topic, value, self.qos, is_duplicate=is_duplicate),
+            lambda: client.expect_acknowledgement([PUBACK, PUBREC][self.qos - 1]),
+            lambda: client.send_acknowledgement(PUBREL),
+            lambda: client.expect_acknowledgement(PUBCOMP),
+        ]
+        for action in actions[: 2 * self.qos][steps]:
+            action()
+
+    def start_exchange(self):
+        self.run_steps(slice(self.step_count), 1)
+
+    def resume_exchange(self, connect_raw):
+        if self.step_count == 0:
+            self.run_steps(slice(1), 1)
+        self.client = connect_raw(self.name, node_index=1)
+        # The packet of the last step counts as lost.
+        self.run_steps(slice(0 if self.step_count <= 2 else 2, None), 1, is_duplicate=True)
+        self.run_steps(slice(None), 2)
+
+    def check_outcome(self):
+        expected = [[1, 2]] if self.qos == 2 else [[1, 2], [1, 1, 2]]
+        assert self.swarm.list_records(self.name) in expected, self.name
+
+
+class InterruptedDelivery:
+    """A relay whose node fails after `step_count` steps of the exchange of command 1."""
+
+    def __init__(self, swarm, connect_raw, qos, step_count):
+        self.swarm, self.qos, self.name = swarm, qos, f"relay-{qos}-{step_count}"
+        self.client, self.step_count = connect_raw(self.name), step_count
+        self.client.add_subscription(f"valve/{self.name}", qos)
+        self.payloads, self.unreleased_ids = [], []
+
+    def start_exchange(self):
+        if self.step_count == 0:
+            return
+        self.swarm.emit_events(self.name, ("open", 1, ONE_SHOT))
+        publish = self.client.receive_publish()
+        if self.step_count >= 2:
+            self.payloads = [publish.payload]
+            self.unreleased_ids = [publish.packet_id] if self.qos == 2 else []
+        if self.step_count >= 3:
+            self.client.send_acknowledgement([PUBACK, PUBREC][self.qos - 1], publish.packet_id)
+        if self.step_count >= 4:
+            self.client.expect_acknowledgement(PUBREL, self.unreleased_ids.pop())
+        if self.step_count >= 5:
+            self.client.send_acknowledgement(PUBCOMP, publish.packet_id)
+
+    def resume_exchange(self, connect_raw):
+        values = [2] if self.step_count else [1, 2]
+        self.swarm.emit_events(self.name, *[("open", value, ONE_SHOT) for value in values])
+        client = connect_raw(self.name, node_index=1)
+        self.payloads += client.receive_payloads_until("2", self.unreleased_ids)
+
+    def check_outcome(self):
+        expected = [["1", "2"]] if self.qos == 2 else [["1", "2"], ["1", "1", "2"]]
+        assert self.payloads in expected, self.name
+
+
+@for_each_fault
+def test_fault_26_resumes_an_exchange_that_was_interrupted_at_any_step(
+    swarm, connect_raw, inject_fault
+):
+    exchanges = [
+        exchange_type(swarm, connect_raw, qos, step_count)
+        for exchange_type, extra_steps in [(InterruptedDelivery, 2), (InterruptedPublish, 1)]
+        for qos in [1, 2]
+        for step_count in range(2 * qos + extra_steps)
+    ]
+    for exchange in exchanges:
+        exchange.start_exchange()
+    with inject_fault(swarm.nodes[0]):
+        for exchange in exchanges:
+            exchange.resume_exchange(connect_raw)
+    if inject_fault is not cut_power:
+        wait_until(lambda: swarm.read_metric("connections") == 0)
+    for exchange in exchanges:
+        exchange.check_outcome()
+
+
+@for_each_fault
+@pytest.mark.parametrize("qos", [0, 1])
+def test_fault_26_refuses_an_old_connection_after_a_newer_reading(
+    swarm, connect_raw, name, inject_fault, qos
+):
+    topic = f"{name}/sensor/ph/state"
+    old_client = connect_raw(name, is_clean=True, will=(f"tele/{name}/LWT", "Offline"))
+    with inject_fault(swarm.nodes[0]):
+        old_client.send_publish(topic, 1, qos)
+        old_client.send_publish(f"cells/recorder/{name}/record/probe/7", 1, qos, packet_id=2)
+        old_client.close_socket()
+        client = connect_raw(name, node_index=1, is_clean=True)
+        client.send_publish(topic, 2, qos=1)
+        client.expect_acknowledgement(PUBACK)
+    if inject_fault is not cut_power:
+        wait_until(lambda: swarm.read_metric("connections") == 0)
+        assert swarm.read_metric('publishes_total{outcome="connection_closed"}') == 2
+    assert swarm.list_records(name) == [2]
+
+
+@for_each_fault
+def test_runs_the_wills_of_a_failed_node_once(swarm, connect_raw, inject_fault):
+    names = [f"device-{index}" for index in range(20)]
+    clients = [
+        connect_raw(name, is_clean=True, will=(f"tele/{name}/LWT", "Offline")) for name in names
+    ]
+    with inject_fault(swarm.nodes[0]):
+        connect_raw(names[0], node_index=1, is_clean=True)
+        wait_until(lambda: all(swarm.list_records(name) for name in names[1:]))
+    if inject_fault is not cut_power:
+        # A device that counts as offline must reconnect, so that it announces itself again.
+        assert [client.receive_packet() for client in clients] == [None] * len(clients)
+        wait_until(lambda: swarm.read_metric("connections") == 0)
+    assert [swarm.list_records(name) for name in names] == [[]] + [["Offline"]] * 19
+
+
+@pytest.mark.parametrize("qos", [1, 2])
+def test_serves_current_values_while_session_records_have_no_majority(swarm, connect_raw, qos):
+    failed_nodes = swarm.nodes[2:5]
+    failed_names = {node["name"] for node in failed_nodes}
+    relays = {}
+    for name in [f"relay-{index}" for index in range(60)]:
+        swarm.emit_events(name, ("unrelated", 0))
+        replicas = swarm.read_json(f"/v1/cells/recorder/{name}")["replicas"]
+        if not failed_names <= {replica["name"] for replica in replicas}:
+            relays[name] = connect_raw(name)
+            relays[name].add_subscription(f"cells/recorder/{name}/events/dose", qos)
+            relays[name].add_subscription(f"valve/{name}", qos)
+    payloads = {}
+    with pause_nodes(failed_nodes):
+        for name in relays:
+            swarm.emit_events(name, ("dose", 5, ONE_SHOT), ("close", "OFF"))
+        for name, relay in relays.items():
+            payloads[name] = relay.receive_payloads_until("OFF")
+        held_names = [name for name in relays if "5" not in payloads[name]]
+        assert held_names
+        for name in held_names:
+            relays[name] = RawClient(swarm.get_port(1))
+            relays[name].send_bytes(encode_connect(swarm.token, name))
+        wait_until(lambda: swarm.read_metric("connections", 1) == len(held_names))
+        assert swarm.read_metric("provisional_connections_total", 1) > 0
+        for name in held_names:
+            relays[name].receive_connack()
+            if not relays[name].is_session_present:
+                relays[name].add_subscription(f"valve/{name}", qos)
+                assert relays[name].receive_payloads_until("OFF") == ["OFF"]
+    for name in held_names:
+        swarm.emit_events(name, ("dose", 6, ONE_SHOT))
+        payloads = relays[name].receive_payloads_until("6")
+        assert [payload for payload in payloads if payload != "OFF"] == ["5", "6"]
+        relays[name].close_socket()
+
+
+class RoamingDevice(threading.Thread):
+    """A paho client with a persistent session. It publishes numbered readings at QoS 2, gets each
+    back as a one-shot command, and keeps abandoning its connection for one to the next node."""
+
+    READING_COUNT = 150
+    CONNECTION_SECONDS = 0.15
+
+    def __init__(self, swarm, name):
+        super().__init__(name=name, daemon=True)
+        self.swarm, self.commands, self.connection_count = swarm, [], 0
+        self.client = mqtt.Client(mqtt.CallbackAPIVersion.VERSION2, name, clean_session=False)
+        self.client.username_pw_set("device", swarm.token)
+        self.client.on_message = lambda _, __, message: self.commands.append(int(message.payload))
+
+    def run(self):
+        reading_count = 0
+        while self.READING_COUNT - 1 not in self.commands:
+            self.connection_count += 1
+            with contextlib.suppress(OSError):
+                self.client.connect("127.0.0.1", self.swarm.get_port(self.connection_count % 3))
+                self.client.socket().setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                duration = self.CONNECTION_SECONDS * (1 + self.connection_count % 5)
+                deadline = time.monotonic() + duration
+                while time.monotonic() < deadline and not self.client.loop(0.01):
+                    limit = min(
+                        self.READING_COUNT, len(self.commands) + 5, 10 * self.connection_count
+                    )
+                    if self.client.is_connected() and reading_count < limit:
+                        self.client.publish(
+                            f"cells/recorder/{self.name}/echo", reading_count, qos=2
+                        )
+                        reading_count += 1
+                        if reading_count % 7 == 0:
+                            break
+
+
+@for_each_fault
+def test_fault_26_keeps_qos_2_histories_complete_and_in_order(swarm, connect_raw, inject_fault):
+    devices = [RoamingDevice(swarm, f"device-{index}") for index in range(8)]
+    for device in devices:
+        connect_raw(device.name).add_subscription(f"cells/recorder/{device.name}/events/echo", 2)
+        device.start()
+    wait_until(lambda: all(len(device.commands) >= 30 for device in devices))
+    with inject_fault(swarm.nodes[0]):
+        wait_until(lambda: all(len(device.commands) >= 100 for device in devices))
+    wait_until(lambda: not any(device.is_alive() for device in devices))
+    expected = list(range(RoamingDevice.READING_COUNT))
+    for device in devices:
+        assert (swarm.list_records(device.name), device.commands) == (expected, expected)
