@@ -245,10 +245,18 @@ class RoamingDevice(threading.Thread):
         self.client.username_pw_set("device", swarm.token)
         self.client.on_message = lambda _, __, message: self.commands.append(int(message.payload))
 
+    def restore_released_messages(self):
+        """Works around paho 2.1. After a connection attempt without CONNACK, it would send PUBLISH
+        for a message that it has already released, which MQTT-4.3.3-1 forbids."""
+        for message in self.client._out_messages.values():
+            if message.state == mqtt.mqtt_ms_resend_pubrel:
+                message.state = mqtt.mqtt_ms_wait_for_pubcomp
+
     def run(self):
         reading_count = 0
         while self.READING_COUNT - 1 not in self.commands:
             self.connection_count += 1
+            self.restore_released_messages()
             with contextlib.suppress(OSError):
                 self.client.connect("127.0.0.1", self.swarm.get_port(self.connection_count % 3))
                 self.client.socket().setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
