@@ -94,7 +94,7 @@ pub struct NodeSettings {
     #[arg(long, env = "CELLSWARM_COPIED_DATA", value_name = "ACTION", ignore_case = true)]
     pub copied_data: Option<CopiedDataAction>,
     /// Limit on client connections
-    #[arg(long, env = "CELLSWARM_MAX_CONNECTIONS", value_name = "COUNT", default_value_t = 512)]
+    #[arg(long, env = "CELLSWARM_MAX_CONNECTIONS", value_name = "COUNT", default_value_t = 2560)]
     #[arg(value_parser = value_parser!(u32).range(1..=1_000_000))]
     pub max_connections: u32,
     // Saves clients the TLS handshake and its setup. Off because anyone on the network could read
