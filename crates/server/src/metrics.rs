@@ -94,6 +94,7 @@ fn register_cell_metrics(registry: &mut Registry, statistics: &NodeStatistics) {
         ("hosted_cells", "Hosted cells", cells.hosted_cell_count),
         ("tombstones", "Replicas that have moved away", cells.tombstone_count),
         ("pending_requests", "Requests in progress", cells.pending_request_count),
+        ("subscriptions", "Subscriptions to a cell or a pattern", cells.subscription_count),
         ("pending_repairs", "Hosted cells that await repair", cells.pending_repair_count),
         ("failing_timers", "Failed timers that will be retried", cells.failing_timer_count),
         ("parked_timers", "Failed timers that wait for an operator", cells.parked_timer_count),
