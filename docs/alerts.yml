@@ -14,6 +14,27 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The disk of {{ $labels.instance }} is stalled, full or failed. Free or replace it."
+      - alert: CellswarmTimersParked
+        expr: sum(cellswarm_parked_timers) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Failed timers wait for an operator. Run `cellswarm errors`, then `cellswarm timer`.
+      - alert: CellswarmTimersFailing
+        expr: sum(cellswarm_failing_timers) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Timers keep failing. Run `cellswarm errors`, then deploy a fix or roll back.
+      - alert: CellswarmCellErrors
+        expr: sum by (type, source) (increase(cellswarm_cell_errors_total[15m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A {{ $labels.source }} has failed. Run `cellswarm errors --since 1h --type {{ $labels.type }}`."
+      - alert: CellswarmDamagedValue
+        expr: increase(cellswarm_damaged_values_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A cell's value on {{ $labels.instance }} failed its checksum. Its log names the cell."
       - alert: CellswarmNodesDown
         expr: max(cellswarm_members - cellswarm_live_members) > 0
         for: 10m

@@ -18,6 +18,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use crate::EngineParameters;
+use crate::failing_timers::{DOSE_METHOD, FailingTimers, add_dose, check_doses};
 use crate::random::Random;
 use crate::time_check::{TimeCheck, run_clock_method};
 
@@ -42,6 +43,7 @@ pub(crate) struct NativeEngine {
     pub parameters: EngineParameters,
     pub random: Random,
     pub time_check: TimeCheck,
+    pub failing_timers: FailingTimers,
     pub catalog_revision: u64,
     /// Receives the run ID and outcome of each deferred run.
     pub deferred_outcomes: Sender<(u64, RunOutcome)>,
@@ -90,6 +92,9 @@ impl Engine for NativeEngine {
                 true => return RunStatus::NotReady,
                 false if invocation.method == "fail" => {
                     Err(ErrorCode::HandlerError.with_message("failed"))
+                }
+                false if invocation.method == DOSE_METHOD => {
+                    self.failing_timers.run_step(&mut self.random, &invocation)
                 }
                 false if invocation.method == "confirm" => Ok(confirm_send(&invocation)),
                 false if invocation.method == "record" && !self.has_method(&invocation) => {
@@ -152,6 +157,7 @@ impl NativeEngine {
             let emitted_ids = [list_emitted_ids(state), vec![id]].concat();
             effects.writes.push((EMITTED_KEY.into(), Some(encode(&emitted_ids).into())));
             effects.sends.push(create_send(cell, id, self.catalog_revision));
+            add_dose(&mut effects, id);
             add_outputs(&mut effects, id, delay.as_millis() as u64);
         }
         effects
@@ -274,6 +280,7 @@ pub(crate) fn check_effects(states: &BTreeMap<CellName, Table>) {
             let confirmed_ids = read_numbers(state, &format!("{CONFIRMED_PREFIX}{destination}"));
             assert_eq!(confirmed_ids, sent_ids, "sends: {source} did not run each callback once");
         }
+        check_doses(source, state, &emitted_ids);
         let mut fired_ids = read_numbers(state, FIRED_KEY);
         fired_ids.sort_unstable();
         emitted_ids.sort_unstable();

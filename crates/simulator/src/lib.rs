@@ -12,6 +12,7 @@ mod clients;
 mod convergence;
 mod disk;
 mod engine;
+mod failing_timers;
 mod faults;
 mod network;
 mod node;

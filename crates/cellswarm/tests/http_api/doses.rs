@@ -1,27 +1,47 @@
 //! Whatever interrupts a dose, its relay ends up off, or the operation is refused.
 
+use std::io::{BufRead, BufReader, Lines};
+use std::process::{Child, ChildStdout, Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
-use crate::support::{ADD_ONE, EventStream, Swarm, assert_contains, wait_until};
+use crate::support::{ADD_ONE, Swarm, assert_contains, wait_until};
 
 const DOSER: &str = include_str!("doser.js");
 const ON: &str = r#"{"on":true}"#;
 const OFF: &str = r#"{"on":false}"#;
 
-/// Returns the commands that the relay receives, from its current value on.
-fn connect_relay(swarm: &Swarm, node_index: usize) -> EventStream {
-    swarm.build_request(node_index, "GET /v1/cells/doser/a/events?latest=true").open_stream()
+/// A stock MQTT client. It receives the current command, and then each new one.
+struct Relay {
+    process: Child,
+    commands: Lines<BufReader<ChildStdout>>,
 }
 
-fn read_command(relay: &mut EventStream) -> String {
-    let mut events = std::iter::from_fn(|| relay.read_event());
-    events.find(|[name, ..]| name == "pump").expect("the relay gets a command")[1].clone()
+impl Drop for Relay {
+    fn drop(&mut self) {
+        _ = self.process.kill();
+        _ = self.process.wait();
+    }
 }
 
-fn start_dose(swarm: &Swarm, duration_ms: u64) -> EventStream {
+fn connect_relay(swarm: &Swarm, node_index: usize) -> Relay {
+    let address = swarm.cluster.nodes[node_index].mqtt_address();
+    let mut process = Command::new("mosquitto_sub")
+        .args(["-h", &address.ip().to_string(), "-p", &address.port().to_string(), "-W", "60"])
+        .args(["-u", "relay", "-P", swarm.cluster.token(), "-t", "cells/doser/a/events/pump"])
+        .stdout(Stdio::piped())
+        .spawn()
+        .expect("mosquitto_sub is installed");
+    Relay { commands: BufReader::new(process.stdout.take().unwrap()).lines(), process }
+}
+
+fn read_command(relay: &mut Relay) -> String {
+    relay.commands.next().expect("the relay gets a command within 60 s").unwrap()
+}
+
+fn start_dose(swarm: &Swarm, duration_ms: u64) -> Relay {
     swarm.deploy_script("doser", DOSER);
     swarm.run_command(&format!(r#"call doser/a dose {{"durationMs":{duration_ms}}}"#)).unwrap();
     let mut relay = connect_relay(swarm, 0);

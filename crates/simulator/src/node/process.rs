@@ -86,6 +86,7 @@ impl Process {
             random: random.split_generator(),
             time_check,
             catalog_revision: 0,
+            failing_timers: Default::default(),
             deferred_outcomes: sender,
         };
         let mut seed = [0; 32];

@@ -14,18 +14,20 @@ use crate::{disks, partitions};
 const MAX_SEED_COUNT: u64 = 1000;
 
 /// Each mutation with a part of the description of the violation that it must cause.
-const CAUGHT_BY_SEEDS: [(&str, &str); 23] = [
+const CAUGHT_BY_SEEDS: [(&str, &str); 26] = [
     ("accept_ignores_base", "divergence"),
     ("adopt_first_promise", "history"),
     ("answer_before_commit", "history"),
     ("commit_with_minority", "history"),
     ("create_without_directory", "history"),
+    ("drop_failed_timer", "doses"),
     ("evict_pending_source", "sends"),
     ("ignore_calendar_lease", "time went back"),
     ("ignore_catalog_revision", "sends"),
     ("keep_upper_bound_across_restart", "calendar:"),
     ("measure_delays_in_swarm_time", "early timer"),
     ("overwrite_directory_entry", "history"),
+    ("park_despite_retry_always", "liveness"),
     ("prepare_with_minority", "history"),
     ("receipt_omits_backup_number", "backup"),
     ("reuse_cached_state", "history"),
@@ -35,6 +37,7 @@ const CAUGHT_BY_SEEDS: [(&str, &str); 23] = [
     ("skip_deduplication", "Once"),
     ("skip_directory_sync", "storage"),
     ("skip_fsync", "storage"),
+    ("skip_parking", "doses"),
     ("skip_write_back", "liveness"),
     ("trust_restored_wall_clock", "calendar:"),
     ("trust_single_wall_clock", "early timer"),
