@@ -67,7 +67,7 @@ async fn fault_24_stop_runs_after_the_rollback_of_a_bad_migration() {
     let mut relay = start_dose(&swarm, 4000);
     swarm.deploy_script(
         "doser",
-        &DOSER.replace("  dose(", "migrate() { throw Error('bad'); }, dose("),
+        &format!("{DOSER} export function migrate() {{ throw Error('bad'); }}"),
     );
     wait_until(|| list_timers(&swarm)[0]["attempt_count"] == 5);
     let timer = list_timers(&swarm)[0].take();
