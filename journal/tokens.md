@@ -16,6 +16,11 @@ The figures are computed for 20,000 tokens. Only the chosen option was built.
 | Look a token up on first use, and cache it | Only those in use | Nothing | After a failure, devices arrive at a node that has never seen them. Their commands would then depend on the majority of an unrelated cell. |
 | **64 shards, all cached on every node** | 4.2 MB | A 66 KB write, and the same fetch if it missed one | Chosen |
 
+## Measured
+
+Five loopback nodes, dev profile, on a shared 8-core VM, one run. `xargs cellswarm token create` made 20,000 tokens in 3.6 s, and one more took 35 ms.
+They take 4.2 MB on each disk. Anonymous memory rose from 3.9 to 4.8 MiB per node to 9.9 to 14.9 MiB: on five nodes, each also hosts a fifth of the shards' cells.
+
 ## How the shards stay current
 
 Gossip carries one revision. The main shard lists the revision of each token shard, so that one number still tells a node that it is behind, and which shards to fetch.

@@ -79,7 +79,7 @@ async fn serve_clients(
     http_socket: TcpSocket,
     mqtt_listener: Option<TcpListener>,
 ) -> Result<()> {
-    _ = state.control.refresh_catalog(Deadline::after(STARTUP_REFRESH_TIMEOUT)).await;
+    _ = state.control.refresh_all_shards(Deadline::after(STARTUP_REFRESH_TIMEOUT)).await;
     let http_listener = http_socket.listen(LISTEN_BACKLOG).context("cannot listen on --http")?;
     tracing::info!(address = %http_listener.local_addr()?, "serving HTTP");
     if let Some(listener) = mqtt_listener {

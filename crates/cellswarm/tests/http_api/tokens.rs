@@ -77,6 +77,27 @@ async fn limits_a_token_to_its_cells_and_methods() {
         let response = swarm.build_request(1, line).with_body(body).with_token(&token).send();
         assert_eq!(response.status, expected_status, "{line}: {response:?}");
     }
+    let port = swarm.cluster.nodes[2].mqtt_address().port().to_string();
+    for (address, is_refused) in [("tank/add", false), ("pump/add", true), ("tank/delete", true)] {
+        let mut command = std::process::Command::new("mosquitto_pub");
+        command.args([
+            "-V",
+            "5",
+            "-q",
+            "1",
+            "-h",
+            "127.0.0.1",
+            "-p",
+            &port,
+            "-u",
+            "a",
+            "-P",
+            &token,
+        ]);
+        let output = command.args(["-t", &format!("cells/kv/{address}"), "-m", ADD_ONE]).output();
+        let warning = String::from_utf8(output.expect("mosquitto-clients is installed").stderr);
+        assert_eq!(warning.unwrap().contains("Not authorized"), is_refused, "{address}");
+    }
     for line in ["GET /v1/cells", "GET /v1/cells?type=kv"] {
         let list = swarm.build_request(1, line).with_token(&token).send().expect_json();
         let mut cells: Vec<String> = serde_json::from_value(list["cells"].clone()).unwrap();

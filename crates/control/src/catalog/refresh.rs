@@ -56,7 +56,7 @@ impl PeerService for FetchCatalog {
 }
 
 impl Control {
-    /// Returns a catalog with every change that was committed before this call.
+    /// Returns a catalog whose main shard has every change that was committed before this call.
     pub async fn refresh_catalog(&self, deadline: Deadline) -> Result<Arc<Catalog>, CellError> {
         self.get_genesis()?;
         let request_time = Instant::now();
@@ -69,6 +69,15 @@ impl Control {
             deadline.run(activity, last_read.changed()).await?.expect("self owns the sender");
         }
         Ok(self.get_catalog())
+    }
+
+    /// Like [`Self::refresh_catalog`], for the token shards too.
+    pub async fn refresh_all_shards(&self, deadline: Deadline) -> Result<(), CellError> {
+        self.refresh_catalog(deadline).await?;
+        for shard in Shard::list_all() {
+            self.fetch_listed_shard(shard, deadline).await?;
+        }
+        Ok(())
     }
 
     pub(super) async fn serve_refresh_requests(self: Arc<Self>) {

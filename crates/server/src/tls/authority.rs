@@ -131,7 +131,7 @@ mod tests {
                 issue_certificate(&[seed], &derive_key(&seed).unwrap(), vec!["10.0.0.7".into()]);
             hex::encode(&digest(&SHA256, &chain.unwrap()[0]).as_ref()[..8])
         });
-        assert_eq!(fingerprints, ["FP1", "FP2"]);
+        assert_eq!(fingerprints, ["cb9a9304e4e6665e", "a896414e7a1cbdaa"]);
     }
 
     #[test]
