@@ -15,6 +15,7 @@ pub mod paths;
 mod routes;
 mod status;
 mod swarm;
+mod time;
 mod tokens;
 
 pub use addresses::*;
@@ -28,4 +29,5 @@ pub use operations::*;
 pub use routes::*;
 pub use status::*;
 pub use swarm::*;
+pub use time::*;
 pub use tokens::*;

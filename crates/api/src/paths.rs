@@ -39,6 +39,12 @@ pub const TYPE_ROLLBACK: &str = "/v1/types/{type}/rollback";
 pub const STATUS: &str = "/v1/status";
 /// `POST` with [`crate::FailureScenario`] returns [`crate::CellCounts`].
 pub const FAILURE_PREDICTION: &str = "/v1/status/prediction";
+/// `GET` returns [`crate::TimeStatus`], as does `PUT` with [`crate::TimeSetting`].
+pub const TIME: &str = "/v1/time";
+/// `PUT` with [`crate::TimeZoneSetting`] returns [`crate::TimeStatus`].
+pub const TIME_ZONE: &str = "/v1/time/zone";
+/// `PUT` with [`crate::TimeSourceSetting`] returns [`crate::TimeStatus`].
+pub const TIME_SOURCES: &str = "/v1/time/sources";
 /// `GET` returns [`crate::MemberList`].
 pub const MEMBERS: &str = "/v1/members";
 /// `GET` returns [`crate::MemberActivity`]. `DELETE` removes the member.

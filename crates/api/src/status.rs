@@ -3,13 +3,14 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::MemberInfo;
+use crate::{MemberInfo, TimeStatus};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SwarmStatus {
     /// The answering node collects a new status at most this often.
     pub refresh_interval_ms: u64,
     pub replica_count: usize,
+    pub time: TimeStatus,
     /// In order of name.
     pub nodes: Vec<NodeStatus>,
     pub cells: CellCounts,
@@ -53,7 +54,7 @@ pub struct NodeHealth {
     pub disk_fault: Option<String>,
     /// The mean duration of recent log commits.
     pub commit_ms: f64,
-    /// The node's wall clock minus the swarm time.
+    /// The node's wall clock minus calendar time.
     pub clock_offset_ms: i64,
 }
 

@@ -7,7 +7,6 @@
 //! a repeated or concurrent `init`, through any node, resumes the same swarm.
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use cellswarm_api::{InitRequest, InitResponse, Scope, TokenGrant};
 use cellswarm_membership::{Genesis, GenesisError};
@@ -41,7 +40,7 @@ impl Control {
         deadline: Deadline,
     ) -> Result<InitResponse, CellError> {
         if self.get_genesis().is_err() {
-            let proposal = self.build_genesis(request)?;
+            let proposal = self.build_genesis(request).await?;
             let first_member = proposal.members[0].replica;
             let genesis =
                 self.call_service(first_member, &proposal, Priority::Live, deadline).await?;
@@ -67,13 +66,14 @@ impl Control {
         })
     }
 
-    fn build_genesis(&self, request: &InitRequest) -> Result<Genesis, CellError> {
+    async fn build_genesis(&self, request: &InitRequest) -> Result<Genesis, CellError> {
+        let creation_time = self.read_median_wall_clock().await;
         let members = self.get_members();
         let live_members =
             members.iter().filter(|member| member.is_alive() && member.is_in_placement());
         let genesis = Genesis {
             swarm_id: rand::random(),
-            creation_time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            creation_time,
             replica_count: request.replica_count,
             directory_count: request.directory_count,
             members: live_members.map(|member| member.profile.to_placement_member()).collect(),

@@ -26,6 +26,7 @@ mod rate_limit;
 mod recovery;
 mod status;
 mod stop_check;
+mod time;
 mod tokens;
 
 use std::sync::Arc;
@@ -72,6 +73,7 @@ impl Control {
         });
         control.load_stored_catalog().await;
         control.start_catalog_services();
+        control.start_time_services();
         control.start_module_services();
         control.start_status_services();
         control.start_address_services();

@@ -47,6 +47,8 @@ pub enum ServiceId {
     FetchCopy = 40,
     InstallCell = 41,
     QueryFailures = 48,
+    ReadWallClock = 56,
+    ConfirmCalendar = 57,
     ProbeAddresses = 60,
     CheckAddresses = 61,
 }

@@ -14,7 +14,9 @@ use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 
-use crate::{CatalogEntries, Control, Deadline, PeerService, ServiceId, create_unknown_member_error};
+use crate::{
+    CatalogEntries, Control, Deadline, PeerService, ServiceId, create_unknown_member_error,
+};
 
 const SETTINGS_KEY: &str = "time/settings";
 /// The years 2000 to 2199. Any other year is a typing error or an unset clock.
@@ -110,12 +112,19 @@ impl Control {
         self.update_time_settings(deadline, |settings| settings.zone = name.into()).await.map(drop)
     }
 
-    pub async fn set_time_sources(&self, mut names: Vec<String>, deadline: Deadline) -> Result<(), CellError> {
+    pub async fn set_time_sources(
+        &self,
+        mut names: Vec<String>,
+        deadline: Deadline,
+    ) -> Result<(), CellError> {
         names.sort();
         names.dedup();
         let members = self.get_members();
         for name in &names {
-            if !members.iter().any(|member| member.profile.name == *name && member.mode != Mode::Removed) {
+            if !members
+                .iter()
+                .any(|member| member.profile.name == *name && member.mode != Mode::Removed)
+            {
                 return Err(create_unknown_member_error(name));
             }
         }
@@ -133,7 +142,11 @@ impl Control {
     }
 
     /// Returns the new revision.
-    async fn update_time_settings(&self, deadline: Deadline, edit: impl Fn(&mut TimeSettings)) -> Result<u64, CellError> {
+    async fn update_time_settings(
+        &self,
+        deadline: Deadline,
+        edit: impl Fn(&mut TimeSettings),
+    ) -> Result<u64, CellError> {
         let update = self.update_catalog(deadline, |entries| {
             let mut settings = get_settings(entries);
             settings.revision = settings.revision.max(self.node.read_clock().calendar_epoch) + 1;
@@ -144,7 +157,11 @@ impl Control {
         Ok(update.await?.value)
     }
 
-    async fn handle_calendar_confirmation(self: Arc<Self>, caller: ReplicaId, ConfirmCalendar { epoch }: ConfirmCalendar) -> Result<(), CellError> {
+    async fn handle_calendar_confirmation(
+        self: Arc<Self>,
+        caller: ReplicaId,
+        ConfirmCalendar { epoch }: ConfirmCalendar,
+    ) -> Result<(), CellError> {
         for _ in 0..MAX_EPOCH_POLL_COUNT {
             if self.node.get_clock_status().await?.durable_epoch >= epoch {
                 return Ok(());

@@ -3,6 +3,7 @@
 //!
 //! In these tests `a` to `e` are the five replicas of one cell, and `a` is its host.
 
+mod clocks;
 mod deduplication;
 mod disks;
 mod failover;

@@ -16,6 +16,7 @@ mod relays;
 mod sends;
 mod startup;
 mod support;
+mod time;
 mod timers;
 mod tls;
 mod tokens;

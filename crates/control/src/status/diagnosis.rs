@@ -187,19 +187,20 @@ impl<'a> Diagnosis<'a> {
     }
 
     fn check_clocks(&mut self) {
-        let mut offsets: Vec<i64> = self
-            .status
-            .nodes
-            .iter()
-            .filter_map(|node| Some(node.health.as_ref()?.clock_offset_ms))
-            .collect();
-        offsets.sort_unstable();
-        let median = offsets.get(offsets.len() / 2).copied().unwrap_or(0);
+        let time = &self.status.time;
+        if !time.is_verified {
+            return self.add_finding(
+                Warning,
+                "unverified_time",
+                format!("Calendar time is {}, but nothing has verified it", time.local_time),
+                "Run `cellswarm time set` on a computer whose clock is right. Until then, calendar timers may run at the wrong time.",
+            );
+        }
         self.add_node_finding(
             (Warning, "clock_skew"),
-            match_health(|health| health.clock_offset_ms.abs_diff(median) > MAX_CLOCK_SKEW_MS),
-            &format!("Wall clock more than {MAX_CLOCK_SKEW_MS} ms from the median"),
-            "Run NTP against one local machine, so that logs line up. Cells and timers do not use the wall clock.",
+            match_health(|health| health.clock_offset_ms.unsigned_abs() > MAX_CLOCK_SKEW_MS),
+            &format!("Wall clock more than {MAX_CLOCK_SKEW_MS} ms from calendar time"),
+            "If `cellswarm time` is wrong, run `cellswarm time set`. Otherwise give these nodes NTP or an RTC, so that they can measure an outage.",
         );
     }
 
@@ -313,6 +314,7 @@ mod tests {
             tolerated_failures,
             ..SwarmStatus::default()
         };
+        status.time.is_verified = true;
         change(&mut status);
         diagnose_swarm(&status).into_iter().map(|finding| finding.code).collect()
     }
@@ -345,6 +347,7 @@ mod tests {
         assert_finding("disk_fault", |status| get_health(status).disk_fault = Some("full".into()));
         assert_finding("slow_disk", |status| get_health(status).commit_ms = 80.0);
         assert_finding("overloaded_nodes", |status| get_health(status).is_overloaded = true);
+        assert_finding("unverified_time", |status| status.time.is_verified = false);
         assert_finding("clock_skew", |status| get_health(status).clock_offset_ms = -6000);
         assert_finding("version_skew", |status| status.nodes[0].software_version = "2".into());
         assert_finding("power_topology", |status| status.tolerated_failures.power_domains = 0);

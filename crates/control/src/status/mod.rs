@@ -50,6 +50,7 @@ impl Control {
             self.node.watch_genesis().borrow().as_ref().map_or(0, |genesis| genesis.replica_count);
         let mut status = build_status(&self.get_members(), replica_count, reports);
         status.floating_addresses = self.describe_floating_addresses(&status.nodes);
+        status.time = self.get_time_status().await.unwrap_or_default();
         status.findings = diagnosis::diagnose_swarm(&status);
         *cache = Some((
             Instant::now() + Duration::from_millis(status.refresh_interval_ms),

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use cellswarm_api::{CellCounts, CellRate, FailureScenario, NodeHealth, NodeNetwork};
-use cellswarm_node::{DiskHealth, NodeStatistics};
+use cellswarm_node::{DiskHealth, NodeStatistics, read_wall_clock};
 use cellswarm_types::{CellError, CellName, LatencyHistogram, ReplicaId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -39,6 +39,7 @@ pub(super) struct NodeReport {
 
 pub(super) struct Sample {
     time: Instant,
+    clock_offset_ms: i64,
     statistics: NodeStatistics,
     network: NodeNetwork,
     cells: CellCounts,
@@ -79,6 +80,8 @@ impl Control {
         let message_counts = used_cells.into_iter().collect();
         Ok(Sample {
             time: Instant::now(),
+            clock_offset_ms: read_wall_clock() as i64
+                - self.node.read_clock().calendar.unix_ms as i64,
             network: self.describe_network(),
             statistics,
             cells,
@@ -119,8 +122,7 @@ fn build_report(previous: &Sample, current: &Sample) -> NodeReport {
         disk_fault: (runtime.disk_health != DiskHealth::Healthy)
             .then(|| format!("{:?}", runtime.disk_health).to_lowercase()),
         commit_ms: compute_commit_ms(&previous.statistics, &current.statistics),
-        clock_offset_ms: UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64
-            - runtime.swarm_time as i64,
+        clock_offset_ms: current.clock_offset_ms,
     };
     NodeReport {
         health,

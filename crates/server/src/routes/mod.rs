@@ -18,6 +18,7 @@ mod pipeline;
 mod probes;
 mod status;
 mod swarm;
+mod time;
 mod timers;
 mod tokens;
 
@@ -50,6 +51,7 @@ fn merge_routers() -> ApiRouter {
         .merge(status::create_router())
         .merge(swarm::create_router())
         .merge(timers::create_router())
+        .merge(time::create_router())
         .merge(tokens::create_router())
 }
 

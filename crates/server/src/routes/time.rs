@@ -8,7 +8,10 @@ use super::ApiRouter;
 use crate::http::{ApiResult, Caller, JsonBody};
 
 pub fn create_router() -> ApiRouter {
-    ApiRouter::default().routes(routes!(get_time, set_time)).routes(routes!(set_time_zone)).routes(routes!(set_time_sources))
+    ApiRouter::default()
+        .routes(routes!(get_time, set_time))
+        .routes(routes!(set_time_zone))
+        .routes(routes!(set_time_sources))
 }
 
 /// Returns calendar time and its source.
@@ -20,7 +23,10 @@ async fn get_time(caller: Caller) -> ApiResult<Json<TimeStatus>> {
 /// Sets calendar time, forward or back. Delays are not affected.
 #[utoipa::path(put, path = paths::TIME, request_body = TimeSetting,
     responses((status = OK, body = TimeStatus)))]
-async fn set_time(caller: Caller, JsonBody(setting): JsonBody<TimeSetting>) -> ApiResult<Json<TimeStatus>> {
+async fn set_time(
+    caller: Caller,
+    JsonBody(setting): JsonBody<TimeSetting>,
+) -> ApiResult<Json<TimeStatus>> {
     let control = caller.authorize(Scope::Admin, None)?;
     control.set_time(&setting.time, caller.deadline).await?;
     Ok(Json(control.get_time_status().await?))
@@ -29,7 +35,10 @@ async fn set_time(caller: Caller, JsonBody(setting): JsonBody<TimeSetting>) -> A
 /// Sets the site's time zone.
 #[utoipa::path(put, path = paths::TIME_ZONE, request_body = TimeZoneSetting,
     responses((status = OK, body = TimeStatus)))]
-async fn set_time_zone(caller: Caller, JsonBody(setting): JsonBody<TimeZoneSetting>) -> ApiResult<Json<TimeStatus>> {
+async fn set_time_zone(
+    caller: Caller,
+    JsonBody(setting): JsonBody<TimeZoneSetting>,
+) -> ApiResult<Json<TimeStatus>> {
     let control = caller.authorize(Scope::Admin, None)?;
     control.set_time_zone(&setting.zone, caller.deadline).await?;
     Ok(Json(control.get_time_status().await?))
@@ -38,7 +47,10 @@ async fn set_time_zone(caller: Caller, JsonBody(setting): JsonBody<TimeZoneSetti
 /// Chooses the nodes whose wall clocks count.
 #[utoipa::path(put, path = paths::TIME_SOURCES, request_body = TimeSourceSetting,
     responses((status = OK, body = TimeStatus)))]
-async fn set_time_sources(caller: Caller, JsonBody(setting): JsonBody<TimeSourceSetting>) -> ApiResult<Json<TimeStatus>> {
+async fn set_time_sources(
+    caller: Caller,
+    JsonBody(setting): JsonBody<TimeSourceSetting>,
+) -> ApiResult<Json<TimeStatus>> {
     let control = caller.authorize(Scope::Admin, None)?;
     control.set_time_sources(setting.nodes, caller.deadline).await?;
     Ok(Json(control.get_time_status().await?))
