@@ -12,7 +12,7 @@ use crate::NetworkParameters;
 use crate::random::Random;
 
 const MIN_LATENCY: Duration = Duration::from_micros(50);
-const MAX_LONG_DELAY: Duration = Duration::from_secs(3);
+pub(crate) const MAX_LONG_DELAY: Duration = Duration::from_secs(3);
 /// The Ethernet, IP and UDP overhead of a datagram.
 const HEADER_BYTES: u64 = 66;
 /// The switch drops a datagram that would wait longer for its receiver's link.

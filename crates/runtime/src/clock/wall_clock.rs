@@ -148,3 +148,54 @@ impl WallClock {
         Some(convert_to_us(sample.unix_ms).saturating_add(now.0 as i64 - time.0 as i64))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use WallClockOrigin::{Restored, Synchronized, Unknown};
+
+    use super::*;
+
+    /// The boot ID, the uptime and the wall clock in seconds, and the origin.
+    type Start = (u128, u64, i64, WallClockOrigin);
+
+    /// Returns whether the clock is trusted after each of these starts of a node.
+    fn list_verdicts<const COUNT: usize>(starts: [Start; COUNT]) -> [bool; COUNT] {
+        let mut clock = WallClock::default();
+        starts.map(|(id, uptime_seconds, wall_seconds, origin)| {
+            let boot = Some(SystemBoot { id, uptime: Duration::from_secs(uptime_seconds) });
+            let unix_ms = MIN_PLAUSIBLE_TIME.saturating_add_signed(wall_seconds * 1000);
+            clock.sample_time = None;
+            clock.record_sample(
+                Timestamp(0),
+                WallClockSample { unix_ms, origin, boot },
+                false,
+                None,
+            );
+            clock.is_trusted()
+        })
+    }
+
+    #[test]
+    fn trusts_a_clock_that_ran_through_a_restart_of_the_node() {
+        let starts = [(1, 0, 0, Unknown), (1, 60, 60, Unknown), (1, 120, 61, Unknown)];
+        assert_eq!(list_verdicts(starts), [true, true, false]);
+    }
+
+    #[test]
+    fn needs_synchronization_after_a_reboot() {
+        let starts = [
+            (1, 0, 0, Restored),
+            (1, 9, 99, Synchronized),
+            (2, 5, 999, Unknown),
+            (3, 5, 9999, Synchronized),
+        ];
+        assert_eq!(list_verdicts(starts), [false, true, false, true]);
+    }
+
+    #[test]
+    fn trusts_a_step_only_if_it_makes_up_for_the_lost_time() {
+        let starts =
+            [(1, 0, 0, Unknown), (1, 60, -1, Unknown), (1, 61, 30, Unknown), (1, 62, 62, Unknown)];
+        assert_eq!(list_verdicts(starts), [true, false, false, true]);
+    }
+}

@@ -7,6 +7,7 @@ use std::time::Duration;
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::{CalendarTime, Operation, Request, TimerSchedule, UnixTime};
 
+use crate::network::MAX_LONG_DELAY;
 use crate::random::Random;
 use crate::time_check::create_clock_cell_name;
 use crate::true_clock::WallClockKind::{Absent, Right, Saved, Wrong};
@@ -49,6 +50,8 @@ impl<'a> OutagePhase<'a> {
             self.use_clocks();
         }
         self.simulation.network.parameters = Default::default();
+        // A delayed request could otherwise set the periodic timer again after its cancellation.
+        self.simulation.run_for(3 * MAX_LONG_DELAY);
         let is_verified = |simulation: &Simulation| {
             simulation
                 .list_processes()

@@ -12,7 +12,7 @@ use cellswarm_membership::{Genesis, Membership, MembershipError};
 use cellswarm_protocol::{ReplicaSummary, Statistics};
 use cellswarm_runtime::StopReason;
 use cellswarm_storage::OpenMode;
-use cellswarm_types::{CellName, CellResult, Request, Timestamp};
+use cellswarm_types::{CellName, CellResult, ClockReading, Request, Timestamp};
 pub use verification::Summary;
 
 use crate::clients::Clients;
@@ -196,6 +196,13 @@ impl Simulation {
         let find_node =
             |replica| self.nodes.iter().position(|node| node.profile.replica == replica);
         config.unwrap_or_default().members.into_iter().filter_map(find_node).collect()
+    }
+
+    pub fn read_clock(&self, node: NodeIndex) -> ClockReading {
+        let process = self.nodes[node].process.as_ref().expect("the node is running");
+        let reading = process.runtime.read_clock();
+        let age = process.clock.to_local_time(self.now) - reading.now;
+        reading.add_duration(age)
     }
 
     pub fn get_membership(&self, node: NodeIndex) -> &Membership {

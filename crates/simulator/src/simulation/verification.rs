@@ -10,6 +10,7 @@ use super::Simulation;
 use crate::NetworkParameters;
 use crate::convergence::{MAX_STARTING_PERIOD, check_convergence, find_cell_on_fallback_host};
 use crate::engine::{check_effects, list_emitted_ids};
+use crate::network::MAX_LONG_DELAY;
 
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(90);
 const CONVERGENCE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -32,7 +33,10 @@ impl Simulation {
     /// Ends the faults and the load, requires the swarm to converge and every cell to answer, and
     /// checks the whole history. Panics on a violation.
     pub fn verify_run(mut self) -> Summary {
-        let mut states = self.run_liveness_phase();
+        self.run_liveness_phase();
+        // A delayed copy of a request that has timed out may still take effect.
+        self.run_for(MAX_LONG_DELAY);
+        let mut states = self.wait_for_convergence();
         let deadline = self.now + MAX_STARTING_PERIOD;
         while let Some(cell) = find_cell_on_fallback_host(&self) {
             assert!(self.now < deadline, "liveness: {cell} has not returned to its preferred host");

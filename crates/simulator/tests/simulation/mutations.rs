@@ -40,7 +40,7 @@ const CAUGHT_BY_SEEDS: [(&str, &str); 26] = [
     ("skip_parking", "doses"),
     ("skip_write_back", "liveness"),
     ("trust_restored_wall_clock", "calendar:"),
-    ("trust_single_wall_clock", "early timer"),
+    ("trust_single_wall_clock", "calendar:"),
 ];
 
 const CAUGHT_BY_SCENARIOS: [(&str, fn()); 3] = [

@@ -1,0 +1,88 @@
+//! The bounds on elapsed time, in situations that the random seeds are too small or too short for.
+
+use cellswarm_simulator::{Crash, Parameters, Simulation};
+use cellswarm_types::{ClockInstant, MAX_TIMELINE_COUNT, Timestamp};
+
+use crate::script::{SECOND, isolate_nodes};
+
+/// Asserts that every node bounds the time since `start` correctly, and within `max_width_ms`.
+#[track_caller]
+fn assert_bounds(
+    simulation: &Simulation,
+    (start, start_time): (ClockInstant, Timestamp),
+    max_width_ms: u64,
+) {
+    let elapsed_ms = (simulation.now() - start_time).as_millis() as u64;
+    let oscillator_error_ms = elapsed_ms / 20_000 + 1;
+    let widths = simulation.list_nodes().into_iter().map(|node| {
+        let clock = simulation.read_clock(node);
+        let (min_ms, max_ms) =
+            (clock.get_min_elapsed_ms(start), clock.get_max_elapsed_ms(start).unwrap());
+        assert!(
+            min_ms <= elapsed_ms + oscillator_error_ms,
+            "node {node}: {min_ms} > {elapsed_ms} ms"
+        );
+        assert!(
+            max_ms + oscillator_error_ms >= elapsed_ms,
+            "node {node}: {max_ms} < {elapsed_ms} ms"
+        );
+        assert!(clock.calendar.is_verified, "node {node}");
+        max_ms - min_ms
+    });
+    let width_ms = widths.max().unwrap();
+    let timeline_count = simulation.read_clock(0).timelines.bounds.len();
+    println!("{elapsed_ms} ms are known within {width_ms} ms, with {timeline_count} timelines");
+    assert!(width_ms <= max_width_ms);
+}
+
+fn take_instant(simulation: &Simulation, node: usize) -> (ClockInstant, Timestamp) {
+    (simulation.read_clock(node).get_instant(), simulation.now())
+}
+
+#[test]
+fn large_site_measures_an_outage() {
+    let mut simulation = Simulation::new(Parameters { node_count: 100, ..Parameters::default() });
+    simulation.run_for(20 * SECOND);
+    let start = take_instant(&simulation, 7);
+    simulation.run_for(SECOND);
+    assert_bounds(&simulation, start, 50);
+    simulation
+        .list_nodes()
+        .into_iter()
+        .for_each(|node| simulation.crash_node(node, Crash::PowerLoss));
+    simulation.run_for(600 * SECOND);
+    simulation.end_faults();
+    simulation.run_for(15 * SECOND);
+    assert_bounds(&simulation, start, 2000);
+}
+
+#[test]
+fn drift_during_a_long_partition_does_not_affect_a_new_delay() {
+    let mut simulation = Simulation::new(Parameters { node_count: 5, ..Parameters::default() });
+    simulation.run_for(10 * SECOND);
+    isolate_nodes(&mut simulation, &[0, 1]);
+    simulation.run_for(3600 * SECOND);
+    let starts = [0, 4].map(|node| take_instant(&simulation, node));
+    simulation.heal_network();
+    simulation.run_for(60 * SECOND);
+    starts.into_iter().for_each(|start| assert_bounds(&simulation, start, 50));
+}
+
+#[test]
+fn rebased_delay_outlasts_the_table_of_timelines() {
+    let mut simulation = Simulation::new(Parameters { node_count: 5, ..Parameters::default() });
+    simulation.run_for(10 * SECOND);
+    let (mut start, start_time) = take_instant(&simulation, 0);
+    let original_start = start;
+    for _ in 0..2 * MAX_TIMELINE_COUNT {
+        simulation
+            .list_nodes()
+            .into_iter()
+            .for_each(|node| simulation.crash_node(node, Crash::Kill));
+        simulation.end_faults();
+        simulation.run_for(20 * SECOND);
+        start = simulation.read_clock(0).rebase_instant(start).unwrap_or(start);
+    }
+    assert!(simulation.read_clock(0).has_unknown_outage_since(original_start));
+    assert_bounds(&simulation, (start, start_time), 30_000);
+}
