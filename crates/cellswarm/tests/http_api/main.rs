@@ -3,6 +3,7 @@
 
 mod backup;
 mod calls;
+mod damaged_values;
 mod deployments;
 mod doses;
 mod errors;
