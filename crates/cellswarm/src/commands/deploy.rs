@@ -1,11 +1,9 @@
 //! `cellswarm deploy`: deploys or upgrades a cell type.
 
-use std::fs::File;
-use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
-use cellswarm_engine::MAX_MODULE_BYTES;
+use anyhow::{Context, Result};
+pub(crate) use cellswarm_javascript::read_module;
 
 use super::deployment::format_deployments;
 use crate::connection::ConnectionArguments;
@@ -14,7 +12,7 @@ use crate::output::OutputArguments;
 #[derive(clap::Args)]
 #[command(mut_arg("timeout", |timeout| timeout.default_value("60")))]
 pub struct Arguments {
-    /// WebAssembly module, or JavaScript or TypeScript source
+    /// WebAssembly module, or JavaScript or TypeScript source, whose imports are bundled
     file: PathBuf,
     /// Name of the cell type
     #[arg(long = "type", value_name = "TYPE")]
@@ -39,14 +37,4 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     };
     let deployment = deployment.with_context(describe_failure)?;
     arguments.output.print_result(&deployment, |deployment| format_deployments([deployment]))
-}
-
-fn read_module(path: &Path) -> Result<Vec<u8>> {
-    let mut module = Vec::new();
-    File::open(path)?.take(MAX_MODULE_BYTES as u64 + 1).read_to_end(&mut module)?;
-    ensure!(
-        module.len() <= MAX_MODULE_BYTES,
-        "it exceeds the limit of {MAX_MODULE_BYTES} bytes; build it with --release and strip it"
-    );
-    Ok(module)
 }

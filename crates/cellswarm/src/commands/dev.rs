@@ -127,17 +127,27 @@ fn parse_watched_module(text: &str) -> Result<WatchedModule> {
     Ok(WatchedModule { type_name: type_name.to_owned(), path: path.into() })
 }
 
-/// Polls the path, which also follows editors that save by renaming. A version is deployed once it
+/// Polls the files, which also follows editors that save by renaming. A version is deployed once it
 /// has been unchanged for one interval, so that a partly written file is skipped.
 async fn deploy_on_change(client: Client, WatchedModule { type_name, path }: WatchedModule) {
     let (mut previous_content, mut handled_content) = (None, None);
     loop {
         sleep(POLL_INTERVAL).await;
-        let content = std::fs::read(&path).ok();
+        let (start_time, path_copy) = (std::time::Instant::now(), path.clone());
+        let read =
+            move || super::deploy::read_module(&path_copy).map_err(|error| format!("{error:#}"));
+        let content = tokio::task::spawn_blocking(read).await.ok();
+        // Limits the share of a core that bundling a large project uses.
+        sleep(10 * start_time.elapsed()).await;
         let is_stable = std::mem::replace(&mut previous_content, content.clone()) == content;
-        let Some(module) = content.clone().filter(|_| is_stable && content != handled_content)
-        else {
-            continue;
+        let module = match content.clone().filter(|_| is_stable && content != handled_content) {
+            Some(Ok(module)) => module,
+            Some(Err(error)) => {
+                eprintln!("error: cannot deploy {}: {error}", path.display());
+                handled_content = content;
+                continue;
+            }
+            None => continue,
         };
         match client.force_deploy_type(&type_name, module).await {
             Ok(info) => eprintln!("Deployed {type_name} (deployment {})", info.deployment),

@@ -27,6 +27,7 @@ mod restore;
 mod route;
 mod status;
 mod tail;
+mod test;
 mod timer;
 mod token;
 
@@ -40,6 +41,8 @@ pub enum Command {
     Dev(dev::Arguments),
     /// Create the project of a new cell type
     New(new::Arguments),
+    /// Run a project's tests of cells, without a cluster
+    Test(test::Arguments),
     /// Measure throughput and latency under open-loop load, and verify every answer
     Bench(bench::Arguments),
     /// Run one node
@@ -103,6 +106,7 @@ impl Command {
             Self::Demo(arguments) => demo::run(arguments).await,
             Self::Dev(arguments) => dev::run(arguments).await,
             Self::New(arguments) => new::run(arguments),
+            Self::Test(arguments) => test::run(arguments),
             Self::Bench(arguments) => bench::run(arguments).await,
             Self::Node(arguments) => node::run(arguments).await,
             Self::Keygen(arguments) => keygen::run(arguments),

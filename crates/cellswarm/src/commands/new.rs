@@ -14,12 +14,15 @@ use crate::output::OutputArguments;
 
 /// Templates contain this text where the type name belongs.
 const TYPE_PLACEHOLDER: &str = "TYPE_NAME";
+const ADD_COMMAND: &str = r#"cellswarm call TYPE_NAME/a add '{"amount": 2}'"#;
 
 struct Template {
     /// Pairs of path and contents.
     files: &'static [(&'static str, &'static str)],
     directories: &'static [(&'static str, Dir<'static>)],
-    deploy_commands: &'static str,
+    /// The commands that test, build and deploy the project.
+    commands: &'static str,
+    call_command: &'static str,
 }
 
 static RUST_TEMPLATE: Template = Template {
@@ -37,19 +40,34 @@ static RUST_TEMPLATE: Template = Template {
         ("vendor/crates/time-zone", include_dir!("$CARGO_MANIFEST_DIR/../time-zone")),
         ("vendor/crates/types", include_dir!("$CARGO_MANIFEST_DIR/../types")),
     ],
-    deploy_commands: include_str!("../../templates/rust/commands.txt"),
+    commands: include_str!("../../templates/rust/commands.txt"),
+    call_command: ADD_COMMAND,
 };
 
 static TYPESCRIPT_TEMPLATE: Template = Template {
     files: &[
         ("TYPE_NAME.ts", include_str!("../../templates/typescript/counter.ts")),
-        ("tsconfig.json", include_str!("../../templates/typescript/tsconfig.json")),
-        ("types/cell.d.ts", cellswarm_javascript::TYPE_DECLARATIONS),
-        (".gitignore", ".cellswarm/\n"),
+        ("TYPE_NAME.test.ts", include_str!("../../templates/typescript/counter.test.ts")),
     ],
     directories: &[],
-    deploy_commands: "cellswarm deploy TYPE_NAME.ts --type TYPE_NAME\n",
+    commands: "cellswarm test\ncellswarm deploy TYPE_NAME.ts --type TYPE_NAME\n",
+    call_command: ADD_COMMAND,
 };
+
+static EXAMPLE_TEMPLATE: Template = Template {
+    files: &[],
+    directories: &[("", include_dir!("$CARGO_MANIFEST_DIR/../../examples/greenhouse"))],
+    commands: "cellswarm test\ncellswarm apply site.toml\n",
+    call_command: "cellswarm call lights/room-1 configure",
+};
+
+/// Pairs of path and contents that every TypeScript project has.
+const TYPESCRIPT_FILES: &[(&str, &str)] = &[
+    ("tsconfig.json", include_str!("../../templates/typescript/tsconfig.json")),
+    ("types/cell.d.ts", cellswarm_javascript::TYPE_DECLARATIONS),
+    ("types/testing.d.ts", cellswarm_javascript::TEST_TYPE_DECLARATIONS),
+    (".gitignore", ".cellswarm/\n"),
+];
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Language {
@@ -65,6 +83,9 @@ pub struct Arguments {
     /// TypeScript needs no toolchain; Rust runs faster
     #[arg(long, alias = "lang", value_enum, ignore_case = true, default_value = "typescript")]
     language: Language,
+    /// Create a TypeScript greenhouse with lights, dosing and alarms, instead of a counter
+    #[arg(long, conflicts_with = "language")]
+    example: bool,
     #[command(flatten)]
     output: OutputArguments,
 }
@@ -76,7 +97,7 @@ struct Project<'a> {
     commands: Vec<String>,
 }
 
-pub fn run(Arguments { directory, language, output }: Arguments) -> Result<()> {
+pub fn run(Arguments { directory, language, example, output }: Arguments) -> Result<()> {
     let absolute_directory = std::path::absolute(&directory)?;
     let type_name = absolute_directory.file_name().unwrap_or_default().to_string_lossy();
     validate_identifier("type name", &type_name)?;
@@ -89,19 +110,20 @@ pub fn run(Arguments { directory, language, output }: Arguments) -> Result<()> {
         "the directory {} is not empty; choose another name",
         directory.display()
     );
-    let template = match language {
-        Language::Typescript => &TYPESCRIPT_TEMPLATE,
-        Language::Rust => &RUST_TEMPLATE,
+    let (template, common_files) = match language {
+        Language::Typescript if example => (&EXAMPLE_TEMPLATE, TYPESCRIPT_FILES),
+        Language::Typescript => (&TYPESCRIPT_TEMPLATE, TYPESCRIPT_FILES),
+        Language::Rust => (&RUST_TEMPLATE, &[][..]),
     };
     let substitute = |text: &str| text.replace(TYPE_PLACEHOLDER, &type_name);
-    for (path, contents) in template.files {
+    for (path, contents) in template.files.iter().chain(common_files) {
         write_file(&directory.join(substitute(path)), substitute(contents).as_bytes())?;
     }
     for (path, contents) in template.directories {
         write_directory(&directory.join(path), contents)?;
     }
-    let call_command = r#"cellswarm call TYPE_NAME/a add '{"amount": 2}'"#;
-    let commands = template.deploy_commands.lines().chain([call_command]).map(substitute).collect();
+    let commands =
+        template.commands.lines().chain([template.call_command]).map(substitute).collect();
     output.print_result(&Project { directory: &directory, commands }, |project| {
         format!(
             "Created {}. Start `cellswarm dev` in it, and in a second terminal there run:\n\n  {}",

@@ -7,3 +7,4 @@ mod contexts;
 mod dev;
 mod many_cells;
 mod project;
+mod scripts;
