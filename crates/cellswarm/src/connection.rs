@@ -38,6 +38,11 @@ pub struct ConnectionArguments {
 }
 
 impl ConnectionArguments {
+    /// Returns a copy in which `context`, if any, replaces `--context`.
+    pub fn with_context(&self, context: Option<String>) -> Self {
+        Self { context: context.or_else(|| self.context.clone()), ..self.clone() }
+    }
+
     /// Returns a client for a few requests, which does not pay for a member list or an upgrade.
     pub fn create_client(&self) -> Result<Client> {
         let config = self.resolve_config()?;

@@ -1,6 +1,7 @@
 //! The commands. Each module has an `Arguments` type and a `run` function.
 
 mod address;
+mod apply;
 mod backup;
 mod bench;
 mod call;
@@ -53,6 +54,8 @@ pub enum Command {
     Init(init::Arguments),
     /// Deploy or upgrade a cell type
     Deploy(deploy::Arguments),
+    /// Make one swarm, or all contexts, match a file of types, routes and the time zone
+    Apply(apply::Arguments),
     /// List or roll back deployments
     Deployment(deployment::Arguments),
     /// Send one message to a cell, or to every matching cell, with safe retries
@@ -112,6 +115,7 @@ impl Command {
             Self::Keygen(arguments) => keygen::run(arguments),
             Self::Init(arguments) => init::run(arguments).await,
             Self::Deploy(arguments) => deploy::run(arguments).await,
+            Self::Apply(arguments) => apply::run(arguments).await,
             Self::Deployment(arguments) => deployment::run(arguments).await,
             Self::Call(arguments) => call::run(arguments).await,
             Self::Tail(arguments) => tail::run(arguments).await,

@@ -1,5 +1,6 @@
 //! Runs the commands and the Rust client as a user would, against real node processes.
 
+mod apply;
 mod bench;
 mod binary_protocol;
 mod cells;

@@ -110,19 +110,19 @@ async fn drains_and_removes_nodes_until_too_few_would_remain() {
 
 #[tokio::test]
 async fn removes_a_dead_strip_together_and_accepts_a_repeat() {
-    let mut swarm = Swarm::start(7).await;
+    let mut swarm = Swarm::start(8).await;
     swarm.increment_counters(40);
-    for index in [0, 6] {
+    for index in [1, 7] {
         swarm.cluster.nodes[index].kill_process();
     }
-    let remove_strip = || swarm.run_command("decommission --dead --power Strip-1");
+    let remove_strip = || swarm.run_command("decommission --dead --power Strip-2");
     wait_until(|| remove_strip().inspect_err(|error| assert_contains(error, "is alive")).is_ok());
-    for selection in ["--power strip-1", "node-1 node-7"] {
+    for selection in ["--power strip-2", "node-2 node-8"] {
         let result = swarm.run_command(&format!("decommission --dead {selection}")).unwrap();
-        assert_eq!(result["removed"], "node-1, node-7");
+        assert_eq!(result["removed"], "node-2, node-8");
     }
     for (selection, expected) in
-        [("--power strip-9", "no member"), ("node-2 node-9", "not a member")]
+        [("--power strip-9", "no member"), ("node-3 node-9", "not a member")]
     {
         assert_contains(
             &swarm.run_command(&format!("decommission --dead {selection}")).unwrap_err(),

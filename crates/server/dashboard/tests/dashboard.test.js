@@ -13,7 +13,7 @@ import { chromium } from "playwright-core";
 import { startCluster } from "../../../../clients/typescript/tests/cluster.js";
 
 const MARKUP = "<img src=x onerror=alert(1)>";
-const PUMP_SOURCE = `export const readOnly = ["count"];
+const DOSER_SOURCE = `export const readOnly = ["count"];
 export default {
   dose(cell: Cell, { milliliters }: { milliliters: number }) {
     cell.state.put("count", (cell.state.get("count") ?? 0) + 1);
@@ -50,7 +50,7 @@ before(async () => {
   const origins = cluster.nodes.map((node) => node.url.replace("http:", "https:"));
   page.on("request", (request) => assert.ok(origins.includes(new URL(request.url()).origin)));
   await page.goto(origins[0]);
-  await client.deployType("pump", PUMP_SOURCE);
+  await client.deployType("doser", DOSER_SOURCE);
 });
 
 after(async () => {
@@ -68,7 +68,7 @@ async function submitField(label, text) {
   await page.keyboard.press("Enter");
 }
 
-async function openPump(name) {
+async function openDoser(name) {
   await submitField("Cell", name);
   await waitForText("#cell-name", name.trim());
   await page.getByLabel("Method").fill("dose");
@@ -122,14 +122,14 @@ test("the cell page calls a cell and shows names and state as text", async () =>
 });
 
 test("a double click doses once, and a new message doses again", async () => {
-  await openPump("pump/acid");
+  await openDoser("doser/acid");
   await waitForText("#state", "does not exist");
   await waitForText("#methods", "milliliters: number");
   await getButton("Send").dblclick();
   await waitForText("#reply", "dose 1");
   await getButton("Send").click();
   await waitForText("#reply-note", "did not run again");
-  assert.equal(await client.call("pump/acid", "count"), 1);
+  assert.equal(await client.call("doser/acid", "count"), 1);
   await getButton("New message").click();
   await getButton("Send").click();
   await waitForText("#reply", "dose 2");
@@ -137,7 +137,7 @@ test("a double click doses once, and a new message doses again", async () => {
 });
 
 test("sending again after a lost reply and a reload doses once", async () => {
-  await openPump("pump/base");
+  await openDoser("doser/base");
   const dropReply = async (route) => {
     await route.fetch({ url: route.request().url().replace("https:", "http:") });
     await route.abort();
@@ -146,17 +146,17 @@ test("sending again after a lost reply and a reload doses once", async () => {
   await getButton("Send").click();
   await waitForText("#reply-note", "outcome is unknown");
   await page.reload();
-  await openPump("pump/base");
+  await openDoser("doser/base");
   await getButton("Send").click();
   await waitForText("#reply-note", "did not run again");
-  assert.equal(await client.call("pump/base", "count"), 1);
+  assert.equal(await client.call("doser/base", "count"), 1);
 });
 
 test("a name is trimmed, and a late reply stays off another cell's page", async () => {
   const heldRoute = new Promise((resolve) => page.route("**/dose", resolve, { times: 1 }));
   await getButton("Send").click();
   const route = await heldRoute;
-  await openPump("pump/acid ");
+  await openDoser("doser/acid ");
   await route.fulfill({ body: "late reply" });
   await waitForText("#state", "count2");
   await setTimeout(200);
@@ -166,20 +166,20 @@ test("a name is trimmed, and a late reply stays off another cell's page", async 
 test("cells are found by a part of their name", async () => {
   await page.getByLabel("Cell", { exact: true }).fill("cid");
   await getButton("List cells").click();
-  await waitForText("#cell-names", "pump/acid");
-  assert.deepEqual(await page.locator("#cell-names a").allInnerTexts(), ["pump/acid"]);
+  await waitForText("#cell-names", "doser/acid");
+  assert.deepEqual(await page.locator("#cell-names a").allInnerTexts(), ["doser/acid"]);
 });
 
 test("a failing cell is listed, and its link keeps the focus through a change", async () => {
-  await assert.rejects(client.call("pump/acid", "fail"));
-  await openPump("pump/acid");
+  await assert.rejects(client.call("doser/acid", "fail"));
+  await openDoser("doser/acid");
   await waitForText("#cell-errors", "the tank is empty");
   await openOverview();
   await waitForText("#failing-cells", "the tank is empty");
   await page.locator("#failing-cells a").focus();
-  await assert.rejects(client.call("pump/base", "fail"));
-  await waitForText("#failing-cells", "pump/base");
-  assert.equal(await page.evaluate("document.activeElement.textContent"), "pump/acid");
+  await assert.rejects(client.call("doser/base", "fail"));
+  await waitForText("#failing-cells", "doser/base");
+  assert.equal(await page.evaluate("document.activeElement.textContent"), "doser/acid");
   await assertFitsPhone();
 });
 
@@ -204,7 +204,7 @@ test("when its node goes silent, the page says so, continues elsewhere and leave
     await waitForText("#prediction.error", /[1-9]\d* cells unavailable/);
     assert.ok((await segments.count()) > segmentCount);
     for (const { power } of otherNodes.slice(0, 2)) await page.getByLabel(power).uncheck();
-    await openPump("pump/acid");
+    await openDoser("doser/acid");
     await waitForText("#replicas .error", "down");
     await getButton("Send").click();
     await waitForText("#reply", "dose 3");
@@ -230,7 +230,7 @@ test("a prediction matches the failure that follows", async () => {
 });
 
 test("an unavailable cell shows its state as unknown", async () => {
-  await openPump("pump/acid");
+  await openDoser("doser/acid");
   await waitForText("#error", "unavailable");
   assert.equal(await page.locator("#state").innerText(), "Unknown");
   await openOverview();

@@ -1,0 +1,139 @@
+//! The difference between a swarm and a site file, and the request that resolves each part of it.
+
+use std::fmt;
+
+use anyhow::Result;
+use bytes::Bytes;
+use cellswarm_api::paths::{self, format_path};
+use cellswarm_api::{RouteList, TimeStatus};
+use cellswarm_client::{Client, Method};
+use ring::digest::{SHA256, digest};
+use serde::Serialize;
+use serde::de::IgnoredAny;
+use serde_json::{Value, json};
+
+use super::site_file::SiteFile;
+use crate::commands::list_all_cells;
+use crate::output::escape_control_characters;
+
+#[derive(Serialize)]
+pub struct Change {
+    /// `time_zone`, `type NAME` or `route NAME`.
+    subject: String,
+    /// Null for an addition. A type is represented by the hash of its module.
+    old: Value,
+    /// Null for a removal.
+    new: Value,
+    #[serde(skip)]
+    path: String,
+    #[serde(skip)]
+    body: Bytes,
+}
+
+impl fmt::Display for Change {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let subject = escape_control_characters(&self.subject);
+        match (&self.old, &self.new) {
+            (Value::Null, new) => write!(formatter, "+ {subject}: {new}"),
+            (old, Value::Null) => write!(formatter, "- {subject}: {old}"),
+            (old, new) => write!(formatter, "~ {subject}: {old} -> {new}"),
+        }
+    }
+}
+
+impl Change {
+    pub async fn send_request(&self, client: &Client) -> Result<()> {
+        let method = if self.new.is_null() { Method::DELETE } else { Method::PUT };
+        client.send_bytes::<IgnoredAny>(method, &self.path, self.body.clone()).await?;
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+pub struct Plan {
+    /// In an order in which no route names a missing type.
+    pub changes: Vec<Change>,
+    /// The types that the file lacks, but that have cells.
+    pub kept_types: Vec<String>,
+}
+
+impl Plan {
+    pub async fn compute(client: &Client, file: &SiteFile, force: bool) -> Result<Self> {
+        let mut plan = Self::default();
+        plan.compare_time_zone(client, file).await?;
+        let type_removals = plan.compare_types(client, file, force).await?;
+        plan.compare_routes(client, file).await?;
+        plan.changes.extend(type_removals);
+        plan.changes.retain(|change| change.old != change.new);
+        Ok(plan)
+    }
+
+    async fn compare_time_zone(&mut self, client: &Client, file: &SiteFile) -> Result<()> {
+        let Some(zone) = &file.time_zone else { return Ok(()) };
+        let old_zone = client.get_json::<TimeStatus>(paths::TIME).await?.zone;
+        if !old_zone.eq_ignore_ascii_case(zone) {
+            self.changes.push(Change {
+                subject: "time_zone".to_owned(),
+                old: json!(old_zone),
+                new: json!(zone),
+                path: paths::TIME_ZONE.to_owned(),
+                body: json!({"zone": zone}).to_string().into(),
+            });
+        }
+        Ok(())
+    }
+
+    /// Returns the removals.
+    async fn compare_types(
+        &mut self,
+        client: &Client,
+        file: &SiteFile,
+        force: bool,
+    ) -> Result<Vec<Change>> {
+        let Some(types) = &file.types else { return Ok(Vec::new()) };
+        let deployed = client.list_types().await?.types;
+        let build_removal = |name: &str| Change {
+            subject: format!("type {name}"),
+            old: json!(
+                deployed.iter().find(|info| info.type_name == name).map(|info| &info.module_hash)
+            ),
+            new: Value::Null,
+            path: format_path(paths::TYPE, &[name]),
+            body: Bytes::new(),
+        };
+        self.changes.extend(types.iter().map(|(name, module)| {
+            let removal = build_removal(name);
+            let (new, path) = (
+                json!(hex::encode(digest(&SHA256, module))),
+                format!("{}?force={force}", removal.path),
+            );
+            Change { new, path, body: module.clone(), ..removal }
+        }));
+        let mut removals = Vec::new();
+        for name in
+            deployed.iter().map(|info| &info.type_name).filter(|&name| !types.contains_key(name))
+        {
+            if list_all_cells(client, Some(name.clone())).await?.is_empty() {
+                removals.push(build_removal(name));
+            } else {
+                self.kept_types.push(name.clone());
+            }
+        }
+        Ok(removals)
+    }
+
+    async fn compare_routes(&mut self, client: &Client, file: &SiteFile) -> Result<()> {
+        let Some(routes) = &file.routes else { return Ok(()) };
+        let old_routes = client.get_json::<RouteList>(paths::ROUTES).await?.routes;
+        // A publish calls every matching route, so a renamed route must not exist twice.
+        let removed_names = old_routes.keys().filter(|&name| !routes.contains_key(name));
+        self.changes.extend(removed_names.chain(routes.keys()).map(|name| Change {
+            subject: format!("route {name}"),
+            old: json!(old_routes.get(name)),
+            new: json!(routes.get(name)),
+            path: format_path(paths::ROUTE, &[name]),
+            body: routes.get(name).map(|route| json!(route).to_string()).unwrap_or_default().into(),
+        }));
+        Ok(())
+    }
+}

@@ -1,0 +1,36 @@
+//! The TOML file of `apply`. A section that is absent leaves that part of a swarm unchanged.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use cellswarm_api::Route;
+use cellswarm_javascript::read_module;
+use cellswarm_types::validate_identifier;
+use serde::Deserialize;
+
+/// `Module` is a path in the file, and the module's content once it is loaded.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SiteFile<Module = Bytes> {
+    pub time_zone: Option<String>,
+    pub types: Option<BTreeMap<String, Module>>,
+    pub routes: Option<BTreeMap<String, Route>>,
+}
+
+impl SiteFile {
+    pub fn load(path: &Path) -> Result<Self> {
+        let SiteFile::<PathBuf> { time_zone, types, routes } =
+            toml::from_str(&std::fs::read_to_string(path)?)?;
+        let load_type = |(name, relative_path): (String, PathBuf)| {
+            validate_identifier("type name", &name)?;
+            let module_path = path.with_file_name(relative_path);
+            let module = read_module(&module_path)
+                .with_context(|| format!("cannot load {}", module_path.display()))?;
+            Ok((name, module.into()))
+        };
+        let types = types.map(|types| types.into_iter().map(load_type).collect::<Result<_>>());
+        Ok(Self { time_zone, types: types.transpose()?, routes })
+    }
+}
