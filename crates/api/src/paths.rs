@@ -79,9 +79,10 @@ pub const TOKEN: &str = "/v1/tokens/{id}";
 pub const TOKEN_BATCH: &str = "/v1/token-batch";
 /// `GET` with [`crate::TokenQuery`] returns [`crate::StoredTokenPage`]. `POST` imports such a page.
 pub const TOKEN_BACKUP: &str = "/v1/token-backup";
-/// `GET` returns `AddressList`.
+/// `GET` returns [`crate::AddressList`].
 pub const ADDRESSES: &str = "/v1/addresses";
-/// `PUT` adds and `DELETE` removes the floating addresses `FIRST-LAST`. Both return `AddressChange`.
+/// `PUT` adds and `DELETE` removes the floating addresses `FIRST-LAST`. Both return
+/// [`crate::AddressPool`].
 pub const ADDRESS_RANGE: &str = "/v1/addresses/{range}";
 /// `GET` returns [`crate::RouteList`].
 pub const ROUTES: &str = "/v1/routes";
