@@ -3,6 +3,7 @@
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
+use cellswarm_launcher::Signal;
 use cellswarm_types::get_generation;
 use serde_json::{Value, json};
 
@@ -211,4 +212,32 @@ async fn restores_the_tokens_only_on_request() {
         );
     }
     swarm.build_call(1, "kv/a/add", ADD_ONE).send().expect_json();
+}
+
+#[tokio::test]
+async fn node_that_misses_the_start_of_a_restore_loses_no_acknowledged_write() {
+    let source = Swarm::start(3).await;
+    source.increment_counters(1);
+    let backup = create_backup(&source);
+    drop(source);
+
+    let swarm = Swarm::start(3).await;
+    swarm.write_file("site.backup", &backup);
+    let state = json!({"checksum": hex::encode(&backup[backup.len() - 32..]), "generation": 1});
+    swarm.cluster.nodes[2].send_signal(Signal::STOP).unwrap();
+    let call = swarm.build_call(2, "kv/counter-0/add", r#"{"key":"count","amount":10}"#);
+    let call = std::thread::spawn(|| call.send());
+    let start = swarm.build_request(0, "PUT /v1/restore").with_header("Cell-Timeout-Ms: 20000");
+    start.with_body(&state.to_string()).send().expect_json();
+    swarm.cluster.nodes[2].send_signal(Signal::CONT).unwrap();
+
+    // The node admits the call unless it first reads the announcement of the restore.
+    let is_acknowledged = call.join().unwrap().status == 200;
+    println!("the call was acknowledged: {is_acknowledged}");
+    let result = swarm.run_command("restore site.backup");
+    if is_acknowledged {
+        assert_contains(&result.unwrap_err(), "would overwrite");
+        swarm.build_request(0, "DELETE /v1/restore").send().expect_json();
+    }
+    swarm.assert_counters(1, if is_acknowledged { 10 } else { 1 });
 }

@@ -57,11 +57,16 @@ fn sensor_that_restarts_its_sequence_gets_an_explicit_answer() {
         simulation.execute_request(ingress, create_request(sequence)).unwrap();
     }
     assert_eq!(
+        simulation.execute_request(ingress, create_request(0)).unwrap().body,
+        first_response.body
+    );
+    simulation.run_for(20 * SECOND);
+    let response = simulation.execute_request(ingress, create_request(100)).unwrap();
+    assert_eq!(serde_json::from_slice::<serde_json::Value>(&response.body).unwrap()["value"], 101);
+    assert_eq!(
         simulation.execute_request(ingress, create_request(0)).unwrap_err().code,
         ErrorCode::AlreadyApplied
     );
-    let response = simulation.execute_request(ingress, create_request(100)).unwrap();
-    assert_eq!(serde_json::from_slice::<serde_json::Value>(&response.body).unwrap()["value"], 101);
     simulation.verify_run();
 }
 
