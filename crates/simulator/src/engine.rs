@@ -211,14 +211,11 @@ fn confirm_send(Invocation { payload, state, .. }: &Invocation) -> Effects {
     let CallbackArguments { destination, payload, reply } =
         serde_json::from_slice(payload).expect("the argument of a callback is JSON");
     let index = list_sent_ids(state, &destination).iter().position(|&id| Some(id) == payload.value);
-    assert_eq!(
-        reply["length"],
-        json!(index.map(|index| index + 1)),
-        "sends: wrong reply of {destination}"
-    );
+    // A stale host may get an empty reply, so only the committed list can show a violation.
+    let is_reply_correct = index.is_some_and(|index| reply["length"] == index + 1);
     let key = format!("{CONFIRMED_PREFIX}{destination}");
     let mut ids = read_numbers(state, &key);
-    ids.extend(payload.value);
+    ids.push(payload.value.filter(|_| is_reply_correct).unwrap_or(u64::MAX));
     Effects { writes: vec![(key.into(), Some(encode(&ids).into()))], ..Effects::default() }
 }
 
@@ -278,7 +275,10 @@ pub(crate) fn check_effects(states: &BTreeMap<CellName, Table>) {
             );
             sent_ids.retain(|&id| has_callback(id));
             let confirmed_ids = read_numbers(state, &format!("{CONFIRMED_PREFIX}{destination}"));
-            assert_eq!(confirmed_ids, sent_ids, "sends: {source} did not run each callback once");
+            assert_eq!(
+                confirmed_ids, sent_ids,
+                "sends: {source} did not run each callback once with its reply"
+            );
         }
         check_doses(source, state, &emitted_ids);
         let mut fired_ids = read_numbers(state, FIRED_KEY);

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
-use cellswarm_api::{BackupId, RouteList, StoredTokenPage};
+use cellswarm_api::{BackupId, RouteList, StoredTokenPage, TimeStatus};
 use cellswarm_client::{CellName, Client, Method};
 use cellswarm_types::{Value, codec};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
@@ -54,7 +54,7 @@ async fn write_backup(arguments: &Arguments) -> Result<Report> {
     let manifest = Manifest {
         types: types.collect(),
         routes: export_routes(&client).await?,
-        time_zone: None,
+        time_zone: Some(client.get_json::<TimeStatus>(paths::TIME).await?.zone),
         token_pages: export_tokens(&client).await.context("cannot read the tokens")?,
     };
     writer.write_record(&manifest)?;

@@ -4,7 +4,7 @@
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
-use cellswarm_api::{RestoreState, RestoredType};
+use cellswarm_api::{RestoreState, RestoredType, TimeZoneSetting};
 use cellswarm_client::{CellName, Client, Method};
 use cellswarm_control::get_observed_time;
 use cellswarm_types::{SwarmTime, Value, get_generation};
@@ -131,6 +131,11 @@ async fn import_types_and_cells(
 }
 
 async fn import_settings(client: &Client, manifest: Manifest, keeps_tokens: bool) -> Result<()> {
+    if let Some(zone) = manifest.time_zone {
+        let setting = TimeZoneSetting { zone };
+        let upload = client.send_json::<IgnoredAny>(Method::PUT, paths::TIME_ZONE, &setting);
+        upload.await.with_context(|| format!("cannot restore the time zone {}", setting.zone))?;
+    }
     for (name, route) in manifest.routes {
         let path = format_path(paths::ROUTE, &[&name]);
         let upload = client.send_bytes::<IgnoredAny>(Method::PUT, &path, route.into());

@@ -194,8 +194,9 @@ async fn backup_under_traffic_neither_repeats_nor_loses_a_send() {
 }
 
 #[tokio::test]
-async fn restores_the_tokens_only_on_request() {
+async fn restores_the_time_zone_and_on_request_the_tokens() {
     let source = Swarm::start(3).await;
+    source.run_command("time zone Europe/Amsterdam").unwrap();
     let (_, token) = source.create_token("--scope call");
     let backup = create_backup(&source);
     drop(source);
@@ -211,7 +212,7 @@ async fn restores_the_tokens_only_on_request() {
             expected_status
         );
     }
-    swarm.build_call(1, "kv/a/add", ADD_ONE).send().expect_json();
+    assert_eq!(swarm.run_command("time").unwrap()["zone"], "Europe/Amsterdam");
 }
 
 #[tokio::test]
