@@ -50,6 +50,10 @@ pub struct NodeHealth {
     pub pending_repair_count: u64,
     pub messages_per_second: f64,
     pub is_overloaded: bool,
+    /// Replicas and tombstones, as a share of those that fit in memory. At 100, new cells are refused.
+    pub replica_capacity_percent: u64,
+    /// True while the node is near its memory budget, and gives clients smaller buffers.
+    pub is_under_memory_pressure: bool,
     /// `stalled`, `full` or `failed`; null for a working disk.
     pub disk_fault: Option<String>,
     /// The mean duration of recent log commits.

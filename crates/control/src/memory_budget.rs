@@ -2,15 +2,16 @@
 //!
 //! # Invariant
 //!
-//! A token without the `admin` scope holds at most half of each of the node's budgets. Otherwise
-//! its slow senders or slow readers could deny service to every other token.
+//! A token without the `admin` scope holds no more of a budget than remains free. Otherwise the slow
+//! senders or slow readers of a few tokens could deny service to every other token.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-/// The size of each of the node's two budgets. It exceeds the export of the largest cell.
-const NODE_BUDGET_BYTES: usize = 8 << 20;
+use cellswarm_node::is_under_memory_pressure;
+use cellswarm_types::fits_share;
+use cellswarm_types::memory::{CLIENT_BUFFER_BYTES, reduce_ceiling};
 
 /// The budgets of the node, or of one token on it.
 #[derive(Clone)]
@@ -21,7 +22,7 @@ pub struct ClientMemory {
 
 impl Default for ClientMemory {
     fn default() -> Self {
-        let [requests, responses] = [NODE_BUDGET_BYTES; 2].map(MemoryBudget::new);
+        let [requests, responses] = [CLIENT_BUFFER_BYTES; 2].map(MemoryBudget::new);
         Self { requests, responses }
     }
 }
@@ -30,7 +31,7 @@ impl ClientMemory {
     /// Returns budgets of half the node's size, whose reservations also count against `self`.
     pub fn create_share(&self) -> Self {
         let [requests, responses] = [&self.requests, &self.responses]
-            .map(|parent| MemoryBudget::with_parent(NODE_BUDGET_BYTES / 2, Some(parent.clone())));
+            .map(|parent| MemoryBudget::with_parent(CLIENT_BUFFER_BYTES / 2, Some(parent.clone())));
         Self { requests, responses }
     }
 }
@@ -40,7 +41,8 @@ impl ClientMemory {
 pub struct MemoryBudget(Arc<BudgetState>);
 
 struct BudgetState {
-    free_bytes: AtomicUsize,
+    max_bytes: usize,
+    used_bytes: AtomicUsize,
     parent: Option<MemoryBudget>,
 }
 
@@ -50,7 +52,7 @@ impl MemoryBudget {
     }
 
     fn with_parent(max_bytes: usize, parent: Option<Self>) -> Self {
-        Self(Arc::new(BudgetState { free_bytes: max_bytes.into(), parent }))
+        Self(Arc::new(BudgetState { max_bytes, used_bytes: 0.into(), parent }))
     }
 
     /// Returns an empty reservation. Its first `exempt_bytes` need none of the budget, so the
@@ -59,20 +61,26 @@ impl MemoryBudget {
         Reservation { budget: self.clone(), exempt_bytes, charged_bytes: 0 }
     }
 
-    fn try_charge(&self, byte_count: usize) -> bool {
-        let BudgetState { free_bytes, parent } = &*self.0;
-        if free_bytes.try_update(Relaxed, Relaxed, |free| free.checked_sub(byte_count)).is_err() {
+    /// `held_bytes` is what the share that asks already holds of this budget.
+    fn try_charge(&self, byte_count: usize, held_bytes: usize) -> bool {
+        let BudgetState { max_bytes, used_bytes, parent } = &*self.0;
+        let ceiling = reduce_ceiling(*max_bytes, is_under_memory_pressure());
+        let Ok(previous_bytes) = used_bytes.try_update(Relaxed, Relaxed, |used| {
+            (used < ceiling && fits_share(held_bytes, byte_count, max_bytes - used))
+                .then(|| used + byte_count)
+        }) else {
             return false;
-        }
-        let is_charged = parent.as_ref().is_none_or(|parent| parent.try_charge(byte_count));
+        };
+        let is_charged =
+            parent.as_ref().is_none_or(|parent| parent.try_charge(byte_count, previous_bytes));
         if !is_charged {
-            free_bytes.fetch_add(byte_count, Relaxed);
+            used_bytes.fetch_sub(byte_count, Relaxed);
         }
         is_charged
     }
 
     fn release_bytes(&self, byte_count: usize) {
-        self.0.free_bytes.fetch_add(byte_count, Relaxed);
+        self.0.used_bytes.fetch_sub(byte_count, Relaxed);
         if let Some(parent) = &self.0.parent {
             parent.release_bytes(byte_count);
         }
@@ -94,7 +102,7 @@ impl Reservation {
         if required_bytes < self.charged_bytes {
             self.budget.release_bytes(self.charged_bytes - required_bytes);
         } else if required_bytes > self.charged_bytes
-            && !self.budget.try_charge(required_bytes - self.charged_bytes)
+            && !self.budget.try_charge(required_bytes - self.charged_bytes, 0)
         {
             return false;
         }
@@ -113,7 +121,7 @@ impl Drop for Reservation {
 mod tests {
     use super::*;
 
-    const SHARE_BYTES: usize = NODE_BUDGET_BYTES / 2;
+    const SHARE_BYTES: usize = CLIENT_BUFFER_BYTES / 2;
 
     #[test]
     fn a_share_is_limited_by_its_size_and_by_its_parent() {
@@ -124,6 +132,18 @@ mod tests {
         assert!(second.try_resize(SHARE_BYTES) && !third.try_resize(1));
         drop(first);
         assert!(third.try_resize(SHARE_BYTES), "the refused byte is not charged to the share");
+    }
+
+    #[test]
+    fn tokens_that_take_all_they_can_leave_room_for_another() {
+        const REPLY_BYTES: usize = 256 << 10;
+        let node = ClientMemory::default();
+        let mut reservations =
+            [(); 4].map(|()| node.create_share().responses.create_reservation(0));
+        let reply_counts = reservations.each_mut().map(|reservation| {
+            (1..).take_while(|count| reservation.try_resize(count * REPLY_BYTES)).count()
+        });
+        assert_eq!(reply_counts, [16, 8, 4, 2]);
     }
 
     #[test]

@@ -37,6 +37,8 @@ pub struct NodeConfig {
     pub weight: u32,
     pub grace_period: Duration,
     pub value_cache_bytes: usize,
+    /// What the node and its child processes may use.
+    pub memory_limit_bytes: u64,
     pub open_mode: OpenMode,
     pub wear_budget: WearBudget,
     pub engine_limits: Limits,
@@ -65,6 +67,7 @@ impl NodeConfig {
             weight: DEFAULT_WEIGHT,
             grace_period: DEFAULT_GRACE_PERIOD,
             value_cache_bytes: cellswarm_protocol::Settings::DEFAULT_VALUE_CACHE_BYTES,
+            memory_limit_bytes: crate::detect_memory_limit(),
             open_mode: OpenMode::Normal,
             wear_budget: WearBudget::default(),
             engine_limits: Limits::default(),

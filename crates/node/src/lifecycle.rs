@@ -13,6 +13,7 @@ use tokio::task::{JoinError, JoinHandle, JoinSet};
 use crate::address::{JoinAddresses, choose_advertised_address, follow_address_changes};
 use crate::discovery::Discovery;
 use crate::event_loop::EventLoop;
+use crate::memory_monitor::monitor_memory;
 use crate::shared::{Receivers, Shared};
 use crate::socket::DatagramPort;
 use crate::{NodeConfig, NodeError, NodeHandle, wall_clock};
@@ -97,6 +98,11 @@ impl Node {
         tasks.spawn(addresses.clone().resolve_periodically(handle.clone(), self.local_address));
         tasks.spawn(wall_clock::sample_periodically(handle.clone()));
         let config = self.config.clone();
+        tasks.spawn(monitor_memory(
+            handle.clone(),
+            config.memory_limit_bytes,
+            config.value_cache_bytes,
+        ));
         tasks.spawn(follow_address_changes(config, self.local_address, addresses, handle));
         tasks
     }

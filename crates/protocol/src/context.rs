@@ -10,6 +10,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use cellswarm_types::codec::encode_into;
+use cellswarm_types::memory::MemoryState;
 use cellswarm_types::{
     BackupNumber, CellId, CellResult, ErrorCode, Invocation, LogPosition, PeerStatus, Priority,
     RateBucket, ReplicaId, RunOutcome, RunStatus, Timestamp,
@@ -99,6 +100,7 @@ pub(crate) struct NodeState {
     /// The results of subscriptions' reads, by read ID.
     pub event_read_results: Vec<(u64, CellResult)>,
     pub scheduler: Scheduler,
+    pub memory: MemoryState,
     pub cell_schedule: Schedule<CellId>,
     pub deferred_runs: FxHashMap<u64, RunOwner>,
     /// The cells that may have a value in memory, in eviction order.

@@ -117,7 +117,9 @@ impl Delivery {
             return None;
         }
         let pool = registry.memory.get_pool(self.get_class());
-        if !pool.try_take_amount(request.cell.id(), get_request_bytes(request)) {
+        let is_reduced =
+            context.node.memory.is_under_pressure && self.get_class() == WorkClass::New;
+        if !pool.try_take_amount(request.cell.id(), get_request_bytes(request), is_reduced) {
             self.refuse(
                 context,
                 Feedback { is_congested: true, credit_delay_ms: MEMORY_CREDIT_DELAY_MS },

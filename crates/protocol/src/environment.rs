@@ -89,7 +89,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub const DEFAULT_VALUE_CACHE_BYTES: usize = 8 << 20;
+    pub const DEFAULT_VALUE_CACHE_BYTES: usize = cellswarm_types::memory::VALUE_CACHE_BYTES;
     pub const DEFAULT_MAX_INBOX_BYTES: usize = 256 << 10;
 
     pub fn new(

@@ -15,9 +15,8 @@ const TICKS_PER_PASS: usize = 5;
 const MAX_VISITS_PER_TICK: usize = 1000;
 const ACTIONS_PER_TICK: usize = 48;
 const DRAINING_ACTIONS_PER_TICK: usize = 256;
-/// An overloaded node still makes slow progress, so that no load can prevent repair.
-const OVERLOADED_ACTIONS_PER_TICK: usize = 8;
 const MAX_CONCURRENT_REPAIRS: usize = 32;
+/// An overloaded node still makes slow progress, so that no load can prevent repair.
 const OVERLOADED_CONCURRENT_REPAIRS: usize = 2;
 /// Every host repairs toward a node that returns, so the hosts share this number of starts per
 /// tick, and of unfinished repairs per lagging node. See journal/congestion.md.
@@ -88,9 +87,7 @@ impl Maintenance {
     }
 
     fn visit_replicas(&mut self, context: &mut Context, replicas: &mut ReplicaTable) {
-        let mut budget = MaintenanceBudget(if context.is_overloaded() {
-            OVERLOADED_ACTIONS_PER_TICK
-        } else if context.is_draining() {
+        let mut budget = MaintenanceBudget(if context.is_draining() {
             DRAINING_ACTIONS_PER_TICK
         } else {
             ACTIONS_PER_TICK

@@ -237,6 +237,8 @@ pub enum ReplyStatus {
     Pending,
     /// The node is not a replica of the cell. It may know a config.
     NotReplica(Option<Config>),
+    /// Like `NotReplica(None)`, and the node has no memory for a new cell.
+    Full,
     /// The node is a replica, but can neither host the cell nor reach a host.
     Refused,
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cellswarm_types::codec::decode;
+use cellswarm_types::memory::MemoryState;
 use cellswarm_types::{
     CellId, CellName, Config, LogPosition, RecordHeader, ReplicaId, Request, RunOutcome,
     StoredCell, SubscriberId, SubscriptionCommand, Timestamp, Update, Value,
@@ -224,6 +225,15 @@ impl Protocol {
         components.replicas.install_record(context, header, value.encode())
     }
 
+    pub fn set_memory_state(&mut self, state: MemoryState) {
+        self.node.memory = state;
+    }
+
+    /// Counts replicas and tombstones.
+    pub fn count_stored_cells(&self) -> u64 {
+        self.components.replicas.count_stored_cells()
+    }
+
     /// Takes time linear in the number of replicas.
     pub fn get_statistics(&self) -> Statistics {
         let Components { ingress, replicas, .. } = &self.components;
@@ -242,6 +252,8 @@ impl Protocol {
             pending_request_count: ingress.count_requests() as u64,
             held_request_count: self.node.deliveries.count_requests() as u64,
             queue_delay: self.node.scheduler.load.get_delay(),
+            max_replica_count: self.node.memory.max_replica_count,
+            is_under_memory_pressure: self.node.memory.is_under_pressure,
             window_size: ingress.get_window_size().into(),
             is_shedding_load: ingress.is_shedding() || self.node.scheduler.load.is_overloaded(),
             subscription_count: self.components.subscriptions.count_subscriptions() as u64,

@@ -6,6 +6,7 @@
 //! tombstone stays for as long as the replica ID does.
 
 use bytes::Bytes;
+use cellswarm_types::memory::BACKLOG_VALUE_BYTES;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     Ballot, CellId, CellName, Config, Epoch, LogRecord, RecordHeader, ReplicaId, StoredCell,
@@ -23,9 +24,6 @@ use crate::subscription::Notice;
 
 /// Bounds the work of one eviction pass, in which every value may be in use.
 const MAX_EVICTION_STEPS: usize = 512;
-/// Values that queued requests wait for may exceed the cache budget by this much. Beyond it they are
-/// evicted and loaded again, because a backlog can cover thousands of cells.
-const MAX_BACKLOG_VALUE_BYTES: usize = 2 << 20;
 
 struct Entry {
     replica: Replica,
@@ -120,6 +118,19 @@ impl ReplicaTable {
             .chain(tombstones.map(|(&cell, config)| (cell, StoredCell::Tombstone(config.clone()))))
     }
 
+    pub fn count_stored_cells(&self) -> u64 {
+        (self.entries.len() + self.tombstones.len()) as u64
+    }
+
+    /// True if no new cell fits. Repair still adds replicas, because they protect existing data.
+    pub fn is_full(&self, context: &Context) -> bool {
+        context
+            .node
+            .memory
+            .max_replica_count
+            .is_some_and(|limit| self.count_stored_cells() >= limit)
+    }
+
     pub fn count_tombstones(&self) -> usize {
         self.tombstones.len()
     }
@@ -188,8 +199,11 @@ impl ReplicaTable {
     pub fn handle_request(&mut self, context: &mut Context, delivery: Delivery) {
         let cell = delivery.forwarded.request.cell.id();
         let Some(entry) = self.entries.get_mut(&cell) else {
-            return delivery
-                .reply(context, ReplyStatus::NotReplica(self.tombstones.get(&cell).cloned()));
+            let status = match self.tombstones.get(&cell) {
+                None if self.is_full(context) => ReplyStatus::Full,
+                config => ReplyStatus::NotReplica(config.cloned()),
+            };
+            return delivery.reply(context, status);
         };
         entry.is_recently_used = true;
         self.update(context, cell, |replica, context| replica.handle_request(context, delivery));
@@ -298,7 +312,7 @@ impl ReplicaTable {
             let Some(entry) = self.entries.get_mut(&cell) else { continue };
             entry.is_in_eviction_queue = false;
             if !std::mem::take(&mut entry.is_recently_used)
-                && entry.replica.can_evict_value(excess_bytes > MAX_BACKLOG_VALUE_BYTES)
+                && entry.replica.can_evict_value(excess_bytes > BACKLOG_VALUE_BYTES)
             {
                 entry.replica.record.evict_value();
             }

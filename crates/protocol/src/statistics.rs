@@ -24,6 +24,9 @@ pub struct Statistics {
     pub window_size: u64,
     /// True while the node refuses requests because of its load.
     pub is_shedding_load: bool,
+    /// The node refuses new cells when its replicas and tombstones reach this number.
+    pub max_replica_count: Option<u64>,
+    pub is_under_memory_pressure: bool,
     /// Hosted cells that wait for a reconfiguration or for the catch-up of a live replica.
     pub pending_repair_count: u64,
     /// From submission to result, of clients' calls since the start of the node.

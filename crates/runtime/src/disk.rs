@@ -5,11 +5,11 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use cellswarm_storage::{Command, StorageError};
+use cellswarm_types::memory::UNSYNCED_LOG_BYTES;
 use cellswarm_types::{CellId, LogPosition, LogRecord, Timestamp};
 use serde::{Deserialize, Serialize};
 
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_UNSYNCED_BYTES: usize = 8 << 20;
 
 /// A node votes and hosts only while its disk is `Healthy`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,7 +118,7 @@ impl DiskQueue {
     }
 
     pub fn get_health(&self, now: Timestamp) -> DiskHealth {
-        let is_stalled = self.unsynced_bytes > MAX_UNSYNCED_BYTES
+        let is_stalled = self.unsynced_bytes > UNSYNCED_LOG_BYTES
             || (self.unsynced_bytes > 0 && now - self.sync_progress_time > STALL_TIMEOUT)
             || (self.pending_load_count > 0 && now - self.load_progress_time > STALL_TIMEOUT);
         self.failure.unwrap_or(if is_stalled { DiskHealth::Stalled } else { DiskHealth::Healthy })

@@ -3,6 +3,7 @@
 //! This crate translates client protocols into calls on `cellswarm_control::Control`, which makes
 //! every authorization decision. It runs on the node's event-loop thread and must never block it.
 
+mod call_slots;
 mod http;
 mod lifecycle;
 mod listener;

@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::NodeSettings;
+use crate::call_slots::CallSlots;
 use crate::listener::ConnectionLimit;
 use crate::metrics::HttpMetrics;
 use crate::tls::{HandshakeThrottle, TlsServer};
@@ -24,6 +25,7 @@ pub struct ServerState {
     pub tls: TlsServer,
     pub handshake_throttle: HandshakeThrottle,
     pub connection_limit: ConnectionLimit,
+    pub call_slots: CallSlots,
     pub connection_tasks: TaskTracker,
     /// Cancelled when the node starts to stop. Connections then finish their requests and close.
     pub shutdown: CancellationToken,
@@ -32,6 +34,7 @@ pub struct ServerState {
 
 impl ServerState {
     pub fn new(control: Arc<Control>, settings: &NodeSettings) -> Self {
+        let connection_limit = ConnectionLimit::new(settings.max_connections);
         let shutdown = CancellationToken::new();
         Self {
             mqtt: MqttServer::start(control.clone(), shutdown.clone()),
@@ -39,7 +42,8 @@ impl ServerState {
             metrics: HttpMetrics::default(),
             tls: TlsServer::new(settings.tls_name.clone()),
             handshake_throttle: HandshakeThrottle::default(),
-            connection_limit: ConnectionLimit::new(settings.max_connections),
+            call_slots: CallSlots::new(connection_limit.max_connections),
+            connection_limit,
             connection_tasks: TaskTracker::new(),
             shutdown,
             host_names: Mutex::default(),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use cellswarm_types::Priority;
+use cellswarm_types::memory::TRANSFER_BYTES;
 
 /// Used by one thread at a time; the counter is atomic only so that `Transport` is `Send`.
 #[derive(Default)]
@@ -39,7 +40,8 @@ impl Drop for Reservation {
 }
 
 /// The limit of shared memory by priority, so that a lower priority cannot exhaust it.
-const SHARED_BYTE_LIMITS: [usize; 3] = [7 << 20, 6 << 20, 3 << 20];
+const SHARED_BYTE_LIMITS: [usize; 3] =
+    [TRANSFER_BYTES, TRANSFER_BYTES / 7 * 6, TRANSFER_BYTES / 7 * 3];
 const MIN_OVERSIZED_BYTES: usize = 1 << 20;
 
 /// The memory of fragmented messages in one direction: a shared part and one oversized message.

@@ -50,6 +50,7 @@ define_error_codes! {
     OutboxFull = ("outbox_full", 422),
     MethodNotAllowed = ("method_not_allowed", 405),
     Expired = ("expired", 410),
+    NodeFull = ("node_full", 507),
 }
 
 impl ErrorCode {

@@ -8,6 +8,7 @@ use cellswarm_api::{Finding, NodeHealth, NodeStatus, Severity, SwarmStatus};
 
 /// Above the slowest fsync of a working SD card.
 const MAX_COMMIT_MS: f64 = 60.0;
+const MAX_CAPACITY_PERCENT: u64 = 80;
 const MAX_CLOCK_SKEW_MS: u64 = 5000;
 const MAX_LISTED_NODES: usize = 8;
 
@@ -118,6 +119,18 @@ impl<'a> Diagnosis<'a> {
             match_health(|health| health.commit_ms > MAX_COMMIT_MS),
             &format!("Commits take more than {MAX_COMMIT_MS} ms on average"),
             "Stop other programs that write to the card, or replace it with a high-endurance one.",
+        );
+        self.add_node_finding(
+            (Warning, "replica_capacity"),
+            match_health(|health| health.replica_capacity_percent >= MAX_CAPACITY_PERCENT),
+            &format!("Holding at least {MAX_CAPACITY_PERCENT}% of the replicas that fit in memory"),
+            "Add nodes, or raise --memory-mib. A full node refuses new cells.",
+        );
+        self.add_node_finding(
+            (Warning, "memory_pressure"),
+            match_health(|health| health.is_under_memory_pressure),
+            "Near the memory budget, and accepting fewer requests at a time",
+            "Spread the clients over more nodes, or reduce their concurrency and payloads.",
         );
         self.add_node_finding(
             (Warning, "overloaded_nodes"),
@@ -346,6 +359,12 @@ mod tests {
         assert_finding("unreachable_nodes", |status| status.nodes[0].health = None);
         assert_finding("disk_fault", |status| get_health(status).disk_fault = Some("full".into()));
         assert_finding("slow_disk", |status| get_health(status).commit_ms = 80.0);
+        assert_finding("replica_capacity", |status| {
+            get_health(status).replica_capacity_percent = 80
+        });
+        assert_finding("memory_pressure", |status| {
+            get_health(status).is_under_memory_pressure = true
+        });
         assert_finding("overloaded_nodes", |status| get_health(status).is_overloaded = true);
         assert_finding("unverified_time", |status| status.time.is_verified = false);
         assert_finding("clock_skew", |status| get_health(status).clock_offset_ms = -6000);

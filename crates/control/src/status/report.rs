@@ -119,6 +119,10 @@ fn build_report(previous: &Sample, current: &Sample) -> NodeReport {
             node.runtime.protocol.writes_total + node.runtime.protocol.reads_total
         }),
         is_overloaded: runtime.protocol.is_shedding_load,
+        replica_capacity_percent: 100
+            * (runtime.protocol.replica_count + runtime.protocol.tombstone_count)
+            / runtime.protocol.max_replica_count.unwrap_or(u64::MAX),
+        is_under_memory_pressure: runtime.protocol.is_under_memory_pressure,
         disk_fault: (runtime.disk_health != DiskHealth::Healthy)
             .then(|| format!("{:?}", runtime.disk_health).to_lowercase()),
         commit_ms: compute_commit_ms(&previous.statistics, &current.statistics),

@@ -20,6 +20,7 @@ use bytes::Bytes;
 use cellswarm_engine::CellEngine;
 use cellswarm_runtime::{CallId, Runtime, Settings, StopReason, StoredState, WallClockSample};
 use cellswarm_storage::{Driver, DriverOptions, StorageEvent, Store};
+use cellswarm_types::memory::LOADED_VALUE_BYTES;
 use cellswarm_types::{CellError, Timestamp};
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -41,12 +42,10 @@ const MAX_RECEIVE_BATCHES_PER_ITERATION: usize = 16;
 /// After this long, an iteration stops receiving, so that its votes and replies are sent.
 /// It spans two periods of a CPU quota, in which the process is suspended for most of the time.
 const MAX_RECEIVE_DURATION: Duration = Duration::from_millis(20);
-/// The load thread waits while this much of its output is queued for the event loop.
-const MAX_QUEUED_VALUE_BYTES: usize = 1 << 20;
 
 /// The outcome of work that this boot started. The runtime bounds that work.
 enum Completion {
-    /// With the share of [`MAX_QUEUED_VALUE_BYTES`] that a loaded value occupies.
+    /// With the share of [`LOADED_VALUE_BYTES`] that a loaded value occupies.
     Storage(Box<StorageEvent>, Option<OwnedSemaphorePermit>),
     Job(Job),
 }
@@ -271,11 +270,11 @@ impl EventLoop {
 }
 
 fn create_storage_callback(sender: mpsc::UnboundedSender<Completion>) -> impl Fn(StorageEvent) {
-    let (budget, executor) = (Arc::new(Semaphore::new(MAX_QUEUED_VALUE_BYTES)), Handle::current());
+    let (budget, executor) = (Arc::new(Semaphore::new(LOADED_VALUE_BYTES)), Handle::current());
     move |event| {
         let mut permit = None;
         if let StorageEvent::Loaded { value: Some(value), .. } = &event {
-            let byte_count = value.estimate_memory_bytes().min(MAX_QUEUED_VALUE_BYTES) as u32;
+            let byte_count = value.estimate_memory_bytes().min(LOADED_VALUE_BYTES) as u32;
             permit = executor.block_on(budget.clone().acquire_many_owned(byte_count)).ok();
         }
         let _ = sender.send(Completion::Storage(Box::new(event), permit));

@@ -14,7 +14,7 @@ use std::time::Duration;
 use cellswarm_types::{CellId, CellResult, ClassSelector, ErrorCode, Timestamp, WorkClass};
 use rustc_hash::FxHashMap;
 
-use super::flow::{Flow, FlowOutcome, WaitingRequest};
+use super::flow::{Flow, FlowOutcome, STALL_TIMEOUT, WaitingRequest};
 use super::window::Window;
 use super::{Ingress, OverloadPolicy, PendingRequest, Stage};
 use crate::context::{Context, Schedule};
@@ -24,14 +24,15 @@ use crate::scheduler::UsageTracker;
 
 /// A queue that has not been empty for this long holds an overload, and not a burst.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(500);
-/// During overload, a request is refused after this wait.
+/// During overload, a request is refused after this wait. A cell's first one stays until a less
+/// served cell displaces it.
 const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(100);
 /// A request leaves the window after this long, so that unavailable cells cannot fill it.
 const MAX_WINDOW_AGE: Duration = Duration::from_millis(400);
 /// The longer an overload has lasted, the later clients retry.
 const BUSY_TIME_PER_RETRY_DELAY: u32 = 8;
-/// A request is not sent with less than this fraction of its wait left for the answer.
-const WAIT_PER_REMAINING_TIME: u32 = 16;
+/// A request that has used half of its timeout is not sent with less than this left for the answer.
+const MIN_ANSWER_TIME: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 struct FlowEntry {
@@ -172,8 +173,8 @@ impl Ingress {
         let request = WaitingRequest { counter, sender: pending.sender, is_ordered };
         let since = pending.submission.request.message_id.and_then(|id| id.since);
         let flow = &mut admission.flows.entry(cell).or_default().flow;
-        let class =
-            flow.classify_request(now, pending.class, request, since.filter(|_| !is_ordered));
+        flow.detect_stall(now, context.scale_timeout(STALL_TIMEOUT));
+        let class = flow.classify_request(pending.class, request, since.filter(|_| !is_ordered));
         if has_capacity && flow.is_open_for(class) {
             flow.record_release(now, false);
             return self.release_request(context, replicas, counter, false);
@@ -216,22 +217,30 @@ impl Ingress {
         let Some(pending) = self.pending.get(&counter) else { return };
         let Some(entry) = self.admission.flows.get(&pending.cell) else { return };
         let (now, deadline) = (context.now, pending.submission.deadline);
-        // These end as `unavailable`, because the cell and not the load is the cause.
-        if pending.class == WorkClass::Committed || entry.flow.is_in_backlog(counter) {
-            return self.schedule_wake(counter, deadline);
-        }
-        let mut refusal_time = pending.started_at + (deadline - pending.started_at) / 2;
-        let mut check_time = refusal_time;
-        if pending.get_policy() == OverloadPolicy::Refuse {
-            check_time = now + MAX_OVERLOAD_WAIT;
-            if entry.flow.is_limited() || self.admission.is_shedding() {
-                refusal_time = refusal_time.min(pending.started_at + MAX_OVERLOAD_WAIT);
-            }
-        }
-        if now >= refusal_time {
-            self.refuse_request(context, replicas, counter);
+        let (flow, waited) = (&entry.flow, now - pending.started_at);
+        let is_refusable = pending.get_policy() == OverloadPolicy::Refuse;
+        let has_no_capacity = flow.is_limited()
+            || (self.admission.is_shedding()
+                && !flow.is_stalled()
+                && !flow.is_next_request(counter));
+        // A backlog ends as `unavailable`, because the cell and not the load is its cause.
+        let is_in_backlog = flow.is_in_backlog(counter);
+        let end_time = if is_in_backlog {
+            deadline
         } else {
-            self.schedule_wake(counter, check_time.min(refusal_time));
+            pending.started_at + (deadline - pending.started_at) / 2
+        };
+        if pending.class == WorkClass::Committed {
+            self.schedule_wake(counter, deadline);
+        } else if (now >= end_time && !is_in_backlog)
+            || (is_refusable && has_no_capacity && waited >= MAX_OVERLOAD_WAIT)
+        {
+            self.refuse_request(context, replicas, counter);
+        } else if is_refusable && !(is_in_backlog && waited > MAX_BURST_DURATION) {
+            self.schedule_wake(counter, end_time.min(now + MAX_OVERLOAD_WAIT.max(waited / 2)));
+        } else {
+            // The retries of an old backlog would pass the rest of it as new requests.
+            self.schedule_wake(counter, end_time);
         }
     }
 
@@ -247,6 +256,7 @@ impl Ingress {
         context: &mut Context,
         replicas: &ReplicaTable,
     ) -> Option<()> {
+        let is_shedding = self.admission.is_shedding();
         let Admission { selector, ready_cells, flows, .. } = &mut self.admission;
         let class = selector.select_class(|class| !ready_cells[class as usize].is_empty())?;
         let (now, &(_, cell)) = (context.now, ready_cells[class as usize].first()?);
@@ -254,12 +264,22 @@ impl Ingress {
         if let Some((counter, uses_credit)) = flow.pop_request(now)
             && let Some(pending) = self.pending.get(&counter)
         {
-            let deadline = pending.submission.deadline;
-            if deadline - now > (now - pending.started_at) / WAIT_PER_REMAINING_TIME {
+            let (waited, remaining) = (now - pending.started_at, pending.submission.deadline - now);
+            // Overload leaves no spare capacity for the backlog of a cell that has recovered.
+            let is_excess = is_shedding
+                && !flow.is_stalled()
+                && uses_credit
+                && waited > MAX_BURST_DURATION
+                && pending.class == WorkClass::New
+                && pending.get_policy() == OverloadPolicy::Refuse;
+            let is_late = remaining < waited.min(MIN_ANSWER_TIME);
+            if is_late && flow.is_stalled() {
+                self.schedule_wake(counter, now + remaining);
+            } else if is_late || is_excess {
+                self.refuse_request(context, replicas, counter);
+            } else {
                 flow.record_release(now, uses_credit);
                 self.release_request(context, replicas, counter, uses_credit);
-            } else {
-                self.schedule_wake(counter, deadline);
             }
         }
         self.admission.update_flow(now, cell);

@@ -79,16 +79,18 @@ impl Ingress {
             return;
         }
         let Request { cell: name, operation, .. } = &pending.submission.request;
-        let operation =
-            if operation.creates_cell() && target.len() == context.settings.replica_count {
-                let config = Config { epoch: 0, members: target };
-                if is_mutation_active("create_without_directory") {
-                    return self.install_first_config(context, replicas, counter, config);
-                }
-                Operation::Register { name: name.clone(), config }
-            } else {
-                Operation::Lookup { name: name.clone() }
-            };
+        let operation = if operation.creates_cell()
+            && target.len() == context.settings.replica_count
+            && !pending.is_target_full
+        {
+            let config = Config { epoch: 0, members: target };
+            if is_mutation_active("create_without_directory") {
+                return self.install_first_config(context, replicas, counter, config);
+            }
+            Operation::Register { name: name.clone(), config }
+        } else {
+            Operation::Lookup { name: name.clone() }
+        };
         pending.stage = Stage::AwaitingDirectory;
         context.node.submissions.push_back(Submission {
             caller: Caller::Discovery(counter),
@@ -138,6 +140,10 @@ impl Ingress {
             Ok(Some(config)) => return self.install_first_config(context, replicas, counter, config),
             // An error would claim that this write has no effect, so it waits for the other copies.
             _ if pending.open_copy_count > 0 && (operation.needs_message_id() || operation.creates_cell()) => return,
+            Ok(None) if operation.creates_cell() && pending.is_target_full => ErrorCode::NodeFull.with_message(format!(
+                "cell {name} cannot be created: its node has no memory for another replica; run \
+                 `cellswarm doctor`, and add nodes or raise --memory-mib"
+            )),
             // The member table is still unknown, or has grown since the lookup was sent.
             Ok(None) if operation.creates_cell() && !has_too_few_members() => return,
             Ok(None) if operation.creates_cell() => ErrorCode::Unavailable.with_message(format!(

@@ -15,18 +15,23 @@ use std::time::Duration;
 use cellswarm_types::{ClassSelector, Timestamp, Version, WorkClass};
 
 /// A cell is stalled if it has answered none of its requests for this long.
-const STALL_TIMEOUT: Duration = Duration::from_millis(300);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_millis(300);
 /// A stalled cell gets one more request at this interval, because those in flight may be the cause.
 const STALL_PROBE_INTERVAL: Duration = Duration::from_millis(1500);
 /// While the host has spare capacity, this many answers add a credit.
 const ANSWERS_PER_NEW_CREDIT: u32 = 4;
+/// The requests that a new flow may have in flight without credits. As in the slow start of TCP,
+/// answers raise the limit.
+const INITIAL_OPEN_LIMIT: usize = 32;
+/// Committed work may exceed that limit by this many requests.
+const COMMITTED_RESERVE: usize = 64;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum FlowState {
     /// Only the backlog of an earlier stall needs credits. New requests pass it.
     #[default]
     Open,
-    /// The host has refused a request, so each one needs a credit.
+    /// The host has no capacity for more, so each request needs a credit.
     Limited,
     /// The cell does not answer. New requests join the backlog.
     Stalled { probe_at: Timestamp },
@@ -54,6 +59,8 @@ pub(super) struct Flow {
     in_flight_count: usize,
     /// The requests in flight that have used a credit.
     credited_count: usize,
+    /// What answers have added to [`INITIAL_OPEN_LIMIT`].
+    open_limit_increase: usize,
     /// Since when an answer has been due.
     progress_at: Timestamp,
     /// By class, each in ascending order of counter. `Background` is the backlog.
@@ -67,22 +74,24 @@ pub(super) struct Flow {
 }
 
 impl Flow {
-    /// Returns the class in which a request of `class` waits. `since` is from its message ID.
-    pub fn classify_request(
-        &mut self,
-        now: Timestamp,
-        class: WorkClass,
-        request: WaitingRequest,
-        since: Option<Version>,
-    ) -> WorkClass {
-        if self.in_flight_count > 0 && now - self.progress_at >= STALL_TIMEOUT && !self.is_stalled()
-        {
+    /// Moves the new requests to the backlog if the cell has answered nothing for `timeout`.
+    pub fn detect_stall(&mut self, now: Timestamp, timeout: Duration) {
+        if self.in_flight_count > 0 && now - self.progress_at >= timeout && !self.is_stalled() {
             self.state = FlowState::Stalled { probe_at: now + STALL_PROBE_INTERVAL };
             self.credits.clear();
             let [.., new, backlog] = &mut self.queues;
             backlog.append(new);
             backlog.make_contiguous().sort_unstable_by_key(|request| request.counter);
         }
+    }
+
+    /// Returns the class in which a request of `class` waits. `since` is from its message ID.
+    pub fn classify_request(
+        &self,
+        class: WorkClass,
+        request: WaitingRequest,
+        since: Option<Version>,
+    ) -> WorkClass {
         let backlog = &self.queues[WorkClass::Background as usize];
         // A request that names a version from before the recovery is a retry of the backlog.
         let joins_backlog = self.is_stalled()
@@ -94,7 +103,9 @@ impl Flow {
 
     /// True if a request of `class` needs no credit and has no earlier one to wait for.
     pub fn is_open_for(&self, class: WorkClass) -> bool {
-        !self.needs_credit(class) && self.queues[class as usize].is_empty()
+        !self.needs_credit(class)
+            && !self.is_at_open_limit(class)
+            && self.queues[class as usize].is_empty()
     }
 
     pub fn is_limited(&self) -> bool {
@@ -123,6 +134,14 @@ impl Flow {
     pub fn is_in_backlog(&self, counter: u64) -> bool {
         let backlog = &self.queues[WorkClass::Background as usize];
         backlog.binary_search_by_key(&counter, |request| request.counter).is_ok()
+    }
+
+    /// True if request `counter` waits only for the node's window.
+    pub fn is_next_request(&self, counter: u64) -> bool {
+        self.state == FlowState::Open
+            && self.queues[WorkClass::New as usize]
+                .front()
+                .is_some_and(|first| first.counter == counter)
     }
 
     pub fn get_newest_request(&self) -> Option<WaitingRequest> {
@@ -219,14 +238,31 @@ impl Flow {
 
     fn record_answer(&mut self, now: Timestamp, version: Version, credit_delay: Duration) {
         (self.progress_at, self.answer_count) = (now, self.answer_count.wrapping_add(1));
-        if self.is_stalled() {
-            (self.state, self.recovery_version) = (FlowState::Open, version);
-        } else if credit_delay.is_zero() && self.queues[WorkClass::New as usize].is_empty() {
-            self.state = FlowState::Open;
+        let has_demand =
+            self.queues[..WorkClass::Background as usize].iter().any(|queue| !queue.is_empty());
+        match (self.state, has_demand, credit_delay.is_zero()) {
+            (FlowState::Stalled { .. }, ..) => {
+                (self.state, self.recovery_version, self.open_limit_increase) =
+                    (FlowState::Open, version, 0)
+            }
+            (FlowState::Limited, false, true) => {
+                (self.state, self.open_limit_increase) = (FlowState::Open, 0)
+            }
+            (FlowState::Open, true, true) => self.open_limit_increase += 1,
+            (FlowState::Open, true, false) if self.in_flight_count + 1 >= INITIAL_OPEN_LIMIT => {
+                self.state = FlowState::Limited
+            }
+            _ => {}
         }
     }
 
-    fn is_stalled(&self) -> bool {
+    fn is_at_open_limit(&self, class: WorkClass) -> bool {
+        let reserve = if class == WorkClass::Committed { COMMITTED_RESERVE } else { 0 };
+        self.in_flight_count - self.credited_count
+            >= INITIAL_OPEN_LIMIT + self.open_limit_increase + reserve
+    }
+
+    pub fn is_stalled(&self) -> bool {
         matches!(self.state, FlowState::Stalled { .. })
     }
 
@@ -236,8 +272,11 @@ impl Flow {
 
     fn can_release(&self, now: Timestamp, class: WorkClass) -> bool {
         !self.queues[class as usize].is_empty()
-            && (!self.needs_credit(class)
-                || self.credits.front().is_some_and(|&time| time <= now)
-                || matches!(self.state, FlowState::Stalled { probe_at } if probe_at <= now))
+            && if self.needs_credit(class) {
+                self.credits.front().is_some_and(|&time| time <= now)
+                    || matches!(self.state, FlowState::Stalled { probe_at } if probe_at <= now)
+            } else {
+                !self.is_at_open_limit(class)
+            }
     }
 }

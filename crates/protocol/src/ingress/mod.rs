@@ -106,6 +106,8 @@ struct PendingRequest {
     open_copy_count: u32,
     /// A request may exceed the retry budget once, to leave a failed node.
     has_exceeded_budget: bool,
+    /// True if a node has no room for a replica of the cell, which must therefore not be created.
+    is_target_full: bool,
     /// From the last reply.
     credit_delay: Duration,
 }
@@ -174,7 +176,10 @@ impl Ingress {
         // A directory lookup belongs to a request that was admitted.
         let is_admitted = matches!(submission.caller, Caller::Discovery(_));
         let memory_bytes = if is_admitted { 0 } else { get_request_bytes(&submission.request) };
-        if !is_admitted && !self.memory.get_pool(class).try_take_amount(cell, memory_bytes) {
+        let is_reduced = context.node.memory.is_under_pressure && class == WorkClass::New;
+        if !is_admitted
+            && !self.memory.get_pool(class).try_take_amount(cell, memory_bytes, is_reduced)
+        {
             let error =
                 create_overload_error(self.admission.compute_retry_delay(context.now, cell));
             return self.deliver_result(context, replicas, submission.caller, Err(error));
@@ -217,6 +222,7 @@ impl Ingress {
             excluded: ReplicaSet::new(),
             open_copy_count: 0,
             has_exceeded_budget: false,
+            is_target_full: false,
             credit_delay: Duration::ZERO,
         };
         self.pending.insert(counter, Box::new(pending));

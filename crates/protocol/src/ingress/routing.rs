@@ -238,6 +238,10 @@ impl Ingress {
             }
             ReplyStatus::Refused => None,
             ReplyStatus::NotReplica(config) => Some(config),
+            ReplyStatus::Full => {
+                pending.is_target_full = !pending.submission.request.cell.is_system();
+                Some(None)
+            }
         };
         pending.excluded.push(from);
         self.routes.set_host(cell, None);

@@ -18,6 +18,7 @@ const HOST_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 
 /// A busier cell stays with its host: the backlog of a hand-over would overload the successor.
 const MAX_HANDOVER_RATE: MessageRate = 500;
+const MAX_HANDOVER_QUEUE_LENGTH: usize = 4;
 
 /// The number of campaigns, invitations and queries that may still start in one maintenance tick.
 pub(crate) struct MaintenanceBudget(pub usize);
@@ -83,10 +84,12 @@ impl Replica {
                         .chain(&self.record.config().members)
                         .for_each(|&peer| context.refresh_vote_ability(peer));
                 }
-                if rate <= MAX_HANDOVER_RATE {
+                let is_movable =
+                    rate <= MAX_HANDOVER_RATE && self.queue.len() <= MAX_HANDOVER_QUEUE_LENGTH;
+                if is_movable {
                     context.node.balancer.record_movable_cell(self.record.cell, rate);
                 }
-                if (rate <= MAX_HANDOVER_RATE || context.is_draining())
+                if (is_movable || context.is_draining())
                     && let Some(successor) = self.find_successor(context, context.is_draining())
                     && self.maintenance.start_action(context.now, budget)
                 {
@@ -162,6 +165,10 @@ impl Replica {
         if is_host_trusted || awaits_first_state {
             self.maintenance.check_needed_since = None;
             return false;
+        }
+        // The others may have missed this replica's resignation, and would then wait for ever.
+        if host == local_replica && !self.is_restored && !context.is_draining() {
+            return true;
         }
         // An activation may be under way, so even the preferred member waits.
         let delay = RANK_DELAY * (self.count_preferred_members(context) + 1);

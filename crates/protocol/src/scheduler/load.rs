@@ -23,6 +23,8 @@ pub(crate) struct LoadMonitor {
     /// How long that had lasted at the last sample.
     above_target_duration: Duration,
     congested_at: Option<Timestamp>,
+    /// Since when congestion has kept recurring.
+    episode_start: Timestamp,
 }
 
 impl LoadMonitor {
@@ -32,6 +34,9 @@ impl LoadMonitor {
             (delay > TARGET_DELAY).then(|| self.above_target_since.unwrap_or(now));
         self.above_target_duration = now - self.above_target_since.unwrap_or(now);
         if self.is_congested() {
+            if !self.was_recently_congested(now) {
+                self.episode_start = now;
+            }
             self.congested_at = Some(now);
         }
     }
@@ -47,7 +52,9 @@ impl LoadMonitor {
 
     /// True while congestion persists, so that the node drops work of the class `Background`.
     pub fn is_overloaded(&self) -> bool {
-        self.above_target_duration >= BURST_TOLERANCE && self.delay > 2 * TARGET_DELAY
+        self.is_congested()
+            && self.delay > 2 * TARGET_DELAY
+            && self.congested_at.is_some_and(|time| time - self.episode_start >= BURST_TOLERANCE)
     }
 
     pub fn was_recently_congested(&self, now: Timestamp) -> bool {

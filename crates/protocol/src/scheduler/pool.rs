@@ -2,7 +2,7 @@
 
 use std::collections::hash_map::Entry;
 
-use cellswarm_types::memory::{COMMITTED_REQUEST_BYTES, NEW_REQUEST_BYTES};
+use cellswarm_types::memory::{COMMITTED_REQUEST_BYTES, NEW_REQUEST_BYTES, reduce_ceiling};
 use cellswarm_types::{CellId, WorkClass, fits_share};
 use rustc_hash::FxHashMap;
 
@@ -20,10 +20,16 @@ impl SharedPool {
     }
 
     /// Returns false, with nothing changed, if `cell` already has its share.
-    pub fn try_take_amount(&mut self, cell: CellId, amount: usize) -> bool {
+    pub fn try_take_amount(
+        &mut self,
+        cell: CellId,
+        amount: usize,
+        is_under_pressure: bool,
+    ) -> bool {
+        let capacity = reduce_ceiling(self.capacity, is_under_pressure).max(1);
         let entry = self.held_by_cell.entry(cell);
         let held = if let Entry::Occupied(held) = &entry { *held.get() } else { 0 };
-        let is_allowed = fits_share(held, 1, self.capacity.saturating_sub(self.used));
+        let is_allowed = fits_share(held, 1, capacity.saturating_sub(self.used));
         if is_allowed {
             *entry.or_default() += amount;
             self.used += amount;

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_types::codec::{decode, encode};
+use cellswarm_types::memory::QUEUED_EVENT_BYTES;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     CellId, CellPattern, EventStream, RecordHeader, ReplicaId, SubscriptionId, Timestamp,
@@ -24,8 +25,6 @@ use crate::context::Context;
 use crate::replica::Replica;
 use crate::replica_table::ReplicaTable;
 
-/// Above this total of unacknowledged notices, the link with the most of them is closed.
-const MAX_QUEUED_BYTES: usize = 4 << 20;
 /// A link whose subscribing node is silent for this long is closed.
 pub(super) const LINK_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -91,7 +90,7 @@ impl Publisher {
         for notice in std::mem::take(&mut context.node.notices) {
             self.publish_notice(&notice);
         }
-        while self.memory.get_byte_count() > MAX_QUEUED_BYTES
+        while self.memory.get_byte_count() > QUEUED_EVENT_BYTES
             && let Some((&peer, link)) =
                 self.links.iter().max_by_key(|(_, link)| link.channel.queued_bytes())
             && link.channel.queued_bytes() > 0

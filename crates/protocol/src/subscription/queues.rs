@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use cellswarm_types::memory::QUEUED_EVENT_BYTES;
 use cellswarm_types::{
     Event, EventBatch, EventPosition, SubscriberId, SubscriptionId, Timestamp, Update, UpdateKind,
     Version,
@@ -15,7 +16,6 @@ use super::catch_ups::CatchUpKey;
 use super::memory::{MemoryCounter, Tracked};
 use super::registry::Filter;
 
-const MAX_QUEUED_BYTES: usize = 4 << 20;
 /// One delivery takes updates until it has this size.
 const DELIVERY_BYTES: usize = 16 << 10;
 
@@ -162,7 +162,7 @@ impl Queues {
     }
 
     pub fn is_over_budget(&self) -> bool {
-        self.memory.get_byte_count() + self.entry_count * size_of::<Entry>() > MAX_QUEUED_BYTES
+        self.memory.get_byte_count() + self.entry_count * size_of::<Entry>() > QUEUED_EVENT_BYTES
     }
 
     /// Removes and returns the batches of the subscriber whose first batch is the oldest.

@@ -1,6 +1,8 @@
 //! Bounds on the memory of replicas and their cached values.
 
 use cellswarm_protocol::Settings;
+use cellswarm_types::ErrorCode;
+use cellswarm_types::memory::MemoryState;
 
 use crate::cluster::*;
 
@@ -52,4 +54,19 @@ fn backlog_over_many_cells_stays_near_the_cache_budget() {
 
     cluster.nodes[0].environment.is_engine_busy = false;
     wait_for_success(&mut cluster, requests);
+}
+
+#[test]
+fn full_node_refuses_new_cells_and_serves_existing_ones() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let protocol = &mut cluster.nodes[0].protocol;
+    let max_replica_count = Some(protocol.count_stored_cells());
+    protocol.set_memory_state(MemoryState { max_replica_count, is_under_pressure: false });
+    let create_cell = |cluster: &mut ScriptedCluster| {
+        get_text(cluster.execute_request(9, create_call(OTHER_CELL, "append", "x")))
+    };
+    assert_eq!(create_cell(&mut cluster), Err(ErrorCode::NodeFull));
+    assert_eq!(cluster.call(8, "append", "b").as_deref(), Ok("ab"));
+    cluster.nodes[0].protocol.set_memory_state(MemoryState::default());
+    assert_eq!(create_cell(&mut cluster).as_deref(), Ok("x"));
 }

@@ -63,6 +63,7 @@ async fn call_cell(
         LimitedBody::from_request(request, &state).await?;
     let call = Call { cell, method, payload, message_id };
     let request = state.control.build_call(&credential, call, deadline).await?;
+    let _slot = state.call_slots.acquire_slot(request.cell.id())?;
     let response = state.control.node().submit(request, deadline.get_remaining_time()).await?;
     Ok(convert_reply(&state, response))
 }

@@ -77,6 +77,11 @@ pub struct NodeSettings {
     #[arg(long, env = "CELLSWARM_CACHE_MIB", value_name = "MIB")]
     #[arg(default_value_t = (ProtocolSettings::DEFAULT_VALUE_CACHE_BYTES >> 20) as u16)]
     pub cache_mib: u16,
+    /// Memory of the node and its child processes, which limits its replicas [default: the cgroup's
+    /// limit, or half of the machine's memory]
+    #[arg(long, env = "CELLSWARM_MEMORY_MIB", value_name = "MIB")]
+    #[arg(value_parser = value_parser!(u32).range(64..))]
+    pub memory_mib: Option<u32>,
     /// Limit on the state of one cell; use the same value on every node
     #[arg(long, env = "CELLSWARM_MAX_STATE_KIB", value_name = "KIB")]
     #[arg(default_value_t = (Limits::default().max_state_bytes >> 10) as u16)]
@@ -203,6 +208,9 @@ impl NodeSettings {
             weight: self.weight,
             grace_period: Duration::from_secs(self.grace_period_seconds.into()),
             value_cache_bytes: usize::from(self.cache_mib).saturating_mul(1 << 20),
+            memory_limit_bytes: self
+                .memory_mib
+                .map_or_else(cellswarm_node::detect_memory_limit, |size| u64::from(size) << 20),
             open_mode: match self.copied_data {
                 None => OpenMode::Normal,
                 Some(CopiedDataAction::Current) => OpenMode::DeclareCopyCurrent,

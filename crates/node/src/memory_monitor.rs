@@ -1,0 +1,111 @@
+//! Measures the memory of this process and its children against `cellswarm_types::memory`.
+
+use std::fs;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use cellswarm_types::memory::{
+    BYTES_PER_REPLICA, MemoryState, NODE_BYTES, PRESSURE_BYTES, REPLICA_TABLE_BYTES,
+    VALUE_CACHE_BYTES,
+};
+
+use crate::NodeHandle;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// Child processes and replicas are counted, and free pages released, once in this many samples.
+const SAMPLES_PER_SURVEY: u32 = 20;
+
+/// Global, because memory belongs to the process.
+static IS_UNDER_PRESSURE: AtomicBool = AtomicBool::new(false);
+
+/// True while clients must get only a fraction of their usual memory.
+pub fn is_under_memory_pressure() -> bool {
+    IS_UNDER_PRESSURE.load(Relaxed)
+}
+
+/// Returns the smallest limit of this process's cgroups, or else half of the machine's memory.
+pub fn detect_memory_limit() -> u64 {
+    let machine_bytes = read_kibibyte_field(Path::new("/proc/meminfo"), "MemTotal:");
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let group_limits = groups.lines().filter_map(|line| {
+        let (root, file_name, group) = match line.split_once(':')?.1.split_once(':')? {
+            ("", group) => ("/sys/fs/cgroup", "memory.max", group),
+            ("memory", group) => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes", group),
+            _ => return None,
+        };
+        let read_limit = |group: &Path| {
+            let text = fs::read_to_string(format!("{root}{}/{file_name}", group.display())).ok()?;
+            text.trim().parse::<u64>().ok()
+        };
+        Path::new(group).ancestors().filter_map(read_limit).min()
+    });
+    group_limits.chain(machine_bytes.map(|bytes| bytes / 2)).min().unwrap_or(NODE_BYTES as u64)
+}
+
+/// Memory beyond [`NODE_BYTES`] in `limit_bytes` goes to a larger cache, and then to replicas.
+pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_bytes: usize) {
+    let extra_cache_bytes = cache_bytes.saturating_sub(VALUE_CACHE_BYTES) as u64;
+    let (table_bytes, replica_bytes) = (REPLICA_TABLE_BYTES as u64, BYTES_PER_REPLICA as u64);
+    let spare_bytes = limit_bytes.saturating_sub(NODE_BYTES as u64 + extra_cache_bytes);
+    let max_replica_count = Some((table_bytes + spare_bytes) / replica_bytes);
+    let publish_state = || {
+        let state =
+            MemoryState { is_under_pressure: is_under_memory_pressure(), max_replica_count };
+        node.run_job(move |event_loop| {
+            event_loop.runtime.access_protocol(|protocol, _| {
+                protocol.set_memory_state(state);
+                protocol.count_stored_cells()
+            })
+        })
+    };
+    while let Ok(replica_count) = publish_state().await {
+        let extra_table_bytes = (replica_count.map_or(0, |(count, _)| count) * replica_bytes)
+            .saturating_sub(table_bytes);
+        let threshold_bytes = PRESSURE_BYTES as u64 + extra_cache_bytes + extra_table_bytes;
+        if is_under_memory_pressure() {
+            release_free_pages();
+        }
+        let child_bytes = measure_child_processes();
+        for _ in 0..SAMPLES_PER_SURVEY {
+            let used_bytes = child_bytes + measure_anonymous_bytes("self");
+            let is_under_pressure = used_bytes > threshold_bytes;
+            if IS_UNDER_PRESSURE.swap(is_under_pressure, Relaxed) != is_under_pressure {
+                tracing::info!(
+                    is_under_pressure,
+                    used_bytes,
+                    threshold_bytes,
+                    "memory pressure changed"
+                );
+                _ = publish_state().await;
+            }
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
+        }
+    }
+}
+
+fn measure_child_processes() -> u64 {
+    let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    let lists =
+        threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok());
+    lists.map(|pids| pids.split_whitespace().map(measure_anonymous_bytes).sum::<u64>()).sum()
+}
+
+fn measure_anonymous_bytes(pid: &str) -> u64 {
+    read_kibibyte_field(&Path::new("/proc").join(pid).join("status"), "RssAnon:").unwrap_or(0)
+}
+
+/// Returns bytes.
+fn read_kibibyte_field(path: &Path, name: &str) -> Option<u64> {
+    let text = fs::read_to_string(path).ok()?;
+    Some(text.split_once(name)?.1.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+}
+
+/// Without this, the memory of a past backlog would keep the node under pressure.
+fn release_free_pages() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: `malloc_trim` takes no pointer, and locks the allocator.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
