@@ -57,6 +57,11 @@ An event is linked to the one-shot timers of its run by their common version. A 
 would also cover a run that extends a timer without emitting. But a timer that sets itself again is
 always pending, so after an outage it would withhold a value for which no timer was ever late.
 
+The first version withheld a value for good from a relay that subscribed while an outage's length was
+still unknown. That is the usual order on a large site, where a cell has its majority long before most
+boards have set their clocks. Nothing commits when the length becomes known, so there is nothing to
+push. A subscription that was denied a value therefore reads again, at intervals that grow to 60 s.
+
 ## Measurements
 
 `cargo test --workspace --test scripted subscriptions::idle -- --nocapture`, 3,000 subscriptions on one

@@ -12,7 +12,6 @@ mod credential;
 mod deadline;
 mod deployments;
 mod digest;
-mod events;
 mod init;
 mod key_file;
 mod key_ring;

@@ -108,8 +108,6 @@ pub enum EventStream {
     Events,
     /// Log lines, as events named `log`.
     Logs,
-    /// For `Control::read_events` only: the current values.
-    LatestEvents,
 }
 
 impl EventStream {
@@ -171,14 +169,6 @@ impl EventBatch {
 pub struct LocatedBatch {
     pub batch: EventBatch,
     pub replicas: ReplicaSet,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct EventPage {
-    /// In token order.
-    pub events: Vec<Event>,
-    /// True if events after the requested token are no longer stored.
-    pub has_gap: bool,
-    /// The `after` of the next request.
-    pub cursor: FencingToken,
+    /// The retained events that `batch.current_values` lacks, but a later read may include.
+    pub withheld_tokens: Vec<FencingToken>,
 }

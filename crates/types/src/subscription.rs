@@ -119,6 +119,9 @@ pub enum UpdateKind {
     /// The subscription continues: a batch follows once `cell` is available. Without a cell, the
     /// node reaches too few nodes to serve a pattern, and a checkpoint follows once it does.
     Unavailable { cell: Option<CellName> },
+    /// For one cell: an event that its current values lacked has become one, because it has not
+    /// expired after all, or its timer is no longer overdue. A new subscription receives it.
+    CurrentValueReleased,
     /// For a pattern: a subscription from [`EventPosition::Since`] this time would repeat every event
     /// that has not been delivered. The first one follows the registration at all live nodes.
     Checkpoint { resume_time: SwarmTime },

@@ -87,6 +87,25 @@ async fn relay_continues_a_dose_that_outlasts_a_measured_outage() {
 }
 
 #[tokio::test]
+async fn connected_relay_gets_a_withheld_command_once_its_timer_has_succeeded() {
+    let create_script = |body: &str| {
+        format!(
+            "export default {{
+                start(cell) {{ cell.emitText('pump', 'ON'); cell.setTimer('check', {{ delayMs: 1 }}); }},
+                check(cell) {{ {body} }},
+            }};"
+        )
+    };
+    let swarm = Swarm::start(3).await;
+    swarm.deploy_script("doser", &create_script("throw new Error('no probe');"));
+    swarm.build_call(1, "doser/a/start", "null").send().expect_json();
+    let mut relay = Relay::connect(&swarm, "relay", &[TOPIC.into()]).await;
+    assert!(timeout(Duration::from_secs(1), relay.receive_command()).await.is_err());
+    swarm.deploy_script("doser", &create_script(""));
+    assert_eq!(relay.receive_command().await, "ON");
+}
+
+#[tokio::test]
 async fn idle_subscriptions_do_not_hold_back_a_send() {
     let swarm = Swarm::start(3).await;
     swarm.deploy_script("doser", SCRIPT);

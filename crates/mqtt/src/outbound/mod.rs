@@ -224,6 +224,11 @@ impl Outbound {
                     return Ok(());
                 }
             }
+            UpdateKind::CurrentValueReleased => {
+                feed.min_replay_number = 1;
+                feed.restart_subscription(&mut self.subscriptions.subscriber);
+                return Ok(());
+            }
             UpdateKind::Checkpoint { resume_time } => {
                 self.handle_checkpoint(link, feed_index, resume_time)
             }

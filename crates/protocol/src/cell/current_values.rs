@@ -10,7 +10,9 @@ use std::collections::BTreeMap;
 
 use cellswarm_types::codec::decode;
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{CellError, ClockInstant, EmittedEvent, ErrorCode, Event, Expiry, Section};
+use cellswarm_types::{
+    CellError, ClockInstant, EmittedEvent, ErrorCode, Event, Expiry, FencingToken, Section,
+};
 
 use super::Transaction;
 use super::events::decode_event;
@@ -65,6 +67,22 @@ impl Transaction<'_> {
         events.retain(|event| !self.has_event_expired(event));
         events.sort_by_key(|event| event.token);
         events
+    }
+
+    /// Lists the retained events that `current_values` lacks and that have not certainly expired.
+    pub(super) fn list_withheld_tokens(&self, current_values: &[Event]) -> Vec<FencingToken> {
+        let is_withheld = |event: &Event| {
+            current_values.binary_search_by_key(&event.token, |value| value.token).is_err()
+                && event.expiry.as_ref().is_none_or(|expiry| {
+                    event.token > self.get_generation_token()
+                        && self.clock.get_remaining_ms(expiry.start, expiry.lifetime_ms) > 0
+                })
+        };
+        self.list_retained_events()
+            .into_iter()
+            .filter(is_withheld)
+            .map(|event| event.token)
+            .collect()
     }
 
     /// A restore or a recovery counts as an outage of unknown length.

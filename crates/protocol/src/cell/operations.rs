@@ -78,7 +78,13 @@ impl Transaction<'_> {
             }
             Operation::ReadEvents { stream, start, current_values } => {
                 let batch = self.read_events(*stream, *start, *current_values);
+                let withheld_tokens = batch
+                    .current_values
+                    .as_deref()
+                    .map(|values| self.list_withheld_tokens(values))
+                    .unwrap_or_default();
                 Ok(encode_body(LocatedBatch {
+                    withheld_tokens,
                     batch,
                     replicas: self.header.config.members.clone(),
                 }))

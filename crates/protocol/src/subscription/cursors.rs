@@ -86,6 +86,8 @@ impl Subscriptions {
             };
             if !filter.includes_current_values {
                 current_values = CurrentValues::Never;
+            } else if self.withheld_values.contains(id) {
+                current_values = CurrentValues::Always;
             }
             let operation = Operation::ReadEvents { stream: filter.stream, start, current_values };
             context.node.submissions.push_back(Submission {
@@ -114,6 +116,7 @@ impl Subscriptions {
             Err(error) if error.code == ErrorCode::UnknownCell => LocatedBatch {
                 batch: EventBatch::new(catch_up.name.clone(), catch_up.start.get_cursor_at(0)),
                 replicas: context.environment.select_replicas(cell),
+                withheld_tokens: Vec::new(),
             },
             Err(_) => {
                 if context.now - *catch_up.failing_since.get_or_insert(started_at) >= READ_TIMEOUT
@@ -127,7 +130,17 @@ impl Subscriptions {
         };
         self.registry.register_cell(context, id, &page.replicas, host);
         catch_up.failing_since = None;
+        let current_values =
+            page.batch.current_values.as_ref().filter(|_| self.registry.cells.contains_key(&id));
+        let has_released_value =
+            current_values.zip(self.registry.get_filter(id)).is_some_and(|(values, filter)| {
+                let values = values.iter().filter(|value| filter.matches_name(&value.name));
+                self.withheld_values.record_read(context.now, id, values, page.withheld_tokens)
+            });
         self.apply_page(context.now, key, catch_up, page.batch);
+        if has_released_value {
+            self.queues.push_status(id, UpdateKind::CurrentValueReleased);
+        }
     }
 
     /// Evicts queued batches until the rest fit the budget, and moves their cursors back.

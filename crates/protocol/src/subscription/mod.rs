@@ -21,6 +21,7 @@ mod patterns;
 mod publisher;
 mod queues;
 mod registry;
+mod withheld_values;
 
 use std::time::Duration;
 
@@ -35,6 +36,7 @@ pub(crate) use message::{Notice, Segment};
 use publisher::Publisher;
 use queues::Queues;
 use registry::{CellSubscription, Filter, Location, Registry};
+use withheld_values::WithheldValues;
 
 use crate::context::Context;
 use crate::message::Message;
@@ -58,6 +60,7 @@ pub(crate) struct Subscriptions {
     registry: Registry,
     catch_ups: CatchUps,
     queues: Queues,
+    withheld_values: WithheldValues,
     /// The answers to [`SubscriptionCommand::RequestUpdates`], for the driver to take.
     pub deliveries: Vec<(SubscriberId, Vec<Update>)>,
     next_tick_at: Timestamp,
@@ -77,6 +80,7 @@ impl Subscriptions {
             SubscriptionCommand::Unsubscribe(id) => {
                 self.registry.remove_subscription(id);
                 self.catch_ups.remove_subscription(id);
+                self.withheld_values.remove_subscription(id);
             }
             SubscriptionCommand::RequestUpdates(subscriber) => {
                 self.queues.request_updates(subscriber)
@@ -247,6 +251,12 @@ impl Subscriptions {
         }
         self.catch_ups.release_memory();
         self.follow_placement(context);
+        for id in self.withheld_values.list_due_reads(context.now) {
+            let name = &self.registry.cells[&id].name;
+            if !self.catch_ups.contains((id, name.id())) {
+                self.catch_ups.request_read(context.now, id, name);
+            }
+        }
         if self.registry.links.iter().any(|(_, link)| link.is_unresponsive()) {
             self.read_unreachable_cells(context);
         }

@@ -116,6 +116,21 @@ fn event_is_withheld_while_its_one_shot_timer_is_overdue() {
 }
 
 #[test]
+fn subscriber_is_told_when_an_outage_proves_short() {
+    let mut cluster = ScriptedCluster::new();
+    emit(&mut cluster, create_expiring_event(60_000)).unwrap();
+    restart_after_unknown_outage(&mut cluster);
+    let interest = Interest { includes_current_values: true, ..create_interest(CELL) };
+    let mut subscriber = TestSubscriber::subscribe(&mut cluster, 8, 0, interest);
+    subscriber.read_for(&mut cluster, 5000);
+    assert_eq!(subscriber.updates.len(), 1);
+
+    cluster.nodes.iter_mut().for_each(|node| node.environment.unknown_outage_count = 0);
+    subscriber.read_for(&mut cluster, 5000);
+    assert_eq!(subscriber.updates[1..], [UpdateKind::CurrentValueReleased]);
+}
+
+#[test]
 fn restore_replays_no_history_to_a_waiting_subscriber() {
     let mut source = ScriptedCluster::new();
     emit(&mut source, create_event("light", "dim")).unwrap();
@@ -168,7 +183,8 @@ fn events_of_disk_format_2_stay_readable() {
 #[test]
 fn scenarios_catch_mutations() {
     let outage_scenario = unknown_outage_or_restore_ends_only_the_commands_that_have_a_limit;
-    let cases: [(&str, fn()); 7] = [
+    let cases: [(&str, fn()); 8] = [
+        ("forget_withheld_value", subscriber_is_told_when_an_outage_proves_short),
         ("retain_one_shot_event", one_shot_event_supersedes_the_retained_one),
         ("keep_superseded_event", one_shot_event_supersedes_the_retained_one),
         ("expire_by_lower_bound", outage_scenario),
