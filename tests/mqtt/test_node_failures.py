@@ -15,6 +15,7 @@ from raw_client import PUBACK, PUBCOMP, PUBREC, PUBREL, RawClient, encode_connec
 from support import ONE_SHOT, UNSHARE_COMMAND, pause_nodes, run_swarm, stop_process, wait_until
 
 NAMESPACE_VARIABLE = "CELLSWARM_TEST_NAMESPACE"
+CALL_TIMEOUT_SECONDS = 10
 
 
 @pytest.fixture
@@ -194,18 +195,23 @@ def test_runs_the_wills_of_a_failed_node_once(swarm, connect_raw, inject_fault):
     assert [swarm.list_records(name) for name in names] == [[]] + [["Offline"]] * 19
 
 
-@pytest.mark.parametrize("qos", [1, 2])
-def test_serves_current_values_while_session_records_have_no_majority(swarm, connect_raw, qos):
-    failed_nodes = swarm.nodes[2:5]
-    failed_names = {node["name"] for node in failed_nodes}
-    relays = {}
+def create_cells(swarm, failed_nodes):
+    """Returns the names of cells that have a majority without `failed_nodes`, and of the others."""
+    failed_names, groups = {node["name"] for node in failed_nodes}, ([], [])
     for name in [f"relay-{index}" for index in range(60)]:
         swarm.emit_events(name, ("unrelated", 0))
         replicas = swarm.read_json(f"/v1/cells/recorder/{name}")["replicas"]
-        if not failed_names <= {replica["name"] for replica in replicas}:
-            relays[name] = connect_raw(name)
-            relays[name].add_subscription(f"cells/recorder/{name}/events/dose", qos)
-            relays[name].add_subscription(f"valve/{name}", qos)
+        groups[failed_names <= {replica["name"] for replica in replicas}].append(name)
+    return groups
+
+
+@pytest.mark.parametrize("qos", [1, 2])
+def test_serves_current_values_while_session_records_have_no_majority(swarm, connect_raw, qos):
+    failed_nodes = swarm.nodes[2:5]
+    relays = {name: connect_raw(name) for name in create_cells(swarm, failed_nodes)[0]}
+    for name, relay in relays.items():
+        relay.add_subscription(f"cells/recorder/{name}/events/dose", qos)
+        relay.add_subscription(f"valve/{name}", qos)
     payloads = {}
     with pause_nodes(failed_nodes):
         for name in relays:
@@ -229,6 +235,24 @@ def test_serves_current_values_while_session_records_have_no_majority(swarm, con
         payloads = relays[name].receive_payloads_until("6")
         assert [payload for payload in payloads if payload != "OFF"] == ["5", "6"]
         relays[name].close_socket()
+
+
+def test_serves_a_gateways_other_cells_while_one_has_no_majority(swarm, connect_raw):
+    failed_nodes = swarm.nodes[2:5]
+    available_names, unavailable_names = create_cells(swarm, failed_nodes)
+    gateway = connect_raw("gateway", is_clean=True)
+    with pause_nodes(failed_nodes):
+        for packet_id, name in enumerate([unavailable_names[0], available_names[0]] * 2, start=1):
+            gateway.send_publish(f"{name}/sensor/ph/state", packet_id, qos=1, packet_id=packet_id)
+        gateway.expect_acknowledgement(PUBACK, 2)
+        gateway.expect_acknowledgement(PUBACK, 4)
+        time.sleep(CALL_TIMEOUT_SECONDS)
+        gateway.exchange_ping()
+    assert {gateway.receive_packet(), gateway.receive_packet()} == {
+        (PUBACK, b"\0\1"),
+        (PUBACK, b"\0\3"),
+    }
+    assert swarm.list_records(unavailable_names[0]) == [1, 3]
 
 
 class RoamingDevice(threading.Thread):

@@ -142,7 +142,12 @@ impl Connection {
         self.handle_signals(context)?;
         self.poll_record(context)?;
         self.read_state = self.read_packets(context)?;
-        if self.read_state == ReadState::Closed {
+        // The end of the stream is behind publishes that cannot run, and the will must not wait for them.
+        let is_unreadable =
+            self.read_state == ReadState::Throttled && self.publishes.has_unavailable_cell();
+        if self.read_state == ReadState::Closed
+            || (is_unreadable && self.link.packets.has_write_failed())
+        {
             return Ok(()).into();
         }
         let was_full = self.is_any_queue_full();

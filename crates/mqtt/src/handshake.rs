@@ -2,7 +2,6 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
 use cellswarm_control::Deadline;
@@ -93,9 +92,7 @@ pub async fn accept_client(
         Err(error) => return refuse_client(&server, packets, "", error.into()).await,
     };
     // A CONNECT that waited at a paused node must not take over from the client's next connection.
-    if poll_fn(|context| Poll::Ready(packets.is_abandoned(context))).await
-        && !connect.client_id.is_empty()
-    {
+    if !connect.client_id.is_empty() && packets.is_abandoned().await {
         let error = ConnectError(
             ConnectAckReason::UnspecifiedError,
             "the client closed the connection before CONNACK".into(),

@@ -47,6 +47,7 @@ struct PendingCall {
     /// `None` for a read-only call, which has no effect to order.
     ordered_cell: Option<CellId>,
     issue_time: SwarmTime,
+    start_time: Instant,
     is_qos_0: bool,
     state: CallState,
     retry_count: u32,
@@ -62,11 +63,17 @@ pub struct CallQueue {
 }
 
 impl CallQueue {
+    pub fn has_unavailable_cell(&self) -> bool {
+        let mut cells = self.calls.iter().filter_map(|pending| pending.ordered_cell);
+        cells.any(|cell| self.unavailable_cells.contains(&cell))
+    }
+
     pub fn push_call(
         &mut self,
         sequence: u64,
         call: ResolvedCall,
         issue_time: SwarmTime,
+        start_time: Instant,
         is_qos_0: bool,
         state: CallState,
     ) -> Result<(), DropReason> {
@@ -88,6 +95,7 @@ impl CallQueue {
             call,
             ordered_cell,
             issue_time,
+            start_time,
             is_qos_0,
             state,
             retry_count: 0,
@@ -214,11 +222,13 @@ impl CallQueue {
             now + compute_retry_delay(pending.retry_count).max(error.get_retry_delay()),
         );
         pending.retry_count += 1;
+        let has_timed_out =
+            error.code == ErrorCode::Unavailable && now - pending.start_time >= CALL_TIMEOUT;
         let (ordered_cell, mut outcomes) = (pending.ordered_cell, Outcomes::new());
         let find_oldest = |calls: &VecDeque<PendingCall>| {
             calls.iter().position(|other| other.ordered_cell == ordered_cell)
         };
-        if error.code != ErrorCode::Unavailable || find_oldest(&self.calls) != Some(index) {
+        if !has_timed_out || find_oldest(&self.calls) != Some(index) {
             return outcomes;
         }
         if self.unavailable_cells.len() < MAX_UNAVAILABLE_CELLS {

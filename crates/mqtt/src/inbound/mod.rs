@@ -119,6 +119,10 @@ impl PublishQueue {
             || self.is_exhausted()
     }
 
+    pub fn has_unavailable_cell(&self) -> bool {
+        self.calls.has_unavailable_cell()
+    }
+
     /// True if the epoch has too few sequences left for another publish.
     fn is_exhausted(&self) -> bool {
         self.unused_sequences.end - self.unused_sequences.start < MAX_ROUTE_COUNT as u64
@@ -276,9 +280,9 @@ impl PublishQueue {
             copy_count: 1,
         };
         for (call, sequence) in calls.into_iter().zip(sequences) {
-            match call
-                .and_then(|call| self.calls.push_call(sequence, call, issue_time, is_qos_0, state))
-            {
+            match call.and_then(|call| {
+                self.calls.push_call(sequence, call, issue_time, link.now, is_qos_0, state)
+            }) {
                 Ok(()) => pending.open_call_count += 1,
                 Err(reason) => pending.record_drop(&link.session, reason),
             }

@@ -110,6 +110,7 @@ pub struct PacketStream {
     was_last_read_full: bool,
     unsent: BytesMut,
     needs_flush: bool,
+    has_write_failed: bool,
 }
 
 impl PacketStream {
@@ -123,6 +124,7 @@ impl PacketStream {
             was_last_read_full: false,
             unsent: BytesMut::new(),
             needs_flush: false,
+            has_write_failed: false,
         }
     }
 
@@ -132,6 +134,10 @@ impl PacketStream {
 
     pub fn is_bridge(&self) -> bool {
         self.is_bridge
+    }
+
+    pub fn has_write_failed(&self) -> bool {
+        self.has_write_failed
     }
 
     /// Reads the first packet, which selects the protocol version. Returns `None` at the end of
@@ -196,9 +202,13 @@ impl PacketStream {
     }
 
     /// True if the client has already closed the connection without a final DISCONNECT.
-    pub fn is_abandoned(&mut self, context: &mut Context) -> bool {
+    pub async fn is_abandoned(&mut self) -> bool {
         const DISCONNECTS: [&[u8]; 3] = [b"\xe0\0", b"\xe0\x01\0", b"\xe0\x02\0\0"];
-        self.poll_fill(context, MAX_CONNECT_BYTES) == Poll::Ready(false)
+        // The runtime learns that a new socket is closed only when it next polls for I/O.
+        tokio::task::yield_now().await;
+        let is_open =
+            poll_fn(|context| Poll::Ready(self.poll_fill(context, MAX_CONNECT_BYTES))).await;
+        is_open == Poll::Ready(false)
             && !DISCONNECTS.iter().any(|packet| self.received.ends_with(packet))
     }
 
@@ -231,6 +241,7 @@ impl PacketStream {
             let result = poll_write_buf(Pin::new(&mut self.stream), context, &mut self.unsent);
             if !matches!(ready!(result), Ok(1..)) {
                 self.unsent.clear();
+                self.has_write_failed = true;
             }
         }
         shrink_empty_buffer(&mut self.unsent);
