@@ -99,10 +99,10 @@ class RawClient:
     def receive_publish(self):
         return decode_publish(*self.receive_packet())
 
-    def receive_payloads_until(self, last_payload, unreleased_ids=()):
+    def receive_payloads_until(self, *expected_payloads, unreleased_ids=()):
         """Acts as a conforming receiver that already holds the QoS 2 packets `unreleased_ids`."""
         payloads, unreleased_ids = [], set(unreleased_ids)
-        while last_payload not in payloads or unreleased_ids:
+        while not set(expected_payloads).issubset(payloads) or unreleased_ids:
             first_byte, body = self.receive_packet()
             if first_byte == PUBREL:
                 unreleased_ids.discard(int.from_bytes(body, "big"))

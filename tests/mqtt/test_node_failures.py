@@ -8,6 +8,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import paho.mqtt.client as mqtt
 import pytest
@@ -131,7 +132,7 @@ class InterruptedDelivery:
         values = [2] if self.step_count else [1, 2]
         self.swarm.emit_events(self.name, *[("open", value, ONE_SHOT) for value in values])
         client = connect_raw(self.name, node_index=1)
-        self.payloads += client.receive_payloads_until("2", self.unreleased_ids)
+        self.payloads += client.receive_payloads_until("2", unreleased_ids=self.unreleased_ids)
 
     def check_outcome(self):
         expected = [["1", "2"]] if self.qos == 2 else [["1", "2"], ["1", "1", "2"]]
@@ -312,3 +313,21 @@ def test_fault_26_keeps_qos_2_histories_complete_and_in_order(swarm, connect_raw
     expected = list(range(RoamingDevice.READING_COUNT))
     for device in devices:
         assert (swarm.list_records(device.name), device.commands) == (expected, expected)
+
+
+def test_delivers_the_alarms_of_2000_cells_once_through_a_strip_loss(swarm, connect_raw):
+    names = [f"bed-{index}" for index in range(2000)]
+    client = connect_raw("historian", node_index=2)
+    client.add_subscription("cells/recorder/+/events/alarm", 2)
+    with ThreadPoolExecutor(17) as executor, contextlib.ExitStack() as faults:
+        reception = executor.submit(client.receive_payloads_until, *map(str, range(len(names))))
+        calls = [
+            executor.submit(swarm.emit_events, name, ("alarm", index, ONE_SHOT))
+            for index, name in enumerate(names)
+        ]
+        calls[500].result()
+        for node in swarm.nodes[:2]:
+            faults.enter_context(cut_power(node))
+        for call in calls:
+            call.result()
+        assert sorted(map(int, reception.result())) == list(range(len(names)))
