@@ -29,6 +29,7 @@ mod route;
 mod status;
 mod tail;
 mod test;
+mod time;
 mod timer;
 mod token;
 
@@ -72,6 +73,8 @@ pub enum Command {
     Doctor(doctor::Arguments),
     /// Summarize nodes, cells and traffic, and the failures that the swarm survives
     Status(status::Arguments),
+    /// Show or set calendar time, the time zone and the time sources
+    Time(time::Arguments),
     /// List the nodes
     Members(members::Arguments),
     /// Move a node's cells to other hosts, or return it to service
@@ -124,6 +127,7 @@ impl Command {
             Self::Errors(arguments) => errors::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
             Self::Doctor(arguments) => doctor::run(arguments).await,
+            Self::Time(arguments) => time::run(arguments).await,
             Self::Members(arguments) => members::run(arguments).await,
             Self::Drain(arguments) => drain::run(arguments).await,
             Self::Decommission(arguments) => decommission::run(arguments).await,

@@ -60,6 +60,7 @@ fn format_status(status: &SwarmStatus) -> String {
         format!(
             "Survives: with all members up, the loss of any {nodes} nodes, {power_domains} power domains or {racks} racks"
         ),
+        format!("Time:     {}", super::time::format_time(&status.time)),
         format!("Problems: {}; `cellswarm doctor` has details", status.findings.len()),
         String::new(),
         format_power_domains(&status.nodes),

@@ -52,7 +52,9 @@ pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<
     let client = connection.create_client()?;
     let status = match action {
         None => client.get_json(paths::TIME).await?,
-        Some(Action::Set { time }) => set_time(&client, time.unwrap_or_else(Timestamp::now)).await?,
+        Some(Action::Set { time }) => {
+            set_time(&client, time.unwrap_or_else(Timestamp::now)).await?
+        }
         Some(Action::Zone { name }) => {
             client.send_json(Method::PUT, paths::TIME_ZONE, &TimeZoneSetting { zone: name }).await?
         }
