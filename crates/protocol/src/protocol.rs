@@ -5,8 +5,8 @@ use std::time::Duration;
 use cellswarm_types::codec::decode;
 use cellswarm_types::memory::MemoryState;
 use cellswarm_types::{
-    CellId, CellName, Config, LogPosition, RecordHeader, ReplicaId, Request, RunOutcome,
-    StoredCell, SubscriberId, SubscriptionCommand, Timestamp, Update, Value,
+    CellId, CellName, Config, LoadedValue, LogPosition, RecordHeader, ReplicaId, Request,
+    RunOutcome, StoredCell, SubscriberId, SubscriptionCommand, Timestamp, Update, Value,
 };
 
 use crate::context::{Context, NodeState, RunOwner};
@@ -119,13 +119,12 @@ impl Protocol {
         components.replicas.update(context, cell, Replica::verify_stored_value);
     }
 
-    /// `value` is `None` if the stored deltas fail to apply or fail their checksum.
     pub fn handle_loaded_value(
         &mut self,
         environment: &mut dyn Environment,
         cell: CellId,
         load_id: u64,
-        value: Option<Value>,
+        value: LoadedValue,
     ) {
         let (components, context) = &mut self.split(environment);
         let mut messages = Vec::new();
@@ -188,14 +187,14 @@ impl Protocol {
     }
 
     /// For `recover`: returns the value of the record of `cell`, or starts to load it.
-    /// A damaged value counts as empty.
+    /// A damaged record returns its last valid value.
     pub fn load_value(&mut self, environment: &mut dyn Environment, cell: CellId) -> Option<Value> {
         let (components, context) = &mut self.split(environment);
         let mut loaded_value = None;
         components.replicas.update(context, cell, |replica, context| {
             loaded_value = replica.record.load_value(context).map(|(_, value)| value.clone());
-            if replica.record.is_damaged() {
-                loaded_value = Some(Value::default());
+            if let Some(last_valid) = replica.record.get_last_valid_value() {
+                loaded_value = Some(last_valid.value.clone());
             }
         });
         loaded_value

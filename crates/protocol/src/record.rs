@@ -7,8 +7,8 @@
 
 use bytes::Bytes;
 use cellswarm_types::{
-    Ballot, CellId, Config, Epoch, LogPosition, LogRecord, RecordHeader, RecordUpdate, ReplicaId,
-    Value, ValueId, ValueStatus,
+    Ballot, CellId, Config, Epoch, LastValidValue, LoadedValue, LogPosition, LogRecord,
+    RecordHeader, RecordUpdate, ReplicaId, Value, ValueId, ValueStatus,
 };
 
 use crate::context::Context;
@@ -21,6 +21,8 @@ pub(crate) type DeferredMessage = (ReplicaId, Epoch, RegisterMessage);
 
 struct PendingLoad {
     load_id: u64,
+    /// The value that was requested.
+    value_id: ValueId,
     /// The deltas that were appended after the load was requested.
     later_deltas: Vec<u8>,
     messages: Vec<DeferredMessage>,
@@ -33,7 +35,7 @@ enum ValueSlot {
     Loading(Box<PendingLoad>),
     Resident(Box<Value>),
     /// The stored deltas fail to apply, or fail their checksum.
-    Damaged,
+    Damaged(Box<LastValidValue>),
 }
 
 pub(crate) struct Record {
@@ -99,7 +101,12 @@ impl Record {
             let load_id = context.allocate_id();
             context.environment.request_value(self.cell, load_id);
             context.node.statistics.value_loads_total += 1;
-            let load = PendingLoad { load_id, later_deltas: Vec::new(), messages: Vec::new() };
+            let load = PendingLoad {
+                load_id,
+                value_id: self.header.accepted,
+                later_deltas: Vec::new(),
+                messages: Vec::new(),
+            };
             self.value = ValueSlot::Loading(Box::new(load));
         }
         match &mut self.value {
@@ -121,21 +128,36 @@ impl Record {
     pub fn finish_load(
         &mut self,
         load_id: u64,
-        value: Option<Value>,
+        value: LoadedValue,
     ) -> Option<Vec<DeferredMessage>> {
         let ValueSlot::Loading(load) = &mut self.value else { return None };
         if load.load_id != load_id {
             return None;
         }
         let messages = std::mem::take(&mut load.messages);
-        let value = value
-            .and_then(|mut value| value.apply_delta(&load.later_deltas).is_ok().then_some(value));
-        self.value = value.map_or(ValueSlot::Damaged, |value| ValueSlot::Resident(Box::new(value)));
+        self.value = match value {
+            Ok(loaded) => {
+                let mut value = Box::new(loaded.clone());
+                match value.apply_delta(&load.later_deltas) {
+                    Ok(()) => ValueSlot::Resident(value),
+                    Err(_) => ValueSlot::Damaged(Box::new(LastValidValue {
+                        id: load.value_id,
+                        value: loaded,
+                    })),
+                }
+            }
+            Err(last_valid) => ValueSlot::Damaged(last_valid),
+        };
         Some(messages)
     }
 
     pub fn is_damaged(&self) -> bool {
-        matches!(self.value, ValueSlot::Damaged)
+        matches!(self.value, ValueSlot::Damaged(_))
+    }
+
+    /// Returns `None` unless the value is damaged.
+    pub fn get_last_valid_value(&self) -> Option<&LastValidValue> {
+        if let ValueSlot::Damaged(last_valid) = &self.value { Some(last_valid) } else { None }
     }
 
     /// Replaces the stored value by the resident one, which must have no unproposed changes.
@@ -146,15 +168,11 @@ impl Record {
         }
     }
 
-    /// Returns the header as `recover` must see it: a damaged record has no vote and no value.
+    /// Returns the header as `recover` must see it: a damaged record has no vote and an older value.
     pub fn describe_for_recovery(&self) -> RecordHeader {
         let header = self.header.clone();
-        if self.is_damaged() {
-            return RecordHeader {
-                promised: Ballot::FROZEN,
-                accepted: ValueId::default(),
-                ..header
-            };
+        if let Some(last_valid) = self.get_last_valid_value() {
+            return RecordHeader { promised: Ballot::FROZEN, accepted: last_valid.id, ..header };
         }
         header
     }

@@ -112,7 +112,9 @@ impl DiskDriver {
                 Command::Load { cell, load_id } => {
                     let event =
                         self.store.load_value(cell).map_or_else(StorageEvent::Failed, |value| {
-                            assert!(value.is_some(), "divergence: {cell} fails its checksum");
+                            let value = Ok(value.unwrap_or_else(|| {
+                                panic!("divergence: {cell} fails its checksum")
+                            }));
                             StorageEvent::Loaded { cell, load_id, value }
                         });
                     loads.push((

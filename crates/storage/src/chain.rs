@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 
 use cellswarm_types::{
-    CellId, Config, LogRecord, RecordHeader, RecordUpdate, StoredCell, UnverifiedValue, Value,
+    Ballot, CellId, Config, LastValidValue, LoadedValue, LogRecord, RecordHeader, RecordUpdate,
+    StoredCell, UnverifiedValue, Value,
 };
 use smallvec::SmallVec;
 
@@ -149,6 +150,27 @@ impl Chain {
         let mut state = CellState::Absent;
         self.read_records(|record| state.apply_record(record))?;
         Ok(state.verify_checksum())
+    }
+
+    /// Like [`Self::read_value`], but also finds the last valid state of a damaged value.
+    pub fn load_value(self) -> StorageResult<LoadedValue> {
+        if let Some(value) = self.clone().read_value()? {
+            return Ok(Ok(value));
+        }
+        let (mut state, mut last_valid) = (CellState::Absent, Box::<LastValidValue>::default());
+        self.read_records(|record| {
+            if matches!(record, LogRecord::Update { update: RecordUpdate::EnterNextEpoch, .. }) {
+                last_valid.id.ballot = Ballot::ZERO;
+            }
+            state.apply_record(record);
+            if let CellState::Record(header, value) = &state {
+                match value.clone().verify_checksum() {
+                    Ok(value) => *last_valid = LastValidValue { id: header.accepted, value },
+                    Err(_) => state = CellState::Damaged,
+                }
+            }
+        })?;
+        Ok(Err(last_valid))
     }
 
     pub fn read_value(self) -> StorageResult<Option<Value>> {

@@ -4,7 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{CellId, CellName, Epoch, ReplicaId, Version, get_generation, get_generation_start};
+use crate::{
+    CellId, CellName, Epoch, ReplicaId, Value, Version, get_generation, get_generation_start,
+};
 
 /// Replica IDs in order of host preference.
 pub type ReplicaSet = SmallVec<[ReplicaId; 5]>;
@@ -141,6 +143,16 @@ pub enum LogRecord {
         cell: CellId,
         config: Config,
     },
+}
+
+/// The error means that the stored deltas fail to apply, or fail their checksum.
+pub type LoadedValue = Result<Value, Box<LastValidValue>>;
+
+/// What a record held before its first bad delta. Only `recover` may use it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LastValidValue {
+    pub id: ValueId,
+    pub value: Value,
 }
 
 /// Counts the records that a data directory has ever appended. It survives compaction.

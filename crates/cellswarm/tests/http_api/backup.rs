@@ -53,8 +53,10 @@ async fn restores_state_deduplication_and_code_into_a_swarm_of_another_size() {
     for deployment_count in [0, 3] {
         let destination = Swarm::start(4).await;
         for index in 0..deployment_count {
-            destination
-                .deploy_script("alarm", &format!("export default {{ other{index}() {{}} }};"));
+            destination.deploy_script(
+                "alarm",
+                &format!("export default {{ other() {{ return {index}; }} }};"),
+            );
         }
         destination.write_file("site.backup", &backup);
         let report = destination.run_command("restore site.backup --min-generation 3").unwrap();

@@ -60,14 +60,10 @@ async fn repairs_a_majority_of_damaged_values_from_the_intact_one() {
         swarm.build_call(host, "kv/counter-1/add", ADD_ONE).with_header("Cell-Timeout-Ms: 30000");
     assert_eq!(call.send().expect_json()["value"], 3);
     wait_until(|| {
+        let read = swarm.build_call(host, "kv/counter-1/get", GET_COUNT).send();
+        assert_eq!(read.expect_json()["value"], 3);
         swarm.build_request(host, "GET /metrics").send().body.contains("damaged_values_total 1")
-            || swarm.build_call(host, "kv/counter-1/get", GET_COUNT).send().expect_json()["value"]
-                != 3
     });
-    assert_eq!(
-        swarm.build_call(host, "kv/counter-1/get", GET_COUNT).send().expect_json()["value"],
-        3
-    );
     assert_eq!(list_replica_ids(&swarm), replica_ids);
 }
 
@@ -83,5 +79,5 @@ async fn cell_without_an_intact_value_is_unavailable_until_it_is_recovered() {
 
     let report = swarm.run_command("recover --apply").unwrap().to_string();
     assert!(report.contains("kv/counter-1") && !report.contains("kv/counter-0"), "{report}");
-    assert_eq!(swarm.build_call(0, "kv/counter-1/add", ADD_ONE).send().expect_json()["value"], 1);
+    assert_eq!(swarm.build_call(0, "kv/counter-1/add", ADD_ONE).send().expect_json()["value"], 2);
 }

@@ -78,13 +78,23 @@ async fn lists_failed_calls_timers_and_sends_through_failover_and_restart() {
 async fn counts_failed_calls_in_the_status_and_lists_them_in_pages() {
     let swarm = Swarm::start(3).await;
     swarm.deploy_script("sensor", SENSOR);
-    let expected: Vec<_> = (0..210).map(|index| format!("sensor/{index:03}")).collect();
-    expected.iter().for_each(|cell| report_reading(&swarm, cell, 15));
+    let cell_count: usize =
+        std::env::var("CELLSWARM_TEST_CELL_COUNT").map_or(210, |count| count.parse().unwrap());
+    let expected: Vec<_> = (0..cell_count).map(|index| format!("sensor/{index:06}")).collect();
+    std::thread::scope(|scope| {
+        for cells in expected.chunks(cell_count.div_ceil(16)) {
+            scope.spawn(|| cells.iter().for_each(|cell| report_reading(&swarm, cell, 15)));
+        }
+    });
     wait_until(|| {
         report_reading(&swarm, &expected[0], 15);
         swarm.run_command("status").unwrap()["errors_per_second"].as_f64() > Some(0.0)
     });
-    assert_eq!(list_cell_names(&swarm.run_command("errors").unwrap()), expected);
-    let list = swarm.run_command("errors --limit 3").unwrap();
-    assert_eq!((list_cell_names(&list).len(), &list["cell_count"]), (3, &json!(210)));
+    for limit in [3, 1000] {
+        let start_time = std::time::Instant::now();
+        let list = swarm.run_command(&format!("errors --limit {limit}")).unwrap();
+        println!("errors --limit {limit} took {:?} with {cell_count} cells", start_time.elapsed());
+        assert_eq!(list_cell_names(&list), expected[..limit.min(cell_count)]);
+        assert_eq!(list["cell_count"], cell_count);
+    }
 }

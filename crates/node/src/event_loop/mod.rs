@@ -273,7 +273,7 @@ fn create_storage_callback(sender: mpsc::UnboundedSender<Completion>) -> impl Fn
     let (budget, executor) = (Arc::new(Semaphore::new(LOADED_VALUE_BYTES)), Handle::current());
     move |event| {
         let mut permit = None;
-        if let StorageEvent::Loaded { value: Some(value), .. } = &event {
+        if let StorageEvent::Loaded { value: Ok(value), .. } = &event {
             let byte_count = value.estimate_memory_bytes().min(LOADED_VALUE_BYTES) as u32;
             permit = executor.block_on(budget.clone().acquire_many_owned(byte_count)).ok();
         }

@@ -6,7 +6,7 @@
 //! header, and takes only a copy of the value that it accepted, or of a later one. If it forgot
 //! what it had accepted, a majority that includes it could adopt a value that lacks a committed write.
 
-use cellswarm_types::{ReplicaId, Value};
+use cellswarm_types::{LoadedValue, ReplicaId};
 
 use super::{CampaignReason, Replica, Role};
 use crate::context::Context;
@@ -25,12 +25,12 @@ pub(super) fn is_allowed_in_quarantine(message: &RegisterMessage) -> bool {
 }
 
 impl Replica {
-    /// Ends a load; `value` is `None` if it is damaged. Returns the messages that waited for it.
+    /// Ends a load, and returns the messages that waited for it.
     pub fn finish_load(
         &mut self,
         context: &mut Context,
         load_id: u64,
-        value: Option<Value>,
+        value: LoadedValue,
     ) -> Vec<DeferredMessage> {
         let Some(messages) = self.record.finish_load(load_id, value) else { return Vec::new() };
         if self.record.is_damaged() {

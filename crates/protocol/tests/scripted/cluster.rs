@@ -226,7 +226,12 @@ impl ScriptedCluster {
                 protocol.handle_sync(environment, position);
             }
             for (cell, load_id, value) in std::mem::take(&mut environment.loads) {
-                protocol.handle_loaded_value(environment, cell, load_id, value);
+                protocol.handle_loaded_value(
+                    environment,
+                    cell,
+                    load_id,
+                    value.ok_or_else(Box::default),
+                );
             }
             protocol.advance(environment);
             self.network.extend(

@@ -28,7 +28,7 @@ pub(super) fn run_loads(context: &Context, loads: &Receiver<Load>) {
 fn run_load(context: &Context, Load { cell, load_id, chain }: Load) {
     let shared = &context.shared;
     for attempt_count in 1..=MAX_ATTEMPT_COUNT {
-        let mut result = chain.clone().read_value();
+        let mut result = chain.clone().load_value();
         if attempt_count == MAX_ATTEMPT_COUNT {
             result = result.map_err(|error| shared.directory.create_corruption_error("", error));
         }

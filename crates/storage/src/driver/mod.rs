@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use cellswarm_types::{CellId, LogPosition, LogRecord, RecordUpdate, Value};
+use cellswarm_types::{CellId, LoadedValue, LogPosition, LogRecord, RecordUpdate};
 
 use self::commit::CommitLoop;
 use self::queue::CommandQueue;
@@ -55,11 +55,11 @@ pub enum StorageEvent {
         position: LogPosition,
         duration: Duration,
     },
-    /// The value as of the commands before the load; `None` if the cell had no intact value.
+    /// The value as of the commands before the load; an error if the cell had no intact one.
     Loaded {
         cell: CellId,
         load_id: u64,
-        value: Option<Value>,
+        value: LoadedValue,
     },
     /// A checkpoint found that the deltas of `cell` fail to apply or fail their checksum.
     ValueDamaged {

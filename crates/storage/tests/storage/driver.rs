@@ -38,7 +38,7 @@ fn loads_see_exactly_the_earlier_appends_during_checkpoints_on_real_files() {
             match receive_event() {
                 StorageEvent::Synced { position, .. } => synced_position = position,
                 StorageEvent::Loaded { load_id, value, .. } => {
-                    assert_eq!(value, expected_values[load_id as usize]);
+                    assert_eq!(value.ok(), expected_values[load_id as usize]);
                     loaded_count += 1;
                 }
                 event => panic!("unexpected {event:?}"),

@@ -104,7 +104,7 @@ fn shorten_key<'a>(table: &Table, key: &'a [u8]) -> &'a [u8] {
 }
 
 /// A value to which deltas are being applied. One check at the end covers all of them.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct UnverifiedValue {
     value: Value,
     /// The last checksum in the deltas so far.
