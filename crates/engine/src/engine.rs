@@ -2,8 +2,11 @@
 //!
 //! # Invariant
 //!
-//! One call of `run_handler` spends at most `Budget::INLINE` on the caller's thread and
-//! never compiles a module, so no handler can stall the node's event loop.
+//! One call of `run_handler` spends at most `Budget::INLINE` on the caller's thread, or waits a few
+//! milliseconds for a script. It never compiles a module or starts a process, so
+//! no handler can stall the node's event loop.
+
+use std::time::Instant;
 
 use cellswarm_types::{CellId, DeploymentNumber, Engine, Invocation, RunOutcome, RunStatus};
 use rustc_hash::FxHashSet;
@@ -11,7 +14,7 @@ use rustc_hash::FxHashSet;
 use crate::inline_quota::InlineQuota;
 use crate::read_log::divert_read_only_lines;
 use crate::registry::{CompiledCode, TypeRegistry};
-use crate::run::{Limits, Run, create_failed_outcome};
+use crate::run::{Budget, FUEL_PER_NANOSECOND, Limits, Run, create_failed_outcome};
 use crate::script::ScriptProcess;
 use crate::workers::Workers;
 
@@ -41,13 +44,22 @@ impl CellEngine {
     }
 
     /// Returns `None` if the run needs a worker.
-    fn try_run_inline(&mut self, run: &Run) -> Option<RunOutcome> {
-        let is_compiled_wasm = matches!(run.deployment.compiled.get(), Some(CompiledCode::Wasm(_)));
-        if self.refused_cells.remove(&run.invocation.cell.id()) || !is_compiled_wasm {
+    fn try_run_inline(&mut self, run: &mut Run) -> Option<RunOutcome> {
+        if self.refused_cells.remove(&run.invocation.cell.id()) {
             return None;
         }
         let budget = self.inline_quota.grant_budget(run.invocation.time);
-        let attempt = run.execute_attempt(&mut ScriptProcess::default(), budget);
+        let attempt = if let CompiledCode::Script(script) = run.deployment.compiled.get()? {
+            let (script, limits) = (script.clone(), run.get_script_limits(Budget::SHORT));
+            let (mut process, start_time) =
+                (self.workers.try_lock_script_process()?, Instant::now());
+            let attempt = process.try_run_inline(run, &script, limits, budget.to_duration());
+            let duration = start_time.elapsed().min(2 * budget.to_duration());
+            self.inline_quota.charge_fuel(duration.as_nanos() as u64 * FUEL_PER_NANOSECOND);
+            attempt?
+        } else {
+            run.execute_attempt(&mut ScriptProcess::default(), budget)
+        };
         self.inline_quota.charge_fuel(attempt.consumed_fuel);
         (!attempt.is_exhausted).then_some(attempt.outcome)
     }
@@ -86,8 +98,8 @@ impl Engine for CellEngine {
             Ok(None) => return RunStatus::NotReady,
             Err(error) => return RunStatus::Finished(create_failed_outcome(0, error)),
         };
-        let run = Run { deployment, invocation, limits: self.limits };
-        match self.try_run_inline(&run) {
+        let mut run = Run { deployment, invocation, limits: self.limits, started_run: None };
+        match self.try_run_inline(&mut run) {
             Some(mut outcome) => {
                 divert_read_only_lines(&run.invocation, &mut outcome);
                 RunStatus::Finished(outcome)

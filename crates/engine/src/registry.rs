@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::Language;
-use crate::script::compile_script;
+use crate::script::{Script, compile_script};
 use crate::wasm::WasmModule;
 
 const MAX_REGISTRY_BYTES: usize = 12 << 20;
@@ -25,7 +25,7 @@ type MissingHandler = Arc<dyn Fn(&str, DeploymentNumber) + Send + Sync>;
 
 pub(crate) enum CompiledCode {
     Wasm(Box<WasmModule>),
-    Script(Bytes),
+    Script(Arc<Script>),
 }
 
 pub(crate) struct Deployment {
@@ -41,7 +41,7 @@ impl Deployment {
     fn estimate_memory_bytes(&self) -> usize {
         let compiled_bytes = self.compiled.get().map_or(0, |code| match code {
             CompiledCode::Wasm(module) => module.memory_bytes(),
-            CompiledCode::Script(code) => code.len(),
+            CompiledCode::Script(script) => script.code.len(),
         });
         self.module.len() + compiled_bytes
     }
@@ -182,7 +182,7 @@ impl TypeRegistry {
         }
         let code = match Language::from_module(module) {
             Language::Wasm => CompiledCode::Wasm(Box::new(WasmModule::compile(module)?)),
-            Language::JavaScript => CompiledCode::Script(compile_script(module)?.code),
+            Language::JavaScript => CompiledCode::Script(Arc::new(compile_script(module)?.into())),
         };
         let code = compiled.get_or_init(|| code);
         self.evict_excess();

@@ -6,18 +6,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use cellswarm_host::Transaction;
 use cellswarm_host::limits::{DEFAULT_MAX_STATE_BYTES, MAX_MEMORY_BYTES};
 use cellswarm_types::{CellError, DeploymentNumber, ErrorCode, Invocation, RunOutcome};
-use serde::{Deserialize, Serialize};
 
 use crate::registry::{CompiledCode, Deployment, TypeRegistry};
-use crate::script::ScriptProcess;
-use crate::script::protocol::{RunTask, Task};
+use crate::script::protocol::RunLimits;
+use crate::script::{ScriptProcess, StartedRun};
 
 /// Converts a fuel budget to the CPU time limit of a script.
-const FUEL_PER_NANOSECOND: u64 = 2;
+pub(crate) const FUEL_PER_NANOSECOND: u64 = 2;
 
 /// The limits that an operator can configure. All nodes of a swarm should use the same values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,17 +38,24 @@ impl Default for Limits {
 pub(crate) struct Budget {
     pub fuel: u64,
     pub memory_bytes: usize,
+    /// The limit on the scripts that the process of such attempts keeps loaded.
+    pub script_cache_bytes: usize,
 }
 
 impl Budget {
     /// For the event-loop thread: about 1 ms.
-    pub const INLINE: Self = Self { fuel: 2_000_000, memory_bytes: 2 << 20 };
-    pub const SHORT: Self = Self { fuel: 50_000_000, memory_bytes: 4 << 20 };
-    pub const FULL: Self = Self { fuel: u64::MAX, memory_bytes: MAX_MEMORY_BYTES };
+    pub const INLINE: Self = Self { fuel: 2_000_000, memory_bytes: 2 << 20, script_cache_bytes: 0 };
+    pub const SHORT: Self =
+        Self { fuel: 50_000_000, memory_bytes: 4 << 20, script_cache_bytes: 12 << 20 };
+    pub const FULL: Self =
+        Self { fuel: u64::MAX, memory_bytes: MAX_MEMORY_BYTES, script_cache_bytes: 0 };
+
+    pub fn to_duration(self) -> Duration {
+        Duration::from_nanos(self.fuel / FUEL_PER_NANOSECOND)
+    }
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct Attempt {
+pub(crate) struct Attempt {
     pub outcome: RunOutcome,
     /// True if the attempt ran out of fuel or memory, so a larger budget may change the outcome.
     pub is_exhausted: bool,
@@ -62,6 +67,8 @@ pub(crate) struct Run {
     pub deployment: Arc<Deployment>,
     pub invocation: Invocation,
     pub limits: Limits,
+    /// Present if a script outlasted the event loop's wait. The short worker continues it.
+    pub started_run: Option<Box<StartedRun>>,
 }
 
 impl Run {
@@ -72,43 +79,46 @@ impl Run {
     }
 
     /// Executes the run, whose module must be compiled. Only a script uses `process`.
-    pub fn execute_attempt(&self, process: &mut ScriptProcess, budget: Budget) -> Attempt {
-        let budget = Budget { fuel: budget.fuel.min(self.limits.max_fuel), ..budget };
-        let result = match self.deployment.compiled.get().expect("the module is compiled") {
+    pub fn execute_attempt(&mut self, process: &mut ScriptProcess, budget: Budget) -> Attempt {
+        match self.deployment.clone().compiled.get().expect("the module is compiled") {
             CompiledCode::Wasm(module) => {
-                let transaction = Transaction::new(
-                    self.invocation.clone(),
-                    self.deployment.number,
-                    module.method_names.clone(),
-                    self.limits.max_state_bytes,
+                let transaction = self.create_transaction(module.method_names.clone());
+                let result = module.run_method(
+                    &self.invocation.method,
+                    transaction,
+                    self.limit_fuel(budget),
                 );
-                module.run_method(&self.invocation.method, transaction, budget)
+                result.unwrap_or_else(|error| self.create_failed_attempt(error))
             }
-            CompiledCode::Script(code) => return self.execute_script(code, process, budget),
-        };
-        result.unwrap_or_else(|error| self.create_failed_attempt(error))
+            CompiledCode::Script(script) => {
+                process.execute_run(self, script, self.get_script_limits(budget))
+            }
+        }
     }
 
-    fn execute_script(&self, code: &Bytes, process: &mut ScriptProcess, budget: Budget) -> Attempt {
-        let task = Task::Run(RunTask {
-            code: code.clone(),
-            invocation: self.invocation.clone(),
-            deployment: self.deployment.number,
-            max_state_bytes: self.limits.max_state_bytes,
-            max_memory_bytes: budget.memory_bytes,
-        });
-        let cpu_time_limit = Duration::from_nanos(budget.fuel / FUEL_PER_NANOSECOND);
-        process.execute_task(task, cpu_time_limit).unwrap_or_else(|failure| {
-            let create_trap =
-                |cause| ErrorCode::HandlerTrapped.with_message(format!("the handler {cause}"));
-            Attempt {
-                is_exhausted: true,
-                ..self.create_failed_attempt(failure.into_error(create_trap))
-            }
-        })
+    pub fn is_script(&self) -> bool {
+        crate::Language::from_module(&self.deployment.module) == crate::Language::JavaScript
     }
 
-    fn create_failed_attempt(&self, mut error: CellError) -> Attempt {
+    pub fn create_transaction(&self, method_names: Arc<[String]>) -> Transaction {
+        let (number, max_state_bytes) = (self.deployment.number, self.limits.max_state_bytes);
+        Transaction::new(self.invocation.clone(), number, method_names, max_state_bytes)
+    }
+
+    pub fn get_script_limits(&self, budget: Budget) -> RunLimits {
+        let cpu_time = self.limit_fuel(budget).to_duration();
+        RunLimits {
+            cpu_time,
+            memory_bytes: budget.memory_bytes,
+            cache_bytes: budget.script_cache_bytes,
+        }
+    }
+
+    fn limit_fuel(&self, budget: Budget) -> Budget {
+        Budget { fuel: budget.fuel.min(self.limits.max_fuel), ..budget }
+    }
+
+    pub fn create_failed_attempt(&self, mut error: CellError) -> Attempt {
         if error.code != ErrorCode::Unavailable {
             error.code = ErrorCode::HandlerTrapped;
         }

@@ -15,8 +15,8 @@ use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
 use cellswarm_types::RunOutcome;
+use parking_lot::{Mutex, MutexGuard};
 
-use crate::Language;
 use crate::read_log::divert_read_only_lines;
 use crate::registry::TypeRegistry;
 use crate::run::{Budget, Run};
@@ -40,7 +40,7 @@ enum Stage {
 impl Stage {
     /// The worker stops its script process after this time without a run.
     fn get_idle_timeout(self) -> Duration {
-        Duration::from_secs(if self == Self::Long { 2 } else { 30 })
+        Duration::from_secs(if self == Self::Long { 2 } else { 300 })
     }
 }
 
@@ -49,28 +49,34 @@ type OutcomeHandler = Box<dyn Fn(u64, RunOutcome) + Send + Sync>;
 struct Shared {
     registry: TypeRegistry,
     pending_bytes: AtomicUsize,
+    /// The event loop uses this process too, while `short_script_count` is zero.
+    short_run_process: Mutex<ScriptProcess>,
+    /// The runs of scripts that are queued or executing in [`Stage::Short`].
+    short_script_count: AtomicUsize,
     handle_outcome: OutcomeHandler,
 }
 
 impl Shared {
     /// Returns `None` if the run continues in the next stage.
-    fn execute_stage(
-        &self,
-        stage: Stage,
-        run: &Run,
-        process: &mut ScriptProcess,
-    ) -> Option<RunOutcome> {
+    fn execute_stage(&self, stage: Stage, run: &mut Run) -> Option<RunOutcome> {
         let attempt = match stage {
             Stage::Compile => {
-                return run.compile_module(&self.registry).err().map(|outcome| *outcome);
+                let outcome = run.compile_module(&self.registry).err();
+                self.short_script_count
+                    .fetch_add((outcome.is_none() && run.is_script()).into(), Relaxed);
+                return outcome.map(|outcome| *outcome);
             }
-            Stage::Short => run.execute_attempt(process, Budget::SHORT),
-            Stage::Long if Language::from_module(&run.deployment.module) == Language::Wasm => {
-                run.execute_attempt(process, Budget::FULL)
+            Stage::Short if run.is_script() => {
+                let attempt =
+                    run.execute_attempt(&mut self.short_run_process.lock(), Budget::SHORT);
+                self.short_script_count.fetch_sub(1, Relaxed);
+                attempt
             }
-            Stage::Long => {
+            Stage::Long if run.is_script() => {
                 run.execute_attempt(LONG_RUN_PROCESS.lock().get_or_insert_default(), Budget::FULL)
             }
+            Stage::Short => run.execute_attempt(&mut ScriptProcess::default(), Budget::SHORT),
+            Stage::Long => run.execute_attempt(&mut ScriptProcess::default(), Budget::FULL),
         };
         (stage == Stage::Long || !attempt.is_exhausted).then_some(attempt.outcome)
     }
@@ -95,7 +101,13 @@ pub(crate) struct Workers {
 
 impl Workers {
     pub fn start(registry: TypeRegistry, handle_outcome: OutcomeHandler) -> Self {
-        let shared = Arc::new(Shared { registry, pending_bytes: 0.into(), handle_outcome });
+        let shared = Arc::new(Shared {
+            registry,
+            pending_bytes: 0.into(),
+            short_run_process: Mutex::default(),
+            short_script_count: 0.into(),
+            handle_outcome,
+        });
         let long_queue = spawn_worker("engine-long", shared.clone(), Stage::Long, None);
         let short_queue =
             spawn_worker("engine-short", shared.clone(), Stage::Short, Some(long_queue));
@@ -108,16 +120,24 @@ impl Workers {
         Self { shared, compile_queue, short_queue }
     }
 
+    /// Returns `None` while runs wait for the process, so that an inline run does not overtake them.
+    pub fn try_lock_script_process(&self) -> Option<MutexGuard<'_, ScriptProcess>> {
+        let is_idle = self.shared.short_script_count.load(Relaxed) == 0;
+        is_idle.then(|| self.shared.short_run_process.try_lock()).flatten()
+    }
+
     /// Queues `run`, or returns false if the workers are at capacity.
     pub fn try_submit_run(&self, run: Run) -> bool {
         let limit = MAX_PENDING_BYTES / 4 * if run.invocation.is_committed_work { 4 } else { 3 };
         let (total_bytes, type_bytes) = (&self.shared.pending_bytes, &run.deployment.pending_bytes);
-        if total_bytes.load(Relaxed) >= limit || type_bytes.load(Relaxed) >= limit / 2 {
+        let is_full = total_bytes.load(Relaxed) >= limit || type_bytes.load(Relaxed) >= limit / 2;
+        if is_full && run.started_run.is_none() {
             return false;
         }
         total_bytes.fetch_add(count_pending_bytes(&run), Relaxed);
         type_bytes.fetch_add(count_pending_bytes(&run), Relaxed);
         let is_compiled = run.deployment.compiled.get().is_some();
+        self.shared.short_script_count.fetch_add((is_compiled && run.is_script()).into(), Relaxed);
         let queue = if is_compiled { &self.short_queue } else { &self.compile_queue };
         queue.send(run).expect("a worker outlives its queue's sender");
         true
@@ -136,22 +156,25 @@ fn spawn_worker(
     next_queue: Option<Sender<Run>>,
 ) -> Sender<Run> {
     let (sender, receiver) = channel();
-    let (mut queue, mut process) = (RunQueue::default(), ScriptProcess::default());
+    let mut queue = RunQueue::default();
     let execute_runs = move || loop {
         receiver.try_iter().for_each(|run| queue.push_run(run));
-        let Some(run) = queue.pop_run() else {
+        let Some(mut run) = queue.pop_run() else {
             match receiver.recv_timeout(stage.get_idle_timeout()) {
                 Ok(run) => queue.push_run(run),
                 Err(RecvTimeoutError::Timeout) if stage == Stage::Long => {
                     *LONG_RUN_PROCESS.lock() = None
                 }
-                Err(RecvTimeoutError::Timeout) => process = ScriptProcess::default(),
+                Err(RecvTimeoutError::Timeout) if stage == Stage::Short => {
+                    shared.short_run_process.lock().stop_if_unused()
+                }
+                Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
             continue;
         };
         let start_time = Instant::now();
-        let outcome = shared.execute_stage(stage, &run, &mut process);
+        let outcome = shared.execute_stage(stage, &mut run);
         receiver.try_iter().for_each(|run| queue.push_run(run));
         queue.finish_run(run.invocation.cell.id(), start_time.elapsed());
         if let Some(outcome) = outcome {

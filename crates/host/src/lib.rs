@@ -6,9 +6,11 @@
 pub mod limits;
 mod local_time;
 mod manual_clock;
+mod random;
 mod state;
 mod transaction;
 
-pub use local_time::get_utc_offset_ms;
+pub use local_time::{encode_local_time, get_utc_offset_ms};
 pub use manual_clock::ManualClock;
+pub use random::RandomSequence;
 pub use transaction::{Transaction, parse_destination};

@@ -18,7 +18,7 @@ pub fn get_utc_offset_ms(unix_ms: i64, zone: &str) -> Result<i32, CellError> {
 }
 
 /// Returns the JSON of `CellLocalTime` in TypeScript, and of `LocalTime` in the SDK.
-pub(crate) fn encode_local_time(calendar: &CalendarTime) -> Result<String, CellError> {
+pub fn encode_local_time(calendar: &CalendarTime) -> Result<String, CellError> {
     let time = convert_to_zoned(calendar.unix_ms.try_into().unwrap_or(i64::MAX), &calendar.zone)?;
     let fields = serde_json::json!({
         "year": time.year(),

@@ -13,13 +13,13 @@ use cellswarm_types::{
     MAX_EFFECT_PAYLOAD_BYTES, MAX_EFFECTS_PER_RUN, MAX_PAYLOAD_BYTES, RunOutcome, TimerSchedule,
     TimerSetting, validate_identifier,
 };
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::limits::{
     MAX_DURATION_MS, MAX_TOTAL_EFFECT_BYTES, MAX_UNIX_MS, MIN_TIMER_PERIOD_MS, check_limit,
     truncate_text,
 };
 use crate::local_time::encode_local_time;
+use crate::random::RandomSequence;
 use crate::state::StateOverlay;
 
 /// Calling order: `new`; the migration hook, if [`Self::get_migration_source`] returns a
@@ -32,7 +32,7 @@ pub struct Transaction {
     effects: Effects,
     effect_bytes: usize,
     log_lines: Vec<String>,
-    random_count: u64,
+    random: RandomSequence,
     is_read_only: bool,
 }
 
@@ -46,13 +46,13 @@ impl Transaction {
     ) -> Self {
         Self {
             state: StateOverlay::new(std::mem::take(&mut invocation.state), max_state_bytes),
+            random: RandomSequence::new(invocation.random_seed),
             invocation,
             deployment,
             method_names,
             effects: Effects::default(),
             effect_bytes: 0,
             log_lines: Vec::new(),
-            random_count: 0,
             is_read_only: false,
         }
     }
@@ -159,8 +159,7 @@ impl Transaction {
 
     /// Returns the next number of the sequence that the invocation's seed determines.
     pub fn generate_random(&mut self) -> u64 {
-        self.random_count += 1;
-        xxh3_64_with_seed(&u128::from(self.random_count).to_le_bytes(), self.invocation.random_seed)
+        self.random.generate_number()
     }
 
     /// Never fails a run: long lines are truncated, and lines above the limit are dropped.

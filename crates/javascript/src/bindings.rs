@@ -1,4 +1,4 @@
-//! The native functions of `prelude/host.d.ts`: bindings to [`Transaction`].
+//! The native functions of `prelude/host.d.ts`: bindings to [`RemoteTransaction`].
 //!
 //! # Invariant
 //!
@@ -10,20 +10,22 @@ use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use cellswarm_host::{Transaction, get_utc_offset_ms, parse_destination};
+use bytes::Bytes;
+use cellswarm_engine::script::protocol::{Command, Query, Slice};
+use cellswarm_host::limits::MAX_TEXT_BYTES;
+use cellswarm_host::{encode_local_time, get_utc_offset_ms, parse_destination};
 use cellswarm_types::{CellError, CellSend, EmittedEvent, ErrorCode, TimerSchedule, TimerSetting};
 use rquickjs::{Ctx, Exception, FromJs, Function, Object, TypedArray, Value};
 
+use crate::channel::MAX_CALL_BYTES;
 use crate::json::{EncodeError, encode_value, format_value};
-
-/// Above every limit of [`Transaction`] with default settings, whose errors are more specific.
-const MAX_JSON_BYTES: usize = 2 << 20;
+use crate::remote_transaction::RemoteTransaction;
 
 pub struct HostState {
     /// The name of the site's time zone.
     pub zone: Arc<str>,
     /// `None` while the module's top-level code runs.
-    pub transaction: Option<Transaction>,
+    pub transaction: Option<RemoteTransaction>,
     /// With the stack of the failed call.
     pub first_error: Option<(CellError, String)>,
 }
@@ -39,10 +41,10 @@ pub fn fail_run(context: &Ctx, state: &SharedHostState, error: CellError) -> rqu
     exception.map_or_else(|error| error, Exception::throw)
 }
 
-pub fn call_host<T>(
+fn call_host<T>(
     context: &Ctx,
     state: &SharedHostState,
-    body: impl FnOnce(&mut Transaction) -> Result<T, CellError>,
+    body: impl FnOnce(&mut RemoteTransaction) -> Result<T, CellError>,
 ) -> rquickjs::Result<T> {
     let result = state.borrow_mut().transaction.as_mut().map(body);
     let Some(result) = result else {
@@ -52,17 +54,33 @@ pub fn call_host<T>(
     result.map_err(|error| fail_run(context, state, error))
 }
 
+pub fn send_command(
+    context: &Ctx,
+    state: &SharedHostState,
+    command: Command,
+) -> rquickjs::Result<()> {
+    call_host(context, state, |transaction| transaction.send_command(command))
+}
+
+fn send_query<T: serde::de::DeserializeOwned>(
+    context: &Ctx,
+    state: &SharedHostState,
+    query: Query,
+) -> rquickjs::Result<T> {
+    call_host(context, state, |transaction| transaction.send_query(query))
+}
+
 /// Fails the run if JSON would lose a part of `value`. `root` names `value` in that error.
 pub fn encode_json(
     state: &SharedHostState,
     value: &Value,
     root: fmt::Arguments,
 ) -> rquickjs::Result<Vec<u8>> {
-    let message = match encode_value(value, MAX_JSON_BYTES) {
+    let message = match encode_value(value, MAX_CALL_BYTES) {
         Ok(json) => return Ok(json),
         Err(EncodeError::Engine(error)) => return Err(error),
         Err(EncodeError::Lost(lost_value)) => lost_value.format_message(&root.to_string()),
-        Err(EncodeError::TooLong) => format!("{root} has over {MAX_JSON_BYTES} bytes of JSON"),
+        Err(EncodeError::TooLong) => format!("{root} has over {MAX_CALL_BYTES} bytes of JSON"),
     };
     Err(fail_run(value.ctx(), state, ErrorCode::HandlerError.with_message(message)))
 }
@@ -128,28 +146,26 @@ pub fn create_host_object<'js>(
 fn define_run_functions<'js>(host: &Object<'js>, state: &SharedHostState) -> rquickjs::Result<()> {
     define_functions!(host, context, state, {
         fn readName() {
-            call_host(context, state, |transaction| Ok(transaction.cell().to_string()))
+            call_host(context, state, |transaction| Ok(transaction.cell.clone()))
         }
         fn readTime() {
-            call_host(context, state, |transaction| Ok(transaction.read_time() as f64))
+            call_host(context, state, |transaction| Ok(transaction.read_time()?.unix_ms as f64))
         }
         fn isTimeVerified() {
-            call_host(context, state, |transaction| Ok(transaction.is_time_verified()))
+            call_host(context, state, |transaction| Ok(transaction.calendar.is_verified))
         }
         fn readLocalTime() {
-            call_host(context, state, Transaction::read_local_time)
+            call_host(context, state, |transaction| encode_local_time(transaction.read_time()?))
         }
         fn generateRandom() {
             let random =
-                call_host(context, state, |transaction| Ok(transaction.generate_random()))?;
+                call_host(context, state, |transaction| Ok(transaction.random.generate_number()))?;
             let bits = random >> (u64::BITS - f64::MANTISSA_DIGITS);
             Ok(bits as f64 / (1_u64 << f64::MANTISSA_DIGITS) as f64)
         }
         fn writeLog(line: String) {
-            call_host(context, state, |transaction| {
-                transaction.write_log(&line);
-                Ok(())
-            })
+            let line = &line[..line.floor_char_boundary(MAX_TEXT_BYTES)];
+            send_command(context, state, Command::WriteLog(line))
         }
     })
 }
@@ -158,45 +174,36 @@ fn define_state_functions<'js>(
     host: &Object<'js>,
     state: &SharedHostState,
 ) -> rquickjs::Result<()> {
-    let decode_text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
+    let decode_text = |bytes: Bytes| String::from_utf8_lossy(&bytes).into_owned();
     define_functions!(host, context, state, {
         fn getValue(key: String) {
-            let json = call_host(context, state, |transaction| {
-                Ok(transaction.get_value(key.as_bytes()).map(decode_text))
-            })?;
-            json.map(|json| context.json_parse(json)).transpose()
+            let json = call_host(context, state, |transaction| transaction.get_value(key))?;
+            json.map(|json| context.json_parse(decode_text(json))).transpose()
         }
         fn putValue(key: String, value: Value<'js>) {
             let json = encode_json(state, &value, format_args!("state[{key:?}]"))?;
-            call_host(context, state, |transaction| transaction.put_value(key.as_bytes(), &json))
+            send_command(context, state, Command::PutValue { key: &key, value: Slice(&json) })
         }
         fn deleteValue(key: String) {
-            call_host(context, state, |transaction| transaction.delete_value(key.as_bytes()))
+            send_command(context, state, Command::DeleteValue { key: &key })
         }
         fn listKeys(prefix: String) {
-            call_host(context, state, |transaction| {
-                let (keys, _) = transaction.list_keys(prefix.as_bytes());
-                Ok(keys.into_iter().map(decode_text).collect::<Vec<_>>())
-            })
+            let keys: Vec<Bytes> = send_query(context, state, Query::Keys { prefix: &prefix })?;
+            Ok(keys.into_iter().map(decode_text).collect::<Vec<_>>())
         }
         fn getLength(key: String) {
-            call_host(context, state, |transaction| {
-                Ok(transaction.get_value(key.as_bytes()).map(<[u8]>::len))
-            })
+            send_query::<Option<usize>>(context, state, Query::Length { key: &key })
         }
         fn readRange(key: String, offset: ByteCount, length: ByteCount) {
-            let bytes = call_host(context, state, |transaction| {
-                let copy_range =
-                    |value: &[u8]| value.iter().skip(offset.0).take(length.0).copied().collect();
-                Ok(transaction.get_value(key.as_bytes()).map(copy_range))
-            })?;
-            bytes.map(|bytes: Vec<u8>| TypedArray::new_copy(context.clone(), bytes)).transpose()
+            let query = Query::Value { key: &key, offset: offset.0, length: length.0 };
+            let bytes: Option<Bytes> = send_query(context, state, query)?;
+            bytes.map(|bytes| TypedArray::new_copy(context.clone(), bytes)).transpose()
         }
         fn writeRange(key: String, offset: ByteCount, data: TypedArray<'js, u8>) {
             call_host(context, state, |transaction| {
                 // SAFETY: no script code runs while the slice exists.
-                let data = unsafe { data.as_bytes() }.unwrap_or_default();
-                transaction.write_range(key.as_bytes(), offset.0, data)
+                let data = Slice(unsafe { data.as_bytes() }.unwrap_or_default());
+                transaction.send_command(Command::WriteRange { key: &key, offset: offset.0, data })
             })
         }
     })
@@ -220,7 +227,7 @@ fn define_effect_functions<'js>(
                 encode_json(state, &payload, format_args!("event {name}: payload"))?.into()
             };
             let event = EmittedEvent { name, payload, is_retained, expires_in_ms };
-            call_host(context, state, |transaction| transaction.emit_event(event))
+            send_command(context, state, Command::EmitEvent(event))
         }
         fn sendMessage(
             destination: String,
@@ -237,7 +244,7 @@ fn define_effect_functions<'js>(
                 let destination = parse_destination(&destination)?;
                 let send =
                     CellSend { destination, method, payload, on_reply, on_error, expires_in_ms };
-                transaction.send_message(send)
+                transaction.send_command(Command::SendMessage(send))
             })
         }
         fn setTimer(
@@ -255,10 +262,10 @@ fn define_effect_functions<'js>(
                 schedule: read_schedule(&schedule)?,
                 retries_always,
             };
-            call_host(context, state, |transaction| transaction.set_timer(&name, setting))
+            send_command(context, state, Command::SetTimer(&name, setting))
         }
         fn cancelTimer(name: String) {
-            call_host(context, state, |transaction| transaction.cancel_timer(&name))
+            send_command(context, state, Command::CancelTimer(&name))
         }
     })
 }

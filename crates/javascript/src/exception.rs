@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+pub use cellswarm_engine::script::protocol::Failure;
 use cellswarm_host::limits::MAX_MEMORY_BYTES;
 use cellswarm_types::{CellError, ErrorCode, codec};
 use rquickjs::{Coerced, Ctx, Value};
@@ -17,15 +18,9 @@ pub type SourceMap = BTreeMap<usize, (String, Option<LineMap>)>;
 const MAX_MESSAGE_BYTES: usize = 700;
 const MAX_FRAME_COUNT: usize = 6;
 
-pub struct Failure {
-    pub error: CellError,
-    pub is_out_of_memory: bool,
-}
-
-impl From<CellError> for Failure {
-    fn from(error: CellError) -> Self {
-        Self { error, is_out_of_memory: false }
-    }
+pub fn create_memory_failure() -> Failure {
+    let message = format!("the handler exceeded the memory limit of {MAX_MEMORY_BYTES} bytes");
+    Failure { error: ErrorCode::HandlerTrapped.with_message(message), is_exhausted: true }
 }
 
 pub fn describe_exception(context: &Ctx, error: rquickjs::Error, line_map: &[u8]) -> Failure {
@@ -39,11 +34,7 @@ pub fn describe_exception(context: &Ctx, error: rquickjs::Error, line_map: &[u8]
     let Some(text) =
         text.filter(|text| !exception.is_null() && text != "InternalError: out of memory")
     else {
-        let message = format!("the handler exceeded the memory limit of {MAX_MEMORY_BYTES} bytes");
-        return Failure {
-            error: ErrorCode::HandlerTrapped.with_message(message),
-            is_out_of_memory: true,
-        };
+        return create_memory_failure();
     };
     let code = match text.as_str() {
         "RangeError: Maximum call stack size exceeded" => ErrorCode::HandlerTrapped,

@@ -4,27 +4,37 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use cellswarm_engine::script::protocol::{Attempt, RunTask};
+use cellswarm_engine::script::protocol::{Command, RunTask, Slice, describe_cpu_limit};
 use cellswarm_engine::{Language, Method, ModuleDescription};
-use cellswarm_host::Transaction;
 use cellswarm_host::limits::MAX_MEMORY_BYTES;
 use cellswarm_types::{ErrorCode, codec};
 use rquickjs::context::intrinsic;
 use rquickjs::function::This;
-use rquickjs::{Context, Ctx, Function, Persistent, Runtime, Value, qjs};
+use rquickjs::{Context, Ctx, Function, Object, Persistent, Runtime, Value, qjs};
 
 use crate::bindings::{
-    HostState, SharedHostState, call_host, create_host_object, encode_json, fail_run,
+    HostState, SharedHostState, create_host_object, encode_json, fail_run, send_command,
 };
+use crate::channel::Channel;
 use crate::compile::{Prelude, ScriptCode};
-use crate::exception::{Failure, append_stack};
+use crate::cpu_timer::{has_cpu_timer_expired, set_cpu_timer};
+use crate::exception::{Failure, append_stack, create_memory_failure};
 use crate::exports::{Exports, read_exports};
+use crate::heap::{HeapImage, ImageBuilder, PoolAllocator, has_allocation_failed};
 use crate::modules::{evaluate_module, install_files};
 use crate::payload_type::PayloadTypes;
 use crate::promises::{fail_on_unhandled_rejection, settle_value, track_rejections};
+use crate::remote_transaction::RemoteTransaction;
 
 /// Half of the process's stack limit.
 const MAX_STACK_BYTES: usize = 1 << 20;
+
+/// A run may allocate this much before the cycle collector starts. It visits the whole image.
+const BYTES_BEFORE_COLLECTION: usize = 512 << 10;
+/// Grows the tables of atoms and shapes before the image is taken. If they were nearly full, every run
+/// would resize them.
+const TABLE_RESERVATION: &str =
+    "void Array.from({ length: 128 }, (_, index) => ({ ['$' + index]: 0 }))";
 
 /// Omits `performance` and `WeakRef`, which expose the node's clock and the garbage collector.
 type Intrinsics = (
@@ -38,11 +48,16 @@ type Intrinsics = (
     intrinsic::Promise,
 );
 
-/// `cell` and `exports` must be dropped before `context`.
+/// The values must be dropped before `context`, and that before `image`.
 pub struct Sandbox {
+    /// Keeps the native functions alive. If a run freed one, the image would refer to a freed closure.
+    _host: Persistent<Object<'static>>,
     cell: Persistent<Value<'static>>,
     exports: Exports,
     context: Context,
+    image: HeapImage,
+    /// The memory that QuickJS has allocated in `image`.
+    loaded_bytes: usize,
     state: SharedHostState,
     payload_types: PayloadTypes,
     line_map: Vec<u8>,
@@ -53,19 +68,46 @@ impl Sandbox {
     pub fn load_module(prelude: &Prelude, code: &[u8], zone: Arc<str>) -> Result<Self, Failure> {
         let ScriptCode { files, line_map, payload_types } =
             codec::decode(code).expect("this executable encoded the code");
-        let context = create_runtime()
-            .and_then(|runtime| Context::custom::<Intrinsics>(&runtime))
+        let builder = ImageBuilder::new();
+        let context = Runtime::new_with_alloc(PoolAllocator)
+            .and_then(|runtime| Context::custom::<Intrinsics>(&configure_runtime(runtime)))
             .expect("an empty runtime is within the memory limit");
-        let entry_point = install_files(context.runtime(), files);
+        let runtime = context.runtime();
+        let entry_point = install_files(runtime, files);
         let state = Rc::new(RefCell::new(HostState { zone, transaction: None, first_error: None }));
-        let (cell, exports) = context.with(|context| {
-            let load = || {
-                let cell = Persistent::save(&context, evaluate_prelude(&context, prelude, &state)?);
-                Ok((cell, read_exports(&evaluate_module(&context, &entry_point)?)?))
-            };
-            fail_on_unhandled_rejection(&context, &line_map, load)
+        let (_host, cell, exports) = context.with(|context| {
+            fail_on_unhandled_rejection(&context, &line_map, || {
+                let host = create_host_object(&context, &state)?;
+                let cell = evaluate_prelude(&context, prelude, &host)?;
+                let exports = read_exports(&evaluate_module(&context, &entry_point)?)?;
+                context.eval::<(), _>(TABLE_RESERVATION)?;
+                Ok((Persistent::save(&context, host), Persistent::save(&context, cell), exports))
+            })
         })?;
-        Ok(Self { cell, exports, context, state, payload_types, line_map: line_map.to_vec() })
+        runtime.run_gc();
+        let loaded_bytes = runtime.memory_usage().malloc_size as usize;
+        runtime.set_gc_threshold(loaded_bytes + BYTES_BEFORE_COLLECTION);
+        runtime.set_interrupt_handler(Some(Box::new(has_cpu_timer_expired)));
+        let (image, line_map) = (builder.finish_image(), line_map.into());
+        Ok(Self {
+            _host,
+            cell,
+            exports,
+            context,
+            image,
+            loaded_bytes,
+            state,
+            payload_types,
+            line_map,
+        })
+    }
+
+    pub fn has_zone(&self, zone: &str) -> bool {
+        *self.state.borrow().zone == *zone
+    }
+
+    pub fn count_resident_bytes(&self) -> usize {
+        self.image.count_resident_bytes() + self.line_map.len()
     }
 
     pub fn describe_exports(&self) -> ModuleDescription {
@@ -80,37 +122,44 @@ impl Sandbox {
         }
     }
 
-    pub fn run_task(&self, task: RunTask) -> Attempt {
-        self.context.runtime().set_memory_limit(task.max_memory_bytes);
-        let (method, payload) = (task.invocation.method.clone(), task.invocation.payload.clone());
-        let names = self.exports.methods.iter().map(|(method, _)| method.name.clone()).collect();
-        self.state.borrow_mut().transaction =
-            Some(Transaction::new(task.invocation, task.deployment, names, task.max_state_bytes));
-        let result = self.context.with(|context| {
-            fail_on_unhandled_rejection(&context, &self.line_map, || {
-                self.call_method(&context, &method, &payload)
+    pub fn run_task(&self, task: &RunTask, transaction: RemoteTransaction) -> Channel {
+        self.state.borrow_mut().transaction = Some(transaction);
+        let call_method = || {
+            self.context.with(|context| {
+                fail_on_unhandled_rejection(&context, &self.line_map, || {
+                    self.call_method(&context, task)
+                })
             })
-        });
+        };
+        let scratch_bytes =
+            task.limits.memory_bytes.min(MAX_MEMORY_BYTES.saturating_sub(self.loaded_bytes));
+        set_cpu_timer(Some(task.limits.cpu_time));
+        // SAFETY: the result and `self.state` hold no QuickJS value.
+        let result = unsafe { self.image.isolate_run(scratch_bytes, call_method) };
+        let has_expired = set_cpu_timer(None);
         let mut state = self.state.borrow_mut();
         let result = match state.first_error.take() {
             Some((error, stack)) => Err(append_stack(error, &stack, &self.line_map).into()),
+            None if has_expired => {
+                let message = format!("the handler {}", describe_cpu_limit(task.limits.cpu_time));
+                Err(Failure {
+                    error: ErrorCode::HandlerTrapped.with_message(message),
+                    is_exhausted: true,
+                })
+            }
+            // A script that caught the exception would have a result that depends on the budget.
+            None if has_allocation_failed() => Err(create_memory_failure()),
             None => result,
         };
-        let transaction = state.transaction.take().expect("it was stored above");
-        Attempt {
-            is_exhausted: result.as_ref().is_err_and(|failure| failure.is_out_of_memory),
-            outcome: transaction.finish(result.map_err(|failure| failure.error)),
-            consumed_fuel: 0,
-        }
+        state.transaction.take().expect("it was stored above").finish(result)
     }
 
-    fn call_method(&self, context: &Ctx, name: &str, payload: &[u8]) -> rquickjs::Result<()> {
-        let entry = self.exports.methods.iter().find(|(method, _)| method.name == name);
-        let ((method, function), migration_source) =
-            call_host(context, &self.state, |transaction| {
-                let entry = entry.ok_or_else(|| transaction.create_unknown_method_error())?;
-                Ok((entry, transaction.get_migration_source()))
-            })?;
+    fn call_method(&self, context: &Ctx, task: &RunTask) -> rquickjs::Result<()> {
+        let RunTask { payload: Slice(payload), migration_source, .. } = *task;
+        let entry = self.exports.methods.iter().find(|(method, _)| method.name == task.method);
+        let Some((method, function)) = entry else {
+            return send_command(context, &self.state, Command::RejectUnknownMethod);
+        };
         let payload = self.decode_payload(context, method, payload)?.map_err(|cause| {
             let error = ErrorCode::HandlerError.with_message(format!("invalid payload: {cause}"));
             fail_run(context, &self.state, error)
@@ -119,10 +168,11 @@ impl Sandbox {
         if let Some((hook, source)) = self.exports.migration_hook.as_ref().zip(migration_source) {
             settle_value(hook.clone().restore(context)?.call((&cell, source))?)?;
         }
-        call_host(context, &self.state, |transaction| {
-            transaction.begin_method(method.is_read_only);
-            Ok(())
-        })?;
+        send_command(
+            context,
+            &self.state,
+            Command::BeginMethod { is_read_only: method.is_read_only },
+        )?;
         let this = This(self.exports.default_export.clone().restore(context)?);
         let reply = settle_value(function.clone().restore(context)?.call((this, cell, payload))?)?;
         let reply = if reply.is_undefined() {
@@ -130,7 +180,7 @@ impl Sandbox {
         } else {
             encode_json(&self.state, &reply, format_args!("reply"))?
         };
-        call_host(context, &self.state, |transaction| transaction.set_reply(&reply))
+        send_command(context, &self.state, Command::SetReply(Slice(&reply)))
     }
 
     /// The inner error describes why the payload is invalid.
@@ -156,6 +206,12 @@ impl Sandbox {
     }
 }
 
+impl Drop for Sandbox {
+    fn drop(&mut self) {
+        self.image.unprotect();
+    }
+}
+
 /// Returns the message of the pending `SyntaxError`. Throws any other exception again.
 fn catch_syntax_error(context: &Ctx) -> rquickjs::Result<String> {
     let value = context.catch();
@@ -166,24 +222,26 @@ fn catch_syntax_error(context: &Ctx) -> rquickjs::Result<String> {
 }
 
 pub fn create_runtime() -> rquickjs::Result<Runtime> {
-    let runtime = Runtime::new()?;
+    Runtime::new().map(configure_runtime)
+}
+
+fn configure_runtime(runtime: Runtime) -> Runtime {
     runtime.set_memory_limit(MAX_MEMORY_BYTES);
     runtime.set_max_stack_size(MAX_STACK_BYTES);
     track_rejections(&runtime);
-    Ok(runtime)
+    runtime
 }
 
 /// Returns the `Cell`.
 fn evaluate_prelude<'js>(
     context: &Ctx<'js>,
     prelude: &Prelude,
-    state: &SharedHostState,
+    host: &Object<'js>,
 ) -> rquickjs::Result<Value<'js>> {
     // SAFETY: `context` is alive. rquickjs has no wrapper for `atob` and `btoa`.
     if unsafe { qjs::JS_AddIntrinsicAToB(context.as_raw().as_ptr()) } != 0 {
         return Err(rquickjs::Error::Exception);
     }
-    let host = create_host_object(context, state)?;
     prelude.iter().try_fold(Value::new_undefined(context.clone()), |_, bytecode| {
         evaluate_module(context, bytecode)?.get::<_, Function>("default")?.call((host.clone(),))
     })

@@ -1,196 +1,164 @@
-//! Starts, calls and stops one script process, and determines why it failed.
+//! Executes runs in a script process, which starts on demand and is replaced when it fails.
 
-use std::io::{self, Read, Write};
-use std::os::fd::OwnedFd;
-use std::os::unix::net::UnixStream;
-use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use cellswarm_types::{CellError, ErrorCode};
-use serde::de::DeserializeOwned;
+use cellswarm_types::ErrorCode;
 
-use super::protocol::{Request, Task, WORKER_SUBCOMMAND, read_frame, write_frame};
+use super::Script;
+use super::connection::{Connection, ProcessFailure};
+use super::exchange::Exchange;
+use super::protocol::{Failure, RunLimits};
+use crate::run::{Attempt, Run};
 
-/// A child that has a task and uses no CPU time in this many checks is stopped or deadlocked.
-/// Counting checks instead of elapsed time tolerates a pause of the whole node.
-const MAX_IDLE_CHECK_COUNT: u32 = 7;
-const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// After a replacement has failed too, tasks fail at once for this long.
+/// After a replacement has failed too, runs fail at once for this long.
 const RESTART_DELAY: Duration = Duration::from_millis(500);
 
-/// Limits the warnings to one per outage, because clients retry each failed run.
-static IS_UNAVAILABLE: AtomicBool = AtomicBool::new(false);
-static WORKER_PROGRAM: OnceLock<PathBuf> = OnceLock::new();
-
-/// Makes script processes run `program` instead of the current executable, which in a test does
-/// not have the worker subcommand. Only the first call has an effect.
-pub fn set_worker_program(program: impl Into<PathBuf>) {
-    WORKER_PROGRAM.get_or_init(|| program.into());
+/// A run in progress, and the process that executes it.
+pub(crate) struct StartedRun {
+    connection: Connection,
+    exchange: Exchange,
 }
 
-fn get_worker_program() -> io::Result<PathBuf> {
-    match WORKER_PROGRAM.get() {
-        Some(program) => Ok(program.clone()),
-        // Refers to the running version even after an upgrade has replaced the file.
-        None if cfg!(target_os = "linux") => Ok("/proc/self/exe".into()),
-        None => std::env::current_exe(),
+impl StartedRun {
+    fn new(mut connection: Connection, run: &Run, script: &Arc<Script>, limits: RunLimits) -> Self {
+        let exchange = Exchange::new(run, script.clone(), limits);
+        exchange.send_task(run, &mut connection.output);
+        Self { connection, exchange }
     }
-}
 
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum ProcessFailure {
-    #[error("exceeded the CPU time limit of {0:?}; check it for an infinite loop")]
-    CpuTimeExceeded(Duration),
-    #[error("exhausted the stack or memory of its process; reduce its nesting depth or size")]
-    Crashed,
-    #[error("the script process is unavailable: {0}")]
-    Unavailable(#[from] io::Error),
-}
+    fn handle_frame(&mut self, run: &Run) -> io::Result<Option<Result<(), Failure>>> {
+        self.connection
+            .consume_frame(|frame, output| self.exchange.handle_frame(run, frame, output))
+    }
 
-impl ProcessFailure {
-    /// Applies `create_script_error` if the script caused the failure.
-    pub fn into_error(self, create_script_error: impl FnOnce(Self) -> CellError) -> CellError {
-        match self {
-            Self::Unavailable(_) => ErrorCode::Unavailable.with_message(self.to_string()),
-            _ => create_script_error(self),
+    /// Returns `None` after twice `timeout`. A step counts for at most `timeout`, so that one pause
+    /// of the whole node, such as by a CPU quota, does not end the wait.
+    fn try_finish(
+        &mut self,
+        run: &Run,
+        timeout: Duration,
+    ) -> io::Result<Option<Result<(), Failure>>> {
+        let _pinned_thread = self.connection.affinity.pin_to_current_cpu();
+        let mut counted_time = Duration::ZERO;
+        while counted_time < 2 * timeout {
+            let start_time = Instant::now();
+            self.connection.transfer_bytes(timeout)?;
+            if self.connection.has_frame()
+                && let Some(result) = self.handle_frame(run)?
+            {
+                return Ok(Some(result));
+            }
+            counted_time += start_time.elapsed().min(timeout);
+        }
+        Ok(None)
+    }
+
+    fn wait_for_result(&mut self, run: &Run) -> io::Result<Result<(), Failure>> {
+        self.connection.affinity.unpin_child();
+        loop {
+            self.connection.wait_for_frame()?;
+            if let Some(result) = self.handle_frame(run)? {
+                return Ok(result);
+            }
         }
     }
 }
 
-/// A child process that starts on demand and is killed on drop.
 #[derive(Default)]
 pub(crate) struct ScriptProcess {
     connection: Option<Connection>,
-    /// When a child and its replacement last failed.
+    /// When a child and its replacement last failed, unless a run has finished since.
     failure_time: Option<Instant>,
+    was_used: bool,
 }
 
 impl ScriptProcess {
-    pub fn execute_task<T: DeserializeOwned>(
+    /// Returns `None` if a worker must call [`Self::execute_run`]: the run takes longer than twice
+    /// `timeout`, or a process must be started or replaced.
+    pub fn try_run_inline(
         &mut self,
-        task: Task,
-        cpu_time_limit: Duration,
-    ) -> Result<T, ProcessFailure> {
+        run: &mut Run,
+        script: &Arc<Script>,
+        limits: RunLimits,
+        timeout: Duration,
+    ) -> Option<Attempt> {
+        let mut started = StartedRun::new(self.connection.take()?, run, script, limits);
+        if let Ok(Some(result)) = started.try_finish(run, timeout) {
+            return Some(self.finish_run(started, result));
+        }
+        run.started_run = Some(Box::new(started));
+        None
+    }
+
+    /// Continues `run` if it has started.
+    pub fn execute_run(
+        &mut self,
+        run: &mut Run,
+        script: &Arc<Script>,
+        limits: RunLimits,
+    ) -> Attempt {
+        self.execute_with_retry(run, script, limits).unwrap_or_else(|failure| {
+            let is_exhausted = !matches!(failure, ProcessFailure::Unavailable(_));
+            let create_trap =
+                |cause| ErrorCode::HandlerTrapped.with_message(format!("the handler {cause}"));
+            Attempt { is_exhausted, ..run.create_failed_attempt(failure.into_error(create_trap)) }
+        })
+    }
+
+    /// Stops the child if no run has finished since the previous call.
+    pub fn stop_if_unused(&mut self) {
+        if !std::mem::take(&mut self.was_used) {
+            self.connection = None;
+        }
+    }
+
+    fn execute_with_retry(
+        &mut self,
+        run: &mut Run,
+        script: &Arc<Script>,
+        limits: RunLimits,
+    ) -> Result<Attempt, ProcessFailure> {
         if self.failure_time.is_some_and(|time| time.elapsed() < RESTART_DELAY) {
             return Err(io::Error::other("it has just failed twice").into());
         }
-        let request = Request { cpu_time_limit, task };
-        let result = match self.send_request(&request) {
+        let result = match self.execute_once(run, script, limits) {
             // An operator or the OOM killer may have ended the process, so a new one retries.
-            Err(ProcessFailure::Unavailable(_)) => self.send_request(&request),
+            Err(ProcessFailure::Unavailable(_)) => self.execute_once(run, script, limits),
             result => result,
         };
-        let is_unavailable = matches!(result, Err(ProcessFailure::Unavailable(_)));
-        self.failure_time = is_unavailable.then(Instant::now);
-        let was_unavailable = IS_UNAVAILABLE.swap(is_unavailable, Ordering::Relaxed);
-        if let Err(failure) = &result
-            && is_unavailable
-            && !was_unavailable
+        if let Err(failure @ ProcessFailure::Unavailable(_)) = &result
+            && self.failure_time.replace(Instant::now()).is_none()
         {
             tracing::warn!("{failure}; this node cannot run JavaScript until that is resolved");
         }
         result
     }
 
-    fn send_request<T: DeserializeOwned>(
+    fn execute_once(
         &mut self,
-        request: &Request,
-    ) -> Result<T, ProcessFailure> {
-        let mut connection = self.connection.take().map_or_else(Connection::spawn, Ok)?;
-        match write_frame(&mut connection, request).and_then(|()| read_frame(&mut connection)) {
-            Ok(response) => {
-                self.connection = Some(connection);
-                Ok(response)
+        run: &mut Run,
+        script: &Arc<Script>,
+        limits: RunLimits,
+    ) -> Result<Attempt, ProcessFailure> {
+        let mut started = match run.started_run.take() {
+            Some(started) => *started,
+            None => {
+                let connection = self.connection.take().map_or_else(Connection::spawn, Ok)?;
+                StartedRun::new(connection, run, script, limits)
             }
-            Err(error) => Err(match connection.kill_child()? {
-                Some(libc::SIGPROF) => ProcessFailure::CpuTimeExceeded(request.cpu_time_limit),
-                Some(libc::SIGABRT | libc::SIGSEGV | libc::SIGBUS) => ProcessFailure::Crashed,
-                _ => ProcessFailure::Unavailable(error),
-            }),
+        };
+        match started.wait_for_result(run) {
+            Ok(result) => Ok(self.finish_run(started, result)),
+            Err(error) => {
+                Err(started.connection.diagnose_failure(error, started.exchange.limits.cpu_time))
+            }
         }
     }
-}
 
-struct Connection {
-    child: Child,
-    socket: UnixStream,
-}
-
-impl Connection {
-    fn spawn() -> io::Result<Self> {
-        let (socket, child_socket) = UnixStream::pair()?;
-        socket.set_read_timeout(Some(PROGRESS_CHECK_INTERVAL))?;
-        socket.set_write_timeout(Some(PROGRESS_CHECK_INTERVAL))?;
-        let child = Command::new(get_worker_program()?)
-            .arg0("cellswarm")
-            .arg(WORKER_SUBCOMMAND)
-            .env_clear()
-            .env("TZ", "UTC0")
-            .stdin(OwnedFd::from(child_socket))
-            .stdout(Stdio::null())
-            .stderr(Stdio::null())
-            .spawn()?;
-        Ok(Self { child, socket })
-    }
-
-    /// Repeats `operation` after each timeout, for as long as the child makes progress.
-    fn retry_while_running<T>(
-        &self,
-        mut operation: impl FnMut(&UnixStream) -> io::Result<T>,
-    ) -> io::Result<T> {
-        let (mut cpu_time, mut idle_check_count) = (Duration::ZERO, 0);
-        while idle_check_count < MAX_IDLE_CHECK_COUNT {
-            match operation(&self.socket) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                result => return result,
-            }
-            let previous_cpu_time = std::mem::replace(&mut cpu_time, read_cpu_time(&self.child)?);
-            idle_check_count = if cpu_time == previous_cpu_time { idle_check_count + 1 } else { 0 };
-        }
-        Err(io::Error::other("it is stopped or hung"))
-    }
-
-    /// Returns the signal that ended the child, which is not `SIGKILL` if it had already ended.
-    fn kill_child(&mut self) -> io::Result<Option<i32>> {
-        self.child.kill()?;
-        Ok(self.child.wait()?.signal())
-    }
-}
-
-fn read_cpu_time(child: &Child) -> io::Result<Duration> {
-    let (mut clock, mut time) = (0, libc::timespec::default());
-    // SAFETY: `clock` and `time` are valid for writes.
-    let is_read = unsafe {
-        libc::clock_getcpuclockid(child.id() as _, &mut clock) == 0
-            && libc::clock_gettime(clock, &mut time) == 0
-    };
-    let cpu_time = is_read.then(|| Duration::new(time.tv_sec as _, time.tv_nsec as _));
-    cpu_time.ok_or_else(|| io::Error::other("its CPU clock cannot be read"))
-}
-
-impl Read for Connection {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.retry_while_running(|mut socket| socket.read(buffer))
-    }
-}
-
-impl Write for Connection {
-    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
-        self.retry_while_running(|mut socket| socket.write(buffer))
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
-impl Drop for Connection {
-    fn drop(&mut self) {
-        // If this fails, the child still exits when the socket closes.
-        let _ = self.kill_child();
+    fn finish_run(&mut self, started: StartedRun, result: Result<(), Failure>) -> Attempt {
+        *self = Self { connection: Some(started.connection), failure_time: None, was_used: true };
+        started.exchange.finish_attempt(result)
     }
 }

@@ -1,49 +1,137 @@
-//! The messages between a node and its script processes: length-prefixed postcard frames over a
-//! Unix socket, which is the child's standard input. The child keeps no state between requests.
+//! The messages between a node and its script processes: length-prefixed postcard frames over the
+//! child's standard input and output.
+//!
+//! The node owns the transaction of a run. It sends a [`RunTask`], and the child sends frames of
+//! [`HostCall`]s. The last call of a frame is a query, which the node answers, or ends the run.
 
-use std::io::{self, Read, Write};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellswarm_types::{DeploymentNumber, Invocation, codec};
-use serde::de::DeserializeOwned;
+use cellswarm_types::codec::{self, serialize_bytes};
+use cellswarm_types::{
+    CalendarTime, CellError, CellSend, DeploymentNumber, EmittedEvent, TimerSetting,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::ModuleDescription;
 pub use crate::description::create_module_error;
-pub use crate::run::Attempt;
 
 /// The hidden subcommand that starts a script process.
 pub const WORKER_SUBCOMMAND: &str = "script-worker";
 /// Starts a script that consists of several files.
 pub const BUNDLE_HEADER: &str = "// cellswarm bundle 1\n";
-const MAX_FRAME_BYTES: usize = 16 << 20;
-const HEADER_BYTES: usize = size_of::<u32>();
+/// The limit on compiling a script and on running its top-level code.
+pub const LOAD_CPU_TIME: Duration = Duration::from_secs(3);
+pub const MAX_PREFETCHED_KEYS: usize = 32;
+pub const HEADER_BYTES: usize = size_of::<u32>();
+/// A buffer shrinks to this capacity after a larger frame.
+pub const RETAINED_BUFFER_BYTES: usize = 128 << 10;
+
+/// Bytes that are encoded with one copy.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Slice<'a>(#[serde(serialize_with = "serialize_bytes")] pub &'a [u8]);
 
 #[derive(Serialize, Deserialize)]
-pub struct Request {
-    /// The kernel terminates the child with `SIGPROF` when the task has used this much CPU time.
-    pub cpu_time_limit: Duration,
-    pub task: Task,
+pub enum Task<'a> {
+    /// The response is one frame with a `Result<CompiledScript, CellError>`.
+    Compile {
+        source: &'a str,
+    },
+    Run(RunTask<'a>),
 }
 
 #[derive(Serialize, Deserialize)]
-#[allow(clippy::large_enum_variant, reason = "nearly every task is a run, and none is stored")]
-pub enum Task {
-    /// The response is `Result<CompiledScript, CellError>`.
-    Compile { source: String },
-    /// The response is [`Attempt`].
-    Run(RunTask),
+pub struct RunTask<'a> {
+    /// Identifies the code within the node's process. The child caches scripts by it.
+    pub script_id: u64,
+    pub cell: &'a str,
+    pub method: &'a str,
+    pub payload: Slice<'a>,
+    pub migration_source: Option<DeploymentNumber>,
+    pub calendar: CalendarTime,
+    pub random_seed: u64,
+    pub state: StateExcerpt<'a>,
+    pub limits: RunLimits,
+    /// If true, the child waits for the result of each call, so that an error has its stack.
+    pub is_synchronous: bool,
+}
+
+/// The entries that the run will probably read.
+#[derive(Serialize, Deserialize)]
+pub struct StateExcerpt<'a> {
+    /// `None` means that the key is absent.
+    #[serde(borrow)]
+    pub entries: Vec<(Slice<'a>, Option<Slice<'a>>)>,
+    /// True if every other key is absent.
+    pub is_complete: bool,
+    /// After this many [`Query::Value`], one [`Query::State`] is cheaper than more of them.
+    pub max_query_count: usize,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct RunLimits {
+    pub cpu_time: Duration,
+    pub memory_bytes: usize,
+    /// The limit on the loaded scripts. The one that runs is always kept.
+    pub cache_bytes: usize,
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct RunTask {
-    /// [`CompiledScript::code`].
-    pub code: Bytes,
-    pub invocation: Invocation,
-    pub deployment: DeploymentNumber,
-    pub max_state_bytes: usize,
-    pub max_memory_bytes: usize,
+pub enum HostCall<'a> {
+    /// Has no answer. The answer to the next query reports its error.
+    Command(#[serde(borrow)] Command<'a>),
+    Query(Query<'a>),
+    Finish {
+        result: Result<(), Failure>,
+        /// The first keys that the run read. Empty if it needed no [`Query::Value`].
+        read_keys: Vec<&'a str>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Command<'a> {
+    BeginMethod { is_read_only: bool },
+    PutValue { key: &'a str, value: Slice<'a> },
+    WriteRange { key: &'a str, offset: usize, data: Slice<'a> },
+    DeleteValue { key: &'a str },
+    EmitEvent(EmittedEvent),
+    SendMessage(CellSend),
+    SetTimer(&'a str, TimerSetting),
+    CancelTimer(&'a str),
+    ReadTime,
+    WriteLog(&'a str),
+    SetReply(Slice<'a>),
+    RejectUnknownMethod,
+}
+
+/// The answer is a `Result` of `CellError` and the type that each variant names.
+#[derive(Serialize, Deserialize)]
+pub enum Query<'a> {
+    /// `()`
+    Status,
+    /// [`CompiledScript::code`]
+    Code,
+    /// `Option<Bytes>`
+    Value { key: &'a str, offset: usize, length: usize },
+    /// `Option<usize>`
+    Length { key: &'a str },
+    /// `Vec<Bytes>`
+    Keys { prefix: &'a str },
+    /// `Vec<(Bytes, Option<Bytes>)>`
+    State,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Failure {
+    pub error: CellError,
+    /// True if the run exceeded its [`RunLimits`].
+    pub is_exhausted: bool,
+}
+
+impl From<CellError> for Failure {
+    fn from(error: CellError) -> Self {
+        Self { error, is_exhausted: false }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,22 +141,25 @@ pub struct CompiledScript {
     pub description: ModuleDescription,
 }
 
-pub fn write_frame(mut writer: impl Write, message: &impl Serialize) -> io::Result<()> {
-    let mut frame = vec![0; HEADER_BYTES];
-    codec::encode_into(message, &mut frame);
-    let length = (frame.len() - HEADER_BYTES) as u32;
-    frame[..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
-    writer.write_all(&frame)
+/// Replaces the contents of `frame` with a header.
+pub fn start_frame(frame: &mut Vec<u8>) {
+    frame.clear();
+    frame.shrink_to(RETAINED_BUFFER_BYTES);
+    frame.extend([0; HEADER_BYTES]);
 }
 
-pub fn read_frame<T: DeserializeOwned>(mut reader: impl Read) -> io::Result<T> {
-    let mut header = [0; HEADER_BYTES];
-    reader.read_exact(&mut header)?;
-    let length = u32::from_le_bytes(header) as usize;
-    if length > MAX_FRAME_BYTES {
-        return Err(io::Error::other(format!("frame length {length} exceeds {MAX_FRAME_BYTES}")));
-    }
-    let mut body = vec![0; length];
-    reader.read_exact(&mut body)?;
-    codec::decode(&body).map_err(io::Error::other)
+/// Writes the length of its body into the header of `frame`.
+pub fn finish_frame(frame: &mut [u8]) {
+    let length = (frame.len() - HEADER_BYTES) as u32;
+    frame[..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
+}
+
+pub fn encode_frame(message: &impl Serialize, frame: &mut Vec<u8>) {
+    start_frame(frame);
+    codec::encode_into(message, frame);
+    finish_frame(frame);
+}
+
+pub fn describe_cpu_limit(limit: Duration) -> String {
+    format!("exceeded the CPU time limit of {limit:?}; check it for an infinite loop")
 }

@@ -3,6 +3,7 @@
 mod api;
 mod bundler;
 mod deploy;
+mod isolation;
 mod limits;
 mod options;
 mod payload_types;

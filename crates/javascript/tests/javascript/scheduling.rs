@@ -31,7 +31,7 @@ fn count_earlier_runs(driver: &mut EngineDriver, index: u64, is_committed_work: 
 
 #[test]
 fn timers_and_quiet_cells_precede_busy_cells() {
-    let mut driver = create_driver("export default { work() { for (let i = 0; i < 4e5; i++); } };");
+    let mut driver = create_driver("export default { work() { for (let i = 0; i < 6e5; i++); } };");
     (0..BUSY_CELL_COUNT).for_each(|index| start_run(&mut driver, index, false));
     let run_count = count_earlier_runs(&mut driver, 1000, true);
     assert!(run_count < 50, "{run_count} runs preceded the timer");

@@ -1,0 +1,71 @@
+//! The child's end of the pipes to its node.
+
+use std::fs::File;
+use std::io::{self, BufReader, Read, Write};
+use std::os::fd::AsFd;
+
+use cellswarm_engine::script::protocol::{
+    HEADER_BYTES, HostCall, RETAINED_BUFFER_BYTES, finish_frame, start_frame,
+};
+use cellswarm_types::{CellError, ErrorCode, codec};
+
+/// Above every limit of a transaction, whose errors are more specific.
+pub const MAX_CALL_BYTES: usize = 2 << 20;
+
+pub struct Channel {
+    reader: BufReader<File>,
+    writer: File,
+    /// The frame to which messages are appended.
+    output: Vec<u8>,
+}
+
+impl Channel {
+    pub fn from_standard_streams() -> io::Result<Self> {
+        let reader = BufReader::new(io::stdin().as_fd().try_clone_to_owned()?.into());
+        let mut channel = Self {
+            reader,
+            writer: io::stdout().as_fd().try_clone_to_owned()?.into(),
+            output: Vec::new(),
+        };
+        start_frame(&mut channel.output);
+        Ok(channel)
+    }
+
+    pub fn append_message(&mut self, message: &impl serde::Serialize) {
+        codec::encode_into(message, &mut self.output);
+    }
+
+    /// Returns the length of the frame so far. Refuses a call that the node must not have to buffer.
+    pub fn append_call(&mut self, call: &HostCall) -> Result<usize, CellError> {
+        let start = self.output.len();
+        self.append_message(call);
+        if self.output.len() - start <= MAX_CALL_BYTES {
+            return Ok(self.output.len());
+        }
+        self.output.truncate(start);
+        Err(ErrorCode::HandlerError
+            .with_message(format!("the arguments of a cell call have over {MAX_CALL_BYTES} bytes")))
+    }
+
+    pub fn send_frame(&mut self) {
+        finish_frame(&mut self.output);
+        exit_on_error(self.writer.write_all(&self.output));
+        start_frame(&mut self.output);
+    }
+
+    /// Replaces the contents of `body`.
+    pub fn receive_frame(&mut self, body: &mut Vec<u8>) {
+        let mut header = [0; HEADER_BYTES];
+        exit_on_error(self.reader.read_exact(&mut header));
+        body.resize(u32::from_le_bytes(header) as usize, 0);
+        body.shrink_to(RETAINED_BUFFER_BYTES);
+        exit_on_error(self.reader.read_exact(body));
+    }
+}
+
+/// A pipe fails only when the node has closed it or has exited.
+fn exit_on_error(result: io::Result<()>) {
+    if result.is_err() {
+        std::process::exit(0);
+    }
+}
