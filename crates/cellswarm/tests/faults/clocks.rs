@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use cellswarm_api::{SwarmStatus, TimeSetting, TimeSourceSetting, TimeStatus, paths};
 use cellswarm_checker::NodeIndex;
-use cellswarm_client::{Client, Method, Protocol};
+use cellswarm_client::{Client, Method};
 use cellswarm_node::read_wall_clock;
 use cellswarm_testbed::{
     NodeFault, Testbed, create_clock_environment, retry_until_success, wait_until,
@@ -86,15 +86,15 @@ async fn set_time(testbed: &Testbed, offset_seconds: i64) -> Result<TimeStatus> 
     Ok(testbed.create_library_client()?.send_json(Method::PUT, paths::TIME, &setting).await?)
 }
 
-/// Fails if a node has verified a wrong time.
+/// Panics if a node has verified a wrong time.
 async fn count_verified_nodes(testbed: &Testbed) -> Result<usize> {
     let mut verified_count = 0;
     for node in testbed.list_healthy_nodes() {
-        let client = testbed.clients.get_client(node, Protocol::Http);
+        let client = testbed.get_client(node);
         let min_time = read_wall_clock() - CALENDAR_TOLERANCE_MS;
         let status: TimeStatus = client.get_json(paths::TIME).await?;
         let right_times = min_time..read_wall_clock() + CALENDAR_TOLERANCE_MS;
-        ensure!(
+        assert!(
             !status.is_verified || right_times.contains(&status.unix_ms),
             "node {node} has {status:?}"
         );

@@ -23,6 +23,8 @@ const MAX_VERIFIED_LEAD_US: i64 = TOLERANCE_US / 4;
 /// An estimate that is ahead by at most this runs at half speed until it is right. It exceeds the
 /// longest lease.
 const MAX_SLEWED_LEAD_US: i64 = 90_000_000;
+/// Exceeds the interval between two checks of the lease.
+const MIN_REMAINING_LEASE_US: i64 = 3_000_000;
 /// The anchor follows the wall clocks once it is this far outside their bounds.
 const MIN_CORRECTION_US: i64 = 100_000;
 
@@ -58,11 +60,17 @@ struct Lease {
 /// The part of the calendar that is stored and sent to peers.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CalendarState {
-    epoch: u64,
+    pub(super) epoch: u64,
     estimate_us: i64,
     anchor: Option<Anchor>,
     /// A lease from before a restart, which the estimate does not reflect yet.
     lease: Option<Lease>,
+}
+
+impl Lease {
+    fn get_limit_us(&self) -> i64 {
+        self.unix_us.saturating_add(self.duration_us)
+    }
 }
 
 impl CalendarState {
@@ -125,6 +133,14 @@ impl Calendar {
         CalendarState { lease: state.lease.or(Some(lease)), ..state }
     }
 
+    /// True if the estimate has stepped to, or close to, the end of the lease in `stored`.
+    pub fn needs_new_lease(&self, stored: &CalendarState) -> bool {
+        let time_us = self.read_time(self.timestamp).0;
+        stored.lease.is_none_or(|lease| {
+            lease.get_limit_us().saturating_sub(time_us) < MIN_REMAINING_LEASE_US
+        })
+    }
+
     /// Call this after each change of `table` or of the anchor.
     pub fn refresh_estimate(&mut self, now: Timestamp, table: &TimelineTable) {
         (self.state, self.timestamp) = (self.get_state(now), now);
@@ -144,7 +160,7 @@ impl Calendar {
         let (previous_us, source) = self.read_time(now);
         let state = &mut self.state;
         if received.epoch > state.epoch {
-            *state = received;
+            *self = Self::new(now, received);
         } else if received.epoch == state.epoch {
             // A peer that is far ahead of verified time has a faulty monotonic clock.
             if source.is_none()
@@ -156,8 +172,7 @@ impl Calendar {
             state.anchor = anchors
                 .max_by_key(|&anchor| (table.get_midpoint_us(anchor.timeline).is_some(), anchor));
             let leases = state.lease.into_iter().chain(received.lease);
-            state.lease =
-                leases.max_by_key(|lease| lease.unix_us.saturating_add(lease.duration_us));
+            state.lease = leases.max_by_key(Lease::get_limit_us);
         }
         self.refresh_estimate(now, table);
         self.state.estimate_us.saturating_sub(previous_us) > TOLERANCE_US

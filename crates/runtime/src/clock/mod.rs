@@ -108,8 +108,8 @@ pub(crate) struct NodeClock {
     fast_round_count: u32,
     next_round_time: Timestamp,
     needs_write: bool,
-    /// The calendar's epoch in the latest write that has started, and that has completed.
-    written_epoch: u64,
+    /// The calendar in the latest write that has started.
+    written_calendar: CalendarState,
     durable_epoch: u64,
 }
 
@@ -148,7 +148,7 @@ impl NodeClock {
             fast_round_count: FAST_ROUND_COUNT,
             next_round_time: now,
             needs_write: false,
-            written_epoch: 0,
+            written_calendar: CalendarState::default(),
             durable_epoch: 0,
         };
         clock.publish_state(now, false);
@@ -305,17 +305,18 @@ impl NodeClock {
     pub fn start_write(&mut self, now: Timestamp, lease_duration: Duration) -> StoredClock {
         self.advance_state(now);
         self.wall_clock.update_anchors(now, &self.timelines);
-        self.written_epoch = self.calendar.get_epoch();
+        self.written_calendar =
+            self.calendar.create_stored_state(now, &self.timelines, lease_duration);
         StoredClock {
             timelines: self.timelines.list_used_timelines().collect(),
-            calendar: self.calendar.create_stored_state(now, &self.timelines, lease_duration),
+            calendar: self.written_calendar,
             wall_clock: self.wall_clock.clone(),
             settings: self.settings.clone(),
         }
     }
 
     pub fn finish_write(&mut self) {
-        self.durable_epoch = self.written_epoch;
+        self.durable_epoch = self.written_calendar.epoch;
     }
 
     fn get_anchor_timeline(&self) -> Option<TimelineId> {
@@ -350,7 +351,8 @@ impl NodeClock {
         };
         let has_changed = has_stepped || summary != self.summary;
         self.summary = summary;
-        self.needs_write |= has_changed;
+        self.needs_write |=
+            has_changed || self.is_ready && self.calendar.needs_new_lease(&self.written_calendar);
         if has_changed || previous_candidate != self.timelines.get_candidate() {
             self.start_fast_rounds(now);
         }

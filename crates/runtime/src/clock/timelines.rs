@@ -22,8 +22,8 @@ const SWITCH_DELAY: Duration = Duration::from_secs(3);
 const SIGNIFICANT_CHANGE_US: i64 = 1_000_000;
 /// A timeline is kept as if its last use were later by this multiple of its period of use, so that
 /// the short-lived timelines of a site's start do not displace those from before the outage.
-const RETENTION_FACTOR: u64 = 1000;
-const MAX_RETENTION_BONUS_MS: u64 = 24 * 3600 * 1000;
+const RETENTION_FACTOR: u64 = 10;
+const MAX_RETENTION_BONUS_MS: u64 = 120_000;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Timeline {

@@ -20,7 +20,7 @@ const OBSERVATIONS_INTERVAL_PER_MEMBER: Duration = Duration::from_secs(1);
 const MIN_OBSERVATIONS_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_OBSERVATIONS_INTERVAL: Duration = Duration::from_secs(30);
 /// The calendar's lease allows this long for the write that renews it.
-const MAX_WRITE_DURATION: Duration = Duration::from_secs(2);
+const MAX_WRITE_DURATION: Duration = Duration::from_secs(3);
 /// Peers that are not members are forgotten once there are more than this many.
 const MAX_FORMER_PEER_COUNT: usize = 64;
 
