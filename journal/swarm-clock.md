@@ -1,34 +1,91 @@
-# The swarm clock
+# The swarm's clocks
 
 ## Problem
 
-"Stop the pump in 30 s" must hold through a failover and a site-wide power loss, on boards whose
-wall clock starts in 1970 or jumps by hours. The options below were compared by reasoning.
+"Stop the pump in 30 s" and "lights on at 06:00" must hold on boards that stop and return in any
+order, and whose wall clocks start in 1970, at a saved time, or at a wrong one.
+
+Release 0.2.0 had one counter for both. Each node added its monotonic time and adopted any higher
+value. That was a wrong guess in four ways:
+
+- Stop 3 of 5 nodes, and 45 s later the others. Start the three, set a 30 s timer, start the two. The
+  counter steps forward, and the timer fires at once. The stated bound of 60 s on such a step was false.
+- The date lagged by every outage, for good.
+- `init` took the date from one board.
+- A read-only method saw time go back across a restart, because only writes stored it.
+
+## Durations
+
+These options were compared by reasoning. The first survives as the mutation
+`measure_delays_in_swarm_time`.
 
 | Option | Flaw |
 | --- | --- |
-| Wall clock | A jump back delays every timer by the size of the jump. |
-| Remaining time per timer | Needs a write per timer and interval, or restarts at each failover. |
-| A shared clock, persisted ahead like a lease | Each restart gains the lease, so a crash loop fires every timer early. |
-| A shared clock, persisted as it is (chosen) | Loses the time since the last write at a site-wide power loss. |
+| One counter that adopts the highest value | Any step shortens every pending delay. Even without an outage, a board that was cut off for a day and is 100 ppm fast brings a step of 8.6 s. |
+| One counter that never steps | Nodes disagree for good, so a failover is a step. No outage counts. |
+| A clock per cell, restarted at each failover | Outages never count, and an expiry cannot be checked on another node. |
+| A counter agreed by consensus | Each cell's timers would depend on one more majority. |
+| Bounds on timelines (chosen) | An instant has about 13 bytes instead of 6, and instants have no total order. |
 
-## Design
+A *timeline* is the monotonic clock of one start of one node. Each node keeps, for each recent timeline,
+a lower and an upper bound on what it reads now, or would read if it still ran. An instant is a point on
+a timeline. A timer compares the lower bound now with the upper bound then, and an expiry does the opposite.
 
-Each node adds its monotonic time to a base, and adopts any higher value from a handshake, from
-gossip or from a cell's stored time. Values are rounded down and never corrected for network delay,
-so the swarm runs at the rate of its fastest oscillator. A unit test checks that 100,000 exchanges
-and restarts gain no millisecond.
+- Bounds widen by 200 ppm of local time, and by the round trip that carried them. A restart keeps the
+  stored lower bound and drops the upper one: that is an outage of unknown length.
+- Every node's bounds are true, so merging is intersection. No node coordinates it.
+- A late node, or a majority of wall clocks, narrows only the timelines from before the outage. Delays
+  that began after it are on a newer timeline.
+- Nodes prefer the running timeline that started first. That keeps the table short, and affects no promise.
+- The table holds 32 timelines. A host moves a timer to the current timeline before its own is dropped.
 
-## Flash cost
+## Calendar time
 
-One atomic file replacement every 3 s is 28,800 a day: about 0.5 GB at an assumed 16 KiB each. But
-the swarm resumes from the latest write of any node. Each node therefore writes at random intervals
-with a mean of 1 s per member, limited to between 5 and 30 s. Some node then writes about every
-second or more often, and a node of a 300-board site makes 2,880 writes a day. The rollback witness
-shares the file.
+An *anchor* ties UTC to a timeline. It is valid while that timeline has an upper bound, so "verified"
+needs no rule of its own for outages. The owner of the preferred timeline polls the wall clocks and
+corrects the anchor.
 
-## Limit
+An operator's `time set` verifies the date but measures no outage. If it did, correcting a date that
+had been wrong before the outage would end every delay.
 
-A node that restarts alone can be up to 60 s behind until its first handshake. It cannot commit
-without handshakes with a majority, but if all of those restarted too, the clock can still step
-forward when a later node returns. Timers then fire early by at most that step.
+For the same reason each wall clock votes on an outage with the difference of two of its own readings.
+The result is the bound that a majority supports on each side.
+
+A majority is not enough. Boards that lose power together and resume at their saved times agree to
+the second. So a clock votes only with evidence that it ran or was set: the kernel's NTP status, an RTC
+that agrees, an unchanged boot with matching uptime, or agreement with verified time. Judging by the
+size of the gap was rejected: a service that is stopped an hour before the power is cut shows a plausible one.
+
+For reads that never go back:
+
+| Option | Flaw |
+| --- | --- |
+| Store the time on each read | Each read becomes a replicated write. |
+| Resume at a stored limit, and stand still until the estimate reaches it | Calendar timers stop for up to a minute. |
+| Resume at a stored limit, and run on (chosen) | Unverified time can be ahead after an outage that is shorter than the lease. |
+
+The lease lasts until the next write of the `observations` file, which exists anyway, and applies only
+if the outage was not measured. Otherwise a single node in a crash loop would speed up the site's time.
+Each node writes at random intervals with a mean of 1 s per member, between 5 and 30 s, and after each
+change of the timelines or the anchor.
+
+## Measurements
+
+In the simulator, with oscillators within 50 ppm and up to 1 ms of latency
+(`cargo test -p cellswarm-simulator clocks:: -- --nocapture`). The width is the largest distance between
+the two bounds on any node.
+
+| Situation | Elapsed | Width |
+| --- | --- | --- |
+| 100 nodes | 1 s | 14 ms |
+| 5 nodes, from the end of a partition of an hour | 60 s | 12 ms |
+| 100 nodes, across a power loss of 600 s | 616 s | 1,324 ms |
+
+## What failed
+
+- Timelines were first kept by their period of use times 1,000, so that the short-lived ones of a site's
+  start would not displace older ones. A test with 64 restarts lost the upper bound of a pending delay,
+  because a full table dropped a recent timeline. The bonus is now at most 2 minutes.
+- A random seed found that a resumed estimate got no new lease, so a second power loss set time back.
+- On real processes, `time set` to an earlier time left the other nodes unverified: they took the new
+  epoch, but raised its estimate with the old anchor.

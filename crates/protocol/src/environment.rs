@@ -14,9 +14,7 @@ pub type RequestId = u64;
 pub trait Environment: Engine {
     fn now(&self) -> Timestamp;
 
-    fn read_clock(&self) -> ClockReading {
-        ClockReading::from_timestamp(self.now())
-    }
+    fn read_clock(&self) -> ClockReading;
 
     fn get_swarm_time(&self) -> SwarmTime;
 

@@ -84,5 +84,6 @@ fn rebased_delay_outlasts_the_table_of_timelines() {
         start = simulation.read_clock(0).rebase_instant(start).unwrap_or(start);
     }
     assert!(simulation.read_clock(0).has_unknown_outage_since(original_start));
-    assert_bounds(&simulation, (start, start_time), 30_000);
+    // Wall clocks measure each outage to within 0.5 s on either side.
+    assert_bounds(&simulation, (start, start_time), 1000 * 2 * MAX_TIMELINE_COUNT as u64);
 }
