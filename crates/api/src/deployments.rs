@@ -48,3 +48,11 @@ pub struct RollbackRequest {
     /// The deployment whose module becomes current again.
     pub deployment: u32,
 }
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RemovedType {
+    #[serde(rename = "type")]
+    pub type_name: String,
+    /// A later deployment of the type gets the next number.
+    pub last_deployment: u32,
+}

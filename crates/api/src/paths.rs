@@ -30,6 +30,7 @@ pub const ERRORS: &str = "/v1/errors";
 /// `GET` returns [`crate::TypeList`].
 pub const TYPES: &str = "/v1/types";
 /// `PUT` deploys the body and returns [`crate::DeploymentInfo`].
+/// `DELETE` removes the type and returns [`crate::RemovedType`].
 pub const TYPE: &str = "/v1/types/{type}";
 /// `GET` returns [`crate::DeploymentList`].
 pub const TYPE_DEPLOYMENTS: &str = "/v1/types/{type}/deployments";

@@ -147,18 +147,11 @@ impl Control {
     }
 
     async fn check_no_user_cells(&self, deadline: Deadline) -> Result<(), CellError> {
-        let mut query = CellListQuery { limit: Some(1), ..CellListQuery::default() };
-        loop {
-            let page = self.list_cells(&query, |_| true, deadline).await?;
-            if let Some(cell) = page.cells.first() {
-                return Err(ErrorCode::Conflict.with_message(format!(
-                    "the swarm has user cells, such as {cell}; restore into a new swarm"
-                )));
-            }
-            query.after = page.next;
-            if query.after.is_none() {
-                return Ok(());
-            }
+        match self.find_first_cell(CellListQuery::default(), deadline).await? {
+            None => Ok(()),
+            Some(cell) => Err(ErrorCode::Conflict.with_message(format!(
+                "the swarm has user cells, such as {cell}; restore into a new swarm"
+            ))),
         }
     }
 }

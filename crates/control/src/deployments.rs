@@ -11,6 +11,7 @@ use cellswarm_calendar::format_unix_time;
 use cellswarm_types::{CellError, DeploymentNumber, ErrorCode, validate_identifier};
 use tokio::sync::Mutex;
 
+use crate::type_removal::get_removed_deployment;
 use crate::{CatalogEntries, Control, Deadline};
 
 pub(crate) const DEPLOYMENT_PREFIX: &str = "deployment/";
@@ -20,11 +21,11 @@ const MAX_RETAINED_DEPLOYMENTS: usize = 10;
 static VALIDATION_LOCK: Mutex<()> = Mutex::const_new(());
 
 /// The number is zero-padded, so that key order is deployment order.
-fn format_deployment_key(deployment: &DeploymentInfo) -> String {
+pub(crate) fn format_deployment_key(deployment: &DeploymentInfo) -> String {
     format!("{DEPLOYMENT_PREFIX}{}/{:010}", deployment.type_name, deployment.deployment)
 }
 
-fn read_history(entries: &CatalogEntries, type_name: &str) -> Vec<DeploymentInfo> {
+pub(crate) fn read_history(entries: &CatalogEntries, type_name: &str) -> Vec<DeploymentInfo> {
     let prefix = format!("{DEPLOYMENT_PREFIX}{type_name}/");
     entries.scan_prefix(&prefix).map(|(_, deployment)| deployment).collect()
 }
@@ -36,6 +37,10 @@ fn append_deployment(
     mut candidate: DeploymentInfo,
 ) -> DeploymentInfo {
     let history = read_history(entries, &candidate.type_name);
+    if history.is_empty() {
+        let removed_deployment = get_removed_deployment(entries, &candidate.type_name);
+        candidate.deployment = candidate.deployment.max(removed_deployment + 1);
+    }
     if let Some(current) =
         history.last().filter(|current| current.deployment >= candidate.deployment)
     {

@@ -27,6 +27,7 @@ mod status;
 mod stop_check;
 mod time;
 mod tokens;
+mod type_removal;
 
 use std::sync::Arc;
 
@@ -92,3 +93,6 @@ impl Control {
         &self.node
     }
 }
+
+/// Starts the catalog key of each MQTT route.
+pub const ROUTE_PREFIX: &str = "route/";

@@ -113,6 +113,22 @@ impl Control {
         })
     }
 
+    /// Returns the name of one cell that matches `query`, if there is any.
+    pub(crate) async fn find_first_cell(
+        &self,
+        mut query: CellListQuery,
+        deadline: Deadline,
+    ) -> Result<Option<String>, CellError> {
+        query.limit = Some(1);
+        loop {
+            let mut page = self.list_cells(&query, |_| true, deadline).await?;
+            if !page.cells.is_empty() || page.next.is_none() {
+                return Ok(page.cells.pop());
+            }
+            query.after = page.next;
+        }
+    }
+
     /// Reads the page at `start`, and the first page of the `count - 1` following directory cells.
     async fn read_directory_pages(
         &self,

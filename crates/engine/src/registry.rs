@@ -57,8 +57,8 @@ struct Entry {
 struct Registry {
     entries: FxHashMap<String, Entry>,
     use_count: u64,
-    /// The time at which each type was marked as unknown.
-    unknown_types: FxHashMap<String, Instant>,
+    /// The time at which each type was marked as unknown, and its last removed deployment.
+    unknown_types: FxHashMap<String, (Instant, DeploymentNumber)>,
     missing_handler: Option<MissingHandler>,
     catalog_revision: u64,
     /// The deployments of `catalog_revision`, which may not be installed yet.
@@ -98,10 +98,15 @@ impl TypeRegistry {
         revision: u64,
         deployments: impl Iterator<Item = (String, DeploymentNumber)>,
     ) {
-        let (deployments, mut registry) = (deployments.collect(), self.0.lock());
+        let deployments: FxHashMap<_, _> = deployments.collect();
+        let registry = &mut *self.0.lock();
         if revision > registry.catalog_revision {
             registry.catalog_revision = revision;
             if registry.catalog_deployments != deployments {
+                registry.entries.retain(|type_name, _| {
+                    deployments.contains_key(type_name)
+                        || !registry.catalog_deployments.contains_key(type_name)
+                });
                 (registry.catalog_deployments, registry.deployment_revision) =
                     (deployments, revision);
             }
@@ -126,11 +131,14 @@ impl TypeRegistry {
     }
 
     /// Records that the catalog has no type `type_name`. For the next two seconds, or until it is
-    /// installed, a run that requires no particular deployment of it fails with `unknown_type`.
-    pub fn mark_unknown(&self, type_name: &str) {
-        let unknown_types = &mut self.0.lock().unknown_types;
-        unknown_types.retain(|_, mark_time| mark_time.elapsed() < UNKNOWN_TYPE_LIFETIME);
-        unknown_types.insert(type_name.to_owned(), Instant::now());
+    /// installed, a run that requires no deployment above `last_deployment` fails
+    /// with `unknown_type`.
+    pub fn mark_unknown(&self, type_name: &str, last_deployment: DeploymentNumber) {
+        let Registry { unknown_types, entries, .. } = &mut *self.0.lock();
+        entries
+            .retain(|name, entry| name != type_name || entry.deployment.number > last_deployment);
+        unknown_types.retain(|_, (mark_time, _)| mark_time.elapsed() < UNKNOWN_TYPE_LIFETIME);
+        unknown_types.insert(type_name.to_owned(), (Instant::now(), last_deployment));
     }
 
     /// Returns the code for a run. If it is not installed, calls the missing handler and returns
@@ -158,8 +166,10 @@ impl TypeRegistry {
                 entry.last_use = registry.use_count;
                 return Ok(Some(entry.deployment.clone()));
             }
-            let mark_time = registry.unknown_types.get(type_name).filter(|_| min_deployment == 0);
-            if mark_time.is_some_and(|time| time.elapsed() < UNKNOWN_TYPE_LIFETIME) {
+            if let Some(&(mark_time, last_deployment)) = registry.unknown_types.get(type_name)
+                && min_deployment <= last_deployment
+                && mark_time.elapsed() < UNKNOWN_TYPE_LIFETIME
+            {
                 let message = format!("type {type_name} is not deployed");
                 return Err(ErrorCode::UnknownType.with_message(message));
             }

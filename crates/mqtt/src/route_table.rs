@@ -1,13 +1,12 @@
 //! The swarm's routes: their catalog entries, and the compiled table of one catalog revision.
 
 use cellswarm_api::{Route, RouteList};
-use cellswarm_control::{Catalog, CatalogEntries, Control, Deadline};
+use cellswarm_control::{Catalog, CatalogEntries, Control, Deadline, ROUTE_PREFIX};
 use cellswarm_types::{CellError, ErrorCode, validate_identifier};
 
 use crate::pattern::{Captures, Pattern};
 use crate::route::{CompiledRoute, create_invalid_error};
 
-const ROUTE_PREFIX: &str = "route/";
 pub const MAX_ROUTE_COUNT: usize = 256;
 const MAX_ROUTE_BYTES: usize = 1024;
 /// Only the built-in routes match the topics with this prefix.

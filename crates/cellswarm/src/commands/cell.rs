@@ -1,14 +1,17 @@
 //! `cellswarm cell`: lists, inspects and deletes cells.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use cellswarm_api::{
-    CellInfo, CellListQuery, ErrorInfo, StateEntry, StateQuery, TimerInfo, TimerStatus,
+    CellInfo, CellListQuery, CellVersion, ErrorInfo, StateEntry, StateQuery, TimerInfo, TimerStatus,
 };
-use cellswarm_client::{CellName, Client};
+use cellswarm_client::{CellName, Client, ClientError, ErrorCode};
+use futures_util::{StreamExt, stream};
 use serde_json::json;
 
+use crate::cell_selection::{MAX_CONCURRENT_CELLS, list_matching_cells};
 use crate::connection::ConnectionArguments;
-use crate::output::{OutputArguments, format_table};
+use crate::output::{OutputArguments, escape_control_characters, format_table};
+use crate::progress::create_progress_bar;
 
 const PAGE_CELL_COUNT: u32 = 2000;
 
@@ -34,10 +37,14 @@ enum Action {
     Inspect(CellArgument),
     /// Print a cell's keys and values
     State(CellArgument),
-    /// Clear a cell's state, timers and events. This cannot be undone
+    /// Delete a cell with its state, timers and events. This cannot be undone
     Delete {
-        #[command(flatten)]
-        argument: CellArgument,
+        /// The cell, or with --all a pattern such as 'tray/2026-*'
+        #[arg(value_name = "TYPE/NAME")]
+        cell: String,
+        /// Delete every cell that matches the pattern
+        #[arg(long)]
+        all: bool,
         /// Delete although one-shot timers or sends are pending. The timers never fire
         #[arg(long)]
         force: bool,
@@ -67,17 +74,57 @@ pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<
             let entries = read_all_entries(&client, &cell).await?;
             output.print_result(&json!({"entries": entries}), |_| format_entries(&entries))
         }
-        Action::Delete { argument: CellArgument { cell }, force } => {
-            let result = if force {
-                client.force_delete_cell(&cell).await?
-            } else {
-                client.delete_cell(&cell).await?
-            };
-            output.print_result(&result, |result| {
-                format!("Deleted the state of {cell} at version {}", result.version)
+        Action::Delete { cell: pattern, all: true, force } => {
+            let count = delete_matching_cells(&client, &pattern, force).await?;
+            output.print_result(&json!({"deleted_count": count}), |_| {
+                format!("Deleted {count} cells")
+            })
+        }
+        Action::Delete { cell, all: false, force } => {
+            let result = delete_cell(&client, &cell.parse()?, force).await;
+            let is_unknown =
+                result.as_ref().is_err_and(|error| error.get_code() == ErrorCode::UnknownCell);
+            ensure!(
+                !(is_unknown && cell.contains('*')),
+                "{cell} is a pattern; pass --all to delete every matching cell"
+            );
+            output.print_result(&result?, |result| {
+                format!("Deleted {cell} at version {}", result.version)
             })
         }
     }
+}
+
+async fn delete_cell(
+    client: &Client,
+    cell: &CellName,
+    is_forced: bool,
+) -> Result<CellVersion, ClientError> {
+    if is_forced { client.force_delete_cell(cell).await } else { client.delete_cell(cell).await }
+}
+
+/// Returns the number of deleted cells. A failure in one cell does not stop the others.
+async fn delete_matching_cells(client: &Client, pattern: &str, is_forced: bool) -> Result<usize> {
+    let cells = list_matching_cells(client, &pattern.parse()?).await?;
+    let progress_bar = create_progress_bar("Deleting cells", cells.len() as u64);
+    let deletions = stream::iter(&cells)
+        .map(|cell| async move { (cell, delete_cell(client, cell, is_forced).await) });
+    let mut results = deletions.buffer_unordered(MAX_CONCURRENT_CELLS);
+    let mut failed_count = 0;
+    while let Some((cell, result)) = results.next().await {
+        if let Err(error) = result {
+            failed_count += 1;
+            let line = format!("{cell}: {error}");
+            progress_bar.suspend(|| eprintln!("{}", escape_control_characters(&line)));
+        }
+        progress_bar.inc(1);
+    }
+    ensure!(
+        failed_count == 0,
+        "{failed_count} of {} deletions failed; repeat the command to retry only those",
+        cells.len()
+    );
+    Ok(cells.len())
 }
 
 pub async fn list_all_cells(client: &Client, type_name: Option<String>) -> Result<Vec<String>> {

@@ -1,8 +1,8 @@
-//! `cellswarm deployment`: lists and rolls back deployments.
+//! `cellswarm deployment`: lists and rolls back deployments, and removes types.
 
 use anyhow::{Context, Result};
 use cellswarm_api::paths::{self, format_path};
-use cellswarm_api::{DeploymentInfo, DeploymentList, RollbackRequest};
+use cellswarm_api::{DeploymentInfo, DeploymentList, RemovedType, RollbackRequest};
 use cellswarm_client::{Client, Method};
 
 use crate::connection::ConnectionArguments;
@@ -38,6 +38,12 @@ enum Action {
         #[arg(long)]
         force: bool,
     },
+    /// Remove a type that has no cells and no routes
+    Remove {
+        /// Name of the cell type
+        #[arg(long = "type", value_name = "TYPE")]
+        type_name: String,
+    },
 }
 
 pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<()> {
@@ -49,6 +55,12 @@ pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<
                 None => DeploymentList { deployments: client.list_types().await?.types },
             };
             output.print_result(&list, |list| format_deployments(&list.deployments))
+        }
+        Action::Remove { type_name } => {
+            let path = format_path(paths::TYPE, &[&type_name]);
+            let removed: RemovedType =
+                client.send_bytes(Method::DELETE, &path, Default::default()).await?;
+            output.print_result(&removed, |removed| format!("Removed type {}", removed.type_name))
         }
         Action::Rollback { type_name, to, force } => {
             let deployment = roll_back_type(&client, &type_name, to, force).await?;

@@ -4,6 +4,7 @@
 mod backup;
 mod calls;
 mod damaged_values;
+mod deletion;
 mod deployments;
 mod doses;
 mod errors;

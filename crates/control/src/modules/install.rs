@@ -6,6 +6,7 @@ use std::time::Duration;
 use cellswarm_types::{CellError, DeploymentNumber};
 
 use super::ModuleId;
+use crate::type_removal::get_removed_deployment;
 use crate::{Catalog, Control, Deadline};
 
 const CATALOG_READ_TIMEOUT: Duration = Duration::from_secs(5);
@@ -80,7 +81,8 @@ impl Control {
                 return Ok(());
             }
         }
-        registry.mark_unknown(type_name);
+        let removed_deployment = get_removed_deployment(&self.get_catalog().entries, type_name);
+        registry.mark_unknown(type_name, removed_deployment);
         Ok(())
     }
 }

@@ -81,7 +81,7 @@ fn missing_code_is_reported_until_it_is_installed() {
 #[test]
 fn unknown_mark_applies_only_without_a_minimum_deployment() {
     let mut driver = create_compiled_driver();
-    driver.registry.mark_unknown("absent");
+    driver.registry.mark_unknown("absent", 0);
     let invocation =
         Invocation { cell: "absent/a".parse().unwrap(), ..driver.create_invocation("get", "") };
     assert!(matches!(driver.engine.run_handler(invocation.clone()), RunStatus::NotReady));

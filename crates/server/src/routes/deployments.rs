@@ -3,7 +3,8 @@
 use axum::Json;
 use axum::extract::{FromRequest, Request};
 use cellswarm_api::{
-    DeploymentInfo, DeploymentList, ForceQuery, RollbackRequest, Scope, TypeList, paths,
+    DeploymentInfo, DeploymentList, ForceQuery, RemovedType, RollbackRequest, Scope, TypeList,
+    paths,
 };
 use cellswarm_engine::MAX_MODULE_BYTES;
 use utoipa_axum::routes;
@@ -14,7 +15,7 @@ use crate::http::{ApiResult, Caller, JsonBody, LimitedBody, PathSegment, QuerySt
 pub fn create_router() -> ApiRouter {
     ApiRouter::default()
         .routes(routes!(list_types))
-        .routes(routes!(deploy_type))
+        .routes(routes!(deploy_type, remove_type))
         .routes(routes!(list_deployments))
         .routes(routes!(roll_back_type))
 }
@@ -41,6 +42,16 @@ async fn deploy_type(
     let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
     let body = LimitedBody::<MAX_MODULE_BYTES>::from_request(request, &caller.state).await?;
     Ok(Json(control.deploy_module(&type_name, body.bytes, 1, force, caller.deadline).await?))
+}
+
+/// Removes a type. It is a `conflict` while the type has cells or routes, and may be repeated.
+#[utoipa::path(delete, path = paths::TYPE, responses((status = OK, body = RemovedType)))]
+async fn remove_type(
+    caller: Caller,
+    PathSegment(type_name): PathSegment,
+) -> ApiResult<Json<RemovedType>> {
+    let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
+    Ok(Json(control.remove_type(&type_name, caller.deadline).await?))
 }
 
 /// Returns the retained deployments of a type.

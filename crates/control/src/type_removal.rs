@@ -1,0 +1,89 @@
+//! Removes a type that has no cells.
+//!
+//! # Invariant
+//!
+//! The catalog keeps the last deployment number of a removed type. Its deleted cells store that
+//! number, and would refuse the code of a later deployment with a lower one.
+
+use cellswarm_api::{CellListQuery, RemovedType, Route};
+use cellswarm_types::{CellError, DeploymentNumber, ErrorCode, validate_identifier};
+
+use crate::deployments::{format_deployment_key, read_history};
+use crate::{CatalogEntries, Control, Deadline, ROUTE_PREFIX};
+
+fn format_removal_key(type_name: &str) -> String {
+    format!("removed-type/{type_name}")
+}
+
+/// Returns the deployment number at the last removal of `type_name`, or 0.
+pub(crate) fn get_removed_deployment(
+    entries: &CatalogEntries,
+    type_name: &str,
+) -> DeploymentNumber {
+    entries.get(&format_removal_key(type_name)).unwrap_or(0)
+}
+
+fn require_no_routes(entries: &CatalogEntries, type_name: &str) -> Result<(), CellError> {
+    let mut routes = entries.scan_prefix::<Route>(ROUTE_PREFIX);
+    match routes.find(|(_, route)| route.cell.split('/').next() == Some(type_name)) {
+        None => Ok(()),
+        Some((key, _)) => Err(ErrorCode::Conflict.with_message(format!(
+            "type \"{type_name}\" is used by the route \"{}\"; see `cellswarm route remove`",
+            &key[ROUTE_PREFIX.len()..]
+        ))),
+    }
+}
+
+impl Control {
+    /// Removes the deployments of `type_name`. Repeating it has no effect.
+    pub async fn remove_type(
+        &self,
+        type_name: &str,
+        deadline: Deadline,
+    ) -> Result<RemovedType, CellError> {
+        validate_identifier("type name", type_name)?;
+        let catalog = self.refresh_catalog(deadline).await?;
+        if get_removed_deployment(&catalog.entries, type_name) == 0 {
+            catalog.get_current_deployment(type_name)?;
+        }
+        self.require_no_cells(type_name, deadline).await?;
+        let remove_history = |entries: &mut CatalogEntries| {
+            require_no_routes(entries, type_name)?;
+            let history = read_history(entries, type_name);
+            for deployment in &history {
+                entries.remove(&format_deployment_key(deployment));
+                entries.insert(&format_removal_key(type_name), &deployment.deployment);
+            }
+            Ok((history, get_removed_deployment(entries, type_name)))
+        };
+        let (history, last_deployment) = self.update_catalog(deadline, remove_history).await?.value;
+        // A call may have created a cell before its node learned of the removal.
+        if let Err(error) = self.require_no_cells(type_name, deadline).await {
+            let restore_history = |entries: &mut CatalogEntries| {
+                if read_history(entries, type_name).is_empty()
+                    && get_removed_deployment(entries, type_name) == last_deployment
+                {
+                    for deployment in &history {
+                        entries.insert(&format_deployment_key(deployment), deployment);
+                    }
+                }
+                Ok(())
+            };
+            self.update_catalog(deadline, restore_history).await?;
+            return Err(error);
+        }
+        tracing::info!(type_name, last_deployment, "removed a type");
+        Ok(RemovedType { type_name: type_name.to_owned(), last_deployment })
+    }
+
+    async fn require_no_cells(&self, type_name: &str, deadline: Deadline) -> Result<(), CellError> {
+        let query = CellListQuery { type_name: Some(type_name.to_owned()), ..Default::default() };
+        match self.find_first_cell(query, deadline).await? {
+            None => Ok(()),
+            Some(cell) => Err(ErrorCode::Conflict.with_message(format!(
+                "type \"{type_name}\" has cells, such as {cell}; delete them with \
+                 `cellswarm cell delete '{type_name}/*' --all`"
+            ))),
+        }
+    }
+}
