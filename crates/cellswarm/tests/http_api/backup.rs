@@ -1,5 +1,7 @@
 //! `backup` and `restore`.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
@@ -102,8 +104,8 @@ async fn resumes_an_interrupted_restore_and_fires_timers_only_at_its_end() {
     let inspect_alarm = || destination.run_command("cell inspect alarm/first").unwrap_or_default();
     wait_until(|| inspect_alarm()["timers"][0].is_object());
     restore.kill().and_then(|()| restore.wait()).unwrap();
-    wait_until(|| inspect_alarm()["timers"][0]["due_in_ms"] == 0);
-    std::thread::sleep(Duration::from_millis(500));
+    // Longer than the whole delay of the timer.
+    std::thread::sleep(Duration::from_millis(8500));
     assert_eq!(inspect_alarm()["timers"][0]["name"], "fire");
     destination.build_call(1, "kv/counter-0/add", ADD_ONE).send().expect_error(503, "unavailable");
     assert_contains(&destination.run_command("restore other.backup").unwrap_err(), "is unfinished");
@@ -227,15 +229,25 @@ async fn node_that_misses_the_start_of_a_restore_loses_no_acknowledged_write() {
     let swarm = Swarm::start(3).await;
     swarm.write_file("site.backup", &backup);
     let state = json!({"checksum": hex::encode(&backup[backup.len() - 32..]), "generation": 1});
+    let mut connection = TcpStream::connect(swarm.cluster.nodes[2].http_address()).unwrap();
+    let (token, payload) = (swarm.cluster.token(), r#"{"key":"count","amount":10}"#);
+    let head = format!(
+        "POST /v1/cells/kv/counter-0/add HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\
+         Authorization: Bearer {token}\r\nCell-Timeout-Ms: 30000\r\nContent-Length: {}\r\n\r\n",
+        payload.len()
+    );
+    connection.write_all(head.as_bytes()).unwrap();
+    swarm.build_request(2, "GET /v1/types").send().expect_json();
     swarm.cluster.nodes[2].send_signal(Signal::STOP).unwrap();
-    let call = swarm.build_call(2, "kv/counter-0/add", r#"{"key":"count","amount":10}"#);
-    let call = std::thread::spawn(|| call.send());
+    connection.write_all(payload.as_bytes()).unwrap();
     let start = swarm.build_request(0, "PUT /v1/restore").with_header("Cell-Timeout-Ms: 20000");
     start.with_body(&state.to_string()).send().expect_json();
     swarm.cluster.nodes[2].send_signal(Signal::CONT).unwrap();
 
     // The node admits the call unless it first reads the announcement of the restore.
-    let is_acknowledged = call.join().unwrap().status == 200;
+    let mut response = String::new();
+    connection.read_to_string(&mut response).unwrap();
+    let is_acknowledged = response.starts_with("HTTP/1.1 200");
     println!("the call was acknowledged: {is_acknowledged}");
     let result = swarm.run_command("restore site.backup");
     if is_acknowledged {
