@@ -130,12 +130,24 @@ impl Calendar {
         let state = self.get_state(now);
         let duration_us = lease_duration.as_micros() as i64;
         let lease = Lease { unix_us: state.estimate_us, duration_us, start: table.get_current() };
-        CalendarState { lease: state.lease.or(Some(lease)), ..state }
+        let extended_lease = state.lease.map(|pending| Lease {
+            duration_us: self
+                .get_max_resumed_us(now)
+                .saturating_sub(pending.unix_us)
+                .saturating_add(duration_us),
+            ..pending
+        });
+        CalendarState { lease: extended_lease.or(Some(lease)), ..state }
+    }
+
+    /// Returns the most that the estimate can be once the pending lease is applied.
+    fn get_max_resumed_us(&self, now: Timestamp) -> i64 {
+        self.state.lease.iter().map(Lease::get_limit_us).fold(self.read_time(now).0, i64::max)
     }
 
     /// True if the estimate has stepped to, or close to, the end of the lease in `stored`.
     pub fn needs_new_lease(&self, stored: &CalendarState) -> bool {
-        let time_us = self.read_time(self.timestamp).0;
+        let time_us = self.get_max_resumed_us(self.timestamp);
         stored.lease.is_none_or(|lease| {
             lease.get_limit_us().saturating_sub(time_us) < MIN_REMAINING_LEASE_US
         })

@@ -304,6 +304,7 @@ impl NodeClock {
     /// Returns the state to store. The following write must complete within `lease_duration`.
     pub fn start_write(&mut self, now: Timestamp, lease_duration: Duration) -> StoredClock {
         self.advance_state(now);
+        let lease_duration = if self.needs_lease() { lease_duration } else { Duration::ZERO };
         self.wall_clock.update_anchors(now, &self.timelines);
         self.written_calendar =
             self.calendar.create_stored_state(now, &self.timelines, lease_duration);
@@ -317,6 +318,12 @@ impl NodeClock {
 
     pub fn finish_write(&mut self) {
         self.durable_epoch = self.written_calendar.epoch;
+    }
+
+    /// A node takes its lease while it waits to become ready. One that restarts without any peer takes
+    /// none, so that its restarts add no time.
+    fn needs_lease(&self) -> bool {
+        self.is_ready || self.first_reply_time.is_some()
     }
 
     fn get_anchor_timeline(&self) -> Option<TimelineId> {
@@ -351,8 +358,8 @@ impl NodeClock {
         };
         let has_changed = has_stepped || summary != self.summary;
         self.summary = summary;
-        self.needs_write |=
-            has_changed || self.is_ready && self.calendar.needs_new_lease(&self.written_calendar);
+        self.needs_write |= has_changed
+            || self.needs_lease() && self.calendar.needs_new_lease(&self.written_calendar);
         if has_changed || previous_candidate != self.timelines.get_candidate() {
             self.start_fast_rounds(now);
         }
