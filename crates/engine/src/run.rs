@@ -46,7 +46,7 @@ impl Budget {
     /// For the event-loop thread: about 1 ms.
     pub const INLINE: Self = Self { fuel: 2_000_000, memory_bytes: 2 << 20, script_cache_bytes: 0 };
     pub const SHORT: Self =
-        Self { fuel: 50_000_000, memory_bytes: 4 << 20, script_cache_bytes: 12 << 20 };
+        Self { fuel: 50_000_000, memory_bytes: 4 << 20, script_cache_bytes: 14 << 20 };
     pub const FULL: Self =
         Self { fuel: u64::MAX, memory_bytes: MAX_MEMORY_BYTES, script_cache_bytes: 0 };
 
