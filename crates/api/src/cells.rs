@@ -100,6 +100,8 @@ pub struct CellListQuery {
     pub after: Option<String>,
     /// The maximum number of cells: 1 to 10,000, by default 1,000.
     pub limit: Option<u32>,
+    /// Also lists the deleted cells, as a backup needs.
+    pub include_deleted: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

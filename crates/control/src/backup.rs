@@ -147,7 +147,8 @@ impl Control {
     }
 
     async fn check_no_user_cells(&self, deadline: Deadline) -> Result<(), CellError> {
-        match self.find_first_cell(CellListQuery::default(), deadline).await? {
+        let query = CellListQuery { include_deleted: Some(true), ..CellListQuery::default() };
+        match self.find_first_cell(query, deadline).await? {
             None => Ok(()),
             Some(cell) => Err(ErrorCode::Conflict.with_message(format!(
                 "the swarm has user cells, such as {cell}; restore into a new swarm"

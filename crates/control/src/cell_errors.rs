@@ -11,7 +11,7 @@ use cellswarm_api::{ErrorInfo, FailingCell, FailingCellList, FailingCellQuery};
 use cellswarm_calendar::{format_unix_time, parse_past_time};
 use cellswarm_types::{
     CellDescription, CellError, CellName, ErrorCode, ErrorRecord, FailureSummary, Operation,
-    ReplicaId, UnixTime, ValueStatus,
+    ReplicaId, UnixTime,
 };
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -183,7 +183,7 @@ impl Control {
         // An inner `None` stands for a cell whose errors no node can report now.
         let findings = self.node.filter_replicas(move |replica| {
             let header = &replica.header;
-            if header.status == ValueStatus::Idle || !query.matches_name(&header.name) {
+            if header.status.is_idle() || !query.matches_name(&header.name) {
                 return None;
             }
             match replica.failures {

@@ -10,6 +10,7 @@ mod catalog;
 mod cell_errors;
 mod credential;
 mod deadline;
+mod deleted_cells;
 mod deployments;
 mod digest;
 mod init;
@@ -83,6 +84,7 @@ impl Control {
         control.register_service(Self::handle_replica_removal);
         control.register_service(Self::handle_vote_ability_query);
         control.register_service(Self::handle_stop_check);
+        control.register_service(Self::handle_deletion_survey);
         control.register_service(Self::handle_failure_query);
         control.start_recovery_services();
         tokio::spawn(control.clone().maintain_key_file());

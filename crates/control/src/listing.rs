@@ -6,6 +6,7 @@ use std::str::FromStr;
 use cellswarm_api::{CellList, CellListQuery};
 use cellswarm_types::{CellError, CellId, CellName, ErrorCode, Operation};
 use futures_util::future::try_join_all;
+use serde::{Deserialize, Serialize};
 
 use crate::{Control, Deadline};
 
@@ -47,6 +48,24 @@ impl FromStr for Cursor {
     }
 }
 
+/// Selects user cells by their names.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct NameFilter {
+    type_name: Option<String>,
+    lowercase_search: Option<String>,
+}
+
+impl NameFilter {
+    pub fn matches_name(&self, name: &CellName) -> bool {
+        let Self { type_name, lowercase_search } = self;
+        !name.is_system()
+            && type_name.as_ref().is_none_or(|selected| selected == name.type_name())
+            && lowercase_search
+                .as_ref()
+                .is_none_or(|text| name.as_str().to_lowercase().contains(text))
+    }
+}
+
 fn parse_query(query: &CellListQuery) -> Result<(Cursor, usize), CellError> {
     let limit = query.limit.unwrap_or(DEFAULT_LIMIT);
     if !(1..=MAX_LIMIT).contains(&limit) {
@@ -61,7 +80,7 @@ fn parse_query(query: &CellListQuery) -> Result<(Cursor, usize), CellError> {
 
 impl Control {
     /// Returns one page of the cells that match `query` and pass `is_visible`.
-    /// When half of the time has passed, the page ends early, and can then be empty.
+    /// A page may end at half of its limit. When half of the time has passed, it can be empty.
     pub async fn list_cells(
         &self,
         query: &CellListQuery,
@@ -69,48 +88,83 @@ impl Control {
         deadline: Deadline,
     ) -> Result<CellList, CellError> {
         let (mut cursor, limit) = parse_query(query)?;
-        let search = query.search.as_deref().map(str::to_lowercase);
-        let is_listed = |name: &CellName| {
-            let is_selected =
-                query.type_name.as_ref().is_none_or(|selected| selected == name.type_name());
-            let is_found =
-                search.as_ref().is_none_or(|text| name.as_str().to_lowercase().contains(text));
-            is_selected && is_found && !name.is_system() && is_visible(name)
+        let filter = NameFilter {
+            type_name: query.type_name.clone(),
+            lowercase_search: query.search.as_deref().map(str::to_lowercase),
         };
         let genesis = self.get_genesis()?;
         let (swarm_id, directory_count) =
             (format!("{:016x}", genesis.swarm_id), genesis.directory_count);
         let reserved_time = deadline.get_remaining_time() / 2;
-        let mut cells = Vec::new();
+        let (mut cells, mut name_count) = (Vec::new(), limit);
+        loop {
+            let mut names = self.read_names(&mut cursor, name_count, &filter, deadline).await?;
+            names.retain(&is_visible);
+            if query.include_deleted != Some(true) {
+                let deleted_cells = self.find_deleted_cells(&names, &filter, deadline).await?;
+                names.retain(|name| !deleted_cells.contains(&name.id()));
+            }
+            cells.extend(names);
+            if 2 * cells.len() >= limit
+                || cursor.directory_index >= directory_count
+                || deadline.get_remaining_time() <= reserved_time
+            {
+                break;
+            }
+            name_count = (8 * name_count).min(MAX_LIMIT as usize);
+        }
+        if cells.len() > limit {
+            cells.truncate(limit);
+            let last_cell = cells[limit - 1].id();
+            cursor = Cursor {
+                directory_index: last_cell.get_directory_index(directory_count),
+                after: Some(last_cell),
+            };
+        }
+        Ok(CellList {
+            swarm_id,
+            cells: cells.iter().map(CellName::to_string).collect(),
+            next: (cursor.directory_index < directory_count).then(|| cursor.to_string()),
+        })
+    }
+
+    /// Returns up to `limit` names, deleted cells included, and advances `cursor` past them.
+    /// Uses about half of the remaining time at most.
+    async fn read_names(
+        &self,
+        cursor: &mut Cursor,
+        limit: usize,
+        filter: &NameFilter,
+        deadline: Deadline,
+    ) -> Result<Vec<CellName>, CellError> {
+        let directory_count = self.get_genesis()?.directory_count;
+        let reserved_time = deadline.get_remaining_time() / 2;
+        let mut names = Vec::new();
         let mut read_count = 1;
         while cursor.directory_index < directory_count {
             read_count = read_count.min(directory_count - cursor.directory_index);
-            let pages = self.read_directory_pages(cursor, read_count, deadline).await?;
+            let pages = self.read_directory_pages(*cursor, read_count, deadline).await?;
             // Read further ahead only while each directory cell fits one page.
             read_count = (2 * read_count).min(MAX_CONCURRENT_READS);
             for page in pages {
                 for name in &page {
                     cursor.after = Some(name.id());
-                    cells.extend(is_listed(name).then(|| name.to_string()));
-                    if cells.len() == limit {
-                        return Ok(CellList { swarm_id, cells, next: Some(cursor.to_string()) });
+                    names.extend(filter.matches_name(name).then(|| name.clone()));
+                    if names.len() == limit {
+                        return Ok(names);
                     }
                 }
                 if page.len() == DIRECTORY_PAGE_LENGTH as usize {
                     read_count = 1;
                     break;
                 }
-                cursor = cursor.skip_directory();
+                *cursor = cursor.skip_directory();
             }
             if deadline.get_remaining_time() < reserved_time {
                 break;
             }
         }
-        Ok(CellList {
-            swarm_id,
-            cells,
-            next: (cursor.directory_index < directory_count).then(|| cursor.to_string()),
-        })
+        Ok(names)
     }
 
     /// Returns the name of one cell that matches `query`, if there is any.

@@ -194,7 +194,7 @@ impl Control {
             replica_id: profile.replica.to_string(),
             boot_count: incarnation.boot_count,
             software_version: profile.software_version,
-            replica_count: statistics.replica_count,
+            replica_count: statistics.replica_count + statistics.dormant_replica_count,
             hosted_cell_count: statistics.hosted_cell_count,
         })
     }

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use crate::{Control, Deadline};
 
 /// Limits the replies that converge on one link at a time.
-const MAX_CONCURRENT_MEMBER_CALLS: usize = 32;
+pub(crate) const MAX_CONCURRENT_MEMBER_CALLS: usize = 32;
 
 /// The request of one service.
 pub(crate) trait PeerService: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -47,6 +47,7 @@ pub enum ServiceId {
     FetchCopy = 40,
     InstallCell = 41,
     QueryFailures = 48,
+    SurveyDeletions = 52,
     ReadWallClock = 56,
     ConfirmCalendar = 57,
     ProbeAddresses = 60,

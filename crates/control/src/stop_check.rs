@@ -3,7 +3,8 @@
 //! # Invariant
 //!
 //! A cell permits the stop only if the host of its latest known epoch confirms that. A cell without
-//! a host blocks it, because nobody knows which of its voters are up to date.
+//! a host blocks it, because nobody knows which of its voters are up to date. The exception is a
+//! dormant cell, all of whose voters are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -48,6 +49,8 @@ pub(crate) struct Verdict {
 impl CheckStop {
     fn evaluate_replica(&self, replica: &ReplicaSummary) -> Option<(CellId, Verdict)> {
         let ReplicaSummary { header, is_host, current_voters, .. } = replica;
+        let current_voters =
+            if header.is_dormant() && !is_host { &header.config.members } else { current_voters };
         let mut configs = vec![&header.config];
         if let ValueStatus::Sealed { next, .. } = &header.status {
             configs.push(next);

@@ -35,6 +35,11 @@ impl NodeHandle {
         self.access_protocol(|protocol, _| protocol.list_stored_cells(is_selected)).await
     }
 
+    /// Waits until every record appended so far is durable.
+    pub async fn wait_for_sync(&self) -> Result<(), CellError> {
+        self.access_protocol(|_, _| ()).await
+    }
+
     /// Makes the records of `cells` stop voting permanently.
     pub async fn freeze_records(&self, cells: Vec<CellId>) -> Result<(), CellError> {
         self.access_protocol(|protocol, environment| {

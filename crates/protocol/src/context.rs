@@ -110,7 +110,7 @@ pub(crate) struct NodeState {
     /// From the engine, after the last run that sent something.
     pub catalog_revision: u64,
     pub latest_backup: BackupNumber,
-    synced_position: LogPosition,
+    pub synced_position: LogPosition,
     awaiting_sync: VecDeque<(LogPosition, ReplicaId, Message)>,
     last_id: u64,
     buffer: Vec<u8>,

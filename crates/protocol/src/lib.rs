@@ -12,6 +12,7 @@ mod batching;
 mod cell;
 mod context;
 mod delivery;
+mod dormancy;
 mod engine_health;
 mod environment;
 mod host;

@@ -6,8 +6,10 @@ use std::time::Duration;
 use cellswarm_types::{CellId, Timestamp};
 
 use crate::context::Context;
+use crate::dormancy::DormantSweep;
 use crate::replica::MaintenanceBudget;
 use crate::replica_table::ReplicaTable;
+use crate::subscription::Subscriptions;
 use crate::takeover::Takeovers;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -31,6 +33,7 @@ const PLACEMENT_SETTLING_TIME: Duration = Duration::from_secs(1);
 pub(crate) struct Maintenance {
     next_tick_at: Timestamp,
     takeovers: Takeovers,
+    dormant_sweep: DormantSweep,
     unvisited: Vec<CellId>,
     /// The repairs that the current pass has found, with their counts of current members.
     found_repairs: Vec<(usize, CellId)>,
@@ -43,20 +46,27 @@ pub(crate) struct Maintenance {
 
 impl Maintenance {
     /// Runs a tick if one is due, and returns the time of the next.
-    pub fn advance(&mut self, context: &mut Context, replicas: &mut ReplicaTable) -> Timestamp {
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        replicas: &mut ReplicaTable,
+        subscriptions: &Subscriptions,
+    ) -> Timestamp {
         if self.next_tick_at <= context.now {
             self.next_tick_at = context.now + TICK_INTERVAL;
             let is_congested = context.node.scheduler.load.was_recently_congested(context.now)
                 || context.node.peers.is_congested();
             context.node.balancer.record_congestion(context.now, is_congested);
             if self.unvisited.is_empty() {
+                replicas.release_memory(context);
                 self.start_pass(context, replicas);
                 balance_hosts(context, replicas);
             }
             self.probe_silent_peers(context);
-            self.visit_replicas(context, replicas);
+            self.visit_replicas(context, replicas, subscriptions);
             self.takeovers.queue_cells(context, replicas);
             if context.environment.is_disk_healthy() {
+                self.dormant_sweep.run_tick(context, replicas);
                 self.start_repairs(context, replicas);
             }
         }
@@ -86,7 +96,12 @@ impl Maintenance {
         context.node.peers.remove_expired(context.now);
     }
 
-    fn visit_replicas(&mut self, context: &mut Context, replicas: &mut ReplicaTable) {
+    fn visit_replicas(
+        &mut self,
+        context: &mut Context,
+        replicas: &mut ReplicaTable,
+        subscriptions: &Subscriptions,
+    ) {
         let mut budget = MaintenanceBudget(if context.is_draining() {
             DRAINING_ACTIONS_PER_TICK
         } else {
@@ -96,6 +111,7 @@ impl Maintenance {
             replicas.iter().len().div_ceil(TICKS_PER_PASS).clamp(1, MAX_VISITS_PER_TICK);
         for _ in 0..visit_count {
             let Some(cell) = self.unvisited.pop_if(|_| budget.0 > 0) else { return };
+            let mut may_become_dormant = false;
             replicas.update(context, cell, |replica, context| {
                 if replica.needs_takeover(context) {
                     let host = replica.record.header().promised.proposer;
@@ -104,7 +120,13 @@ impl Maintenance {
                 replica.run_maintenance(context, &mut budget);
                 self.found_repairs
                     .extend(replica.get_repair_priority(context).map(|priority| (priority, cell)));
+                // A subscriber reads a cell whose host has released it, which would wake it again.
+                may_become_dormant = replica.advance_dormancy(context)
+                    && (replica.get_host().is_none() || !subscriptions.has_cell_subscriber(cell));
             });
+            if may_become_dormant {
+                replicas.make_replica_dormant(context, cell);
+            }
         }
     }
 

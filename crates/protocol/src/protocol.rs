@@ -14,6 +14,7 @@ use crate::delivery::Delivery;
 use crate::ingress::{Caller, Ingress, OverloadPolicy, Submission};
 use crate::maintenance::Maintenance;
 use crate::message::{Message, Origin};
+use crate::record::Record;
 use crate::replica::Replica;
 use crate::replica_table::ReplicaTable;
 use crate::subscription::Subscriptions;
@@ -166,7 +167,11 @@ impl Protocol {
         components.process_ready_work(context);
         components.ingress.release_requests(context, &components.replicas);
         components.ingress.handle_timeouts(context, &components.replicas);
-        let next_tick_at = components.maintenance.advance(context, &mut components.replicas);
+        let next_tick_at = components.maintenance.advance(
+            context,
+            &mut components.replicas,
+            &components.subscriptions,
+        );
         components.process_ready_work(context);
         let subscription_time = components.advance_subscriptions(context);
         context.close_batches();
@@ -247,6 +252,7 @@ impl Protocol {
                 .sum(),
             replica_count: replicas.iter().len() as u64,
             hosted_cell_count: replicas.iter().filter_map(Replica::get_host).count() as u64,
+            dormant_replica_count: replicas.get_dormant_table().count_headers() as u64,
             tombstone_count: replicas.count_tombstones() as u64,
             pending_request_count: ingress.count_requests() as u64,
             held_request_count: self.node.deliveries.count_requests() as u64,
@@ -260,8 +266,14 @@ impl Protocol {
         }
     }
 
+    /// Includes the dormant replicas.
     pub fn list_replicas(&self) -> impl Iterator<Item = ReplicaSummary> {
-        self.components.replicas.iter().map(Replica::create_summary)
+        let replicas = &self.components.replicas;
+        let dormant = replicas
+            .get_dormant_table()
+            .list_headers()
+            .map(|header| Replica::new(Record::new(header), true).create_summary());
+        replicas.iter().map(Replica::create_summary).chain(dormant)
     }
 
     fn split<'a>(
@@ -304,6 +316,7 @@ impl Components {
                 context.now,
             ),
             Message::Locate { cell } => {
+                replicas.wake_replica(cell);
                 if let Some(config) = replicas.get_config(cell) {
                     context.send(from, Message::Location { cell, config: config.clone() });
                 }

@@ -151,6 +151,12 @@ impl Record {
         Some(messages)
     }
 
+    /// True if the log has everything, so that `Record::new` could replace this record.
+    pub fn is_persisted(&self, context: &Context) -> bool {
+        self.last_position <= context.node.synced_position
+            && matches!(self.value, ValueSlot::OnDisk | ValueSlot::Resident(_))
+    }
+
     pub fn is_damaged(&self) -> bool {
         matches!(self.value, ValueSlot::Damaged(_))
     }

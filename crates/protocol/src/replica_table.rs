@@ -6,7 +6,7 @@
 //! tombstone stays for as long as the replica ID does.
 
 use bytes::Bytes;
-use cellswarm_types::memory::BACKLOG_VALUE_BYTES;
+use cellswarm_types::memory::{BACKLOG_VALUE_BYTES, DORMANT_REPLICAS_PER_REPLICA};
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     Ballot, CellId, CellName, Config, Epoch, LogRecord, RecordHeader, ReplicaId, StoredCell,
@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 
 use crate::context::Context;
 use crate::delivery::Delivery;
+use crate::dormancy::DormantTable;
 use crate::host::Host;
 use crate::message::{Message, RegisterMessage, ReplyStatus};
 use crate::record::Record;
@@ -75,10 +76,14 @@ impl Entry {
     }
 }
 
+/// `get`, `iter`, `list_cells` and `get_config` omit the dormant replicas.
 #[derive(Default)]
 pub(crate) struct ReplicaTable {
     entries: FxHashMap<CellId, Box<Entry>>,
     tombstones: FxHashMap<CellId, Config>,
+    dormant: DormantTable,
+    /// True if a replica has become dormant since the last `release_memory`.
+    has_spare_capacity: bool,
 }
 
 impl ReplicaTable {
@@ -86,6 +91,9 @@ impl ReplicaTable {
         let mut table = Self::default();
         for (cell, stored_cell) in stored {
             match stored_cell {
+                StoredCell::Record(header) if header.is_dormant() => {
+                    table.dormant.insert_header(&header)
+                }
                 StoredCell::Record(header) => {
                     table.entries.insert(cell, Entry::new(Replica::new(Record::new(header), true)));
                 }
@@ -95,6 +103,40 @@ impl ReplicaTable {
             }
         }
         table
+    }
+
+    pub fn get_dormant_table(&self) -> &DormantTable {
+        &self.dormant
+    }
+
+    /// Makes the replica of `cell` a follower, if it is dormant.
+    pub fn wake_replica(&mut self, cell: CellId) {
+        if self.dormant.count_headers() > 0
+            && !self.entries.contains_key(&cell)
+            && let Some(header) = self.dormant.remove_header(cell)
+        {
+            self.entries.insert(cell, Entry::new(Replica::new(Record::new(header), true)));
+        }
+    }
+
+    /// [`Replica::advance_dormancy`] must have just returned true for `cell`.
+    pub fn make_replica_dormant(&mut self, context: &mut Context, cell: CellId) {
+        let Some(mut entry) = self.entries.remove(&cell) else { return };
+        let header = entry.replica.record.header().clone();
+        self.dormant.insert_header(&header);
+        entry.replica = Replica::new(Record::new(header), true);
+        entry.report_release(context);
+        entry.account_for_memory(context);
+        self.has_spare_capacity = true;
+    }
+
+    /// Frees what the replicas that have become dormant occupied.
+    pub fn release_memory(&mut self, context: &mut Context) {
+        if std::mem::take(&mut self.has_spare_capacity) {
+            self.entries.shrink_to(2 * self.entries.len());
+            context.node.resident_cells.retain(|cell| self.entries.contains_key(cell));
+            context.node.resident_cells.shrink_to_fit();
+        }
     }
 
     pub fn get(&self, cell: CellId) -> Option<&Replica> {
@@ -114,12 +156,18 @@ impl ReplicaTable {
             (record.cell, StoredCell::Record(record.describe_for_recovery()))
         });
         let tombstones = self.tombstones.iter();
+        let dormant = self
+            .dormant
+            .list_headers()
+            .map(|header| (header.name.id(), StoredCell::Record(header)));
         records
+            .chain(dormant)
             .chain(tombstones.map(|(&cell, config)| (cell, StoredCell::Tombstone(config.clone()))))
     }
 
     pub fn count_stored_cells(&self) -> u64 {
         (self.entries.len() + self.tombstones.len()) as u64
+            + self.dormant.count_headers() as u64 / DORMANT_REPLICAS_PER_REPLICA
     }
 
     /// True if no new cell fits. Repair still adds replicas, because they protect existing data.
@@ -147,6 +195,7 @@ impl ReplicaTable {
         cell: CellId,
         update: impl FnOnce(&mut Replica, &mut Context),
     ) {
+        self.wake_replica(cell);
         let Some(entry) = self.entries.get_mut(&cell) else { return };
         update(&mut entry.replica, context);
         let tombstone = entry.replica.get_tombstone().cloned();
@@ -198,6 +247,7 @@ impl ReplicaTable {
 
     pub fn handle_request(&mut self, context: &mut Context, delivery: Delivery) {
         let cell = delivery.forwarded.request.cell.id();
+        self.wake_replica(cell);
         let Some(entry) = self.entries.get_mut(&cell) else {
             let status = match self.tombstones.get(&cell) {
                 None if self.is_full(context) => ReplyStatus::Full,
@@ -222,6 +272,7 @@ impl ReplicaTable {
             // The poll makes a host resign. It may have just lost its own vote, which nothing resends.
             return self.update(context, cell, |_, _| {});
         }
+        self.wake_replica(cell);
         if self.entries.contains_key(&cell) {
             return self.update(context, cell, |replica, context| {
                 replica.handle_message(context, from, epoch, message)
@@ -280,6 +331,7 @@ impl ReplicaTable {
         value: Bytes,
     ) -> bool {
         let cell = header.name.id();
+        self.wake_replica(cell);
         if !context.environment.is_disk_healthy()
             || !header.config.contains(context.local_replica())
             || self.get_config(cell).is_some_and(|config| config.epoch >= header.config.epoch)

@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 /// The fields that end in `_total` count from the start of the node; the others are gauges.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Statistics {
+    /// Excludes the dormant replicas.
     pub replica_count: u64,
+    pub dormant_replica_count: u64,
     pub hosted_cell_count: u64,
     pub tombstone_count: u64,
     /// The requests that this node has taken as an ingress and not ended.

@@ -8,7 +8,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use cellswarm_types::{CellId, ReplicaId, Timestamp, ValueStatus};
+use cellswarm_types::{CellId, ReplicaId, Timestamp};
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
@@ -52,7 +52,7 @@ impl Takeovers {
             self.failure_times.insert(host, failure_time);
             let rank = replica.count_preferred_members(context);
             if context.now - failure_time >= RANK_DELAY * rank {
-                due_cells.push((rank, header.status == ValueStatus::Idle, replica.record.cell));
+                due_cells.push((rank, header.status.is_idle(), replica.record.cell));
             }
         }
         due_cells.sort_unstable_by_key(|&key| Reverse(key));

@@ -29,6 +29,8 @@ pub const PRESSURE_DIVISOR: usize = 8;
 
 /// One replica without its value, with a fifth of what hosting it adds.
 pub const BYTES_PER_REPLICA: usize = 640;
+/// This many replicas of deleted cells count as one toward `max_replica_count`.
+pub const DORMANT_REPLICAS_PER_REPLICA: u64 = BYTES_PER_REPLICA as u64 / 100;
 /// The buffers and the task of an HTTP connection with a call in progress.
 pub const BYTES_PER_HTTP_CALL: usize = 24 << 10;
 

@@ -60,16 +60,49 @@ pub struct ValueId {
 }
 
 /// The part of a value that replicas need without loading the value from disk.
+/// The variants are stored, so new ones go last.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ValueStatus {
-    #[default]
-    Idle,
+    /// The value has no timers or sends, and only loading it shows whether the cell is deleted.
+    /// Disk formats 1 and 2, and `recover`, store this.
+    Unexamined,
     /// The value has timers or undelivered sends.
     PendingWork,
     /// The value is the last of its epoch, if it is committed.
-    Sealed { next: Box<Config>, has_pending_work: bool },
+    Sealed { next: Box<Config>, next_status: NextEpochStatus },
     /// The value is idle, and has error records that its host must be able to report.
     IdleWithErrors,
+    #[default]
+    Idle,
+    /// The value is idle, and the cell has not been written since its deletion.
+    Deleted,
+    /// Like `Deleted`, and every member of this epoch has synced these contents. The cell
+    /// therefore needs no host.
+    Dormant,
+}
+
+/// The status of an epoch's initial value. Disk formats 1 and 2 store the first two as a `bool`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NextEpochStatus {
+    Idle,
+    PendingWork,
+    Deleted,
+}
+
+impl ValueStatus {
+    pub fn is_deleted(&self) -> bool {
+        matches!(
+            self,
+            Self::Deleted
+                | Self::Dormant
+                | Self::Sealed { next_status: NextEpochStatus::Deleted, .. }
+        )
+    }
+
+    /// True if the value is known to have no timers, sends or errors.
+    pub fn is_idle(&self) -> bool {
+        matches!(self, Self::Idle | Self::Unexamined) || self.is_deleted()
+    }
 }
 
 /// A replica's voting state for one cell: everything except the value.
@@ -105,6 +138,11 @@ pub enum RecordUpdate {
 }
 
 impl RecordHeader {
+    /// True if the cell needs no host, and this replica knows of no campaign since.
+    pub fn is_dormant(&self) -> bool {
+        self.status == ValueStatus::Dormant && self.promised == self.accepted.ballot
+    }
+
     pub fn apply_update(&mut self, update: &RecordUpdate) {
         match update {
             RecordUpdate::Promise(ballot) => self.promised = *ballot,
@@ -115,10 +153,13 @@ impl RecordHeader {
                 self.status = status.clone();
             }
             RecordUpdate::EnterNextEpoch => {
-                let ValueStatus::Sealed { next, has_pending_work } = &self.status else { return };
+                let ValueStatus::Sealed { next, next_status } = &self.status else { return };
                 self.config = (**next).clone();
-                self.status =
-                    if *has_pending_work { ValueStatus::PendingWork } else { ValueStatus::Idle };
+                self.status = match next_status {
+                    NextEpochStatus::Idle => ValueStatus::Idle,
+                    NextEpochStatus::PendingWork => ValueStatus::PendingWork,
+                    NextEpochStatus::Deleted => ValueStatus::Deleted,
+                };
                 self.promised = Ballot::ZERO;
                 self.accepted.ballot = Ballot::ZERO;
             }

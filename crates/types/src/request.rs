@@ -151,6 +151,7 @@ pub struct CellDescription {
     pub sender_count: u64,
     pub sender_bytes: u64,
     pub outbox_count: u64,
+    pub is_deleted: bool,
     pub timers: Vec<TimerDescription>,
     /// The most recent first.
     pub errors: Vec<ErrorRecord>,

@@ -10,13 +10,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
-use cellswarm_api::{BackupId, RouteList, StoredTokenPage, TimeStatus};
+use cellswarm_api::{BackupId, CellListQuery, RouteList, StoredTokenPage, TimeStatus};
 use cellswarm_client::{CellName, Client, Method};
 use cellswarm_types::{Value, codec};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use serde::Serialize;
 
-use super::cell::list_all_cells;
+use super::cell::collect_cell_pages;
 use crate::backup_file::{BackupWriter, CellRecord, Manifest, TypeRecord};
 use crate::progress::create_progress_bar;
 pub use crate::transfer::TransferArguments as Arguments;
@@ -99,9 +99,11 @@ async fn export_cells(
     writer: &mut BackupWriter,
 ) -> Result<u64> {
     let progress = create_progress_bar("Copying cells", 0);
+    // A deleted cell still has the entries that keep retries and sends from taking effect twice.
+    let query = CellListQuery { include_deleted: Some(true), ..CellListQuery::default() };
     let (mut listed_names, mut cell_count) = (BTreeSet::new(), 0);
     loop {
-        let mut names = retry_request(|| list_all_cells(client, None))
+        let mut names = retry_request(|| collect_cell_pages(client, query.clone()))
             .await
             .context("cannot list every cell")?;
         names.retain(|name| listed_names.insert(name.clone()));

@@ -13,7 +13,7 @@ use crate::connection::ConnectionArguments;
 use crate::output::{OutputArguments, escape_control_characters, format_table};
 use crate::progress::create_progress_bar;
 
-const PAGE_CELL_COUNT: u32 = 2000;
+const PAGE_CELL_COUNT: u32 = 5000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -128,7 +128,11 @@ async fn delete_matching_cells(client: &Client, pattern: &str, is_forced: bool) 
 }
 
 pub async fn list_all_cells(client: &Client, type_name: Option<String>) -> Result<Vec<String>> {
-    let mut query = CellListQuery { type_name, limit: Some(PAGE_CELL_COUNT), ..Default::default() };
+    collect_cell_pages(client, CellListQuery { type_name, ..Default::default() }).await
+}
+
+pub async fn collect_cell_pages(client: &Client, mut query: CellListQuery) -> Result<Vec<String>> {
+    query.limit = Some(PAGE_CELL_COUNT);
     let mut cells = Vec::new();
     loop {
         let page = client.list_cells(&query).await?;

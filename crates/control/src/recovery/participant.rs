@@ -230,7 +230,7 @@ impl Control {
             status: if value.has_pending_work() {
                 ValueStatus::PendingWork
             } else {
-                ValueStatus::Idle
+                ValueStatus::Unexamined
             },
             config,
         };

@@ -129,7 +129,10 @@ mod tests {
         survey.add_config(next.clone());
         assert!(survey.is_lost(&survivors));
 
-        let status = ValueStatus::Sealed { next: next.into(), has_pending_work: false };
+        let status = ValueStatus::Sealed {
+            next: next.into(),
+            next_status: cellswarm_types::NextEpochStatus::Idle,
+        };
         assert!(
             create_survey([(None, RecordHeader { status, ..header.clone() })]).is_lost(&survivors)
         );

@@ -43,9 +43,10 @@ impl Control {
             .collect();
 
         let counted_cells = self.node.filter_replicas(move |replica| {
-            let RecordHeader { name, config, .. } = replica.header;
+            let RecordHeader { name, config, status, .. } = replica.header;
             let first_live_member = config.members.iter().find(|member| live.contains(member));
-            (first_live_member == Some(&local_replica)).then_some((name, config))
+            (first_live_member == Some(&local_replica) && !status.is_deleted())
+                .then_some((name, config))
         });
         let mut counts = CellCounts::default();
         for (name, config) in counted_cells.await? {

@@ -1,12 +1,22 @@
 //! Deletes a cell's contents, unless that would drop an obligation such as a pump's `stop`.
 
-use cellswarm_types::{CellError, ErrorCode, Section};
+use cellswarm_types::{CellError, ErrorCode, Section, Value};
 
+use super::error_log::get_last_error_time;
 use super::outbox::OutboxEntry;
 use super::timers::list_timers;
 use super::{MetadataKey, Transaction, decode_entry};
 
 const MAX_NAMED_OBLIGATIONS: usize = 8;
+const MARKER_KEY: [u8; 1] = [MetadataKey::StateDeployment as u8];
+
+/// True if the cell was deleted, has delivered its sends, and has run no writing handler since.
+pub(crate) fn is_deleted(value: &Value) -> bool {
+    value[Section::State].is_empty()
+        && !value.has_pending_work()
+        && value[Section::Metadata].get(&MARKER_KEY).map(decode_entry) == Some(0u32)
+        && get_last_error_time(value).is_none()
+}
 
 impl Transaction<'_> {
     pub(super) fn delete_cell(&mut self, is_forced: bool) -> Result<(), CellError> {
@@ -17,7 +27,7 @@ impl Transaction<'_> {
         self.clear_section(Section::Timers);
         self.clear_events();
         self.clear_errors();
-        self.set_metadata(MetadataKey::StateDeployment, 0u32);
+        self.put_encoded(Section::Metadata, &MARKER_KEY, &0u32);
         Ok(())
     }
 

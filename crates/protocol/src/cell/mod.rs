@@ -7,7 +7,7 @@ pub(crate) mod backup_snapshot;
 mod calendar;
 mod current_values;
 mod deduplication;
-mod deletion;
+pub(crate) mod deletion;
 pub(crate) mod directory;
 pub(crate) mod error_log;
 mod events;
@@ -41,7 +41,7 @@ use crate::subscription::Segment;
 enum MetadataKey {
     /// The latest deployment that has run.
     Deployment = 0,
-    /// The deployment that last wrote the state.
+    /// The deployment that last wrote the state. A stored 0 marks a deletion.
     StateDeployment = 1,
     /// The latest swarm time that a handler has observed, or that a due time derives from.
     Time = 2,

@@ -11,6 +11,7 @@ use cellswarm_types::{
 };
 use serde::Serialize;
 
+use super::deletion::is_deleted;
 use super::directory::create_collision_error;
 use super::error_log::list_errors;
 use super::outbox_quota::RunKind;
@@ -165,6 +166,7 @@ impl Transaction<'_> {
             sender_count: senders.len() as u64,
             sender_bytes: senders.byte_count() as u64,
             outbox_count: self.value[Section::Outbox].len() as u64,
+            is_deleted: is_deleted(self.value),
             timers: self.describe_timers(),
             errors: list_errors(self.value),
         }

@@ -16,6 +16,7 @@ use cellswarm_types::{
 };
 
 use super::backup_snapshot::is_snapshot_key;
+use super::deletion::is_deleted;
 use super::outbox::{OutboxContent, OutboxEntry};
 use super::sender_compaction::EvictionClass;
 use super::sender_entry::{Activity, SenderEntry};
@@ -64,6 +65,10 @@ impl Transaction<'_> {
             }
         }
         self.renumber_deployment(settings.source_deployment, settings.deployment);
+        // The backup lacks a removed type, so its deployment numbers start anew in this swarm.
+        if settings.source_deployment == 0 && is_deleted(&imported) {
+            self.set_metadata(MetadataKey::Deployment, 0u32);
+        }
         self.adapt_imported_senders();
         self.adapt_imported_sends(settings.catalog_revision);
         self.adapt_imported_timers(settings.source_time.max(get_observed_time(&imported)));

@@ -315,7 +315,7 @@ impl Host {
             context.node.latest_backup = context.node.latest_backup.max(get_backup_number(value));
             let work = PendingWork::from_value(value);
             // A seal or `recover` stores an approximate status, which only a new version can correct.
-            if !self.has_unproposed_changes() && work.get_status() != header.status {
+            if !self.has_unproposed_changes() && !work.matches_status(&header.status) {
                 self.version += 1;
             }
             self.pending_work = Some(work);

@@ -21,7 +21,8 @@ use std::time::Duration;
 
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    Ballot, Config, DeltaBuilder, ReplicaId, RunOutcome, Timestamp, ValueId, ValueStatus, Version,
+    Ballot, Config, DeltaBuilder, NextEpochStatus, ReplicaId, RunOutcome, Timestamp, ValueId,
+    ValueStatus, Version,
 };
 use event_gate::EventGate;
 use execution::{DeferredJob, Job};
@@ -94,7 +95,7 @@ impl Host {
             changes: DeltaBuilder::default(),
             senders: SenderCache::default(),
             proposed_at: Timestamp::default(),
-            pending_work: (record.header().status == ValueStatus::Idle).then(PendingWork::default),
+            pending_work: PendingWork::from_status(&record.header().status),
             outbox: None,
             inbox: None,
             may_need_inbox_eviction: false,
@@ -213,8 +214,8 @@ impl Host {
         if self.has_unproposed_changes() || self.replication.needs_write_back() {
             let status =
                 match self.pending_work.as_ref().filter(|_| record.get_next_config().is_none()) {
-                    None => record.header().status.clone(),
-                    Some(work) => work.get_status(),
+                    Some(work) if self.has_unproposed_changes() => work.get_status(),
+                    _ => record.header().status.clone(),
                 };
             assert!(
                 record.get_value().is_some() || !self.has_unproposed_changes(),
@@ -231,9 +232,26 @@ impl Host {
     /// Proposes the current value as the last of its epoch.
     pub fn propose_seal(&mut self, context: &mut Context, record: &mut Record, next: Config) {
         self.propose_changes(context, record);
-        // The next host examines the value, and corrects the status if it has only errors.
-        let has_pending_work = record.header().status != ValueStatus::Idle;
-        let status = ValueStatus::Sealed { next: Box::new(next), has_pending_work };
+        let next_status = match record.header().status {
+            ValueStatus::Idle => NextEpochStatus::Idle,
+            ValueStatus::Deleted | ValueStatus::Dormant => NextEpochStatus::Deleted,
+            // The next host examines the value, and corrects the status.
+            _ => NextEpochStatus::PendingWork,
+        };
+        self.propose_status(
+            context,
+            record,
+            ValueStatus::Sealed { next: Box::new(next), next_status },
+        );
+    }
+
+    /// Proposes the value, which must have no unproposed changes, with another `status`.
+    pub fn propose_status(
+        &mut self,
+        context: &mut Context,
+        record: &mut Record,
+        status: ValueStatus,
+    ) {
         self.version += 1;
         self.replication.propose(context, record, self.version, status, bytes::Bytes::new());
     }
@@ -273,7 +291,7 @@ impl Host {
         self.gate.into_deliveries().chain(running)
     }
 
-    fn is_idle(&self) -> bool {
+    pub fn is_idle(&self) -> bool {
         self.replication.committed() == Some(self.version) && self.gate.len() == 0
     }
 

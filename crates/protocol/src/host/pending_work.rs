@@ -3,6 +3,7 @@
 use cellswarm_types::{FailureSummary, Section, UnixTime, Value, ValueStatus};
 
 use super::Host;
+use crate::cell::deletion::is_deleted;
 use crate::cell::error_log::get_last_error_time;
 use crate::cell::timers::TimerAgenda;
 
@@ -11,6 +12,7 @@ pub(super) struct PendingWork {
     pub timers: Option<Box<TimerAgenda>>,
     pub has_sends: bool,
     last_error_time: Option<UnixTime>,
+    is_deleted: bool,
 }
 
 impl PendingWork {
@@ -19,6 +21,22 @@ impl PendingWork {
             timers: TimerAgenda::from_value(value),
             has_sends: !value[Section::Outbox].is_empty(),
             last_error_time: get_last_error_time(value),
+            is_deleted: is_deleted(value),
+        }
+    }
+
+    /// Returns `None` if only the value can tell.
+    pub fn from_status(status: &ValueStatus) -> Option<Self> {
+        matches!(status, ValueStatus::Idle | ValueStatus::Deleted | ValueStatus::Dormant)
+            .then(|| Self { is_deleted: status.is_deleted(), ..Self::default() })
+    }
+
+    /// True if `stored` remains a valid status while the value is unchanged.
+    pub fn matches_status(&self, stored: &ValueStatus) -> bool {
+        match (stored, self.get_status()) {
+            (ValueStatus::Dormant, ValueStatus::Deleted)
+            | (ValueStatus::Unexamined, ValueStatus::Idle) => true,
+            (stored, status) => *stored == status,
         }
     }
 
@@ -27,6 +45,8 @@ impl PendingWork {
             ValueStatus::PendingWork
         } else if self.last_error_time.is_some() {
             ValueStatus::IdleWithErrors
+        } else if self.is_deleted {
+            ValueStatus::Deleted
         } else {
             ValueStatus::Idle
         }

@@ -8,6 +8,7 @@ use cellswarm_types::{Ballot, PeerStatus, ReplicaId, Timestamp, ValueStatus};
 use super::reconfiguration::plan_next_config;
 use super::{CampaignReason, Replica, Role};
 use crate::context::Context;
+use crate::dormancy::{DORMANCY_DELAY, MOVE_TIMEOUT, is_move_possible};
 use crate::host_balancer::MessageRate;
 use crate::message::RegisterMessage;
 use crate::takeover::RANK_DELAY;
@@ -35,6 +36,8 @@ pub(super) struct MaintenanceState {
     next_action_at: Timestamp,
     /// The host's message count at the last visit.
     message_count: u64,
+    /// The last visit that found a new message or placement.
+    last_used_at: Timestamp,
 }
 
 impl MaintenanceState {
@@ -62,6 +65,7 @@ impl Replica {
         let placement_version = Some(context.environment.get_placement_version());
         if self.maintenance.placement_version != placement_version {
             self.maintenance.placement_version = placement_version;
+            self.maintenance.last_used_at = context.now;
             self.maintenance.is_on_target = context.environment.select_replicas(self.record.cell)
                 == self.record.config().members;
         }
@@ -75,6 +79,9 @@ impl Replica {
                 let previous_count =
                     std::mem::replace(&mut self.maintenance.message_count, host.message_count);
                 let message_count = host.message_count.saturating_sub(previous_count);
+                if message_count > 0 {
+                    self.maintenance.last_used_at = context.now;
+                }
                 let rate = context.node.balancer.compute_rate(message_count);
                 if !self.maintenance.is_on_target {
                     // The answers arrive before `start_repair` needs them.
@@ -118,12 +125,48 @@ impl Replica {
         }
     }
 
+    pub fn is_on_target(&self) -> bool {
+        self.maintenance.is_on_target
+    }
+
+    /// Takes an unused deleted cell a step toward dormancy. Returns true if only the header of this
+    /// replica needs to stay in memory.
+    pub fn advance_dormancy(&mut self, context: &mut Context) -> bool {
+        let header = self.record.header();
+        let idle_time = context.now - self.maintenance.last_used_at;
+        if !header.status.is_deleted()
+            || idle_time < DORMANCY_DELAY
+            || !self.queue.is_empty()
+            || !self.can_propose(context)
+            || !self.record.is_persisted(context)
+            || (!self.is_on_target()
+                && idle_time < MOVE_TIMEOUT
+                && is_move_possible(context, header))
+        {
+            return false;
+        }
+        match &mut self.role {
+            Role::Follower => header.is_dormant(),
+            Role::Host(host) if host.is_idle() && !host.is_using_value() => {
+                if header.status == ValueStatus::Deleted
+                    && host.replication.is_acknowledged_by_all()
+                {
+                    host.propose_status(context, &mut self.record, ValueStatus::Dormant);
+                    return false;
+                }
+                header.is_dormant() && self.find_lagging_member(context).is_none()
+            }
+            _ => false,
+        }
+    }
+
     /// True if this replica follows a host that is down, and a campaign can succeed.
     pub fn needs_takeover(&self, context: &Context) -> bool {
         let (promised, config) = (self.record.header().promised, self.record.config());
         let live_members = config.members.iter().filter(|&&member| !context.is_down(member));
         matches!(self.role, Role::Follower)
             && promised != Ballot::ZERO
+            && !self.record.header().is_dormant()
             && context.is_down(promised.proposer)
             && self.can_propose(context)
             && live_members.count() >= config.quorum_size()
@@ -149,7 +192,8 @@ impl Replica {
         let (header, local_replica) = (self.record.header(), context.local_replica());
         let host = header.promised.proposer;
         let needs_periodic_check =
-            header.status == ValueStatus::PendingWork || !self.maintenance.is_on_target;
+            matches!(header.status, ValueStatus::PendingWork | ValueStatus::Deleted)
+                || !self.maintenance.is_on_target;
         let is_host_trusted =
             self.maintenance.host_seen_at.is_some_and(|time| {
                 !needs_periodic_check || context.now - time < HOST_CHECK_INTERVAL
@@ -162,7 +206,9 @@ impl Replica {
             && header.config.is_initial()
             && self.maintenance.host_seen_at.is_some()
             && !needs_periodic_check;
-        if is_host_trusted || awaits_first_state {
+        let needs_no_host = header.is_dormant()
+            && (self.maintenance.is_on_target || !is_move_possible(context, header));
+        if is_host_trusted || awaits_first_state || needs_no_host {
             self.maintenance.check_needed_since = None;
             return false;
         }

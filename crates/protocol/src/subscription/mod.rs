@@ -70,6 +70,11 @@ pub(crate) struct Subscriptions {
 }
 
 impl Subscriptions {
+    /// True if a node has registered a subscription to `cell` here, other than by a pattern.
+    pub fn has_cell_subscriber(&self, cell: CellId) -> bool {
+        self.publisher.has_cell_subscriber(cell)
+    }
+
     pub fn count_subscriptions(&self) -> usize {
         self.registry.cells.len() + self.registry.patterns.len()
     }

@@ -57,6 +57,10 @@ fn is_unhosted(context: &Context, replica: &Replica) -> bool {
 }
 
 impl Publisher {
+    pub fn has_cell_subscriber(&self, cell: CellId) -> bool {
+        !self.find_interested_peers(&Notice::Released(cell)).is_empty()
+    }
+
     pub fn handle_frame(
         &mut self,
         context: &mut Context,

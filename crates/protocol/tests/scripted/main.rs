@@ -8,6 +8,7 @@ mod decoding;
 mod deduplication;
 #[cfg(debug_assertions)]
 mod directed;
+mod dormancy;
 mod effects;
 mod environment;
 mod flow_control;

@@ -111,3 +111,35 @@ fn bad_delta_affects_only_its_own_cell() {
         assert_eq!(store.load_value(cell).unwrap(), Some(Value::default()));
     }
 }
+
+#[test]
+fn index_takes_at_most_35_bytes_for_each_deleted_cell() {
+    const CELL_COUNT: u32 = 20_000;
+    let measure_store = |cell_count| {
+        let disk = Arc::new(MemoryFileSystem::default());
+        let (mut store, _) = Store::open(disk.clone(), StoreOptions::new(1)).unwrap();
+        for header in (1..=cell_count).map(create_header) {
+            store.append_record(&LogRecord::Replace {
+                header: header.into(),
+                value: Value::default().encode(),
+            });
+        }
+        // The large value fills the log, and so causes a checkpoint.
+        write_value_and_deltas(&mut store, 8 << 20, 1);
+        for (version, status) in [(1, ValueStatus::Deleted), (2, ValueStatus::Dormant)] {
+            let update =
+                RecordUpdate::Accept { ballot: None, version, status, delta: Default::default() };
+            for cell in (1..=cell_count).map(|index| create_header(index).name.id()) {
+                store.append_record(&LogRecord::Update { cell, update: update.clone() });
+            }
+        }
+        write_value_and_deltas(&mut store, 8 << 20, 1);
+        assert_eq!(store.get_statistics().checkpoint_count, 2);
+        drop(store);
+        let (store, _) = Store::open(disk.clone(), StoreOptions::new(2)).unwrap();
+        -allocation_counter::measure(|| drop(store)).bytes_current
+    };
+    let cell_bytes = (measure_store(CELL_COUNT) - measure_store(0)) / i64::from(CELL_COUNT);
+    println!("the index takes {cell_bytes} bytes for each cell");
+    assert!((1..=35).contains(&cell_bytes));
+}

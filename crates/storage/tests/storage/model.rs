@@ -98,9 +98,10 @@ impl Model {
         let status = match self.random.random_range(0..10) {
             0 => return RecordUpdate::Promise(ballot),
             1 => return RecordUpdate::EnterNextEpoch,
-            2 => {
-                ValueStatus::Sealed { next: self.generate_config().into(), has_pending_work: true }
-            }
+            2 => ValueStatus::Sealed {
+                next: self.generate_config().into(),
+                next_status: cellswarm_types::NextEpochStatus::PendingWork,
+            },
             3 => ValueStatus::PendingWork,
             _ => ValueStatus::Idle,
         };

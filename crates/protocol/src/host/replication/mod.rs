@@ -131,6 +131,11 @@ impl Replication {
         })
     }
 
+    /// True if every member has synced the last proposed value.
+    pub fn is_acknowledged_by_all(&self) -> bool {
+        self.followers.iter().all(|follower| follower.acknowledged == Some(self.proposed.version))
+    }
+
     /// True while a large message that a commit may need is moving to a responsive follower.
     pub fn is_transfer_progressing(&self, context: &Context, record: &Record) -> bool {
         self.followers.iter().any(|&Follower { replica, .. }| {
