@@ -1,0 +1,76 @@
+# Design journal
+
+Each entry records one decision or investigation: the problem, the options with their measurements, and
+what failed. An entry describes the code at its time; the [manual](../docs/architecture.md) describes
+today's.
+
+## Consensus and membership
+
+- [Replicated value](replicated-value.md): what a cell replicates, and how small its deltas are.
+- [Failover](failover.md): replacing a host without waiting for gossip.
+- [Reconfiguration](reconfiguration.md): moving cells without learners.
+- [Rollback witness](rollback-witness.md): detecting a disk that returns an older state.
+- [Recovery](recovery.md): continuing after the loss of a majority.
+- [Gossip](gossip.md): detecting failed nodes.
+- [Placement](placement.md): mapping cells to replicas across power domains and racks.
+- [Discovery](discovery.md): one image for all boards, with changing addresses.
+
+## Cells
+
+- [Engine](engine.md): running Wasm handlers.
+- [JavaScript](javascript.md): isolating scripts within a board's memory.
+- [Bundling](bundling.md): imports and npm packages.
+- [Values](values.md): payload checks, and values that JSON would lose.
+- [Clocks](swarm-clock.md): durations and calendar time without a trusted clock.
+- [Timers](timers.md): failed timers and calendar timers.
+- [Sends](sends.md): any number of senders in bounded space.
+- [Subscriptions](subscriptions.md): pushing events instead of polling.
+- [Errors](errors.md): finding the failing cells among 50,000.
+
+## Clients and devices
+
+- [Client protocol](client-protocol.md): binary frames, direct routing and hedging.
+- [MQTT](mqtt.md): guarantees for devices that hold no sequence numbers.
+- [MQTT sessions](mqtt-sessions.md): sessions and wills that outlive their node.
+- [Floating addresses](floating-addresses.md): one broker address that survives its board.
+- [TLS](tls.md): certificates without an outside authority.
+- [Tokens](tokens.md): one token per device.
+
+## Operations
+
+- [Catalog](catalog.md): distributing types, tokens and code.
+- [Backup](backup.md): a consistent copy of a live swarm.
+- [Reboot](reboot.md): restarting a site without an outage.
+- [Status](status.md): counting cells without a quorum.
+
+## Storage and transport
+
+- [Storage](storage.md): a reused log, and snapshots that defer folding.
+- [Flash wear](flash-wear.md): written bytes against latency.
+- [Transport](transport.md): Noise over UDP, with admission at the receiver.
+- [Wire bytes](wire-bytes.md): from 492 to 303 bytes per message.
+- [Relay](relay.md): halving a host's traffic for large deltas.
+
+## Load and speed
+
+- [Overload](overload.md): refusing excess requests while keeping goodput.
+- [Congestion](congestion.md): retry traffic that collapsed 300 nodes.
+- [Backlog](backlog.md): the retries that wait after an outage.
+- [Host balancing](host-balancing.md): moving hosts off congested nodes.
+- [Heavy node](heavy-node.md): a node with ten times the cells.
+- [Memory](memory.md): fitting a node into 64 MiB.
+- [Event loop](event-loop.md): the cost of system calls and the UDP port.
+- [Connection threads](connection-threads.md): several cores on a gateway.
+- [Baseline](baseline.md): the first working version against the optimized one.
+- [Roofline](roofline.md): the hardware limits of one message.
+- [Speed candidates](speed-candidates.md): each optimization measured by itself.
+- [Peer comparison](peer-comparison.md): the method of comparing with etcd and NATS.
+
+## Tests and reviews
+
+- [Simulator](simulator.md): a deterministic swarm in one thread.
+- [Testbed](testbed.md): faults on real processes, and checking long histories.
+- [Site testbed](site-testbed.md): 300 to 1,000 nodes with a board's limits.
+- [Independent check](independent-check.md): the promises, checked with separate clients and checkers.
+- [Code review](code-review.md): defects found by reading, and every change to an existing test.
+- [Operator trial](operator-trial.md): the product, tried from its manual.
