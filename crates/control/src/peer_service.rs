@@ -91,6 +91,7 @@ impl Control {
     }
 
     /// Returns the reply of each of `members`, or the first error with its member's name.
+    /// A member that gossip reports down fails at once, which leaves time for a retry without it.
     pub(crate) async fn call_members<S: PeerService>(
         &self,
         members: &[Member],
@@ -99,8 +100,11 @@ impl Control {
     ) -> Result<Vec<(ReplicaId, S::Reply)>, CellError> {
         let call_member = |index: usize| async move {
             let profile = &members[index].profile;
-            match self.call_service(profile.replica, request, Priority::Background, deadline).await
-            {
+            let result = tokio::select! {
+                result = self.call_service(profile.replica, request, Priority::Background, deadline) => result,
+                error = self.wait_for_failure(profile.replica) => Err(error),
+            };
+            match result {
                 Ok(reply) => Ok((profile.replica, reply)),
                 Err(error) => {
                     Err(error.code.with_message(format!("{}: {}", profile.name, error.message)))
@@ -109,6 +113,17 @@ impl Control {
         };
         let calls = stream::iter(0..members.len()).map(call_member);
         calls.buffer_unordered(MAX_CONCURRENT_MEMBER_CALLS).try_collect().await
+    }
+
+    async fn wait_for_failure(&self, replica: ReplicaId) -> CellError {
+        let is_live_replica =
+            |member: &Member| member.profile.replica == replica && member.is_alive();
+        _ = self
+            .node
+            .watch_members()
+            .wait_for(|members| !members.iter().any(is_live_replica))
+            .await;
+        ErrorCode::Unavailable.with_message("the node went down during the request; retry")
     }
 
     /// Returns the member table, in order of name.

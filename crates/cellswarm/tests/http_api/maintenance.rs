@@ -129,7 +129,7 @@ async fn removes_a_dead_strip_together_and_accepts_a_repeat() {
             expected,
         );
     }
-    assert_eq!(swarm.run_command("members").unwrap()["members"].as_array().unwrap().len(), 5);
+    assert_eq!(swarm.run_command("members").unwrap()["members"].as_array().unwrap().len(), 6);
 }
 
 #[tokio::test]
