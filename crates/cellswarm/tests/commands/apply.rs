@@ -44,7 +44,7 @@ async fn makes_each_swarm_match_the_file() {
     write_file("probe.ts", "export default { record() { return 2; } };");
     let url = cluster.nodes[0].url();
     for (name, token) in [("a-farm", "wrong"), ("b-farm", cluster.token())] {
-        project.run_command(&format!("context add {name} --url {url} --token {token}")).await;
+        project.run_command(&format!("context set {name} --url {url} --token {token}")).await;
     }
     project.assert_failure("apply site/site.toml --all-contexts", "a-farm: unauthorized").await;
     assert_eq!(project.run_command("call probe/a record").await, "2\n");
