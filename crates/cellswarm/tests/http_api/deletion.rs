@@ -131,3 +131,30 @@ async fn dormant_cells_move_off_removed_nodes_and_are_listed_once_recreated() {
     assert_eq!(page["cells"].as_array().unwrap().len(), CELL_COUNT);
     swarm.assert_counters(CELL_COUNT, 1);
 }
+
+#[tokio::test]
+async fn send_fails_while_the_type_is_removed_and_later_reaches_a_subscriber() {
+    const LAMP_SOURCE: &str =
+        r#"export default { light(cell, level) { cell.emit("lit", level); } };"#;
+    let swarm = Swarm::start(3).await;
+    swarm.deploy_script("lamp", LAMP_SOURCE);
+    swarm.deploy_script(
+        "switch",
+        r#"export default { press(cell, level) { cell.send("lamp/a", "light", level); } };"#,
+    );
+    swarm.run_command("call lamp/a light 1").unwrap();
+    swarm.run_command("cell delete lamp/a").unwrap();
+    swarm.run_command("deployment remove --type lamp").unwrap();
+    swarm.run_command("call switch/a press 2").unwrap();
+    wait_until(|| {
+        swarm.run_command("cell inspect switch/a").unwrap()["errors"][0]["code"] == "unknown_type"
+    });
+    assert_eq!(list_cells(&swarm), json!(["switch/a"]));
+    wait_for_dormant_replicas(&swarm, &[0, 1, 2], 3);
+
+    swarm.deploy_script("lamp", LAMP_SOURCE);
+    let mut events = swarm.build_request(1, "GET /v1/cells/lamp/a/events").open_stream();
+    wait_for_dormant_replicas(&swarm, &[0, 1, 2], 2);
+    swarm.run_command("call switch/a press 3").unwrap();
+    assert_eq!(events.read_event().unwrap()[1], "3");
+}

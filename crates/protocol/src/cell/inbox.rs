@@ -17,6 +17,7 @@ use cellswarm_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::deletion::is_deleted;
 use super::outbox_quota::RunKind;
 use super::{Answer, MetadataKey, Step, Transaction, decode_entry, get_metadata};
 
@@ -126,7 +127,10 @@ impl Transaction<'_> {
                 self.create_receipt(SendStatus::Deferred)
             }
             result => {
-                if let Err(error) = &result {
+                // An error record would re-create a deleted cell of a removed type.
+                if let Err(error) = &result
+                    && (error.code != ErrorCode::UnknownType || !is_deleted(self.value))
+                {
                     self.record_error(ErrorSource::Call, &send.content.method, None, error);
                 }
                 self.record_incoming_send(send, result)
