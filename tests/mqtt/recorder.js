@@ -20,6 +20,13 @@ export default {
   emit(cell, events) {
     for (const [name, payload, options] of events) cell.emit(name, payload, options);
   },
+  closeWithFailingTimer(cell, delayMs) {
+    cell.emit("close", "OFF");
+    cell.setTimer("check", { delayMs, method: "fail" });
+  },
+  cancelTimer(cell) {
+    cell.cancelTimer("check");
+  },
   fail() {
     throw new Error("the handler refuses every payload");
   },

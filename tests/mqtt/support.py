@@ -141,6 +141,7 @@ class Device:
         client_id="",
         will=None,
         will_delay_seconds=0,
+        max_inflight_count=20,
         **connect_options,
     ):
         self.client = mqtt.Client(
@@ -149,6 +150,7 @@ class Device:
             protocol=protocol,
             reconnect_on_failure=False,
         )
+        self.client.max_inflight_messages_set(max_inflight_count)
         self.callbacks = {}
         for name in ["connect", "disconnect", "message", "publish", "subscribe", "unsubscribe"]:
             calls = self.callbacks[name] = queue.SimpleQueue()

@@ -104,6 +104,7 @@ def test_applies_a_repeated_qos_2_packet_once_until_its_release(swarm, connect_r
         pytest.param(b"\x36\x05\x00\x01a\x00\x01", id="qos_3"),
         pytest.param(b"\x30\xff\xff\xff\xff\x01", id="invalid_length"),
         pytest.param(b"\x60\x02\x00\x01", id="reserved_flags"),
+        pytest.param(b"\x82\x06\x00\x01\x00\x01a\x05", id="reserved_subscription_options"),
         pytest.param(b"\x00\x00", id="reserved_type"),
         pytest.param(b"\x20\x02\x00\x00", id="server_packet"),
         pytest.param(encode_connect("", "device"), id="second_connect"),

@@ -1,5 +1,5 @@
 import pytest
-from raw_client import PUBACK, RawClient, encode_connect
+from raw_client import PUBACK, PUBCOMP, PUBREC, PUBREL, RawClient, encode_connect
 from support import pause_nodes, wait_until
 
 
@@ -58,3 +58,21 @@ def test_ignores_a_connection_that_was_abandoned_at_a_paused_node(swarm, connect
     client.send_publish(topic, 2, qos=1)
     client.expect_acknowledgement(PUBACK)
     assert swarm.list_records(name) == [2]
+
+
+def test_ignores_a_publish_that_is_resent_instead_of_an_unanswered_pubrel(swarm, connect_raw, name):
+    """paho 2.1 does this after a failed attempt to reconnect."""
+    topic, client = f"{name}/sensor/ph/state", connect_raw(name)
+    client.send_publish(topic, 7, qos=2)
+    client.expect_acknowledgement(PUBREC)
+    with pause_nodes(swarm.nodes[:1]):
+        client.send_acknowledgement(PUBREL)
+        client.close_socket()
+    wait_until(lambda: swarm.read_metric("connections") == 0)
+    client = connect_raw(name, node_index=1)
+    for expected in [[7], [7, 7]]:
+        client.send_publish(topic, 7, qos=2)
+        client.expect_acknowledgement(PUBREC)
+        client.send_acknowledgement(PUBREL)
+        client.expect_acknowledgement(PUBCOMP)
+        assert swarm.list_records(name) == expected

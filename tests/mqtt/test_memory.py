@@ -1,8 +1,18 @@
+import random
 import resource
 from pathlib import Path
 
 import pytest
-from raw_client import PUBACK, SUBACK, RawClient, encode_connect
+from raw_client import (
+    PINGREQ,
+    PINGRESP,
+    PUBACK,
+    SUBACK,
+    RawClient,
+    decode_publish,
+    encode_connect,
+    encode_packet,
+)
 from support import run_swarm
 
 DEVICE_COUNT = 2000
@@ -52,3 +62,54 @@ def test_holds_2000_devices_on_one_node_within_64_mib(swarm):
     for device in devices:
         device.close_socket()
     assert peak_kib <= 64 * 1024
+
+
+def test_holds_an_idle_filter_within_200_bytes(swarm, connect_raw):
+    clients = [connect_raw(f"gateway-{index}", is_clean=True) for index in range(1000)]
+    names = random.Random(1)
+
+    def add_filters(clients):
+        for client in clients:
+            cells = [f"recorder/{names.getrandbits(48):012x}" for _ in range(128)]
+            client.send_subscribe([f"cells/{cell}/events/pump" for cell in cells], 1)
+            assert client.receive_packet() == (SUBACK, b"\xff\xff" + b"\x01" * 128)
+        return read_memory_kib(swarm.nodes[0], "RssAnon")
+
+    # The first filters also fill the caches and queues that all requests share.
+    initial_kib, final_kib = add_filters(clients[:100]), add_filters(clients[100:])
+    filter_bytes = (final_kib - initial_kib) * 1024 / (900 * 128)
+    print(f"{filter_bytes:.0f} bytes resident per filter")
+    assert filter_bytes < 200
+
+
+def test_long_backlogs_share_a_budget_and_short_ones_need_none(swarm, connect_raw):
+    token = swarm.run_command("token create readers --scope call")["token"]
+    payloads = [f"{index:07000}" for index in range(32)]
+    for index, payload in enumerate(payloads):
+        swarm.emit_events("large", (f"value-{index}", payload))
+    swarm.emit_events("small", ("close", "OFF"))
+
+    def connect_slow_reader():
+        """Returns the client and its unacknowledged publishes, or None if it is disconnected."""
+        client, publishes = connect_raw(f"reader-{len(readers)}", token=token, is_clean=True), []
+        client.add_subscription("cells/recorder/large/events/#", 1)
+        client.send_bytes(encode_packet(PINGREQ))
+        while (packet := client.receive_packet()) and packet[0] != PINGRESP:
+            publishes.append(decode_publish(*packet))
+        return packet and (client, publishes)
+
+    readers = []
+    while reader := connect_slow_reader():
+        readers.append(reader)
+        assert len(readers) <= 25, "the backlogs exceed the token's 4 MiB"
+    assert len(readers) >= 18
+    relay = connect_raw("relay", token=token)
+    relay.add_subscription("valve/small", 1)
+    assert relay.receive_payloads_until("OFF") == ["OFF"]
+    relay.exchange_ping()
+
+    client, publishes = readers[0]
+    for publish in publishes:
+        client.send_acknowledgement(PUBACK, publish.packet_id)
+    client.receive_payloads_until(f'"{payloads[-1]}"')
+    assert connect_slow_reader()

@@ -17,6 +17,7 @@ from support import ONE_SHOT, UNSHARE_COMMAND, pause_nodes, run_swarm, stop_proc
 
 NAMESPACE_VARIABLE = "CELLSWARM_TEST_NAMESPACE"
 CALL_TIMEOUT_SECONDS = 10
+FAILOVER_SECONDS = 5
 
 
 @pytest.fixture
@@ -219,6 +220,11 @@ def test_serves_current_values_while_session_records_have_no_majority(swarm, con
             swarm.emit_events(name, ("dose", 5, ONE_SHOT), ("close", "OFF"))
         for name, relay in relays.items():
             payloads[name] = relay.receive_payloads_until("OFF")
+        # A command may also have waited for a failover of its record.
+        time.sleep(FAILOVER_SECONDS)
+        for name, relay in relays.items():
+            swarm.emit_events(name, ("close", "CLOSED"))
+            payloads[name] += relay.receive_payloads_until("CLOSED")
         held_names = [name for name in relays if "5" not in payloads[name]]
         assert held_names
         for name in held_names:
@@ -228,14 +234,74 @@ def test_serves_current_values_while_session_records_have_no_majority(swarm, con
         assert swarm.read_metric("provisional_connections_total", 1) > 0
         for name in held_names:
             relays[name].receive_connack()
-            if not relays[name].is_session_present:
-                relays[name].add_subscription(f"valve/{name}", qos)
-                assert relays[name].receive_payloads_until("OFF") == ["OFF"]
+            assert relays[name].is_session_present
+            assert relays[name].receive_payloads_until("CLOSED") == ["CLOSED"]
     for name in held_names:
         swarm.emit_events(name, ("dose", 6, ONE_SHOT))
         payloads = relays[name].receive_payloads_until("6")
-        assert [payload for payload in payloads if payload != "OFF"] == ["5", "6"]
+        assert [payload for payload in payloads if payload != "CLOSED"] == ["5", "6"]
         relays[name].close_socket()
+
+
+def connect_concurrently(swarm, names):
+    clients = [RawClient(swarm.get_port(1)) for _ in names]
+    for name, client in zip(names, clients, strict=True):
+        client.send_bytes(encode_connect(swarm.token, name))
+    for client in clients:
+        client.receive_connack()
+    return clients
+
+
+def test_resumes_qos_2_exchanges_whose_records_have_no_majority(swarm, connect_raw):
+    names, packet_ids = [f"device-{index}" for index in range(40)], {}
+    for name in names:
+        client = connect_raw(name)
+        client.add_subscription(f"cells/recorder/{name}/events/echo", 2)
+        swarm.emit_events(name, ("echo", 1, ONE_SHOT))
+        packet_ids[name] = client.receive_publish().packet_id
+        client.send_publish(f"cells/recorder/{name}/record", 7, qos=2)
+        client.expect_acknowledgement(PUBREC)
+    with pause_nodes(swarm.nodes[2:5]):
+        clients = connect_concurrently(swarm, names)
+        assert swarm.read_metric("provisional_connections_total", 1) > 0
+        assert all(client.is_session_present for client in clients)
+    for name, client in zip(names, clients, strict=True):
+        swarm.emit_events(name, ("echo", 2, ONE_SHOT))
+        assert client.receive_payloads_until("2", unreleased_ids=[packet_ids[name]]) == ["2"]
+        client.send_publish(f"cells/recorder/{name}/record", 7, qos=2)
+        client.expect_acknowledgement(PUBREC)
+        assert swarm.list_records(name) == [7]
+        client.close_socket()
+
+
+def test_corrects_a_session_that_was_reported_without_its_record(swarm, connect_raw):
+    names = [f"device-{index}" for index in range(40)]
+    with pause_nodes(swarm.nodes[2:5]):
+        clients = connect_concurrently(swarm, names)
+    assert any(client.is_session_present for client in clients)
+    for name, client in zip(names, clients, strict=True):
+        if client.is_session_present:
+            assert client.receive_packet() is None
+            assert not connect_raw(name).is_session_present
+        client.close_socket()
+
+
+@pytest.mark.parametrize(("protocol", "count"), [(mqtt.MQTTv311, 900), (mqtt.MQTTv5, 1200)])
+def test_fault_29_passes_the_publishes_that_wait_for_a_cell(swarm, connect_device, protocol, count):
+    failed_nodes, reasons = swarm.nodes[2:5], {}
+    (available_name, *_), (unavailable_name, *_) = create_cells(swarm, failed_nodes)
+    client = connect_device(protocol=protocol, max_inflight_count=1024).client
+    client.on_publish = lambda _, __, packet_id, reason, ___: reasons.update({packet_id: reason})
+    with pause_nodes(failed_nodes):
+        topic = f"{unavailable_name}/sensor/ph/state"
+        packet_ids = [client.publish(topic, value, qos=1).mid for value in range(count)]
+        for value in range(100):
+            client.publish(f"{available_name}/sensor/ph/state", value, qos=1)
+        wait_until(lambda: swarm.list_records(available_name) == list(range(100)))
+    wait_until(lambda: len(reasons) == count + 100)
+    expected = [value for value in range(count) if not reasons[packet_ids[value]].is_failure]
+    assert expected[:900] == list(range(900))
+    assert swarm.list_records(unavailable_name) == expected
 
 
 def test_serves_a_gateways_other_cells_while_one_has_no_majority(swarm, connect_raw):

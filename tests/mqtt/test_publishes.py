@@ -190,3 +190,19 @@ def test_delays_publishes_above_the_rate_limit(swarm, connect_device, name):
     for value in range(25):
         device.publish_message(f"cells/recorder/{name}/record", value, qos=int(value == 24))
     assert swarm.list_records(name) == list(range(25))
+
+
+@pytest.mark.parametrize(
+    ("method", "expected"),
+    [("record", [True, False, "DIM"]), ("recordText", ["true", "false", "DIM"])],
+)
+def test_maps_the_values_of_an_inbound_route(swarm, connect_device, name, method, expected):
+    options = f"--cell recorder/{name} --method {method} --map ON=true --map OFF=false"
+    swarm.run_command(f"route add text-{name} --topic {name}/text {options}")
+    swarm.run_command(f"route add field-{name} --topic {name}/field --field /POWER {options}")
+    device = connect_device(node_index=-1)
+    for topic, template in [("text", "%s"), ("text", '"%s"'), ("field", '{"POWER": "%s"}')]:
+        for value in ["ON", "OFF"]:
+            assert device.publish_message(f"{name}/{topic}", template % value) == "Success"
+        assert device.publish_message(f"{name}/text", "DIM") == "Success"
+    assert swarm.list_records(name) == 3 * expected

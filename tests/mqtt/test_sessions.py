@@ -111,3 +111,46 @@ def test_delays_the_will_and_discards_it_on_reconnection(swarm, connect_device, 
     else:
         wait_until(lambda: swarm.list_records(name) == ["Offline"])
         assert time.monotonic() - start_time >= 3
+
+
+@pytest.mark.parametrize("qos", [1, 2])
+def test_delivers_a_command_that_a_current_value_follows_at_once(swarm, connect_raw, name, qos):
+    client = connect_raw(name)
+    client.add_subscription(f"valve/{name}", qos)
+    swarm.emit_events(name, ("open", "PULSE", ONE_SHOT), ("close", "OFF"))
+    assert client.receive_payloads_until("OFF") == ["PULSE", "OFF"]
+
+
+@pytest.mark.parametrize("qos", [1, 2])
+@pytest.mark.parametrize("is_cross_cell", [False, True], ids=["one_cell", "cross_cell"])
+@pytest.mark.parametrize("is_connected", [False, True], ids=["absent", "connected"])
+def test_delivers_a_withheld_value_once_it_is_current(
+    swarm, connect_raw, name, qos, is_cross_cell, is_connected
+):
+    token = swarm.run_command(f"token create {name} --scope call --cell recorder/{name}")["token"]
+
+    def disconnect_client():
+        client.close_socket()
+        wait_until(lambda: swarm.read_metric("connections") == 0)
+
+    def list_payloads_before(marker):
+        swarm.emit_events(name, ("marker", marker, ONE_SHOT))
+        return client.receive_payloads_until(str(marker))[:-1]
+
+    client = connect_raw(name, token=token)
+    client.add_subscription(f"cells/recorder/{'+' if is_cross_cell else name}/events/marker", qos)
+    client.add_subscription(f"valve/{'+' if is_cross_cell else name}", qos)
+    disconnect_client()
+    swarm.emit_events(name, ("open", "ON"))
+    swarm.call_method(f"recorder/{name}", "closeWithFailingTimer", 0)
+    client = connect_raw(name, token=token)
+    assert list_payloads_before(1) == []
+    if not is_connected:
+        disconnect_client()
+    swarm.call_method(f"recorder/{name}", "cancelTimer")
+    if not is_connected:
+        client = connect_raw(name, token=token)
+    assert client.receive_payloads_until("OFF") == ["OFF"]
+    disconnect_client()
+    client = connect_raw(name, token=token)
+    assert list_payloads_before(2) == ([] if qos == 2 else ["OFF"])

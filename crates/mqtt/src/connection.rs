@@ -8,6 +8,7 @@
 use std::num::NonZeroU16;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::inbound::PublishQueue;
 use crate::outbound::Outbound;
-use crate::record::{EntryKey, RecordEvent, RecordWriter, decode_value};
+use crate::record::{EntryKey, RecordEvent, RecordWriter, StoredFilters, decode_value};
 use crate::retry::compute_retry_delay;
 use crate::session::{Session, Signal};
 use crate::termination::Termination;
@@ -29,6 +30,9 @@ const MAX_WAKE_INTERVAL: Duration = Duration::from_secs(120);
 const MAX_WAKE_LATENESS: Duration = Duration::from_secs(120);
 /// Lets the node's other tasks run during a flood.
 const MAX_PACKETS_PER_POLL: usize = 64;
+
+/// An isolated node that knows none of a session's filters waits this long for the client to use it.
+const FIRST_USE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What the inbound and the outbound half of a connection share.
 pub struct Link {
@@ -103,6 +107,8 @@ pub struct Connection {
     last_read_time: Instant,
     last_ping_response_time: Instant,
     read_state: ReadState,
+    /// Set while the filters are unknown, and the client has neither subscribed nor published.
+    first_use_deadline: Option<Instant>,
 }
 
 pub fn convert_record_error(error: CellError) -> CloseReason {
@@ -115,14 +121,23 @@ impl Connection {
         publishes: PublishQueue,
         termination: Termination,
         keep_alive: Duration,
+        presumed_filters: Option<StoredFilters>,
     ) -> Self {
         link.session.server.metrics.connections.inc();
+        let outbound = presumed_filters.map(|filters| {
+            let mut outbound = Box::new(Outbound::new(&link));
+            outbound.subscriptions.presume_filters(filters);
+            outbound
+        });
+        let has_unknown_filters =
+            outbound.is_none() && link.session.relies_on_stored_session.load(Ordering::Relaxed);
         Self {
+            first_use_deadline: has_unknown_filters.then(|| link.now + FIRST_USE_TIMEOUT),
             last_read_time: link.now,
             last_ping_response_time: link.now,
             link,
             publishes,
-            outbound: None,
+            outbound,
             termination,
             keep_alive,
             read_state: ReadState::AwaitingClient,
@@ -156,6 +171,7 @@ impl Connection {
             outbound.poll_progress(context, &mut self.link)?;
         }
         self.check_keep_alive()?;
+        self.check_first_use()?;
         let was_write_blocked = !self.link.packets.has_write_capacity();
         _ = self.link.packets.poll_flush(context);
         if self.poll_record(context)?
@@ -169,7 +185,8 @@ impl Connection {
     }
 
     pub async fn close_connection(self: Box<Self>, result: Result<(), CloseReason>) {
-        let Self { mut link, publishes, outbound, termination, .. } = *self;
+        let Self { mut link, mut publishes, outbound, termination, .. } = *self;
+        publishes.receipts.restore_uncompleted(&mut link.record);
         if let Some(outbound) = outbound {
             outbound.store_positions(&mut link);
         }
@@ -292,6 +309,7 @@ impl Connection {
     fn handle_packet(&mut self, packet: Packet, header: FixedHeader) -> Result<(), CloseReason> {
         match packet {
             Packet::Publish(publish) => {
+                self.first_use_deadline = None;
                 self.publishes.push_publish(&mut self.link, publish, header)?
             }
             Packet::PublishRelease(release) => {
@@ -304,6 +322,7 @@ impl Connection {
     }
 
     fn handle_subscriber_packet(&mut self, packet: Packet) -> Result<(), CloseReason> {
+        self.first_use_deadline.take_if(|_| matches!(packet, Packet::Subscribe(_)));
         let (outbound, link) = self.get_outbound();
         match packet {
             Packet::PublishReceived(ack) if !is_failure_code(ack.reason_code) => {
@@ -319,6 +338,7 @@ impl Connection {
                 return Err(CloseReason::new(code, "subscription identifiers are not available"));
             }
             Packet::Subscribe(subscribe) => {
+                link.session.relies_on_stored_session.store(false, Ordering::Relaxed);
                 outbound.subscriptions.handle_subscribe(link, subscribe)
             }
             Packet::Unsubscribe(unsubscribe) => {
@@ -334,6 +354,7 @@ impl Connection {
     }
 
     fn handle_disconnect(&mut self, disconnect: &Disconnect) -> Result<(), CloseReason> {
+        self.publishes.receipts.discard_completions();
         if let Some(expiry_seconds) = disconnect.session_expiry_interval_secs {
             self.termination.set_expiry(expiry_seconds)?;
         }
@@ -346,6 +367,20 @@ impl Connection {
     fn send_ping_response(&mut self) {
         self.link.packets.queue_packet(Packet::PingResponse);
         self.last_ping_response_time = self.link.now;
+    }
+
+    /// Sends a client that this node cannot serve to another node.
+    fn check_first_use(&mut self) -> Result<(), CloseReason> {
+        self.first_use_deadline.take_if(|_| self.link.record.is_loaded());
+        let Some(deadline) = &mut self.first_use_deadline else { return Ok(()) };
+        if *deadline <= self.link.now {
+            if self.link.session.server.is_isolated() {
+                return Err(CloseReason::new_isolation());
+            }
+            *deadline = self.link.now + FIRST_USE_TIMEOUT;
+        }
+        self.link.request_wake(*deadline);
+        Ok(())
     }
 
     fn check_keep_alive(&mut self) -> Result<(), CloseReason> {

@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cellswarm_control::Deadline;
@@ -10,13 +11,13 @@ use futures_util::FutureExt;
 use rmqtt_codec::error::DecodeError;
 use rmqtt_codec::types::QoS;
 use rmqtt_codec::v5::{Connect, ConnectAck, ConnectAckReason};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::MqttServer;
 use crate::connection::{Connection, Link};
 use crate::inbound::{MAX_PENDING_PUBLISHES, PublishQueue};
 use crate::pattern::is_valid_topic;
-use crate::record::{ClaimRequest, RecordWriter};
+use crate::record::{ClaimRequest, RecordWriter, StoredFilters};
 use crate::retry::OPERATION_TIMEOUT;
 use crate::session::Session;
 use crate::termination::{CLOSE_TIMEOUT, MAX_SESSION_EXPIRY_SECONDS, Termination};
@@ -28,9 +29,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// the clock's reading in the middle of the wait. That orders it correctly against earlier and later
 /// connections as long as the nodes' swarm clocks differ by less than half of the wait.
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(800);
-/// The same for a client that asks to resume a session. It outlasts most failovers, because that
-/// client is otherwise told that no session is present.
-const RESUMING_CLAIM_TIMEOUT: Duration = Duration::from_millis(2500);
+/// The same for a client that asks to resume a session. It outlasts most failovers. The record's
+/// replicas are then asked for the session's filters.
+const RESUMING_CLAIM_TIMEOUT: Duration = Duration::from_millis(2000);
 
 /// Why the listener does not admit a connection.
 #[derive(Clone, Copy, Debug)]
@@ -76,6 +77,8 @@ struct Admission {
     record: RecordWriter,
     termination: Termination,
     is_session_present: bool,
+    /// From a replica, if the record has not answered.
+    presumed_filters: Option<StoredFilters>,
 }
 
 /// Returns `None` if the connection must be closed.
@@ -99,7 +102,7 @@ pub async fn accept_client(
         );
         return refuse_client(&server, packets, &connect.client_id, error).await;
     }
-    let Admission { session, record, termination, is_session_present } =
+    let Admission { session, record, termination, is_session_present, presumed_filters } =
         match admit_client(&server, &connect, refusal).await {
             Ok(admission) => admission,
             Err(error) => return refuse_client(&server, packets, &connect.client_id, error).await,
@@ -120,15 +123,8 @@ pub async fn accept_client(
     });
     let publishes = PublishQueue::new(&session, termination.epoch, is_session_present);
     let link = Link::new(session, packets, record, connect.receive_max);
-    Some(
-        Connection::new(
-            link,
-            publishes,
-            termination,
-            Duration::from_secs(connect.keep_alive.into()),
-        )
-        .into(),
-    )
+    let keep_alive = Duration::from_secs(connect.keep_alive.into());
+    Some(Connection::new(link, publishes, termination, keep_alive, presumed_filters).into())
 }
 
 async fn refuse_client(
@@ -196,7 +192,7 @@ async fn open_session(session: Arc<Session>, connect: &Connect) -> Result<Admiss
     let will = connect.last_will.as_ref().map(|will| Arc::new(Will::new(&session, will)));
     let expiry_seconds = connect.session_expiry_interval_secs.min(MAX_SESSION_EXPIRY_SECONDS);
     let mut request = ClaimRequest {
-        server: server.clone(),
+        session: session.clone(),
         record: session.get_record(),
         connection_id: rand::random(),
         is_clean_start: connect.clean_start,
@@ -208,20 +204,46 @@ async fn open_session(session: Arc<Session>, connect: &Connect) -> Result<Admiss
     // The clock is read before the wait, which lasts longer if the node is paused.
     let clock_epoch =
         server.convert_to_epoch(server.get_swarm_time() + CLAIM_TIMEOUT.as_millis() as u64 / 2)?;
-    let (epoch, is_session_present, claim) =
+    let may_resume = !connect.clean_start && !connect.client_id.is_empty();
+    let find_filters = || async {
+        sleep(claim_timeout).await;
+        if may_resume { server.find_stored_filters(session.client_key).await } else { None }
+    };
+    let (epoch, is_session_present, claim, presumed_filters) =
         if connect.client_id.is_empty() && will.is_none() && expiry_seconds == 0 {
-            (server.convert_to_epoch(0)?, false, None)
-        } else if let Ok(claim) = timeout(claim_timeout, request.claim_record()).await {
-            let claim = claim?;
-            (claim.owner.epoch, claim.is_resumed(), Some(std::future::ready(Ok(claim)).boxed()))
+            (server.convert_to_epoch(0)?, false, None, None)
         } else {
-            tracing::info!(
-                client = &*session.client_label,
-                "accepting an MQTT client whose session record is unavailable"
-            );
-            server.metrics.provisional_connections.inc();
-            request.provisional_epoch = Some(clock_epoch);
-            (clock_epoch, false, Some(async move { request.claim_record().await }.boxed()))
+            let outcome = tokio::select! {
+                biased;
+                claim = request.claim_record() => Ok(claim?),
+                filters = find_filters() => Err(filters),
+            };
+            match outcome {
+                Ok(claim) => (
+                    claim.owner.epoch,
+                    claim.is_resumed(),
+                    Some(std::future::ready(Ok(claim)).boxed()),
+                    None,
+                ),
+                Err(filters) => {
+                    tracing::info!(
+                        client = &*session.client_label,
+                        "accepting an MQTT client whose session record is unavailable"
+                    );
+                    server.metrics.provisional_connections.inc();
+                    // A client that is told of no session discards its half of each QoS 2 exchange,
+                    // so only the record may say that.
+                    let is_present = may_resume && (expiry_seconds > 0 || filters.is_some());
+                    session.relies_on_stored_session.store(is_present, Ordering::Relaxed);
+                    request.provisional_epoch = Some(clock_epoch);
+                    (
+                        clock_epoch,
+                        is_present,
+                        Some(async move { request.claim_record().await }.boxed()),
+                        filters,
+                    )
+                }
+            }
         };
     let is_persistent = expiry_seconds > 0 || is_session_present;
     Ok(Admission {
@@ -229,5 +251,6 @@ async fn open_session(session: Arc<Session>, connect: &Connect) -> Result<Admiss
         termination: Termination { epoch, has_stored_will: will.is_some(), will, expiry_seconds },
         session,
         is_session_present,
+        presumed_filters,
     })
 }

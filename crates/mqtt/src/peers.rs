@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::MqttServer;
-use crate::record::{ClientKey, decode_value, encode_value};
+use crate::record::{ClientKey, ReplicaCopy, decode_value, encode_value, read_local_copy};
 use crate::session::Signal;
 
 /// Covers a pause that is too short for gossip to notice. After a longer one, the node itself
@@ -29,18 +29,23 @@ enum PeerRequest {
     /// Returns those of the clients that are connected or connecting.
     SelectConnected(Vec<ClientKey>),
     ListDrops,
+    /// Returns what this node's replica stores of the client's record.
+    ReadReplicaCopy(ClientKey),
 }
 
 impl MqttServer {
     pub(crate) fn register_peer_service(self: &Arc<Self>) {
         let server = self.clone();
         self.control.node().register_service(ServiceId::Mqtt as u8, move |_, request: Bytes| {
-            let reply = decode_value(&request).map(|request| server.handle_peer_request(request));
-            std::future::ready(reply.unwrap_or_default())
+            let server = server.clone();
+            async move {
+                let Ok(request) = decode_value(&request) else { return Bytes::new() };
+                server.handle_peer_request(request).await
+            }
         });
     }
 
-    fn handle_peer_request(&self, request: PeerRequest) -> Bytes {
+    async fn handle_peer_request(&self, request: PeerRequest) -> Bytes {
         match request {
             PeerRequest::VerifyOwnership(client_key) => {
                 self.registry.signal_client(client_key, Signal::VerifyOwnership);
@@ -49,6 +54,9 @@ impl MqttServer {
             PeerRequest::SelectConnected(mut clients) => {
                 clients.retain(|&client_key| self.registry.contains_client(client_key));
                 encode_value(&clients)
+            }
+            PeerRequest::ReadReplicaCopy(client_key) => {
+                encode_value(&read_local_copy(self, client_key).await)
             }
             PeerRequest::ListDrops => encode_value(&self.drops.lock().list_drops()),
         }
@@ -90,6 +98,15 @@ impl MqttServer {
         clients: Vec<ClientKey>,
     ) -> Result<Vec<ClientKey>, CellError> {
         self.call_peer(node, PeerRequest::SelectConnected(clients), QUERY_TIMEOUT).await
+    }
+
+    pub(crate) async fn query_replica_copy(
+        &self,
+        node: ReplicaId,
+        client_key: ClientKey,
+        timeout: Duration,
+    ) -> Option<ReplicaCopy> {
+        self.call_peer(node, PeerRequest::ReadReplicaCopy(client_key), timeout).await.ok()?
     }
 
     /// Collects the recent drops of all nodes.

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use cellswarm_control::Control;
+use cellswarm_control::{Control, MemoryBudget};
 use cellswarm_membership::Incarnation;
+use cellswarm_types::memory::STALLED_PUBLISH_BYTES;
 use cellswarm_types::{CellError, SwarmTime};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -31,6 +32,7 @@ pub struct MqttServer {
     pub(crate) drops: Mutex<DropTable>,
     pub(crate) notification_permits: Arc<Semaphore>,
     pub(crate) termination_permits: Semaphore,
+    pub(crate) stalled_publish_budget: MemoryBudget,
     routes: Mutex<Arc<RouteTable>>,
 }
 
@@ -46,6 +48,7 @@ impl MqttServer {
             registry: Registry::default(),
             sweeper: Sweeper::default(),
             drops: Mutex::default(),
+            stalled_publish_budget: MemoryBudget::new(STALLED_PUBLISH_BYTES),
             termination_permits: Semaphore::new(MAX_CLOSED_CONNECTIONS),
             notification_permits: Semaphore::new(MAX_PENDING_NOTIFICATIONS).into(),
         });

@@ -2,15 +2,13 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::task::Context;
 
 use cellswarm_control::Credential;
-use cellswarm_types::codec;
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_128;
 
 use crate::MqttServer;
 use crate::drops::DropReason;
@@ -71,6 +69,8 @@ pub struct Session {
     pub client_key: ClientKey,
     /// The start of the client ID, for logs.
     pub client_label: Box<str>,
+    /// True if CONNACK reported a session without the record, and the client has not subscribed since.
+    pub relies_on_stored_session: AtomicBool,
     signals: Arc<Signals>,
 }
 
@@ -81,9 +81,7 @@ impl Session {
         swarm_id: u64,
         client_id: &str,
     ) -> Self {
-        // Restored cells keep their senders, but epochs start again in the new swarm.
-        let identity = codec::encode(&(swarm_id, credential.catalog_key(), client_id));
-        let client_key = ClientKey(xxh3_128(&identity).to_le_bytes());
+        let client_key = ClientKey::new(swarm_id, credential.catalog_key(), client_id);
         let signals = Arc::<Signals>::default();
         server.registry.0.lock().entry(client_key).or_default().push(signals.clone());
         Self {
@@ -91,6 +89,7 @@ impl Session {
             credential,
             client_key,
             client_label: format!("{client_id:.80}").into(),
+            relies_on_stored_session: false.into(),
             signals,
         }
     }

@@ -60,6 +60,14 @@ impl NodeHandle {
         .await
     }
 
+    /// Returns the members on which the placement puts `cell`.
+    pub async fn select_replicas(&self, cell: CellId) -> Result<Vec<ReplicaId>, CellError> {
+        self.run_job(move |event_loop| {
+            event_loop.runtime.get_membership_mut().select_replicas(cell).to_vec()
+        })
+        .await
+    }
+
     /// Returns the value of this node's record of `cell`.
     pub async fn load_value(&self, cell: CellId) -> Result<Value, CellError> {
         self.poll_event_loop(move |EventLoop { runtime, .. }| {

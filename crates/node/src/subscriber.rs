@@ -1,6 +1,6 @@
 //! The handle through which a connection follows the events of cells.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -8,8 +8,8 @@ use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
 use cellswarm_types::{
-    CellError, ClockReading, Event, Interest, SubscriberId, SubscriptionCommand, SubscriptionId,
-    Update,
+    CellError, CellName, ClockReading, Event, Interest, SubscriberId, SubscriptionCommand,
+    SubscriptionId, Update,
 };
 use tokio::sync::oneshot;
 
@@ -31,7 +31,8 @@ pub(crate) struct Delivery {
 pub struct Subscriber {
     node: NodeHandle,
     id: SubscriberId,
-    subscriptions: BTreeSet<SubscriptionId>,
+    /// Their indexes, sorted.
+    subscriptions: Vec<u32>,
     /// `None` before the first subscription.
     last_index: Option<u32>,
     updates: VecDeque<Update>,
@@ -44,7 +45,7 @@ impl NodeHandle {
         Subscriber {
             node: self.clone(),
             id: SubscriberId(NEXT_SUBSCRIBER_ID.fetch_add(1, Ordering::Relaxed)),
-            subscriptions: BTreeSet::new(),
+            subscriptions: Vec::new(),
             last_index: None,
             updates: VecDeque::new(),
             clock: None,
@@ -63,16 +64,23 @@ impl Subscriber {
         let index = self.last_index.map_or(0, |index| index.wrapping_add(1));
         self.last_index = Some(index);
         let id = SubscriptionId::new(subscriber, index, &interest.cells);
-        self.subscriptions.insert(id);
+        self.subscriptions
+            .insert(self.subscriptions.partition_point(|&other| other < index), index);
         self.send_command(SubscriptionCommand::Subscribe(id, Box::new(interest)));
         id
     }
 
     /// No update of `id` is returned after this.
     pub fn unsubscribe(&mut self, id: SubscriptionId) {
-        if self.subscriptions.remove(&id) {
+        if let Ok(index) = self.subscriptions.binary_search(&id.index()) {
+            self.subscriptions.remove(index);
             self.send_command(SubscriptionCommand::Unsubscribe(id));
         }
+    }
+
+    /// See [`SubscriptionCommand::RefreshValues`].
+    pub fn refresh_values(&self, id: SubscriptionId, cell: CellName) {
+        self.send_command(SubscriptionCommand::RefreshValues(id, cell));
     }
 
     /// Fails once the node has stopped or retired its replica ID, which ends all subscriptions.
@@ -104,7 +112,7 @@ impl Subscriber {
     /// Returns the next update if it arrived together with the last one.
     pub fn take_received_update(&mut self) -> Option<Update> {
         while let Some(update) = self.updates.pop_front() {
-            if self.subscriptions.contains(&update.subscription) {
+            if self.subscriptions.binary_search(&update.subscription.index()).is_ok() {
                 return Some(update);
             }
         }
@@ -125,9 +133,9 @@ impl Subscriber {
 
 impl Drop for Subscriber {
     fn drop(&mut self) {
-        let (id, subscriptions) = (self.id, std::mem::take(&mut self.subscriptions));
+        let id = self.id;
         if self.last_index.is_some() {
-            self.node.queue_job(move |event_loop| event_loop.close_subscriber(id, subscriptions));
+            self.node.queue_job(move |event_loop| event_loop.close_subscriber(id));
         }
     }
 }

@@ -59,6 +59,10 @@ pub trait Environment: Engine {
     /// Counts the members in the placement, this node and those that are briefly down included.
     fn count_members(&self) -> usize;
 
+    /// True if the members that have failed since `time`, and have neither returned nor been removed,
+    /// could be all `replica_count` replicas of a cell.
+    fn may_have_lost_replica_set(&self, time: SwarmTime, replica_count: usize) -> bool;
+
     /// Returns the target of `cell`, which is shorter than the replica count if members are too few.
     fn select_replicas(&self, cell: CellId) -> ReplicaSet;
 

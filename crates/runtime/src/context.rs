@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellswarm_membership::Membership;
+use cellswarm_membership::{Liveness, Member, Membership, Mode, normalize_label};
 use cellswarm_protocol::{Environment, RequestId};
 use cellswarm_transport::{SendError, Transport};
 use cellswarm_types::{
@@ -147,6 +147,29 @@ impl<E: Engine> Environment for Context<E> {
 
     fn count_members(&self) -> usize {
         self.membership.list_members().filter(|member| member.is_in_placement()).count()
+    }
+
+    fn may_have_lost_replica_set(&self, time: SwarmTime, replica_count: usize) -> bool {
+        let has_failed = |member: &&Member| match member.liveness {
+            Liveness::Alive => false,
+            Liveness::Unconfirmed => true,
+            Liveness::Down | Liveness::Evicted => {
+                member.mode != Mode::Removed && member.liveness_time >= time
+            }
+        };
+        let get_domain = |member: &Member| member.profile.power.as_deref().map(normalize_label);
+        let domains: Vec<_> =
+            self.membership.list_members().filter(has_failed).map(get_domain).collect();
+        if domains.len() < replica_count {
+            return false;
+        }
+        // The placement puts no cell into a single power domain if others have room.
+        let others = self
+            .membership
+            .list_members()
+            .filter(|member| member.is_in_placement() && get_domain(member) != domains[0]);
+        domains.iter().any(|domain| domain.is_none() || *domain != domains[0])
+            || others.count() < replica_count
     }
 
     /// A partial member table gives no target, so that it neither places nor moves a cell.

@@ -152,6 +152,9 @@ pub struct EventBatch {
     /// The last event of each name at `cursor`, in token order, unless it is not retained, has
     /// expired, or is withheld because a one-shot timer of its run may be overdue.
     pub current_values: Option<Vec<Event>>,
+    /// The retained events that `current_values` lacks, but a later read may include. They have no
+    /// payloads.
+    pub withheld_values: Vec<Event>,
     /// Set if events before `events` are no longer stored. None of them has a higher token.
     pub gap: Option<FencingToken>,
     /// The token after which the stream continues.
@@ -161,7 +164,14 @@ pub struct EventBatch {
 impl EventBatch {
     /// Returns a batch without events.
     pub fn new(cell: CellName, cursor: FencingToken) -> Self {
-        Self { cell, events: Vec::new(), current_values: None, gap: None, cursor }
+        Self {
+            cell,
+            events: Vec::new(),
+            current_values: None,
+            withheld_values: Vec::new(),
+            gap: None,
+            cursor,
+        }
     }
 }
 
@@ -169,6 +179,4 @@ impl EventBatch {
 pub struct LocatedBatch {
     pub batch: EventBatch,
     pub replicas: ReplicaSet,
-    /// The retained events that `batch.current_values` lacks, but a later read may include.
-    pub withheld_tokens: Vec<FencingToken>,
 }

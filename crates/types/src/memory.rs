@@ -39,6 +39,8 @@ pub const BYTES_PER_HTTP_CALL: usize = 24 << 10;
 /// Request bodies. Unread responses have as much again. It exceeds the export of the largest cell.
 pub const CLIENT_BUFFER_BYTES: usize = 8 * MIB;
 pub const HTTP_CALL_BYTES: usize = 18 * MIB;
+/// MQTT publishes that wait for cells which do not answer.
+pub const STALLED_PUBLISH_BYTES: usize = 4 * MIB;
 /// Clients' requests. A node has this much as an ingress, and again as a host.
 pub const NEW_REQUEST_BYTES: usize = 4 * MIB;
 
@@ -61,7 +63,7 @@ pub const UNSYNCED_LOG_BYTES: usize = 8 * MIB;
 pub const TRANSFER_BYTES: usize = 7 * MIB;
 
 const CLIENT_CEILING_BYTES: usize =
-    2 * CLIENT_BUFFER_BYTES + HTTP_CALL_BYTES + 2 * NEW_REQUEST_BYTES;
+    2 * CLIENT_BUFFER_BYTES + HTTP_CALL_BYTES + STALLED_PUBLISH_BYTES + 2 * NEW_REQUEST_BYTES;
 
 const _: () = {
     assert!(EXECUTABLE_BYTES + PRESSURE_BYTES + RESERVE_BYTES == NODE_BYTES);

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     CellError, CellId, CellName, CellPattern, EventBatch, EventPosition, EventStream, FencingToken,
@@ -25,11 +26,16 @@ pub struct SubscriptionId {
 impl SubscriptionId {
     /// `index` must be unique among the subscriptions of `subscriber`.
     pub fn new(subscriber: SubscriberId, index: u32, cells: &CellSelector) -> Self {
-        let cell = match cells {
-            CellSelector::Cell(name) => name.id(),
-            CellSelector::Pattern(_) => CellId(0),
-        };
-        Self { cell, subscriber, index }
+        Self { cell: cells.compute_id(), subscriber, index }
+    }
+
+    /// Returns [`CellSelector::compute_id`] of the subscription's cells.
+    pub fn selector_id(self) -> CellId {
+        self.cell
+    }
+
+    pub fn index(self) -> u32 {
+        self.index
     }
 
     pub fn subscriber(self) -> SubscriberId {
@@ -47,6 +53,17 @@ impl SubscriptionId {
 pub enum CellSelector {
     Cell(CellName),
     Pattern(CellPattern),
+}
+
+impl CellSelector {
+    /// Returns the ID of the cell, or a hash of the pattern.
+    pub fn compute_id(&self) -> CellId {
+        match self {
+            Self::Cell(name) => name.id(),
+            // The name of a cell may contain `*`, so the same text must give another value.
+            Self::Pattern(pattern) => CellId(!xxh3_64(pattern.to_string().as_bytes())),
+        }
+    }
 }
 
 impl FromStr for CellSelector {
@@ -100,9 +117,11 @@ pub enum SubscriptionCommand {
     Subscribe(SubscriptionId, Box<Interest>),
     /// Updates that are already queued are still delivered.
     Unsubscribe(SubscriptionId),
+    /// Asks for an [`UpdateKind::CurrentValues`] of the cell, if the subscription covers it.
+    RefreshValues(SubscriptionId, CellName),
     /// Asks for one delivery of updates, as soon as there is an update.
     RequestUpdates(SubscriberId),
-    /// Discards the updates of a subscriber that has no subscriptions left.
+    /// Ends the subscriptions of a subscriber, and discards its updates.
     Close(SubscriberId),
 }
 
@@ -119,9 +138,9 @@ pub enum UpdateKind {
     /// The subscription continues: a batch follows once `cell` is available. Without a cell, the
     /// node reaches too few nodes to serve a pattern, and a checkpoint follows once it does.
     Unavailable { cell: Option<CellName> },
-    /// For one cell: an event that its current values lacked has become one, because it has not
-    /// expired after all, or its timer is no longer overdue. A new subscription receives it.
-    CurrentValueReleased,
+    /// A batch with only the cell's values at the subscription's cursor. It follows when one of
+    /// [`EventBatch::withheld_values`] has become current, and on request.
+    CurrentValues(EventBatch),
     /// For a pattern: a subscription from [`EventPosition::Since`] this time would repeat every event
     /// that has not been delivered. The first one follows the registration at all live nodes.
     Checkpoint { resume_time: SwarmTime },

@@ -26,6 +26,7 @@ use crate::wire::CloseReason;
 
 /// Twice the time of a failover. A QoS 0 publish is dropped if its cell is unavailable for as long.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_CALLS_IN_FLIGHT_PER_CELL: usize = 64;
 const MAX_UNAVAILABLE_CELLS: usize = 256;
 
 /// The sequences of calls that have ended, and their outcomes.
@@ -51,6 +52,7 @@ struct PendingCall {
     is_qos_0: bool,
     state: CallState,
     retry_count: u32,
+    was_submitted: bool,
 }
 
 #[derive(Default)]
@@ -66,6 +68,30 @@ impl CallQueue {
     pub fn has_unavailable_cell(&self) -> bool {
         let mut cells = self.calls.iter().filter_map(|pending| pending.ordered_cell);
         cells.any(|cell| self.unavailable_cells.contains(&cell))
+    }
+
+    /// Returns the start time of the oldest unanswered call to `cell`.
+    pub fn get_oldest_start_time(&self, cell: CellId) -> Option<Instant> {
+        self.calls
+            .iter()
+            .find(|pending| pending.ordered_cell == Some(cell))
+            .map(|pending| pending.start_time)
+    }
+
+    /// Ends those calls in `sequences` whose cell is unavailable and that were never submitted.
+    pub fn cancel_unavailable_calls(&mut self, sequences: std::ops::Range<u64>) -> Outcomes {
+        let cancel_call = |sequence| {
+            let index =
+                self.calls.binary_search_by_key(&sequence, |pending| pending.sequence).ok()?;
+            let pending = &self.calls[index];
+            if pending.was_submitted || !self.unavailable_cells.contains(&pending.ordered_cell?) {
+                return None;
+            }
+            let cell = self.calls.remove(index)?.call.request.cell;
+            let message = format!("cell {cell} is unavailable, and too many publishes wait for it");
+            Some((sequence, Err(ErrorCode::Unavailable.with_message(message).into())))
+        };
+        sequences.filter_map(cancel_call).collect()
     }
 
     pub fn push_call(
@@ -99,6 +125,7 @@ impl CallQueue {
             is_qos_0,
             state,
             retry_count: 0,
+            was_submitted: false,
         });
         Ok(())
     }
@@ -152,6 +179,7 @@ impl CallQueue {
         let predecessor = earlier_calls.next_back();
         if predecessor
             .is_some_and(|other| other.state != CallState::InFlight || other.retry_count > 0)
+            || earlier_calls.clone().count() + 1 >= MAX_CALLS_IN_FLIGHT_PER_CELL
         {
             return;
         }
@@ -173,6 +201,7 @@ impl CallQueue {
             results,
         );
         self.calls[index].state = CallState::InFlight;
+        self.calls[index].was_submitted = true;
     }
 
     /// Processes one result. After an error, the failed call stays in the queue and blocks its

@@ -38,9 +38,12 @@ use crate::route_table::MAX_ROUTE_COUNT;
 use crate::session::Session;
 use crate::wire::{CloseReason, FixedHeader, MAX_PACKET_BYTES, is_failure_code};
 
-/// At either limit the connection stops reading, so TCP slows the client down.
-pub const MAX_PENDING_PUBLISHES: NonZeroU16 = NonZeroU16::new(64).unwrap();
-const MAX_PENDING_BYTES: usize = 128 << 10;
+/// Includes the *stalled* publishes, whose cell has not answered for [`MAX_BLOCKING_TIME`].
+pub const MAX_PENDING_PUBLISHES: NonZeroU16 = NonZeroU16::new(1024).unwrap();
+const MAX_STALLED_PUBLISHES: usize = MAX_PENDING_PUBLISHES.get() as usize - MAX_ACTIVE_PUBLISHES;
+/// At either limit of the other publishes the connection stops reading, so TCP slows the client down.
+const MAX_ACTIVE_PUBLISHES: usize = 64;
+const MAX_ACTIVE_BYTES: usize = 128 << 10;
 /// An estimate of the memory of a call without its payload.
 const CALL_OVERHEAD_BYTES: usize = 1024;
 /// One small publish needs none of the token's budget, so a flood cannot block its other devices.
@@ -53,6 +56,9 @@ type Resolution = (Box<Publish>, RouteResults<ResolvedCall>, MissCache);
 struct PendingPublish {
     publish: Box<Publish>,
     arrival_time: Instant,
+    /// When it counts as stalled. Behind an older call to its cell, that is earlier than by its age.
+    stall_time: Instant,
+    is_stalled: bool,
     sequences: Range<u64>,
     open_call_count: usize,
     has_committed_call: bool,
@@ -85,10 +91,13 @@ pub struct PublishQueue {
     pending: VecDeque<PendingPublish>,
     calls: CallQueue,
     unused_sequences: Range<u64>,
-    pending_bytes: usize,
+    active_bytes: usize,
     /// The memory of the packet that is being read or resolved.
     incoming_bytes: usize,
     reservation: Reservation,
+    stalled_count: usize,
+    stalled_bytes: usize,
+    stalled_reservation: Reservation,
     is_session_present: bool,
 }
 
@@ -101,9 +110,12 @@ impl PublishQueue {
             pending: VecDeque::new(),
             calls: CallQueue::default(),
             unused_sequences: epoch.get_publish_sequences(),
-            pending_bytes: 0,
+            active_bytes: 0,
             incoming_bytes: 0,
             reservation: session.credential.memory.requests.create_reservation(UNRESERVED_BYTES),
+            stalled_count: 0,
+            stalled_bytes: 0,
+            stalled_reservation: session.server.stalled_publish_budget.create_reservation(0),
             is_session_present,
         }
     }
@@ -114,8 +126,8 @@ impl PublishQueue {
 
     pub fn is_full(&self) -> bool {
         self.resolution.is_some()
-            || self.pending.len() >= usize::from(MAX_PENDING_PUBLISHES.get())
-            || self.pending_bytes >= MAX_PENDING_BYTES
+            || self.pending.len() - self.stalled_count >= MAX_ACTIVE_PUBLISHES
+            || self.active_bytes >= MAX_ACTIVE_BYTES
             || self.is_exhausted()
     }
 
@@ -134,7 +146,7 @@ impl PublishQueue {
         if !header.is_publish() && byte_count <= UNRESERVED_BYTES {
             return true;
         }
-        let is_reserved = self.reservation.try_resize(self.pending_bytes + byte_count);
+        let is_reserved = self.reservation.try_resize(self.active_bytes + byte_count);
         self.incoming_bytes = if is_reserved { byte_count } else { 0 };
         is_reserved
     }
@@ -235,9 +247,10 @@ impl PublishQueue {
                 break;
             }
         }
+        self.mark_stalled_publishes(link);
         self.send_acknowledgements(link);
         self.receipts.send_completions(&link.record, &mut link.packets);
-        self.reservation.try_resize(self.pending_bytes + self.incoming_bytes);
+        self.reservation.try_resize(self.active_bytes + self.incoming_bytes);
         if self.is_exhausted() && self.is_empty() {
             let message = "the connection has used all of its sequence numbers; reconnect";
             return Err(CloseReason::new(DisconnectReasonCode::MaximumConnectTime, message));
@@ -268,7 +281,13 @@ impl PublishQueue {
         let sequences =
             self.unused_sequences.start..self.unused_sequences.start + calls.len() as u64;
         self.unused_sequences.start = sequences.end;
+        let start_times = calls
+            .iter()
+            .flatten()
+            .filter_map(|call| self.calls.get_oldest_start_time(call.request.cell.id()));
         let mut pending = PendingPublish {
+            stall_time: start_times.min().unwrap_or(link.now) + MAX_BLOCKING_TIME,
+            is_stalled: false,
             byte_count: count_publish_bytes(&publish) * calls.len(),
             publish,
             arrival_time: link.now,
@@ -288,7 +307,7 @@ impl PublishQueue {
             }
         }
         pending.needs_receipt &= pending.open_call_count > 0;
-        self.pending_bytes += pending.byte_count;
+        self.active_bytes += pending.byte_count;
         self.pending.push_back(pending);
     }
 
@@ -338,6 +357,35 @@ impl PublishQueue {
         }
     }
 
+    /// Takes the stalled publishes out of the limits of the active ones, so that they do not block
+    /// the publishes to other cells. Beyond their own limit, MQTT 5 permits refusing them.
+    fn mark_stalled_publishes(&mut self, link: &mut Link) {
+        for index in 0..self.pending.len() {
+            let pending = &mut self.pending[index];
+            if pending.is_stalled || pending.open_call_count == 0 {
+                continue;
+            } else if link.now < pending.stall_time {
+                link.request_wake(pending.stall_time);
+            } else if self.stalled_count < MAX_STALLED_PUBLISHES
+                && self.stalled_reservation.try_resize(self.stalled_bytes + pending.byte_count)
+            {
+                pending.is_stalled = true;
+                self.active_bytes -= pending.byte_count;
+                self.stalled_count += 1;
+                self.stalled_bytes += pending.byte_count;
+            } else if link.packets.is_version_5() {
+                let sequences = pending.sequences.clone();
+                if self.pending.len() - self.stalled_count > MAX_ACTIVE_PUBLISHES / 2
+                    || self.active_bytes > MAX_ACTIVE_BYTES / 2
+                {
+                    for (sequence, outcome) in self.calls.cancel_unavailable_calls(sequences) {
+                        self.handle_outcome(&link.session, sequence, outcome);
+                    }
+                }
+            }
+        }
+    }
+
     fn send_acknowledgements(&mut self, link: &mut Link) {
         let mut index = 0;
         while let Some(pending) = self.pending.get(index) {
@@ -360,7 +408,13 @@ impl PublishQueue {
     }
 
     fn acknowledge_publish(&mut self, link: &mut Link, pending: PendingPublish) {
-        self.pending_bytes -= pending.byte_count;
+        if pending.is_stalled {
+            self.stalled_count -= 1;
+            self.stalled_bytes -= pending.byte_count;
+            self.stalled_reservation.try_resize(self.stalled_bytes);
+        } else {
+            self.active_bytes -= pending.byte_count;
+        }
         let Some(packet_id) = pending.publish.packet_id else { return };
         let reason = pending
             .drop_reason

@@ -20,7 +20,7 @@ use crate::record::{ClientKey, EntryKey, RecordWriter, Revision};
 use crate::wire::{CloseReason, PacketStream, create_release};
 
 /// MQTT 3.1.1 has no Receive Maximum, so some clients send many publishes before their first PUBREL.
-const MAX_RECEIPT_COUNT: usize = 1024;
+const MAX_RECEIPT_COUNT: usize = 2048;
 
 /// This format is stored.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -42,8 +42,8 @@ pub struct Receipts {
     /// The packet IDs whose publish arrived on this connection. The 16-bit ID bounds the size.
     received_ids: BTreeSet<NonZeroU16>,
     stored: BTreeMap<NonZeroU16, Receipt>,
-    /// Each PUBCOMP with the revision that it waits for.
-    completions: VecDeque<(NonZeroU16, PublishAck2Reason, Revision)>,
+    /// Each PUBCOMP with the revision that it waits for, and the deleted receipt.
+    completions: VecDeque<(NonZeroU16, PublishAck2Reason, Revision, Option<Receipt>)>,
 }
 
 impl Receipts {
@@ -84,8 +84,13 @@ impl Receipts {
         client_key: ClientKey,
         route_hash: u64,
     ) -> MessageId {
-        let oldest_sequence =
-            self.stored.values().map(|stored| stored.sequence).fold(receipt.sequence, u64::min);
+        let released = self.completions.iter().filter_map(|(.., receipt)| receipt.as_ref());
+        let oldest_sequence = self
+            .stored
+            .values()
+            .chain(released)
+            .map(|stored| stored.sequence)
+            .fold(receipt.sequence, u64::min);
         MessageId {
             kind: SenderKind::Session { issued_at_s: convert_to_seconds(receipt.issue_time) },
             retry_window: Some(receipt.sequence - oldest_sequence),
@@ -120,14 +125,30 @@ impl Receipts {
             || !record.is_loaded();
         let reason =
             if is_known { PublishAck2Reason::Success } else { PublishAck2Reason::PacketIdNotFound };
+        let receipt = self.stored.get(&packet_id).copied();
         let revision = self.remove_packet_id(record, packet_id);
-        self.completions.push_back((packet_id, reason, revision));
+        self.completions.push_back((packet_id, reason, revision, receipt));
         Ok(())
     }
 
+    /// Call it at a DISCONNECT, after which the client waits for no PUBCOMP.
+    pub fn discard_completions(&mut self) {
+        self.completions.clear();
+    }
+
+    /// Stores the receipts again whose PUBCOMP this connection will not send. The client cannot reuse
+    /// their packet IDs, and paho for Python 2.1 may resend the PUBLISH instead of the PUBREL.
+    pub fn restore_uncompleted(&mut self, record: &mut RecordWriter) {
+        for (packet_id, _, _, receipt) in std::mem::take(&mut self.completions) {
+            if let Some(receipt) = receipt.filter(|_| !self.received_ids.contains(&packet_id)) {
+                self.store_receipt(record, packet_id, receipt, false);
+            }
+        }
+    }
+
     pub fn send_completions(&mut self, record: &RecordWriter, packets: &mut PacketStream) {
-        while let Some((packet_id, reason_code, _)) =
-            self.completions.pop_front_if(|(_, _, revision)| record.is_committed(*revision))
+        while let Some((packet_id, reason_code, ..)) =
+            self.completions.pop_front_if(|(_, _, revision, _)| record.is_committed(*revision))
         {
             packets.queue_packet(Packet::PublishComplete(PublishAck2 {
                 reason_code,

@@ -1,7 +1,8 @@
 //! The last delivered event of each cell and topic, for connections that have a cross-cell filter.
 //!
 //! Such a feed resumes from a time, not from a token, and can overlap other feeds. So an event can
-//! arrive twice, or after a newer one of its topic; the cursors recognize both.
+//! arrive twice, or after a newer one of its topic; the cursors recognize both. The same holds for
+//! any feed that restarts because the record was unavailable.
 
 use std::collections::HashMap;
 
@@ -22,7 +23,7 @@ pub struct Cursor {
 #[derive(Default)]
 pub struct Cursors(HashMap<(CellId, u64), (Cursor, bool)>);
 
-fn build_key(cell: &CellName, topic: &str) -> (CellId, u64) {
+pub fn build_key(cell: &CellName, topic: &str) -> (CellId, u64) {
     (cell.id(), xxh3_64(topic.as_bytes()))
 }
 

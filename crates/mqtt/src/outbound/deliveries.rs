@@ -17,6 +17,7 @@ use rmqtt_codec::v5::{Packet, PublishAck2, PublishAck2Reason, PublishProperties}
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::compute_expiry_time;
 use crate::connection::Link;
 use crate::drops::DropReason;
 use crate::record::{EntryKey, RecordWriter, Revision};
@@ -74,6 +75,18 @@ impl Entry {
         self.packet_id.get() >= MIN_TRACKED_ID
     }
 
+    /// True if the client could act on this tracked delivery after the event `token` of `topic`.
+    fn is_superseded_by(&self, cell: &CellName, topic: &str, token: FencingToken) -> bool {
+        let Self { delivery, stage, .. } = self;
+        let has_arrived =
+            matches!((stage, delivery.qos), (Stage::Released, _) | (Stage::Sent, QoS::AtLeastOnce));
+        self.is_tracked()
+            && !has_arrived
+            && delivery.event.token < token
+            && delivery.cell == *cell
+            && delivery.topic == topic
+    }
+
     fn store_state(&mut self, record: &mut RecordWriter) {
         if self.is_tracked() {
             let stored = Some((self.number, self.stage == Stage::Received, &self.delivery));
@@ -111,6 +124,9 @@ pub struct DeliveryQueue {
     /// The IDs of unfinished QoS 2 exchanges. The client could take a new publish with one of them
     /// for a duplicate.
     abandoned_ids: VecDeque<NonZeroU16>,
+    /// The discarded values that may become current again, for the caller to take. The flag is true
+    /// if the client cannot have received the value.
+    pub missed_values: Vec<(Delivery, bool)>,
     window_size: usize,
     last_number: u64,
 }
@@ -118,7 +134,13 @@ pub struct DeliveryQueue {
 impl DeliveryQueue {
     pub fn new(receive_maximum: Option<NonZeroU16>) -> Self {
         let window_size = receive_maximum.map_or(u16::MAX, NonZeroU16::get).into();
-        Self { entries: Vec::new(), abandoned_ids: VecDeque::new(), window_size, last_number: 0 }
+        Self {
+            entries: Vec::new(),
+            abandoned_ids: VecDeque::new(),
+            missed_values: Vec::new(),
+            window_size,
+            last_number: 0,
+        }
     }
 
     /// Tracked and untracked deliveries each have their own capacity.
@@ -139,9 +161,6 @@ impl DeliveryQueue {
         expiry_time: Option<Instant>,
         is_tracked: bool,
     ) {
-        if !is_tracked && link.record.is_persistent() {
-            self.discard_superseded(link, &delivery.cell, &delivery.topic, delivery.event.token);
-        }
         let packet_id = self.allocate_packet_id(is_tracked);
         let mut entry = Entry {
             delivery,
@@ -188,13 +207,21 @@ impl DeliveryQueue {
             !is_verified && delivery.cell == *cell && delivery.event.is_retained && !is_current
         };
         while let Some(index) = self.entries.iter().position(is_outdated) {
-            self.discard_entry(
+            self.discard_expired_entry(
                 link,
                 index,
                 DropReason::new("superseded", "the value is no longer current"),
             );
         }
-        self.entries.iter_mut().for_each(|entry| entry.is_verified |= entry.delivery.cell == *cell);
+        for entry in self.entries.iter_mut().filter(|entry| entry.delivery.cell == *cell) {
+            // The stored expiry may be the due time of a timer that has ended since.
+            if let Some(value) =
+                current_values.iter().find(|value| value.token == entry.delivery.event.token)
+            {
+                entry.expiry_time = compute_expiry_time(link, value);
+            }
+            entry.is_verified = true;
+        }
     }
 
     /// Discards the tracked deliveries that could reach the client after the value `token` of `topic`.
@@ -205,18 +232,7 @@ impl DeliveryQueue {
         topic: &str,
         token: FencingToken,
     ) {
-        let is_superseded = |entry: &Entry| {
-            let Entry { delivery, stage, .. } = entry;
-            let has_arrived = matches!(
-                (stage, delivery.qos),
-                (Stage::Released, _) | (Stage::Sent, QoS::AtLeastOnce)
-            );
-            entry.is_tracked()
-                && !has_arrived
-                && delivery.event.token < token
-                && delivery.cell == *cell
-                && delivery.topic == topic
-        };
+        let is_superseded = |entry: &Entry| entry.is_superseded_by(cell, topic, token);
         while let Some(index) = self.entries.iter().position(is_superseded) {
             self.discard_entry(
                 link,
@@ -254,28 +270,35 @@ impl DeliveryQueue {
         let is_record_unavailable = link.record.is_unavailable(link.now);
         if is_record_unavailable {
             self.untrack_current_values(link);
+            self.discard_overtaken(link);
         }
         let is_open =
             |entry: &&Entry| matches!(entry.stage, Stage::Sent | Stage::Received | Stage::Released);
         let mut free_window =
             self.window_size.saturating_sub(self.entries.iter().filter(is_open).count());
         let mut index = 0;
-        while let Some(entry) =
-            self.entries.get_mut(index).filter(|_| link.packets.has_write_capacity())
-        {
+        while index < self.entries.len() && link.packets.has_write_capacity() {
+            if free_window > 0
+                && link.record.is_persistent()
+                && self.is_overtaking(&self.entries[index])
+            {
+                free_window = 0;
+            }
+            let entry = &mut self.entries[index];
             let is_committed = link.record.is_committed(entry.revision);
             let now = if entry.expiry_time.is_some() { Instant::now() } else { link.now };
             match entry.stage {
                 Stage::Sent | Stage::Released => {}
+                _ if !entry.is_verified => {}
                 _ if entry.expiry_time.is_some_and(|time| time <= now) => {
-                    self.discard_entry(
+                    self.discard_expired_entry(
                         link,
                         index,
                         DropReason::new("expired", "the event expired before its delivery"),
                     );
                     continue;
                 }
-                _ if !entry.is_verified => {}
+
                 Stage::Received
                     if is_committed
                         || (is_record_unavailable && entry.delivery.event.is_retained) =>
@@ -315,6 +338,25 @@ impl DeliveryQueue {
         }
     }
 
+    /// True if `entry` needs no record, and could therefore pass an older delivery of its topic.
+    fn is_overtaking(&self, entry: &Entry) -> bool {
+        let Delivery { cell, topic, event, .. } = &entry.delivery;
+        entry.stage == Stage::Unsent
+            && !entry.is_tracked()
+            && self.entries.iter().any(|other| other.is_superseded_by(cell, topic, event.token))
+    }
+
+    /// Discards the deliveries that would make a newer event of their topic wait for the record.
+    fn discard_overtaken(&mut self, link: &mut Link) {
+        while let Some(Entry { delivery, .. }) =
+            self.entries.iter().find(|entry| self.is_overtaking(entry))
+        {
+            let (cell, topic, token) =
+                (delivery.cell.clone(), delivery.topic.clone(), delivery.event.token);
+            self.discard_superseded(link, &cell, &topic, token);
+        }
+    }
+
     /// Lets the unsent current values pass the record, at QoS 1.
     fn untrack_current_values(&mut self, link: &mut Link) {
         while let Some(index) = self.entries.iter().position(|entry| {
@@ -339,7 +381,18 @@ impl DeliveryQueue {
             .position(|entry| entry.packet_id == packet_id && entry.stage != Stage::Unsent)
     }
 
-    fn discard_entry(&mut self, link: &mut Link, index: usize, reason: DropReason) {
+    fn discard_expired_entry(&mut self, link: &mut Link, index: usize, reason: DropReason) {
+        let Entry { delivery, stage, .. } = self.discard_entry(link, index, reason);
+        let has_successor = self.entries[index..].iter().any(|other| {
+            other.delivery.cell == delivery.cell && other.delivery.topic == delivery.topic
+        });
+        if delivery.event.is_retained && !has_successor {
+            let is_new = stage == Stage::Unsent && delivery.qos == QoS::ExactlyOnce;
+            self.missed_values.push((delivery, is_new));
+        }
+    }
+
+    fn discard_entry(&mut self, link: &mut Link, index: usize, reason: DropReason) -> Entry {
         let entry = self.entries.remove(index);
         link.session.record_skipped_delivery(&entry.delivery.topic, &reason);
         let key = EntryKey::Delivery(entry.packet_id);
@@ -353,6 +406,7 @@ impl DeliveryQueue {
         } else if entry.is_tracked() {
             link.record.delete_entry(key);
         }
+        entry
     }
 
     fn allocate_packet_id(&mut self, is_tracked: bool) -> NonZeroU16 {

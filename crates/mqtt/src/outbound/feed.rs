@@ -1,11 +1,12 @@
 //! One connection's subscription to one cell, or to all cells of a pattern.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU32;
 
 use cellswarm_node::Subscriber;
 use cellswarm_types::{
-    CellName, CellSelector, Event, EventBatch, EventPosition, FencingToken, Interest,
-    SubscriptionId, codec,
+    CellId, CellName, CellSelector, Event, EventBatch, EventPosition, FencingToken, Interest,
+    SubscriptionId, SwarmTime,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -22,25 +23,30 @@ pub enum FeedState {
     Unavailable,
 }
 
+pub type EventNameHash = NonZeroU32;
+
+pub fn hash_event_name(name: &str) -> EventNameHash {
+    NonZeroU32::new(xxh3_64(name.as_bytes()) as u32).unwrap_or(NonZeroU32::MIN)
+}
+
+/// An idle filter must be small, so the [`Source`] is not kept: the filters determine it.
 pub struct Feed {
-    pub source: Source,
     pub subscription: SubscriptionId,
     pub state: FeedState,
-    /// The events up to here have become deliveries.
-    pub position: EventPosition,
-    /// Filters with at least this `replay_number` get current values that precede `position`.
+    pub is_pattern: bool,
+    pub event_name_hash: Option<EventNameHash>,
+    /// The position is this version with `position_index`, and otherwise this swarm time.
+    position_number: u64,
+    position_index: Option<u16>,
+    /// Filters with at least this `replay_number` get current values that precede the position.
     pub min_replay_number: u32,
-    /// True if it has skipped events while the record was unavailable. `position` then stays, and
+    /// True if it has skipped events while the record was unavailable. The position then stays, and
     /// the feed restarts when the record is available.
     pub is_behind: bool,
 }
 
-pub fn get_position_key(cells: &CellSelector) -> EntryKey {
-    let text = match cells {
-        CellSelector::Cell(cell) => (false, cell.to_string()),
-        CellSelector::Pattern(pattern) => (true, pattern.to_string()),
-    };
-    EntryKey::Position(xxh3_64(&codec::encode(&text)))
+pub fn get_position_key(selector_id: CellId) -> EntryKey {
+    EntryKey::Position(selector_id.0)
 }
 
 pub fn subscribe_source(
@@ -57,25 +63,66 @@ pub fn subscribe_source(
 }
 
 impl Feed {
-    pub fn is_pattern(&self) -> bool {
-        matches!(self.source.cells, CellSelector::Pattern(_))
+    /// Without a `stored_position`, the feed starts at the present, which is `time`.
+    pub fn start(
+        subscriber: &mut Subscriber,
+        source: &Source,
+        stored_position: Option<EventPosition>,
+        time: SwarmTime,
+        min_replay_number: u32,
+    ) -> Self {
+        let start = stored_position.unwrap_or(EventPosition::Now);
+        let mut feed = Self {
+            subscription: subscribe_source(subscriber, source, start),
+            state: if stored_position.is_some() { FeedState::Resuming } else { FeedState::New },
+            is_pattern: matches!(source.cells, CellSelector::Pattern(_)),
+            event_name_hash: source.event_name.as_deref().map(hash_event_name),
+            position_number: time,
+            position_index: None,
+            min_replay_number,
+            is_behind: false,
+        };
+        feed.set_position(start);
+        feed
     }
 
-    pub fn restart_subscription(&mut self, subscriber: &mut Subscriber) {
+    /// The events up to the position have become deliveries.
+    pub fn get_position(&self) -> EventPosition {
+        match self.position_index {
+            Some(index) => {
+                EventPosition::After(FencingToken { version: self.position_number, index })
+            }
+            None => EventPosition::Since(self.position_number),
+        }
+    }
+
+    pub fn set_position(&mut self, position: EventPosition) {
+        (self.position_number, self.position_index) = match position {
+            EventPosition::Now => return,
+            EventPosition::After(token) => (token.version, Some(token.index)),
+            EventPosition::Since(time) => (time, None),
+        };
+    }
+
+    pub fn get_position_key(&self) -> EntryKey {
+        get_position_key(self.subscription.selector_id())
+    }
+
+    pub fn restart_subscription(&mut self, subscriber: &mut Subscriber, source: &Source) {
+        self.event_name_hash = source.event_name.as_deref().map(hash_event_name);
         subscriber.unsubscribe(self.subscription);
         let start = match self.state {
             FeedState::New => EventPosition::Now,
             _ => {
                 self.state = FeedState::Resuming;
-                self.position
+                self.get_position()
             }
         };
-        (self.subscription, self.is_behind) =
-            (subscribe_source(subscriber, &self.source, start), false);
+        (self.subscription, self.is_behind) = (subscribe_source(subscriber, source, start), false);
     }
 
     pub fn is_after_position(&self, event: &Event) -> bool {
-        match self.position {
+        match self.get_position() {
             EventPosition::Now => false,
             EventPosition::After(token) => event.token > token,
             EventPosition::Since(time) => event.swarm_time >= time,
@@ -84,16 +131,17 @@ impl Feed {
 
     /// Moves the position of a feed of one cell forward to `token`.
     pub fn advance_position(&mut self, token: FencingToken) {
-        let is_earlier = matches!(self.position, EventPosition::After(current) if token < current);
-        if !self.is_behind && !self.is_pattern() && !is_earlier {
-            self.position = EventPosition::After(token);
+        let is_earlier =
+            matches!(self.get_position(), EventPosition::After(current) if token < current);
+        if !self.is_behind && !self.is_pattern && !is_earlier {
+            self.set_position(EventPosition::After(token));
         }
     }
 
     /// Does nothing before the record is loaded, because that may hold an earlier position.
     pub fn store_position(&self, record: &mut RecordWriter) -> Revision {
         match record.is_persistent() && record.is_loaded() {
-            true => record.put_entry(get_position_key(&self.source.cells), &self.position),
+            true => record.put_entry(self.get_position_key(), &self.get_position()),
             false => Revision::default(),
         }
     }
@@ -107,18 +155,23 @@ pub struct Backlog {
     pub events: VecDeque<Event>,
     /// True if the retained members of `events` are current values, and not a complete history.
     pub is_snapshot: bool,
+    /// True if it serves only the client's pending values.
+    pub is_refresh: bool,
+    /// The members of `events` that must not be delivered now.
+    pub withheld_tokens: Vec<FencingToken>,
     /// True until the client has been told that events are lost.
     pub has_gap: bool,
     pub cursor: FencingToken,
 }
 
 impl Backlog {
-    pub fn new(subscription: SubscriptionId, batch: EventBatch) -> Self {
-        let EventBatch { cell, mut events, current_values, gap, cursor } = batch;
+    pub fn new(subscription: SubscriptionId, batch: EventBatch, is_refresh: bool) -> Self {
+        let EventBatch { cell, mut events, current_values, withheld_values, gap, cursor } = batch;
+        let withheld_tokens = withheld_values.iter().map(|value| value.token).collect();
         let is_snapshot = current_values.is_some();
         if let Some(current_values) = current_values {
             events.retain(|event| !event.is_retained);
-            events.extend(current_values);
+            events.extend(current_values.into_iter().chain(withheld_values));
             events.sort_by_key(|event| event.token);
         }
         Self {
@@ -126,6 +179,8 @@ impl Backlog {
             cell,
             events: events.into(),
             is_snapshot,
+            is_refresh,
+            withheld_tokens,
             has_gap: gap.is_some(),
             cursor,
         }

@@ -23,6 +23,8 @@ pub struct Filter {
     pub options: FilterOptions,
     /// The number of the last change of filters at which it asked for current values, or 0.
     pub replay_number: u32,
+    /// True if it comes from one replica of a record that is not loaded yet.
+    pub is_presumed: bool,
 }
 
 /// The events that one filter needs from one route.
@@ -104,7 +106,7 @@ pub fn match_event<'a>(
         else {
             continue;
         };
-        for Filter { text, options, replay_number } in filters {
+        for Filter { text, options, replay_number, .. } in filters {
             let topic = route
                 .topic
                 .match_filter(text, captures.clone())

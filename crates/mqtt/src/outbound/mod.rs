@@ -10,6 +10,8 @@ mod cursors;
 mod deliveries;
 mod feed;
 mod filter;
+mod filter_list;
+mod pending_values;
 mod subscriptions;
 
 use std::collections::BTreeSet;
@@ -23,11 +25,13 @@ use cellswarm_types::{
 };
 use cursors::Cursors;
 use deliveries::{Delivery, DeliveryQueue, StoredDelivery};
-use feed::{Backlog, Feed, FeedState, subscribe_source};
-use filter::{Source, TopicMatch, match_event};
+use feed::{Backlog, FeedState, subscribe_source};
+pub use filter::FilterOptions;
+use filter::{Filter, Source, TopicMatch, match_event};
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use pending_values::PendingValues;
 use rmqtt_codec::types::QoS;
 use rmqtt_codec::v5::DisconnectReasonCode;
 use subscriptions::Subscriptions;
@@ -53,6 +57,7 @@ pub struct Outbound {
     pub subscriptions: Subscriptions,
     pub deliveries: DeliveryQueue,
     cursors: Cursors,
+    pending_values: PendingValues,
     backlog: Option<Box<Backlog>>,
     /// One read for each cell that has stored deliveries.
     verifications: Option<FuturesUnordered<BoxFuture<'static, CurrentValues>>>,
@@ -67,6 +72,7 @@ impl Outbound {
             subscriptions: Subscriptions::new(&link.session),
             deliveries: DeliveryQueue::new(link.receive_maximum),
             cursors: Cursors::default(),
+            pending_values: PendingValues::default(),
             backlog: None,
             verifications: None,
             resume_time: 0,
@@ -84,10 +90,12 @@ impl Outbound {
         link: &mut Link,
         entries: Vec<(EntryKey, Bytes)>,
     ) -> Result<(), CellError> {
+        let mut filters = Vec::new();
         for (key, value) in entries {
             match key {
-                EntryKey::Filter(text) => {
-                    self.subscriptions.load_filter(text, decode_value(&value)?)
+                EntryKey::Filter(text) => filters.push((text, decode_value(&value)?)),
+                EntryKey::PendingValue(cell, topic_hash) => {
+                    self.pending_values.load_value(cell, topic_hash, decode_value(&value)?)
                 }
                 EntryKey::Position(_) => {
                     self.subscriptions.load_position(key, decode_value(&value)?)
@@ -105,6 +113,7 @@ impl Outbound {
                 EntryKey::Receipt(_) => {}
             }
         }
+        self.subscriptions.load_filters(filters);
         let (server, cells) =
             (&link.session.server, BTreeSet::from_iter(self.deliveries.list_unverified_cells()));
         let start_read = |cell: &CellName| {
@@ -129,13 +138,6 @@ impl Outbound {
     ) -> Result<(), CloseReason> {
         self.subscriptions.update_feeds(link);
         self.poll_verifications(context, link)?;
-        if !link.record.is_unavailable(link.now) {
-            let Subscriptions { feeds, subscriber, .. } = &mut self.subscriptions;
-            feeds
-                .iter_mut()
-                .filter(|feed| feed.is_behind)
-                .for_each(|feed| feed.restart_subscription(subscriber));
-        }
         for step_index in 0.. {
             let is_acknowledgement_next = self.subscriptions.send_acknowledgements(link);
             self.deliveries.send_packets(link);
@@ -146,8 +148,23 @@ impl Outbound {
                 break;
             }
         }
+        for (Delivery { cell, topic, event, .. }, is_new) in
+            std::mem::take(&mut self.deliveries.missed_values)
+        {
+            self.pending_values.insert_value(
+                &mut link.record,
+                &cell,
+                &topic,
+                &event,
+                QoS::ExactlyOnce,
+                is_new,
+            );
+            self.subscriptions.refresh_values(&cell);
+        }
         let backlog_bytes = self.backlog.as_ref().map_or(0, |backlog| backlog.count_bytes());
-        if !self.reservation.try_resize(backlog_bytes + self.cursors.count_bytes()) {
+        if !self.reservation.try_resize(
+            backlog_bytes + self.cursors.count_bytes() + self.pending_values.count_bytes(),
+        ) {
             let message = "this token's memory for undelivered events is in use; reconnect later";
             return Err(CloseReason::new(DisconnectReasonCode::ServerBusy, message));
         }
@@ -167,7 +184,8 @@ impl Outbound {
             return Ok(true);
         };
         let may_continue = self.deliveries.has_capacity(false)
-            && (self.deliveries.has_capacity(true) || link.record.is_unavailable(link.now))
+            && ((self.deliveries.has_capacity(true) && !link.record.is_full())
+                || link.record.is_unavailable(link.now))
             && self.deliveries.list_unverified_cells().all(|cell| *cell != backlog.cell);
         if let Some(event) = backlog.events.pop_front_if(|_| may_continue) {
             self.convert_event(link, feed_index, &mut backlog, &event);
@@ -178,7 +196,7 @@ impl Outbound {
         }
         let feed = &mut self.subscriptions.feeds[feed_index];
         feed.advance_position(backlog.cursor);
-        if !feed.is_pattern() {
+        if !feed.is_pattern {
             feed.min_replay_number = u32::MAX;
         }
         Ok(true)
@@ -218,15 +236,17 @@ impl Outbound {
                         &reason,
                     );
                 }
+                self.pending_values.remove_obsolete(&mut link.record, &batch, feed.event_name_hash);
                 let is_authorized = link.session.credential.covers_cell(&batch.cell);
-                self.backlog = is_authorized.then(|| Backlog::new(subscription, batch).into());
-                if feed.is_pattern() {
+                self.backlog =
+                    is_authorized.then(|| Backlog::new(subscription, batch, false).into());
+                if feed.is_pattern {
                     return Ok(());
                 }
             }
-            UpdateKind::CurrentValueReleased => {
-                feed.min_replay_number = 1;
-                feed.restart_subscription(&mut self.subscriptions.subscriber);
+            UpdateKind::CurrentValues(batch) => {
+                self.pending_values.remove_obsolete(&mut link.record, &batch, feed.event_name_hash);
+                self.backlog = Some(Backlog::new(subscription, batch, true).into());
                 return Ok(());
             }
             UpdateKind::Checkpoint { resume_time } => {
@@ -243,11 +263,11 @@ impl Outbound {
 
     fn handle_checkpoint(&mut self, link: &mut Link, feed_index: usize, resume_time: SwarmTime) {
         let feed = &mut self.subscriptions.feeds[feed_index];
-        let EventPosition::Since(previous_time) = feed.position else { return };
+        let EventPosition::Since(previous_time) = feed.get_position() else { return };
         if feed.is_behind || resume_time <= previous_time || link.record.is_unavailable(link.now) {
             return;
         }
-        feed.position = EventPosition::Since(resume_time);
+        feed.set_position(EventPosition::Since(resume_time));
         if resume_time / POSITION_WRITE_INTERVAL_MS > previous_time / POSITION_WRITE_INTERVAL_MS
             || self.cursors.has_stored_cursors()
         {
@@ -255,9 +275,9 @@ impl Outbound {
         }
         let (mut min_time, mut kept_cells) = (resume_time, Vec::new());
         for feed in &self.subscriptions.feeds {
-            match (&feed.source.cells, feed.position) {
-                (CellSelector::Cell(cell), _) => kept_cells.push(cell.id()),
-                (_, EventPosition::Since(time)) => min_time = min_time.min(time),
+            match feed.get_position() {
+                _ if !feed.is_pattern => kept_cells.push(feed.subscription.selector_id()),
+                EventPosition::Since(time) => min_time = min_time.min(time),
                 _ => {}
             }
         }
@@ -274,14 +294,34 @@ impl Outbound {
         let routes = self.subscriptions.routes.clone();
         let is_current_value = backlog.is_snapshot && event.is_retained;
         let (expiry_time, mut has_tracked_delivery) = (compute_expiry_time(link, event), false);
-        for matched in match_event(&routes, &self.subscriptions.filters, &backlog.cell, &event.name)
-        {
+        let filters = self.subscriptions.filters.decode();
+        for matched in match_event(&routes, &filters, &backlog.cell, &event.name) {
+            let Some(is_new) = self.classify_event(feed_index, backlog, event, &matched) else {
+                continue;
+            };
+            if backlog.withheld_tokens.contains(&event.token) {
+                self.pending_values.insert_value(
+                    &mut link.record,
+                    &backlog.cell,
+                    &matched.topic,
+                    event,
+                    matched.qos,
+                    is_new,
+                );
+                continue;
+            }
             let Some((qos, is_tracked)) =
-                self.plan_delivery(link, feed_index, backlog, event, &matched)
+                self.plan_delivery(link, feed_index, backlog, event, matched.qos, is_new)
             else {
                 continue;
             };
-            let payload = match self.convert_payload(backlog, event, &matched) {
+            self.pending_values.remove_value(
+                &mut link.record,
+                &backlog.cell,
+                &matched.topic,
+                event.token,
+            );
+            let payload = match self.convert_payload(&filters, backlog, event, &matched) {
                 Ok(payload) => payload,
                 Err(reason) => {
                     link.session.record_skipped_delivery(&matched.topic, &reason);
@@ -290,9 +330,9 @@ impl Outbound {
             };
             let feeds = &self.subscriptions.feeds;
             // A sole feed has no use for the cursors of old values, of which a site has very many.
-            if feeds.iter().any(Feed::is_pattern)
-                && (feeds.len() > 1 || !is_current_value || feeds[0].is_after_position(event))
-            {
+            let may_repeat = feeds.iter().any(|feed| feed.is_pattern)
+                && (feeds.len() > 1 || !is_current_value || feeds[0].is_after_position(event));
+            if may_repeat || feeds[feed_index].is_behind || !link.record.is_loaded() {
                 self.cursors.advance_cursor(
                     &backlog.cell,
                     &matched.topic,
@@ -324,16 +364,20 @@ impl Outbound {
         }
     }
 
-    /// Returns the QoS of the delivery and whether it is tracked, or `None` if none is due now.
-    fn plan_delivery(
-        &mut self,
-        link: &Link,
+    /// Returns true if `event` is new to the client, false if it is a replay of a current value, and
+    /// `None` if the client must not get it.
+    fn classify_event(
+        &self,
         feed_index: usize,
         backlog: &Backlog,
         event: &Event,
         matched: &TopicMatch,
-    ) -> Option<(QoS, bool)> {
-        let feed = &mut self.subscriptions.feeds[feed_index];
+    ) -> Option<bool> {
+        let pending = self.pending_values.get_value(&backlog.cell, &matched.topic, event.token);
+        if pending.is_some() || backlog.is_refresh {
+            return pending.filter(|_| backlog.is_snapshot).map(|value| value.is_new);
+        }
+        let feed = &self.subscriptions.feeds[feed_index];
         let last_token = self.cursors.get_token(&backlog.cell, &matched.topic);
         let is_current_value = backlog.is_snapshot && event.is_retained;
         let is_new =
@@ -341,13 +385,25 @@ impl Outbound {
         let is_replay = is_current_value
             && Some(event.token) >= last_token
             && matched.replay_number >= feed.min_replay_number;
-        if !is_new && !is_replay {
-            return None;
-        } else if !link.record.is_persistent() {
-            return Some((matched.qos, false));
+        (is_new || is_replay).then_some(is_new)
+    }
+
+    /// Returns the QoS of the delivery and whether it is tracked, or `None` if none is due now.
+    fn plan_delivery(
+        &mut self,
+        link: &Link,
+        feed_index: usize,
+        backlog: &Backlog,
+        event: &Event,
+        max_qos: QoS,
+        is_new: bool,
+    ) -> Option<(QoS, bool)> {
+        if !link.record.is_persistent() {
+            return Some((max_qos, false));
         }
+        let feed = &mut self.subscriptions.feeds[feed_index];
         let is_record_available = !link.record.is_unavailable(link.now);
-        match (event.is_retained, matched.qos) {
+        match (event.is_retained, max_qos) {
             (true, QoS::ExactlyOnce) if is_new && is_record_available => {
                 Some((QoS::ExactlyOnce, true))
             }
@@ -364,11 +420,12 @@ impl Outbound {
 
     fn convert_payload(
         &self,
+        filters: &[Filter],
         backlog: &Backlog,
         event: &Event,
         matched: &TopicMatch,
     ) -> Result<Bytes, DropReason> {
-        let Subscriptions { routes, filters, .. } = &self.subscriptions;
+        let routes = &self.subscriptions.routes;
         let has_same_topic = |later: &Event| {
             match_event(routes, filters, &backlog.cell, &later.name)
                 .iter()
@@ -400,13 +457,10 @@ impl Outbound {
                 self.verifications = None;
                 break;
             };
+            let filters = self.subscriptions.filters.decode();
             for value in &values {
-                for matched in match_event(
-                    &self.subscriptions.routes,
-                    &self.subscriptions.filters,
-                    &cell,
-                    &value.name,
-                ) {
+                for matched in match_event(&self.subscriptions.routes, &filters, &cell, &value.name)
+                {
                     self.deliveries.discard_superseded(link, &cell, &matched.topic, value.token);
                 }
             }

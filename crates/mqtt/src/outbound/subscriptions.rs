@@ -4,15 +4,16 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use cellswarm_node::Subscriber;
-use cellswarm_types::{EventPosition, SubscriptionId};
+use cellswarm_types::{CellName, EventPosition, SubscriptionId};
 use rmqtt_codec::types::QoS;
 use rmqtt_codec::v5::{
     Packet, RetainHandling, Subscribe, SubscribeAck, SubscribeAckReason, SubscriptionOptions,
     Unsubscribe, UnsubscribeAck, UnsubscribeAckReason,
 };
 
-use super::feed::{Feed, FeedState, get_position_key, subscribe_source};
+use super::feed::{Feed, FeedState, get_position_key, hash_event_name};
 use super::filter::{Filter, FilterOptions, Source, resolve_sources};
+use super::filter_list::FilterList;
 use crate::connection::Link;
 use crate::drops::DropReason;
 use crate::pattern::is_valid_filter;
@@ -27,7 +28,7 @@ const MAX_PENDING_ACKNOWLEDGEMENTS: usize = 2 * MAX_FILTER_COUNT;
 pub struct Subscriptions {
     pub subscriber: Subscriber,
     pub routes: Arc<RouteTable>,
-    pub filters: Vec<Filter>,
+    pub filters: FilterList,
     pub feeds: Vec<Feed>,
     /// Counts the calls of `update_feeds`, from 1.
     change_number: u32,
@@ -44,7 +45,7 @@ impl Subscriptions {
         Self {
             subscriber: session.server.control.node().create_subscriber(),
             routes: session.server.get_routes(),
-            filters: Vec::new(),
+            filters: FilterList::default(),
             feeds: Vec::new(),
             change_number: 1,
             has_changes: false,
@@ -72,15 +73,17 @@ impl Subscriptions {
         link: &mut Link,
         Subscribe { packet_id, topic_filters, .. }: Subscribe,
     ) {
+        let mut filters = self.filters.decode();
         let add_filter = |(text, options): &(_, SubscriptionOptions)| {
             let text: &str = AsRef::as_ref(text);
-            self.add_filter(link, text, *options).unwrap_or_else(|refusal| {
+            self.add_filter(link, &mut filters, text, *options).unwrap_or_else(|refusal| {
                 let reason = DropReason::new("subscription_refused", format!("{refusal:?}"));
                 link.session.record_skipped_delivery(text, &reason);
                 refusal
             })
         };
         let status = topic_filters.iter().map(add_filter).collect();
+        self.filters = FilterList::encode(&filters);
         self.acknowledgements.push_back(
             SubscribeAck { packet_id, properties: Vec::new(), reason_string: None, status }.into(),
         );
@@ -91,7 +94,10 @@ impl Subscriptions {
         link: &mut Link,
         Unsubscribe { packet_id, topic_filters, .. }: Unsubscribe,
     ) {
-        let status = topic_filters.iter().map(|text| self.remove_filter(link, text)).collect();
+        let mut filters = self.filters.decode();
+        let status =
+            topic_filters.iter().map(|text| self.remove_filter(link, &mut filters, text)).collect();
+        self.filters = FilterList::encode(&filters);
         self.acknowledgements.push_back(
             UnsubscribeAck { packet_id, properties: Vec::new(), reason_string: None, status }
                 .into(),
@@ -101,15 +107,16 @@ impl Subscriptions {
     fn add_filter(
         &mut self,
         link: &mut Link,
+        filters: &mut Vec<Filter>,
         text: &str,
         requested: SubscriptionOptions,
     ) -> Result<SubscribeAckReason, SubscribeAckReason> {
-        let index = self.filters.iter().position(|filter| &*filter.text == text);
+        let index = filters.iter().position(|filter| &*filter.text == text);
         if !is_valid_filter(text) {
             return Err(SubscribeAckReason::TopicFilterInvalid);
         } else if text.starts_with("$share/") {
             return Err(SubscribeAckReason::SharedSubscriptionNotSupported);
-        } else if index.is_none() && self.filters.len() >= MAX_FILTER_COUNT {
+        } else if index.is_none() && filters.len() >= MAX_FILTER_COUNT {
             return Err(SubscribeAckReason::QuotaExceeded);
         }
         resolve_sources(&self.routes, &link.session.credential, text)?;
@@ -125,10 +132,10 @@ impl Subscriptions {
             }
             _ => 0,
         };
-        let filter = Filter { text: text.into(), options, replay_number };
+        let filter = Filter { text: text.into(), options, replay_number, is_presumed: false };
         match index {
-            Some(index) => self.filters[index] = filter,
-            None => self.filters.push(filter),
+            Some(index) => filters[index] = filter,
+            None => filters.push(filter),
         }
         self.revision = link.record.put_entry(EntryKey::Filter(text.into()), &options);
         self.has_changes = true;
@@ -139,8 +146,13 @@ impl Subscriptions {
         })
     }
 
-    fn remove_filter(&mut self, link: &mut Link, text: &str) -> UnsubscribeAckReason {
-        let was_present = self.filters.extract_if(.., |filter| &*filter.text == text).count() > 0;
+    fn remove_filter(
+        &mut self,
+        link: &mut Link,
+        filters: &mut Vec<Filter>,
+        text: &str,
+    ) -> UnsubscribeAckReason {
+        let was_present = filters.extract_if(.., |filter| &*filter.text == text).count() > 0;
         if was_present || (!link.record.is_loaded() && is_valid_filter(text)) {
             self.revision = link.record.delete_entry(EntryKey::Filter(text.into()));
         }
@@ -152,18 +164,49 @@ impl Subscriptions {
         }
     }
 
-    pub fn load_filter(&mut self, text: String, options: FilterOptions) {
-        // Only at QoS 2 does the record tell which current values the client has.
-        let is_replayed = options.receives_current_values && options.qos != QoS::ExactlyOnce;
-        let replay_number = if is_replayed { self.change_number } else { 0 };
-        self.filters.push(Filter { text: text.into(), options, replay_number });
+    /// Serves the current values of `stored` until the record is loaded. There must be no filters.
+    pub fn presume_filters(&mut self, stored: Vec<(String, FilterOptions)>) {
+        let create_filter = |(text, options): (String, FilterOptions)| Filter {
+            text: text.into(),
+            options,
+            replay_number: if options.receives_current_values { self.change_number } else { 0 },
+            is_presumed: true,
+        };
+        self.filters = FilterList::encode(&Vec::from_iter(stored.into_iter().map(create_filter)));
         self.has_changes = true;
     }
 
+    /// Replaces the presumed filters with those of the record.
+    pub fn load_filters(&mut self, stored: Vec<(String, FilterOptions)>) {
+        let (presumed, mut filters): (Vec<_>, Vec<_>) =
+            self.filters.decode().into_iter().partition(|filter| filter.is_presumed);
+        for (text, options) in stored {
+            // Only at QoS 2 does the record tell which current values the client has.
+            let is_replayed = options.receives_current_values && options.qos != QoS::ExactlyOnce;
+            let replay_number = match presumed.iter().find(|filter| *filter.text == text) {
+                Some(filter) => filter.replay_number,
+                None if is_replayed => self.change_number,
+                None => 0,
+            };
+            filters.push(Filter { text: text.into(), options, replay_number, is_presumed: false });
+        }
+        (self.filters, self.has_changes) = (FilterList::encode(&filters), true);
+    }
+
+    /// Makes the feeds that cover `cell` read its current values again.
+    pub fn refresh_values(&self, cell: &CellName) {
+        for feed in &self.feeds {
+            if feed.is_pattern || feed.subscription.selector_id() == cell.id() {
+                self.subscriber.refresh_values(feed.subscription, cell.clone());
+            }
+        }
+    }
+
     pub fn load_position(&mut self, key: EntryKey, position: EventPosition) {
-        match self.feeds.iter_mut().find(|feed| get_position_key(&feed.source.cells) == key) {
+        match self.feeds.iter_mut().find(|feed| feed.get_position_key() == key) {
             Some(feed) => {
-                (feed.position, feed.state, feed.is_behind) = (position, FeedState::Resuming, true)
+                feed.set_position(position);
+                (feed.state, feed.is_behind) = (FeedState::Resuming, true);
             }
             None => _ = self.stored_positions.insert(key, position),
         }
@@ -176,7 +219,8 @@ impl Subscriptions {
         if previous.list_event_routes().eq(self.routes.list_event_routes()) {
             return;
         }
-        for filter in &mut self.filters {
+        let mut filters = self.filters.decode();
+        for filter in &mut filters {
             if self
                 .routes
                 .match_filter(&filter.text)
@@ -185,47 +229,53 @@ impl Subscriptions {
                 filter.replay_number = self.change_number;
             }
         }
-        self.has_changes = true;
+        (self.filters, self.has_changes) = (FilterList::encode(&filters), true);
     }
 
     /// Starts, restarts and stops feeds to match the filters.
     pub fn update_feeds(&mut self, link: &mut Link) {
-        if !std::mem::take(&mut self.has_changes) {
+        let is_record_available = !link.record.is_unavailable(link.now);
+        let may_catch_up = |feed: &Feed| feed.is_behind && is_record_available;
+        if !std::mem::take(&mut self.has_changes) && !self.feeds.iter().any(may_catch_up) {
             return;
         }
-        let mut previous_feeds = std::mem::take(&mut self.feeds);
-        for (source, is_replayed) in self.merge_sources(&link.session) {
-            let feed =
-                match previous_feeds.iter().position(|feed| feed.source.cells == source.cells) {
-                    None => self.start_feed(link, source),
-                    Some(index) => {
-                        let mut feed = previous_feeds.swap_remove(index);
-                        if is_replayed || feed.source.event_name != source.event_name {
-                            feed.source = source;
-                            feed.min_replay_number = feed.min_replay_number.min(self.change_number);
-                            feed.restart_subscription(&mut self.subscriber);
-                        }
-                        feed
+        let sources = self.merge_sources(&link.session);
+        let mut previous_feeds =
+            std::mem::replace(&mut self.feeds, Vec::with_capacity(sources.len()));
+        for (source, is_replayed) in sources {
+            let key = get_position_key(source.cells.compute_id());
+            let feed = match previous_feeds.iter().position(|feed| feed.get_position_key() == key) {
+                None => {
+                    let (position, time) =
+                        (self.stored_positions.remove(&key), link.session.server.get_swarm_time());
+                    Feed::start(&mut self.subscriber, &source, position, time, self.change_number)
+                }
+                Some(index) => {
+                    let mut feed = previous_feeds.swap_remove(index);
+                    let name_hash = source.event_name.as_deref().map(hash_event_name);
+                    if is_replayed || may_catch_up(&feed) || feed.event_name_hash != name_hash {
+                        feed.min_replay_number = feed.min_replay_number.min(self.change_number);
+                        feed.restart_subscription(&mut self.subscriber, &source);
                     }
-                };
+                    feed
+                }
+            };
             self.feeds.push(feed);
         }
         for feed in previous_feeds {
             self.subscriber.unsubscribe(feed.subscription);
-            self.revision = link.record.delete_entry(get_position_key(&feed.source.cells));
+            self.revision = link.record.delete_entry(feed.get_position_key());
         }
         for key in std::mem::take(&mut self.stored_positions).into_keys() {
             link.record.delete_entry(key);
         }
         self.change_number = self.change_number.saturating_add(1);
-        self.feeds.shrink_to_fit();
-        self.filters.shrink_to_fit();
     }
 
     /// Returns one source for each cell or pattern, and whether a filter wants its current values.
     fn merge_sources(&self, session: &Session) -> Vec<(Source, bool)> {
         let mut merged: Vec<(Source, bool)> = Vec::new();
-        for filter in &self.filters {
+        for filter in self.filters.decode() {
             let is_replayed = filter.replay_number == self.change_number;
             for source in
                 resolve_sources(&self.routes, &session.credential, &filter.text).unwrap_or_default()
@@ -240,23 +290,6 @@ impl Subscriptions {
             }
         }
         merged
-    }
-
-    fn start_feed(&mut self, link: &Link, source: Source) -> Feed {
-        let stored = self.stored_positions.remove(&get_position_key(&source.cells));
-        Feed {
-            subscription: subscribe_source(
-                &mut self.subscriber,
-                &source,
-                stored.unwrap_or(EventPosition::Now),
-            ),
-            source,
-            state: if stored.is_some() { FeedState::Resuming } else { FeedState::New },
-            position: stored
-                .unwrap_or_else(|| EventPosition::Since(link.session.server.get_swarm_time())),
-            min_replay_number: self.change_number,
-            is_behind: false,
-        }
     }
 
     /// A SUBACK is sent once every later event will reach the session. Returns true if one waits

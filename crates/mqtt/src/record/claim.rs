@@ -1,18 +1,19 @@
 //! Makes a new connection the owner of its client's record, and loads the session.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use cellswarm_types::{CellError, ErrorCode};
 
 use super::{EntryKey, KeyKind, Owner, Record, create_takeover_error, encode_value};
-use crate::MqttServer;
 use crate::epoch::ConnectionEpoch;
 use crate::retry::retry_transient;
+use crate::session::Session;
 use crate::will::Will;
 
 pub struct ClaimRequest {
-    pub server: Arc<MqttServer>,
+    pub session: Arc<Session>,
     pub record: Record,
     pub connection_id: u64,
     pub is_clean_start: bool,
@@ -51,9 +52,16 @@ impl ClaimRequest {
 
     /// Returns `None` if the owner changed between the read and the write.
     async fn write_owner(&self) -> Result<Option<Owner>, CellError> {
-        let Self { server, record, .. } = self;
+        let (server, record) = (&self.session.server, &self.record);
         let previous: Option<Owner> = record.read_value(KeyKind::Owner).await?;
-        let owner = self.build_owner(previous)?;
+        let mut owner = self.build_owner(previous)?;
+        // Only another CONNACK can tell the client that it must subscribe again. The write is still
+        // needed, because an earlier attempt may have started a session.
+        let lacks_session = owner.session_id == self.connection_id
+            && self.session.relies_on_stored_session.load(Ordering::Relaxed);
+        if lacks_session {
+            owner.expiry_seconds = 0;
+        }
         let writes = vec![
             (record.build_key(KeyKind::Owner), Some(encode_value(&owner))),
             (record.build_key(KeyKind::Will), self.will.as_ref().map(encode_value)),
@@ -68,11 +76,15 @@ impl ClaimRequest {
         {
             server.notify_previous_owner(previous.node, record.client_key);
         }
+        if lacks_session {
+            return Err(ErrorCode::InvalidRequest
+                .with_message("the client has no session to resume; connect again"));
+        }
         Ok(Some(owner))
     }
 
     fn build_owner(&self, previous: Option<Owner>) -> Result<Owner, CellError> {
-        let Self { server, connection_id, .. } = self;
+        let (server, connection_id) = (&self.session.server, &self.connection_id);
         let clock = server.control.node().read_clock();
         let (min_epoch, session_id) = match previous {
             None => (None, *connection_id),

@@ -9,6 +9,7 @@
 //! connection and no sweep that saw the older owner can change it.
 
 mod claim;
+mod replica_copy;
 mod sweep;
 mod writer;
 
@@ -23,10 +24,12 @@ use cellswarm_types::{
     ReplicaId, StatePage, codec,
 };
 pub use claim::{Claim, ClaimRequest};
+pub use replica_copy::{ReplicaCopy, StoredFilters, read_local_copy};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use sweep::{Sweeper, start_sweeps};
 pub use writer::{RecordEvent, RecordWriter, Revision};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::epoch::ConnectionEpoch;
 use crate::retry::OPERATION_TIMEOUT;
@@ -38,17 +41,25 @@ const MAX_PAGE_BYTES: u32 = 32 << 10;
 /// comes from a clock, is higher even if that clock is behind.
 const MIN_RETENTION_SECONDS: u32 = 60;
 
-/// The hash of a token and a client ID, so that no token can take over the clients of another.
+/// The hash of a token, then that of a client ID. No token can take over the clients of another,
+/// and a shard limits the bytes under each token's hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClientKey(pub [u8; 16]);
 
 impl ClientKey {
+    /// Restored cells keep their senders, but epochs start again, so the key depends on `swarm_id`.
+    pub fn new(swarm_id: u64, token_key: &str, client_id: &str) -> Self {
+        let token_hash = xxh3_64_with_seed(token_key.as_bytes(), swarm_id);
+        let client_hash = xxh3_64_with_seed(client_id.as_bytes(), token_hash);
+        Self((u128::from(token_hash) << 64 | u128::from(client_hash)).to_be_bytes())
+    }
+
     pub fn get_shard_index(self) -> usize {
-        usize::from(self.0[0]) % SHARD_COUNT
+        usize::from(self.0[15]) % SHARD_COUNT
     }
 }
 
-/// The first byte of a key.
+/// The first byte of a key. The protocol's `session_quota` relies on the number of variants.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum KeyKind {
     Owner,
@@ -68,6 +79,8 @@ pub enum EntryKey {
     Position(u64),
     /// The last event of a cell that was delivered on a topic, by hash of the topic.
     Cursor(CellId, u64),
+    /// A retained event of a cell that the client gets if it becomes current, by hash of the topic.
+    PendingValue(CellId, u64),
 }
 
 /// The latest connection of a client.

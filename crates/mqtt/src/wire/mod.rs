@@ -22,7 +22,7 @@ use rmqtt_codec::v5::{self, Connect, Packet};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_util::codec::{Decoder, Encoder};
 use tokio_util::io::{poll_read_buf, poll_write_buf};
-use version_3::{downgrade_packet, upgrade_packet};
+use version_3::{downgrade_packet, has_reserved_options, upgrade_packet};
 
 /// Fits a payload of 64 KiB with its topic and properties.
 pub const MAX_PACKET_BYTES: usize = 65 << 10;
@@ -289,6 +289,12 @@ impl PacketStream {
         self.received.advance(header.packet_bytes);
         let packet = match &mut self.codec {
             Codec::Version5(codec) => codec.decode(&mut frame)?.map(|(packet, _)| packet),
+            Codec::Version3(_)
+                if header.first_byte >> 4 == SUBSCRIBE_TYPE
+                    && has_reserved_options(&frame[header.header_bytes..]) =>
+            {
+                return Err(DecodeError::MalformedPacket);
+            }
             Codec::Version3(codec) => {
                 codec.decode(&mut frame)?.and_then(|(packet, _)| upgrade_packet(packet))
             }

@@ -5,10 +5,31 @@ use rmqtt_codec::v5::{self, Packet, SubscribeAckReason};
 
 use super::create_release;
 
+/// True if the `body` of a SUBSCRIBE violates MQTT-3-8.3-4, which the codec does not check.
+pub fn has_reserved_options(body: &[u8]) -> bool {
+    let mut filters = body.get(size_of::<u16>()..).unwrap_or_default();
+    while let [high, low, remainder @ ..] = filters
+        && let Some([options, next @ ..]) =
+            remainder.get(usize::from(u16::from_be_bytes([*high, *low]))..)
+    {
+        if *options > 2 {
+            return true;
+        }
+        filters = next;
+    }
+    false
+}
+
 /// Returns `None` for a packet that a client must not send.
 pub fn upgrade_packet(packet: v3::Packet) -> Option<Packet> {
     let create_ack = |packet_id| v5::PublishAck { packet_id, ..Default::default() };
     Some(match packet {
+        // MQTT-3.1.2-22.
+        v3::Packet::Connect(connect)
+            if connect.password.is_some() && connect.username.is_none() =>
+        {
+            return None;
+        }
         v3::Packet::Connect(connect) => upgrade_connect(*connect).into(),
         v3::Packet::Publish(publish) => Packet::Publish(publish),
         v3::Packet::PublishAck { packet_id } => Packet::PublishAck(create_ack(packet_id)),

@@ -1,9 +1,8 @@
 //! Connects each [`crate::Subscriber`] to its queue in the protocol.
 
-use std::collections::BTreeSet;
 use std::time::Instant;
 
-use cellswarm_types::{SubscriberId, SubscriptionCommand, SubscriptionId};
+use cellswarm_types::{SubscriberId, SubscriptionCommand};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
@@ -28,16 +27,9 @@ impl EventLoop {
         }
     }
 
-    pub(crate) fn close_subscriber(
-        &mut self,
-        id: SubscriberId,
-        subscriptions: BTreeSet<SubscriptionId>,
-    ) {
+    pub(crate) fn close_subscriber(&mut self, id: SubscriberId) {
         self.subscribers.remove(&id);
-        let commands = subscriptions.into_iter().map(SubscriptionCommand::Unsubscribe);
-        for command in commands.chain([SubscriptionCommand::Close(id)]) {
-            self.runtime.handle_subscription_command(command);
-        }
+        self.runtime.handle_subscription_command(SubscriptionCommand::Close(id));
     }
 
     pub(super) fn deliver_updates(&mut self, batch_time: Instant) {

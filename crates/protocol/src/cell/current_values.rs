@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use cellswarm_types::codec::decode;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
@@ -16,7 +17,7 @@ use cellswarm_types::{
 
 use super::Transaction;
 use super::events::decode_event;
-use super::timers::{Delay, Timer, TimerKind, list_timers};
+use super::timers::{Delay, Timer, TimerKind, decode_timer, list_timers};
 
 const MAX_RETAINED_NAMES: usize = 256;
 /// A run that adds a name must stay within this total of payloads. Other runs may reach twice as
@@ -70,7 +71,7 @@ impl Transaction<'_> {
     }
 
     /// Lists the retained events that `current_values` lacks and that have not certainly expired.
-    pub(super) fn list_withheld_tokens(&self, current_values: &[Event]) -> Vec<FencingToken> {
+    pub(super) fn list_withheld_values(&self, current_values: &[Event]) -> Vec<Event> {
         let is_withheld = |event: &Event| {
             current_values.binary_search_by_key(&event.token, |value| value.token).is_err()
                 && event.expiry.as_ref().is_none_or(|expiry| {
@@ -81,8 +82,20 @@ impl Transaction<'_> {
         self.list_retained_events()
             .into_iter()
             .filter(is_withheld)
-            .map(|event| event.token)
+            .map(|event| Event { payload: Bytes::new(), ..event })
             .collect()
+    }
+
+    /// True if the timer `name` keeps an event of its run from being a current value.
+    pub(super) fn is_withholding_timer(&self, name: &[u8]) -> bool {
+        let Some(Ok((timer, _))) = self.value[Section::Timers].get(name).map(decode_timer) else {
+            return false;
+        };
+        // The token is the first field of an entry.
+        self.value[Section::LatestEvents].iter().any(|(_, entry)| {
+            super::decode_entry::<FencingToken>(entry).version == timer.version
+                && self.get_min_remaining_ms(&timer, &decode_event(entry)) == Some(0)
+        })
     }
 
     /// A restore or a recovery counts as an outage of unknown length.

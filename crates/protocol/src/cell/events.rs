@@ -79,6 +79,10 @@ impl Transaction<'_> {
                 .map(|stream| self.create_segment(stream, self.version()))
                 .into();
         }
+        if std::mem::take(&mut self.may_release_value) {
+            // An empty segment makes the subscribers that lack the value read it.
+            self.segments.push(self.create_segment(EVENTS.stream, self.get_last_version(&EVENTS)));
+        }
         std::mem::take(&mut self.segments)
     }
 
@@ -104,10 +108,14 @@ impl Transaction<'_> {
             CurrentValues::AfterGap => gap.is_some(),
             CurrentValues::Always => true,
         };
+        let current_values = includes_current_values.then(|| self.list_current_values());
+        let withheld_values =
+            current_values.as_deref().map(|values| self.list_withheld_values(values));
         EventBatch {
             cell: self.name.clone(),
             events,
-            current_values: includes_current_values.then(|| self.list_current_values()),
+            current_values,
+            withheld_values: withheld_values.unwrap_or_default(),
             gap,
             cursor: start.get_cursor_at(self.base_version),
         }
@@ -156,16 +164,21 @@ impl Transaction<'_> {
         Segment { cell: self.name.clone(), stream, base_version, events: Vec::new() }
     }
 
+    /// Returns the version of the newest event of `buffer`, even if that has been dropped.
+    fn get_last_version(&self, buffer: &EventBuffer) -> Version {
+        // The token is the first field of the encoding, so the rest need not be decoded.
+        let last_token: FencingToken = match self.value[buffer.section].iter().next_back() {
+            Some((_, entry)) => super::decode_entry(entry),
+            None => self.get_metadata(buffer.last_dropped_key),
+        };
+        last_token.version
+    }
+
     /// Returns the segment that holds this transaction's events of `buffer`.
     fn open_segment(&mut self, buffer: &EventBuffer) -> &mut Segment {
         let index = self.segments.iter().position(|segment| segment.stream == buffer.stream);
         let index = index.unwrap_or_else(|| {
-            // The token is the first field of the encoding, so the rest need not be decoded.
-            let last_token: FencingToken = match self.value[buffer.section].iter().next_back() {
-                Some((_, entry)) => super::decode_entry(entry),
-                None => self.get_metadata(buffer.last_dropped_key),
-            };
-            self.segments.push(self.create_segment(buffer.stream, last_token.version));
+            self.segments.push(self.create_segment(buffer.stream, self.get_last_version(buffer)));
             self.segments.len() - 1
         });
         &mut self.segments[index]

@@ -19,6 +19,7 @@ mod outbox_quota;
 pub(crate) mod restoration;
 mod sender_compaction;
 mod sender_entry;
+mod session_quota;
 pub(crate) mod timers;
 mod validation;
 
@@ -121,6 +122,8 @@ pub(crate) struct Transaction<'a> {
     is_changed: bool,
     /// The events and log lines that the transaction has added.
     segments: Vec<Segment>,
+    /// True if the transaction has changed a timer that withheld a current value.
+    may_release_value: bool,
 }
 
 impl<'a> Transaction<'a> {
@@ -149,6 +152,7 @@ impl<'a> Transaction<'a> {
             error_counts: Default::default(),
             is_changed: false,
             segments: Vec::new(),
+            may_release_value: false,
         };
         transaction.time = time.max(transaction.get_metadata(MetadataKey::Time));
         transaction.apply_calendar_floor();
@@ -169,6 +173,7 @@ impl<'a> Transaction<'a> {
         if self.snapshot_state == SnapshotState::Logging {
             self.log_change(section, key, entry.as_deref());
         }
+        self.may_release_value |= section == Section::Timers && self.is_withholding_timer(key);
         self.changes.set(self.value, section, key, entry);
         self.is_changed = true;
     }

@@ -18,7 +18,7 @@ use super::outbox_quota::RunKind;
 use super::{MetadataKey, Transaction};
 
 /// The state limit for `Transact`. The engine enforces the limit for handlers.
-const MAX_SYSTEM_STATE_BYTES: usize = (2 << 20) + (64 << 10);
+pub(super) const MAX_SYSTEM_STATE_BYTES: usize = (2 << 20) + (64 << 10);
 
 pub(crate) struct Answer {
     pub version: Version,
@@ -79,13 +79,7 @@ impl Transaction<'_> {
             }
             Operation::ReadEvents { stream, start, current_values } => {
                 let batch = self.read_events(*stream, *start, *current_values);
-                let withheld_tokens = batch
-                    .current_values
-                    .as_deref()
-                    .map(|values| self.list_withheld_tokens(values))
-                    .unwrap_or_default();
                 Ok(encode_body(LocatedBatch {
-                    withheld_tokens,
                     batch,
                     replicas: self.header.config.members.clone(),
                 }))
@@ -215,6 +209,7 @@ impl Transaction<'_> {
                 state.byte_count()
             )));
         }
+        self.check_session_quota(&state, writes)?;
         writes.iter().for_each(|(key, entry)| self.set(Section::State, key, entry.clone()));
         Ok(())
     }

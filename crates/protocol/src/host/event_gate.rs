@@ -57,7 +57,8 @@ impl EventGate {
         while let Some(segment) = self.uncommitted.pop_front_if(|segment| {
             segment.get_end_version() <= committed || is_mutation_active("push_before_commit")
         }) {
-            self.end_versions[segment.stream as usize] = segment.get_end_version();
+            let end_version = &mut self.end_versions[segment.stream as usize];
+            *end_version = segment.get_end_version().max(*end_version);
             notices.push(Notice::Segment(segment));
         }
     }

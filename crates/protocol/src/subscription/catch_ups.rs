@@ -65,13 +65,17 @@ pub(super) struct CatchUps {
     last_read_id: u64,
 }
 
-fn get_key_range(id: SubscriptionId) -> RangeInclusive<CatchUpKey> {
+pub(super) fn get_key_range(id: SubscriptionId) -> RangeInclusive<CatchUpKey> {
     (id, CellId(0))..=(id, CellId(u64::MAX))
 }
 
 impl CatchUps {
     pub fn contains(&self, key: CatchUpKey) -> bool {
         self.entries.contains_key(&key)
+    }
+
+    pub fn is_running(&self, key: CatchUpKey) -> bool {
+        self.entries.get(&key).is_some_and(CatchUp::is_running)
     }
 
     pub fn get_max_age(&self, now: Timestamp, id: SubscriptionId) -> Duration {

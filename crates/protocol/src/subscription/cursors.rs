@@ -46,9 +46,12 @@ impl Subscriptions {
     ) {
         let Some(filter) = self.registry.get_filter(id) else { return };
         let EventBatch { cell, events, cursor: end, .. } = &batch.value;
+        // The segments of a busy cell would otherwise overtake every read of its current values.
+        let is_deferred = self.withheld_values.is_refresh_due((id, cell.id()))
+            && self.catch_ups.is_running((id, cell.id()));
         match self.registry.get_cursor(id, cell.id()) {
             Some(cursor) if end.version <= cursor => {}
-            Some(cursor) if is_continuation(cursor, base_version, end.version) => {
+            Some(cursor) if !is_deferred && is_continuation(cursor, base_version, end.version) => {
                 self.registry.set_cursor(id, cell.id(), Some(end.version));
                 if events.iter().any(|event| filter.matches_name(&event.name)) {
                     self.queues.push_batch(QueuedBatch {
@@ -57,6 +60,7 @@ impl Subscriptions {
                         previous: PreviousPosition::Cursor(cursor),
                         batch: batch.clone(),
                         queued_at: now,
+                        is_refresh: false,
                     });
                 }
             }
@@ -86,7 +90,7 @@ impl Subscriptions {
             };
             if !filter.includes_current_values {
                 current_values = CurrentValues::Never;
-            } else if self.withheld_values.contains(id) {
+            } else if self.withheld_values.contains(key) {
                 current_values = CurrentValues::Always;
             }
             let operation = Operation::ReadEvents { stream: filter.stream, start, current_values };
@@ -116,7 +120,6 @@ impl Subscriptions {
             Err(error) if error.code == ErrorCode::UnknownCell => LocatedBatch {
                 batch: EventBatch::new(catch_up.name.clone(), catch_up.start.get_cursor_at(0)),
                 replicas: context.environment.select_replicas(cell),
-                withheld_tokens: Vec::new(),
             },
             Err(_) => {
                 if context.now - *catch_up.failing_since.get_or_insert(started_at) >= READ_TIMEOUT
@@ -129,18 +132,11 @@ impl Subscriptions {
             }
         };
         self.registry.register_cell(context, id, &page.replicas, host);
-        catch_up.failing_since = None;
-        let current_values =
-            page.batch.current_values.as_ref().filter(|_| self.registry.cells.contains_key(&id));
-        let has_released_value =
-            current_values.zip(self.registry.get_filter(id)).is_some_and(|(values, filter)| {
-                let values = values.iter().filter(|value| filter.matches_name(&value.name));
-                self.withheld_values.record_read(context.now, id, values, page.withheld_tokens)
-            });
-        self.apply_page(context.now, key, catch_up, page.batch);
-        if has_released_value {
-            self.queues.push_status(id, UpdateKind::CurrentValueReleased);
+        if let Some(host) = host.filter(|_| self.registry.patterns.contains_key(&id)) {
+            self.registry.pattern_hosts.insert(catch_up.name.clone(), host);
         }
+        catch_up.failing_since = None;
+        self.apply_page(context.now, key, catch_up, page.batch);
     }
 
     /// Evicts queued batches until the rest fit the budget, and moves their cursors back.
@@ -151,11 +147,16 @@ impl Subscriptions {
         while self.queues.is_over_budget()
             && let Some(batches) = self.queues.evict_batches()
         {
-            for QueuedBatch { subscription: id, previous, batch, .. } in batches.into_iter().rev() {
+            for QueuedBatch { subscription: id, previous, batch, is_refresh, .. } in
+                batches.into_iter().rev()
+            {
                 if self.registry.get_filter(id).is_none() {
                     continue;
                 }
                 let cell = &batch.value.cell;
+                if is_refresh {
+                    self.withheld_values.request_refresh(now, id, cell);
+                }
                 let catch_up = self.catch_ups.request_read(now, id, cell);
                 let cursor = match previous {
                     PreviousPosition::Start(start) => {
@@ -183,18 +184,24 @@ impl Subscriptions {
         let Some(filter) = self.registry.get_filter(id) else { return };
         // Segments may have advanced the cursor during the read.
         let cursor = self.registry.get_cursor(id, cell);
+        let is_outdated = cursor > Some(batch.cursor.version);
         if let Some(cursor) = cursor {
             batch.cursor = batch.cursor.max(FencingToken::at_end_of(cursor));
             batch.events.retain(|event| event.token.version > cursor);
             batch.gap.take_if(|gap| gap.version <= cursor);
-            if batch.gap.is_none() {
-                batch.current_values = None;
-            } else {
+            if batch.gap.is_some() {
                 catch_up.gap_deadline.take_if(|(version, _)| *version != cursor);
                 if now < catch_up.gap_deadline.get_or_insert((cursor, now + GAP_TIMEOUT)).1 {
                     return self.catch_ups.schedule_retry(now, key, catch_up);
                 }
             }
+        }
+        let refresh = self
+            .withheld_values
+            .record_read(now, key, filter, &batch, is_outdated)
+            .then(|| EventBatch { events: Vec::new(), gap: None, ..batch.clone() });
+        if cursor.is_some() && batch.gap.is_none() {
+            (batch.current_values, batch.withheld_values) = (None, Vec::new());
         }
         self.registry.set_cursor(id, cell, Some(batch.cursor.version));
         batch.events.retain(|event| filter.matches_name(&event.name));
@@ -208,6 +215,17 @@ impl Subscriptions {
                     .map_or(PreviousPosition::Start(catch_up.start), PreviousPosition::Cursor),
                 batch: self.queues.share_batch(batch),
                 queued_at: now,
+                is_refresh: false,
+            });
+        }
+        if let Some(batch) = refresh {
+            self.queues.push_batch(QueuedBatch {
+                subscription: id,
+                filter,
+                previous: PreviousPosition::Cursor(batch.cursor.version),
+                batch: self.queues.share_batch(batch),
+                queued_at: now,
+                is_refresh: true,
             });
         }
         for (base_version, batch) in &catch_up.segments {

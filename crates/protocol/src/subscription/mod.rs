@@ -14,7 +14,9 @@
 mod catch_ups;
 mod channel;
 mod cursors;
+mod dense_map;
 mod links;
+mod location;
 mod memory;
 mod message;
 mod patterns;
@@ -35,7 +37,7 @@ pub use message::SubscriptionMessage;
 pub(crate) use message::{Notice, Segment};
 use publisher::Publisher;
 use queues::Queues;
-use registry::{CellSubscription, Filter, Location, Registry};
+use registry::{CellSubscription, Filter, Registry};
 use withheld_values::WithheldValues;
 
 use crate::context::Context;
@@ -82,15 +84,28 @@ impl Subscriptions {
     pub fn handle_command(&mut self, context: &mut Context, command: SubscriptionCommand) {
         match command {
             SubscriptionCommand::Subscribe(id, interest) => self.subscribe(context, id, &interest),
-            SubscriptionCommand::Unsubscribe(id) => {
-                self.registry.remove_subscription(id);
-                self.catch_ups.remove_subscription(id);
-                self.withheld_values.remove_subscription(id);
+            SubscriptionCommand::Unsubscribe(id) => self.unsubscribe(id),
+            SubscriptionCommand::RefreshValues(id, cell) => {
+                let covers_cell = id.selector_id() == cell.id()
+                    || self.registry.list_matching_patterns(&cell, None).contains(&id);
+                if covers_cell
+                    && self
+                        .registry
+                        .get_filter(id)
+                        .is_some_and(|filter| filter.includes_current_values)
+                {
+                    self.withheld_values.request_refresh(context.now, id, &cell);
+                }
             }
             SubscriptionCommand::RequestUpdates(subscriber) => {
                 self.queues.request_updates(subscriber)
             }
-            SubscriptionCommand::Close(subscriber) => self.queues.remove_subscriber(subscriber),
+            SubscriptionCommand::Close(subscriber) => {
+                for id in self.registry.list_subscriptions(subscriber) {
+                    self.unsubscribe(id);
+                }
+                self.queues.remove_subscriber(subscriber);
+            }
         }
     }
 
@@ -148,17 +163,17 @@ impl Subscriptions {
         match &interest.cells {
             CellSelector::Pattern(pattern) => self.add_pattern(context, id, pattern, interest),
             CellSelector::Cell(name) => {
-                let subscription = CellSubscription {
-                    name: name.clone(),
-                    filter: Filter::new(interest),
-                    location: Location::default(),
-                    cursor: None,
-                };
-                self.registry.cells.insert(id, Box::new(subscription));
+                self.registry.cells.insert(id, CellSubscription::new(name, Filter::new(interest)));
                 self.catch_ups.request_read(context.now, id, name).start =
                     interest.get_start(name.id());
             }
         }
+    }
+
+    fn unsubscribe(&mut self, id: SubscriptionId) {
+        self.registry.remove_subscription(id);
+        self.catch_ups.remove_subscription(id);
+        self.withheld_values.remove_subscription(id);
     }
 
     fn deliver_updates(&mut self) {
@@ -191,14 +206,7 @@ impl Subscriptions {
         match notice {
             Notice::Segment(segment) => self.handle_segment(context, link, segment),
             Notice::Released(cell) => self.handle_release(context.now, link, cell),
-            Notice::Unhosted(cell) => {
-                for id in self.registry.list_matching_patterns(&cell, None) {
-                    self.discover_cell(context, id, &cell, None);
-                    if !self.catch_ups.contains((id, cell.id())) {
-                        self.catch_ups.request_read(context.now, id, &cell);
-                    }
-                }
-            }
+            Notice::Unhosted(cell) => self.read_unhosted_cell(context, &cell),
             Notice::Listed(id) => {
                 if let Some(subscription) = self.registry.patterns.get_mut(&id)
                     && subscription.unlisted_peers.remove(&self.registry.links.get(link).peer)
@@ -217,6 +225,9 @@ impl Subscriptions {
             self.queues.share_batch(EventBatch { events, ..EventBatch::new(cell.clone(), cursor) });
         let mut ids = self.registry.list_matching_patterns(&cell, Some(stream));
         let host = self.registry.links.get(link).peer;
+        if !ids.is_empty() {
+            self.registry.pattern_hosts.insert(cell.clone(), host);
+        }
         for &id in &ids {
             self.discover_cell(context, id, &cell, Some((host, base_version)));
         }
@@ -224,20 +235,25 @@ impl Subscriptions {
             if subscription.filter.stream == stream {
                 ids.push(id);
                 // Only a quorum read shows which of two hosts is the current one.
-                if subscription.location.host != Some(link) {
+                if subscription.location.host() != Some(link) {
                     self.catch_ups.request_read(context.now, id, &cell);
                 }
             }
         }
-        ids.into_iter().for_each(|id| self.offer_segment(context.now, id, base_version, &batch));
+        for id in ids {
+            if batch.value.events.is_empty() {
+                self.withheld_values.handle_empty_segment(context.now, (id, cell.id()));
+            }
+            self.offer_segment(context.now, id, base_version, &batch);
+        }
     }
 
     fn handle_release(&mut self, now: Timestamp, link: LinkIndex, cell: CellId) {
         let mut locations = Vec::new();
         for (id, subscription) in self.registry.list_cell_subscriptions(cell) {
-            if subscription.location.host == Some(link) {
-                self.catch_ups.request_read(now, id, &subscription.name);
-                locations.push((id, Location { host: None, ..subscription.location.clone() }));
+            if subscription.location.host() == Some(link) {
+                self.catch_ups.request_read(now, id, &subscription.decode_name());
+                locations.push((id, subscription.location.without_host()));
             }
         }
         locations.into_iter().for_each(|(id, location)| self.registry.set_location(id, location));
@@ -253,12 +269,13 @@ impl Subscriptions {
         self.publisher.close_silent_links(context);
         if self.tick_count.is_multiple_of(TICKS_PER_HOST_CHECK) {
             self.publisher.report_unhosted_cells(context, replicas);
+            self.read_cells_of_failed_hosts(context);
         }
         self.catch_ups.release_memory();
         self.follow_placement(context);
-        for id in self.withheld_values.list_due_reads(context.now) {
-            let name = &self.registry.cells[&id].name;
-            if !self.catch_ups.contains((id, name.id())) {
+        self.withheld_values.handle_clock_reading(context.now, &context.environment.read_clock());
+        for (key @ (id, _), name) in self.withheld_values.list_due_reads(context.now) {
+            if !self.catch_ups.contains(key) {
                 self.catch_ups.request_read(context.now, id, name);
             }
         }
@@ -276,11 +293,11 @@ impl Subscriptions {
 
     /// A read makes a replica take over from a failed host, and is relayed around a broken link.
     fn read_unreachable_cells(&mut self, context: &Context) {
-        for (&id, subscription) in &self.registry.cells {
+        for (id, subscription) in self.registry.cells.iter() {
             if subscription.location.is_unreachable(context, &self.registry.links)
-                && !self.catch_ups.contains((id, subscription.name.id()))
+                && !self.catch_ups.contains((id, id.selector_id()))
             {
-                self.catch_ups.request_read(context.now, id, &subscription.name);
+                self.catch_ups.request_read(context.now, id, &subscription.decode_name());
             }
         }
     }
@@ -292,8 +309,8 @@ impl Subscriptions {
             return;
         }
         let unhosted =
-            self.registry.cells.iter().filter(|(_, entry)| entry.location.host.is_none());
-        let unhosted: Vec<_> = unhosted.map(|(&id, entry)| (id, entry.name.id())).collect();
+            self.registry.cells.iter().filter(|(_, entry)| entry.location.host().is_none());
+        let unhosted: Vec<_> = unhosted.map(|(id, _)| (id, id.selector_id())).collect();
         for (id, cell) in unhosted {
             let target = context.environment.select_replicas(cell);
             self.registry.register_cell(context, id, &target, None);

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     CellName, CellPattern, EventPosition, FencingToken, Interest, ReplicaId, SubscriptionId,
     UpdateKind, Version,
@@ -93,6 +94,30 @@ impl Subscriptions {
         }
     }
 
+    /// Reads `cell` for each pattern that matches it. That starts a takeover, or reports the cell.
+    pub(super) fn read_unhosted_cell(&mut self, context: &Context, cell: &CellName) {
+        for id in self.registry.list_matching_patterns(cell, None) {
+            self.discover_cell(context, id, cell, None);
+            if !self.catch_ups.contains((id, cell.id())) {
+                self.catch_ups.request_read(context.now, id, cell);
+            }
+        }
+    }
+
+    /// Covers the known cells that have no replica left to report them as unhosted.
+    pub(super) fn read_cells_of_failed_hosts(&mut self, context: &Context) {
+        let hosts = &mut self.registry.pattern_hosts;
+        if hosts.is_empty()
+            || !context.environment.may_have_lost_replica_set(0, context.settings.replica_count)
+        {
+            return;
+        }
+        let failed: Vec<_> = hosts.extract_if(|_, host| !context.is_alive(*host)).collect();
+        for (cell, _) in failed {
+            self.read_unhosted_cell(context, &cell);
+        }
+    }
+
     /// Sends the first checkpoints that are due, and changes of availability. If `is_periodic`,
     /// also sends later checkpoints.
     pub(super) fn report_pattern_progress(&mut self, context: &Context, is_periodic: bool) {
@@ -113,7 +138,12 @@ impl Subscriptions {
             }
             let was_unavailable =
                 std::mem::replace(&mut subscription.is_unavailable, is_unavailable);
-            if was_unavailable {
+            // No node can name a cell whose replicas are all down, or push its last events.
+            let may_miss_cell = context.environment.may_have_lost_replica_set(
+                subscription.resume_time.unwrap_or(subscription.start_time),
+                context.settings.replica_count,
+            ) && !is_mutation_active("checkpoint_passes_lost_replica_set");
+            if was_unavailable || may_miss_cell {
                 subscription.available_since = context.now;
             }
             if is_unavailable && !was_unavailable {

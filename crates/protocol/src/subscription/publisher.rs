@@ -17,6 +17,7 @@ use cellswarm_types::{
 };
 
 use super::channel::Channel;
+use super::dense_map::DenseMap;
 use super::memory::MemoryCounter;
 use super::message::{
     Frame, InterestChange, LinkId, NOTICE_TRANSFER_KEY, Notice, SubscriptionMessage,
@@ -28,6 +29,13 @@ use crate::replica_table::ReplicaTable;
 /// A link whose subscribing node is silent for this long is closed.
 pub(super) const LINK_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// A cell, a stream and a peer. Byte arrays need no padding.
+type InterestKey = ([u8; 8], EventStream, [u8; 8]);
+
+fn build_interest_key(cell: CellId, stream: EventStream, peer: ReplicaId) -> InterestKey {
+    (cell.0.to_be_bytes(), stream, peer.0.to_be_bytes())
+}
+
 struct Link {
     channel: Channel,
     received_at: Timestamp,
@@ -38,7 +46,7 @@ pub(super) struct Publisher {
     links: BTreeMap<ReplicaId, Link>,
     /// The links that may have a frame to send.
     active_peers: BTreeSet<ReplicaId>,
-    cells: BTreeSet<(CellId, EventStream, ReplicaId)>,
+    cells: DenseMap<InterestKey, ()>,
     patterns: BTreeMap<(ReplicaId, SubscriptionId), (CellPattern, EventStream)>,
     memory: MemoryCounter,
 }
@@ -53,7 +61,8 @@ fn announce_host(replica: &Replica, stream: EventStream) -> Option<Notice> {
 fn is_unhosted(context: &Context, replica: &Replica) -> bool {
     let RecordHeader { config, promised, .. } = replica.record.header();
     let live_count = config.members.iter().filter(|&&member| context.is_alive(member)).count();
-    !context.is_alive(promised.proposer) || live_count < config.quorum_size()
+    (!context.is_alive(promised.proposer) || live_count < config.quorum_size())
+        && !is_mutation_active("checkpoint_passes_unhosted_cell")
 }
 
 impl Publisher {
@@ -105,7 +114,7 @@ impl Publisher {
 
     /// Names the cells that may hold events which no host can push, to the patterns that match them.
     pub fn report_unhosted_cells(&mut self, context: &Context, replicas: &ReplicaTable) {
-        if self.patterns.is_empty() || is_mutation_active("checkpoint_passes_unhosted_cell") {
+        if self.patterns.is_empty() {
             return;
         }
         for replica in replicas.iter().filter(|replica| is_unhosted(context, replica)) {
@@ -148,7 +157,7 @@ impl Publisher {
     ) {
         match change {
             InterestChange::AddCell { cell, stream, expects_host } => {
-                self.cells.insert((cell, stream, peer));
+                self.cells.insert(build_interest_key(cell, stream, peer), ());
                 match replicas.get(cell).and_then(|replica| announce_host(replica, stream)) {
                     Some(notice) => self.queue_notice(&[peer], &notice),
                     None if expects_host => self.queue_notice(&[peer], &Notice::Released(cell)),
@@ -156,7 +165,7 @@ impl Publisher {
                 }
             }
             InterestChange::RemoveCell { cell, stream } => {
-                self.cells.remove(&(cell, stream, peer));
+                self.cells.remove(&build_interest_key(cell, stream, peer));
             }
             InterestChange::AddPattern { id, pattern, stream } => {
                 for replica in replicas.iter() {
@@ -189,8 +198,11 @@ impl Publisher {
 
     fn find_interested_peers(&self, notice: &Notice) -> Vec<ReplicaId> {
         let list_cell_peers = |cell, stream| {
-            let range = (cell, stream, ReplicaId(0))..=(cell, stream, ReplicaId(u64::MAX));
-            self.cells.range(range).map(|&(_, _, peer)| peer)
+            let [first, last] =
+                [0, u64::MAX].map(|peer| build_interest_key(cell, stream, ReplicaId(peer)));
+            self.cells
+                .range(first..=last)
+                .map(|((_, _, peer), ())| ReplicaId(u64::from_be_bytes(peer)))
         };
         let mut peers: Vec<_> = match notice {
             Notice::Segment(segment) => self
@@ -231,7 +243,7 @@ impl Publisher {
 
     fn close_link(&mut self, context: &mut Context, peer: ReplicaId) {
         let Some(link) = self.links.remove(&peer) else { return };
-        self.cells.retain(|&(_, _, other)| other != peer);
+        self.cells.retain(|&(_, _, other)| other != peer.0.to_be_bytes());
         self.patterns.retain(|&(other, _), _| other != peer);
         context.send(peer, SubscriptionMessage::Reset(link.channel.id).into());
     }

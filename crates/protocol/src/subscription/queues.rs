@@ -34,6 +34,8 @@ pub(super) struct QueuedBatch {
     pub previous: PreviousPosition,
     pub batch: SharedBatch,
     pub queued_at: Timestamp,
+    /// True for an [`UpdateKind::CurrentValues`].
+    pub is_refresh: bool,
 }
 
 enum Entry {
@@ -59,13 +61,18 @@ pub(super) struct Queues {
 }
 
 fn count_batch_bytes(batch: &EventBatch) -> usize {
-    let events = batch.events.iter().chain(batch.current_values.iter().flatten());
+    let events = batch
+        .events
+        .iter()
+        .chain(batch.current_values.iter().flatten())
+        .chain(&batch.withheld_values);
     events.map(|event| size_of::<Event>() + event.name.len() + event.payload.len()).sum()
 }
 
 impl QueuedBatch {
     fn into_update(self) -> Update {
-        let EventBatch { cell, events, current_values, gap, cursor } = &self.batch.value;
+        let EventBatch { cell, events, current_values, withheld_values, gap, cursor } =
+            &self.batch.value;
         let select_events = |events: &[Event]| -> Vec<Event> {
             events.iter().filter(|event| self.filter.matches_name(&event.name)).cloned().collect()
         };
@@ -79,10 +86,16 @@ impl QueuedBatch {
             cell: cell.clone(),
             events: select_events(&events[first_index..]),
             current_values: current_values.as_deref().map(select_events),
+            withheld_values: select_events(withheld_values),
             gap: *gap,
             cursor: *cursor,
         };
-        Update { subscription: self.subscription, kind: UpdateKind::Batch(batch) }
+        let kind = if self.is_refresh {
+            UpdateKind::CurrentValues(batch)
+        } else {
+            UpdateKind::Batch(batch)
+        };
+        Update { subscription: self.subscription, kind }
     }
 }
 

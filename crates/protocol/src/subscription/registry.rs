@@ -4,17 +4,20 @@
 //! from its first commit. A subscription to a pattern is registered at every member.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::num::NonZeroU64;
 
+use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::{
     CellId, CellName, CellPattern, EventPosition, EventStream, FencingToken, Interest, ReplicaId,
-    SubscriptionId, SwarmTime, Timestamp, Version,
+    SubscriberId, SubscriptionId, SwarmTime, Timestamp, Version,
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::links::{LinkIndex, Links};
+use super::dense_map::DenseMap;
+use super::links::Links;
+use super::location::Location;
 use super::message::InterestChange;
 use crate::context::Context;
 
@@ -23,12 +26,13 @@ use crate::context::Context;
 pub(super) struct Filter {
     pub stream: EventStream,
     pub includes_current_values: bool,
-    /// A hash needs no allocation, and a byte array no padding.
-    event_name_hash: Option<[u8; 8]>,
+    /// A hash needs no allocation, and a byte array no padding. Zero matches every name.
+    event_name_hash: [u8; 6],
 }
 
-fn hash_event_name(name: &str) -> [u8; 8] {
-    xxh3_64(name.as_bytes()).to_le_bytes()
+fn hash_event_name(name: &str) -> [u8; 6] {
+    let [hash @ .., _, _] = (xxh3_64(name.as_bytes()) | 1).to_le_bytes();
+    hash
 }
 
 impl Filter {
@@ -36,40 +40,37 @@ impl Filter {
         Self {
             stream: interest.stream,
             includes_current_values: interest.includes_current_values,
-            event_name_hash: interest.event_name.as_deref().map(hash_event_name),
+            event_name_hash: interest
+                .event_name
+                .as_deref()
+                .map(hash_event_name)
+                .unwrap_or_default(),
         }
     }
 
     pub fn matches_name(&self, event_name: &str) -> bool {
-        self.event_name_hash.is_none_or(|hash| hash == hash_event_name(event_name))
+        self.event_name_hash == [0; 6] || self.event_name_hash == hash_event_name(event_name)
     }
 }
 
-/// Where a cell was at its last read. A cell that does not exist has its target, and no host.
-#[derive(Clone, Default, PartialEq)]
-pub(super) struct Location {
-    pub replicas: SmallVec<[LinkIndex; 7]>,
-    pub host: Option<LinkIndex>,
-}
-
-impl Location {
-    /// True if the cell may be unavailable, or may have a host whose pushes cannot arrive.
-    pub fn is_unreachable(&self, context: &Context, links: &Links) -> bool {
-        let mut replicas = self.replicas.iter().map(|&index| links.get(index));
-        let unresponsive_count = replicas.clone().filter(|link| link.is_unresponsive()).count();
-        2 * unresponsive_count >= self.replicas.len()
-            || match self.host {
-                Some(host) => links.get(host).is_unresponsive(),
-                None => replicas.any(|link| link.is_partitioned(context, Duration::ZERO)),
-            }
-    }
-}
-
+/// An idle subscription consists of little else, so it has no padding and usually no allocation.
 pub(super) struct CellSubscription {
-    pub name: CellName,
+    encoded_name: SmallVec<[u8; 32]>,
     pub filter: Filter,
     pub location: Location,
-    pub cursor: Option<Version>,
+    /// The version after the cursor.
+    next_version: Option<NonZeroU64>,
+}
+
+impl CellSubscription {
+    pub fn new(name: &CellName, filter: Filter) -> Self {
+        let encoded_name = SmallVec::from_slice(&encode(name));
+        Self { encoded_name, filter, location: Location::default(), next_version: None }
+    }
+
+    pub fn decode_name(&self) -> CellName {
+        decode(&self.encoded_name).expect("`new` has encoded a name")
+    }
 }
 
 pub(super) struct PatternSubscription {
@@ -89,9 +90,10 @@ pub(super) struct PatternSubscription {
 
 #[derive(Default)]
 pub(super) struct Registry {
-    /// Boxed, because a third of a tree's slots are empty.
-    pub cells: BTreeMap<SubscriptionId, Box<CellSubscription>>,
+    pub cells: DenseMap<SubscriptionId, CellSubscription>,
     pub patterns: BTreeMap<SubscriptionId, PatternSubscription>,
+    /// The cells of all patterns, each with its last known host.
+    pub pattern_hosts: FxHashMap<CellName, ReplicaId>,
     pub links: Links,
 }
 
@@ -100,8 +102,12 @@ impl Registry {
         &self,
         cell: CellId,
     ) -> impl Iterator<Item = (SubscriptionId, &CellSubscription)> {
-        let entries = self.cells.range(SubscriptionId::get_cell_range(cell));
-        entries.map(|(&id, subscription)| (id, &**subscription))
+        self.cells.range(SubscriptionId::get_cell_range(cell))
+    }
+
+    pub fn list_subscriptions(&self, subscriber: SubscriberId) -> Vec<SubscriptionId> {
+        let ids = self.cells.iter().map(|(id, _)| id).chain(self.patterns.keys().copied());
+        ids.filter(|id| id.subscriber() == subscriber).collect()
     }
 
     /// Lists the patterns that match `cell`, and `stream` if it is given.
@@ -127,14 +133,15 @@ impl Registry {
     /// Returns the version of `cell` up to which the subscription has been given every event.
     pub fn get_cursor(&self, id: SubscriptionId, cell: CellId) -> Option<Version> {
         match self.cells.get(&id) {
-            Some(subscription) => subscription.cursor,
+            Some(subscription) => subscription.next_version.map(|version| version.get() - 1),
             None => self.patterns.get(&id)?.cursors.get(&cell).copied(),
         }
     }
 
     pub fn set_cursor(&mut self, id: SubscriptionId, cell: CellId, cursor: Option<Version>) {
         if let Some(subscription) = self.cells.get_mut(&id) {
-            subscription.cursor = cursor;
+            subscription.next_version =
+                cursor.map(|version| NonZeroU64::MIN.saturating_add(version));
         } else if let Some(subscription) = self.patterns.get_mut(&id) {
             match cursor {
                 Some(version) => subscription.cursors.insert(cell, version),
@@ -148,6 +155,10 @@ impl Registry {
         self.cells.remove(&id);
         if self.patterns.remove(&id).is_some() {
             self.links.broadcast_change(&InterestChange::RemovePattern { id });
+            self.pattern_hosts.retain(|cell, _| {
+                self.patterns.values().any(|other| other.pattern.matches_cell(cell))
+            });
+            self.pattern_hosts.shrink_to_fit();
         }
     }
 
@@ -159,14 +170,8 @@ impl Registry {
         replicas: &[ReplicaId],
         host: Option<ReplicaId>,
     ) {
-        if self.cells.contains_key(&id) {
-            let location = Location {
-                replicas: replicas
-                    .iter()
-                    .map(|&peer| self.links.open_link(context, peer))
-                    .collect(),
-                host: host.and_then(|peer| self.links.find_index(peer)),
-            };
+        if self.cells.get(&id).is_some() {
+            let location = Location::open_links(context, &mut self.links, replicas, host);
             self.set_location(id, location);
         }
     }
@@ -174,34 +179,34 @@ impl Registry {
     /// Sends only the changes that no other subscription to the same stream makes redundant.
     pub fn set_location(&mut self, id: SubscriptionId, location: Location) {
         let Some(subscription) = self.cells.get_mut(&id) else { return };
-        let previous = std::mem::replace(&mut subscription.location, location.clone());
-        let (cell, stream) = (subscription.name.id(), subscription.filter.stream);
+        let previous = std::mem::replace(&mut subscription.location, location);
+        let (cell, stream) = (id.selector_id(), subscription.filter.stream);
         let others = self
             .cells
             .range(SubscriptionId::get_cell_range(cell))
-            .filter(|(other_id, other)| **other_id != id && other.filter.stream == stream)
+            .filter(|(other_id, other)| *other_id != id && other.filter.stream == stream)
             .map(|(_, other)| &other.location);
-        let is_shared = |index| others.clone().any(|other| other.replicas.contains(&index));
-        for &index in &location.replicas {
-            let expects_host = location.host == Some(index);
+        let is_shared = |index| others.clone().any(|other| other.replicas().contains(&index));
+        for &index in location.replicas() {
+            let expects_host = location.host() == Some(index);
             let link = self.links.get_mut(index);
             link.replica_use_count += 1;
             link.host_use_count += usize::from(expects_host);
             let is_registered = if expects_host {
-                others.clone().chain([&previous]).any(|other| other.host == location.host)
+                others.clone().chain([&previous]).any(|other| other.host() == location.host())
             } else {
-                previous.replicas.contains(&index) || is_shared(index)
+                previous.replicas().contains(&index) || is_shared(index)
             };
             if !is_registered {
                 let change = InterestChange::AddCell { cell, stream, expects_host };
                 self.links.send_change(index, &change);
             }
         }
-        for &index in &previous.replicas {
+        for &index in previous.replicas() {
             let link = self.links.get_mut(index);
             link.replica_use_count -= 1;
-            link.host_use_count -= usize::from(previous.host == Some(index));
-            if !location.replicas.contains(&index) && !is_shared(index) {
+            link.host_use_count -= usize::from(previous.host() == Some(index));
+            if !location.replicas().contains(&index) && !is_shared(index) {
                 self.links.send_change(index, &InterestChange::RemoveCell { cell, stream });
             }
         }
@@ -223,13 +228,12 @@ impl Registry {
         if new_indexes.is_empty() {
             return;
         }
-        for subscription in self.cells.values() {
-            let CellSubscription { name, filter, location, .. } = &**subscription;
-            for &index in location.replicas.iter().filter(|index| new_indexes.contains(index)) {
+        for (id, CellSubscription { filter, location, .. }) in self.cells.iter() {
+            for &index in location.replicas().iter().filter(|index| new_indexes.contains(index)) {
                 let change = InterestChange::AddCell {
-                    cell: name.id(),
+                    cell: id.selector_id(),
                     stream: filter.stream,
-                    expects_host: location.host == Some(index),
+                    expects_host: location.host() == Some(index),
                 };
                 self.links.send_change(index, &change);
             }

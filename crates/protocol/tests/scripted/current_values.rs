@@ -115,19 +115,56 @@ fn event_is_withheld_while_its_one_shot_timer_is_overdue() {
     assert!(read_current_values(&mut cluster).contains(&"on".to_owned()));
 }
 
+/// Checks that "on" is withheld for a minute, and arrives within a second of `release_value`.
+fn check_release(
+    mut cluster: ScriptedCluster,
+    cells: &str,
+    release_value: fn(&mut ScriptedCluster),
+) {
+    let list_released = |subscriber: &TestSubscriber| -> Vec<String> {
+        let values = subscriber.updates.iter().filter_map(|update| match update {
+            UpdateKind::CurrentValues(batch) => batch.current_values.as_deref(),
+            _ => None,
+        });
+        values.flat_map(list_texts).collect()
+    };
+    restart_after_unknown_outage(&mut cluster);
+    assert!(read_current_values(&mut cluster).is_empty());
+    let interest = Interest { includes_current_values: true, ..create_interest(cells) };
+    let mut subscriber = TestSubscriber::subscribe(&mut cluster, 8, 0, interest);
+    subscriber.read_for(&mut cluster, 60_000);
+    assert_eq!(
+        subscriber.list_batches().map(|batch| batch.withheld_values.len()).collect::<Vec<_>>(),
+        [1]
+    );
+    assert!(list_released(&subscriber).is_empty());
+
+    release_value(&mut cluster);
+    subscriber.read_for(&mut cluster, 1000);
+    assert_eq!(list_released(&subscriber), ["on"], "{cells}");
+}
+
 #[test]
 fn subscriber_is_told_when_an_outage_proves_short() {
-    let mut cluster = ScriptedCluster::new();
-    emit(&mut cluster, create_expiring_event(60_000)).unwrap();
-    restart_after_unknown_outage(&mut cluster);
-    let interest = Interest { includes_current_values: true, ..create_interest(CELL) };
-    let mut subscriber = TestSubscriber::subscribe(&mut cluster, 8, 0, interest);
-    subscriber.read_for(&mut cluster, 5000);
-    assert_eq!(subscriber.updates.len(), 1);
+    for cells in [CELL, "test/*"] {
+        let mut cluster = ScriptedCluster::new();
+        emit(&mut cluster, create_expiring_event(600_000)).unwrap();
+        check_release(cluster, cells, |cluster| {
+            cluster.nodes.iter_mut().for_each(|node| node.environment.unknown_outage_count = 0);
+        });
+    }
+}
 
-    cluster.nodes.iter_mut().for_each(|node| node.environment.unknown_outage_count = 0);
-    subscriber.read_for(&mut cluster, 5000);
-    assert_eq!(subscriber.updates[1..], [UpdateKind::CurrentValueReleased]);
+#[test]
+fn subscriber_is_told_when_a_withholding_timer_ends() {
+    for cells in [CELL, "test/*"] {
+        let mut cluster = ScriptedCluster::new();
+        start_dose(&mut cluster, "append", TimerSchedule::Delay { delay_ms: 600_000 });
+        check_release(cluster, cells, |cluster| {
+            let effects = Effects { timers: vec![("stop".to_owned(), None)], ..Effects::default() };
+            cluster.execute_request(0, create_effects_call(CELL, &effects)).unwrap();
+        });
+    }
 }
 
 #[test]
@@ -183,7 +220,8 @@ fn events_of_disk_format_2_stay_readable() {
 #[test]
 fn scenarios_catch_mutations() {
     let outage_scenario = unknown_outage_or_restore_ends_only_the_commands_that_have_a_limit;
-    let cases: [(&str, fn()); 8] = [
+    let cases: [(&str, fn()); 9] = [
+        ("poll_withheld_value_slowly", subscriber_is_told_when_a_withholding_timer_ends),
         ("forget_withheld_value", subscriber_is_told_when_an_outage_proves_short),
         ("retain_one_shot_event", one_shot_event_supersedes_the_retained_one),
         ("keep_superseded_event", one_shot_event_supersedes_the_retained_one),

@@ -16,6 +16,8 @@ pub struct TestEnvironment {
     pub target: ReplicaSet,
     pub placement_version: u64,
     pub statuses: BTreeMap<ReplicaId, PeerStatus>,
+    /// The members that have been down for long enough to leave the placement.
+    pub evicted_count: usize,
     pub has_disk_failure: bool,
     pub is_engine_busy: bool,
     /// A run with one of these payloads fails.
@@ -207,8 +209,12 @@ impl Environment for TestEnvironment {
             .collect()
     }
 
+    fn may_have_lost_replica_set(&self, _: SwarmTime, replica_count: usize) -> bool {
+        self.statuses.values().filter(|status| !status.is_alive()).count() >= replica_count
+    }
+
     fn count_members(&self) -> usize {
-        self.statuses.len()
+        self.statuses.len() - self.evicted_count
     }
 
     fn select_replicas(&self, cell: CellId) -> ReplicaSet {

@@ -19,6 +19,7 @@ mod relay;
 mod repair;
 mod reply_memory;
 mod sends;
+mod session_quota;
 mod subscriber;
 mod subscriptions;
 mod takeover;

@@ -229,6 +229,15 @@ fn pattern_filters_events_and_resumes_from_its_checkpoint() {
 
 #[test]
 fn checkpoint_does_not_pass_an_event_of_an_unavailable_cell() {
+    check_resumption_after_failures(3);
+}
+
+#[test]
+fn checkpoint_does_not_pass_an_event_of_a_cell_without_live_replicas() {
+    check_resumption_after_failures(5);
+}
+
+fn check_resumption_after_failures(failure_count: usize) {
     let get_resume_time = |subscriber: &TestSubscriber| {
         let mut times = subscriber.updates.iter().filter_map(|update| match update {
             UpdateKind::Checkpoint { resume_time } => Some(*resume_time),
@@ -237,7 +246,9 @@ fn checkpoint_does_not_pass_an_event_of_an_unavailable_cell() {
         times.next_back().unwrap()
     };
     let set_majority_status = |cluster: &mut ScriptedCluster, status: PeerStatus| {
-        for index in 0..3 {
+        let evicted_count = usize::from(!status.is_alive() && 2 * failure_count >= NODE_COUNT);
+        cluster.nodes.iter_mut().for_each(|node| node.environment.evicted_count = evicted_count);
+        for index in 0..failure_count {
             cluster.nodes[index].is_running = status.is_alive();
             cluster.set_status(index, status);
         }
@@ -250,18 +261,27 @@ fn checkpoint_does_not_pass_an_event_of_an_unavailable_cell() {
     first.read_for(&mut cluster, 60_000);
     assert!(first.updates.contains(&UpdateKind::Unavailable { cell: CELL.parse().ok() }));
 
-    let start = EventPosition::Since(get_resume_time(&first));
-    let mut resumed = TestSubscriber::subscribe(
-        &mut cluster,
-        9,
-        0,
-        Interest { start, ..create_interest("test/*") },
-    );
+    let resume = |cluster: &mut ScriptedCluster, node_index, previous: &TestSubscriber| {
+        let start = EventPosition::Since(get_resume_time(previous));
+        TestSubscriber::subscribe(
+            cluster,
+            node_index,
+            0,
+            Interest { start, ..create_interest("test/*") },
+        )
+    };
+    // The node of this subscriber has had no segment of the cell.
+    let mut second = resume(&mut cluster, 7, &first);
+    second.read_for(&mut cluster, 30_000);
+    let mut resumed = resume(&mut cluster, 9, &second);
     cluster.isolate_nodes(&[]);
     set_majority_status(&mut cluster, PeerStatus::Stable);
     for subscriber in [&mut resumed, &mut first] {
         subscriber.read_for(&mut cluster, 5000);
         assert_eq!(subscriber.list_payloads(), ["alarm"]);
+    }
+    if failure_count == 5 {
+        first.read_for(&mut cluster, 15_000);
     }
     assert!(get_resume_time(&first) > 40_000);
 }
@@ -317,13 +337,17 @@ fn idle_subscriptions_take_no_request_and_little_memory_or_traffic() {
         "{} bytes per subscription; {idle_bytes} bytes sent in 10 s",
         freed_bytes / CELL_COUNT
     );
-    // The subscriber's handle adds about 30 bytes.
+
     assert!(freed_bytes / CELL_COUNT < 170);
 }
 
 #[test]
 fn scenarios_catch_mutations() {
-    let cases: [(&str, fn()); 6] = [
+    let cases: [(&str, fn()); 7] = [
+        (
+            "checkpoint_passes_lost_replica_set",
+            checkpoint_does_not_pass_an_event_of_a_cell_without_live_replicas,
+        ),
         (
             "checkpoint_passes_unhosted_cell",
             checkpoint_does_not_pass_an_event_of_an_unavailable_cell,

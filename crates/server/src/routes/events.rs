@@ -241,7 +241,7 @@ impl Subscription {
                 format_unavailable_cell(&cell)
             }
             UpdateKind::Unavailable { cell } => return Err(create_unavailable_error(cell)),
-            UpdateKind::CurrentValueReleased => return Ok(()),
+            UpdateKind::CurrentValues(_) => return Ok(()),
             UpdateKind::Checkpoint { resume_time } => format_position(resume_time),
         };
         self.messages.push_back(Message::Text(text));

@@ -1,0 +1,58 @@
+//! Reads a session's filters from single replicas of a record that has no majority.
+//!
+//! # Invariant
+//!
+//! Such a copy may be stale or uncommitted. It selects only which current values a client gets until
+//! its record is loaded, and never shows that a session is absent.
+
+use std::time::Duration;
+
+use cellswarm_types::Section;
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::{ClientKey, EntryKey, KeyKind, Owner, decode_value, encode_value, get_shard_cell};
+use crate::MqttServer;
+use crate::outbound::FilterOptions;
+
+const READ_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub type StoredFilters = Vec<(String, FilterOptions)>;
+
+#[derive(Serialize, Deserialize)]
+pub struct ReplicaCopy {
+    owner: Owner,
+    filters: StoredFilters,
+}
+
+pub async fn read_local_copy(server: &MqttServer, client_key: ClientKey) -> Option<ReplicaCopy> {
+    let cell = get_shard_cell(client_key.get_shard_index()).id();
+    let value = timeout(READ_TIMEOUT, server.control.node().load_value(cell)).await.ok()?.ok()?;
+    let state = &value[Section::State];
+    let owner: Owner =
+        decode_value(state.get(&encode_value(&(KeyKind::Owner, client_key)))?).ok()?;
+    let prefix = encode_value(&(KeyKind::Entry, client_key, owner.session_id));
+    let decode_filter = |(key, entry): (&[u8], &[u8])| match decode_value(&key[prefix.len()..]) {
+        Ok(EntryKey::Filter(text)) => Some((text, decode_value(entry).ok()?)),
+        _ => None,
+    };
+    Some(ReplicaCopy {
+        owner,
+        filters: state.scan_prefix(&prefix).filter_map(decode_filter).collect(),
+    })
+}
+
+impl MqttServer {
+    /// Returns the filters of the newest copy, if that has a session to resume.
+    pub(crate) async fn find_stored_filters(&self, client_key: ClientKey) -> Option<StoredFilters> {
+        let (node, cell) = (self.control.node(), get_shard_cell(client_key.get_shard_index()));
+        let replicas = node.select_replicas(cell.id()).await.ok()?;
+        let reads = replicas
+            .into_iter()
+            .map(|replica| self.query_replica_copy(replica, client_key, READ_TIMEOUT));
+        let copies = join_all(reads).await.into_iter().flatten();
+        let newest = copies.max_by_key(|copy| (copy.owner.epoch, copy.filters.len()))?;
+        newest.owner.is_resumable(&node.read_clock()).then_some(newest.filters)
+    }
+}
