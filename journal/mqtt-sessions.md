@@ -24,6 +24,15 @@ names its predecessor, so 64 calls to one cell can be in flight. A device's own 
 If the record does not answer within 0.8 s, the connection takes the clock's reading in the middle of that wait.
 The alternative was to refuse it, which would cut a device off although its own cell is healthy.
 
+## Session Present without the record
+
+| Answer | Verdict |
+| --- | --- |
+| Refuse or delay CONNACK | A relay gets no "off" although its own cell is healthy |
+| 0, and merge the session later | Built first. The client discards its half of each QoS 2 exchange, which then repeats |
+| What one replica stores | A stale replica would report 0 for a session that exists |
+| 1, with the filters of the newest reachable replica | Chosen. A wrong 1 costs a reconnection, or makes a strict new MQTT 5 client wait for the record (MQTT-3.2.2-4) |
+
 ## What is written
 
 | Exchange | Writes to the record |
@@ -37,6 +46,8 @@ A connection has one batch in flight, so concurrent exchanges share these writes
 
 paho hands a QoS 2 message to the application only at PUBREL. Releasing an expired or superseded "on"
 would therefore switch the relay on. Such an exchange is left unfinished, and its packet ID is kept out of use.
+On an open connection whose record answers, the newer value waits for the older exchange instead. The first version
+discarded the older one there too, and so lost a one-shot command that a current value of its topic followed at once.
 
 ## Failures and overload
 
@@ -44,6 +55,11 @@ would therefore switch the relay on. Such an exchange is left unfinished, and it
 it. So every permanent failure is acknowledged, and reported through `route drops`. Disconnecting for an unavailable
 cell causes the same loop for as long as the outage lasts. The publish waits instead, and after 1 s the acknowledgements
 of other cells pass it. A throttled client's PINGREQ is behind unread publishes, so the node sends PINGRESP unasked.
+
+Waiting publishes used to count against the connection's 64, so one unavailable cell stopped a gateway. They now have
+their own limit of 960, beyond which MQTT 5 refuses them. They still fill the client's own window. Only an acknowledgement
+frees that, and acknowledging a copy in the session's record would confirm a call that has not run, and that the client's next
+connection could overtake.
 
 ## What the tests found
 
@@ -53,7 +69,8 @@ of other cells pass it. A throttled client's PINGREQ is behind unread publishes,
   If the client's FIN is lost as well, the old CONNECT still wins, with any publish that was sent before CONNACK.
 - The QoS 2 history of a paho client had readings 66, 80, 105 and 106 twice. paho 2.1 moves a released message
   back to "publish" when a reconnection gets no CONNACK (`_messages_reconnect_reset_out`). Remembering released packet IDs
-  would hide that, but would drop a real repeat from a client that reuses its ID. The test corrects paho's state instead.
+  would hide that, but would drop a real repeat from a client that reuses its ID. So only the receipts whose PUBCOMP was never sent
+  are stored again when a connection ends. A failed node cannot do that, and the history test still corrects paho's state.
 - Closing a socket with an unread PUBACK reset it, and the client lost the DISCONNECT with its reason. The node now drains the socket first.
 
 ## Memory
@@ -66,8 +83,13 @@ Debug build on x86-64, five nodes on loopback, no TLS, the node's own process on
 | 2,000 persistent sessions, each with a will, a subscription and its own cell; peak | 40.7 MiB |
 | 450 connections with 128 filters each | 47.0 MiB; 403 bytes per filter |
 
-The goal for an idle subscription was 200 bytes. The 403 include the filter's text, the connection's feed and the node's
-subscription.
+The goal for an idle subscription was 200 bytes. The 403 also include the connections. `test_memory.py` now measures the growth of
+anonymous memory on open connections, for filters of absent cells with random 12-character names:
+
+| Layout | Bytes per filter |
+| --- | --- |
+| Each filter as a difference from the previous one; feeds without names; dense maps with inline names instead of B-trees (57,600 filters) | 231 |
+| Also 4 instead of 16 bytes in the subscriber's handle, and 88 instead of 96 in the registry (115,200 filters) | 178 |
 
 ## Deviations from the standards
 
@@ -75,6 +97,6 @@ subscription.
 | --- | --- |
 | A will is published when its session is taken over | Discards it, because "offline" could follow "online" in another cell |
 | A resumed session resends every unacknowledged PUBLISH and PUBREL | Not expired or superseded ones; a current value at QoS 1 gets a new packet ID |
-| Session Present reports the stored session | Reports 0 while the record has no majority |
-| Reserved bits in a 3.1.1 SUBSCRIBE, or a password without a user name, close the connection | Ignores them |
+| Session Present reports the stored session | Reports 1 while the record has no majority |
+| Acknowledgements follow the order of the publishes | Those of other cells pass a publish that has waited for 1 s |
 | A client that exceeds Receive Maximum is disconnected | Stops reading |

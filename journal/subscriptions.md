@@ -44,8 +44,14 @@ Tokens order one cell only, and 50,000 of them do not fit into `Last-Event-ID`. 
 a swarm time instead, which trails the clock by 20 s and stands still while any cell is being caught
 up. The resumed stream repeats events, and the clients drop them by token. The first version let that
 time pass an event whose host had failed before the push, if the cell then stayed without a majority.
-Replicas now name such cells every 4 s, which starts a catch-up. Nobody names a cell whose replicas
-are all down.
+Replicas now name such cells every 4 s, which starts a catch-up.
+
+Nobody names a cell whose replicas are all down, and a resumption skipped its event. The time now also
+stands still while as many members as a cell has replicas have failed after it, unless they share one
+power domain. Gossip carries the time of each failure, so a node on which the subscriber resumes decides alike.
+Counting every member that is down would stop the time for good on a site with five dead boards.
+Listing the directory would be exact, but reads every cell's entry, and may itself have no majority.
+A cell whose creation reached only three replicas, which then all fail, is not covered.
 
 ## Current values
 
@@ -61,11 +67,15 @@ The first version withheld a value for good from a relay that subscribed while a
 still unknown. That is the usual order on a large site, where a cell has its majority long before most
 boards have set their clocks. Nothing commits when the length becomes known, so there is nothing to
 push. A subscription that was denied a value therefore reads again, at intervals that grow to 60 s.
+That alone delayed an "off" by up to a minute, and reading every second would cost 2,000 quorum reads a
+second for as long as the outage stays unmeasured. So two triggers restart the intervals: an empty
+segment, which a host pushes when a withholding timer ends, and a change in what the node's clock knows.
+A QoS 2 session stores which value it was denied. Its position cannot tell, because later events pass that value.
 
 ## Measurements
 
 `cargo test --workspace --test scripted subscriptions::idle -- --nocapture`, 3,000 subscriptions on one
-node, 64-bit, without allocator overhead:
+node, 64-bit, without allocator overhead, before the [compact layout](mqtt-sessions.md#memory):
 
 | | |
 | --- | --- |
