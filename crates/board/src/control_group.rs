@@ -100,6 +100,27 @@ impl ControlGroup {
         }
     }
 
+    /// Moves the running process `pid` and its children into this group.
+    pub fn add_process(&self, pid: u32) -> Result<()> {
+        for directory in self.list_directories() {
+            fs::write(directory.join("cgroup.procs"), pid.to_string())?;
+            for thread in fs::read_dir(format!("/proc/{pid}/task"))? {
+                // A thread or a child may exit at any time.
+                let children =
+                    fs::read_to_string(thread?.path().join("children")).unwrap_or_default();
+                children
+                    .split_whitespace()
+                    .for_each(|child| _ = fs::write(directory.join("cgroup.procs"), child));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn remove_cpu_quota(&self) -> Result<()> {
+        let (file_name, value) = select_by_version(("cpu.cfs_quota_us", "-1"), ("cpu.max", "max"));
+        Ok(fs::write(self.get_path(file_name), value)?)
+    }
+
     /// Fails unless the limits are set for the process `pid`.
     pub fn verify_process(&self, pid: u32) -> Result<()> {
         for directory in self.list_directories() {

@@ -89,7 +89,7 @@ impl Testbed {
     }
 
     /// Records that the hosts of `cells` have just failed, and writes to each cell.
-    async fn measure_failover(&self, cells: &[CellName]) -> Result<()> {
+    pub async fn measure_failover(&self, cells: &[CellName]) -> Result<()> {
         let time = self.clients.get_time();
         let failures = cells.iter().map(|cell| HostFailure { cell: cell.clone(), time });
         self.clients.lock_history().host_failures.extend(failures);

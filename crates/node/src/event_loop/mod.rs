@@ -37,11 +37,9 @@ use subscribers::Subscribers;
 
 /// High enough that requests wait at the admission point, which is fair, and not in the channel.
 const MAX_REQUESTS_PER_ITERATION: usize = 1024;
-/// Datagrams complete admitted requests, so an iteration takes more of them than of new requests.
-const MAX_RECEIVE_BATCHES_PER_ITERATION: usize = 16;
-/// After this long, an iteration stops receiving, so that its votes and replies are sent.
-/// It spans two periods of a CPU quota, in which the process is suspended for most of the time.
-const MAX_RECEIVE_DURATION: Duration = Duration::from_millis(20);
+/// An iteration empties the socket before it runs handlers, so votes and probes never wait behind
+/// requests. After this long it stops receiving, so that its own votes and replies are sent.
+const MAX_RECEIVE_DURATION: Duration = Duration::from_millis(40);
 
 /// The outcome of work that this boot started. The runtime bounds that work.
 enum Completion {
@@ -216,7 +214,7 @@ impl EventLoop {
         batch_time: Instant,
     ) -> bool {
         let now = self.to_timestamp(batch_time);
-        for _ in 0..MAX_RECEIVE_BATCHES_PER_ITERATION {
+        loop {
             let handle_datagram =
                 |source, datagram: &mut [u8]| self.runtime.handle_datagram(source, datagram);
             if !port.receive_datagrams(context, now, handle_datagram) {
@@ -226,10 +224,9 @@ impl EventLoop {
             // An idle node would have woken for the first datagram of this full batch.
             self.runtime.record_input_delay(batch_time - self.socket_drain_time);
             if batch_time.elapsed() > MAX_RECEIVE_DURATION {
-                break;
+                return true;
             }
         }
-        true
     }
 
     fn submit_requests(&mut self, batch_time: Instant) {

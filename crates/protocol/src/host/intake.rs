@@ -74,6 +74,7 @@ impl Intake {
             return false;
         }
         let scheduler = &context.node.scheduler;
+
         let mut max_delay = MAX_QUEUE_DELAY.min(delivery.get_deadline() - context.now);
         if scheduler.hosted_usage.is_above_share(cell.0) {
             if scheduler.load.is_overloaded() {

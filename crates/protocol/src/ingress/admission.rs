@@ -29,6 +29,11 @@ const MAX_BURST_DURATION: Duration = Duration::from_millis(500);
 const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(100);
 /// A request leaves the window after this long, so that unavailable cells cannot fill it.
 const MAX_WINDOW_AGE: Duration = Duration::from_millis(400);
+/// With many cells, most have had no service from one ingress. Refusals count as usage up to this
+/// value, which tells a flood from a quiet cell and does not starve a busy one.
+const MAX_REFUSAL_USAGE: u32 = 3;
+/// During overload, one window of cells may wait, or this many if even the last of them is quiet.
+const MAX_QUIET_WAITING_WINDOWS: usize = 4;
 /// The longer an overload has lasted, the later clients retry.
 const BUSY_TIME_PER_RETRY_DELAY: u32 = 8;
 /// A request that has used half of its timeout is not sent with less than this left for the answer.
@@ -141,10 +146,13 @@ impl Admission {
         let ready_cells = &self.ready_cells[WorkClass::New as usize];
         let mut flow = &self.flows.get(&cell)?.flow;
         if !flow.has_excess_requests() {
-            if !self.is_shedding() || ready_cells.len() <= self.window.get_size() as usize {
+            let &(_, last_cell) = ready_cells.last().filter(|_| self.is_shedding())?;
+            let is_quiet = self.cell_usage.get_usage(last_cell.0) == 0;
+            let window_count = if is_quiet { MAX_QUIET_WAITING_WINDOWS } else { 1 };
+            if ready_cells.len() <= window_count * self.window.get_size() as usize {
                 return None;
             }
-            flow = &self.flows.get(&ready_cells.last()?.1)?.flow;
+            flow = &self.flows.get(&last_cell)?.flow;
         }
         flow.get_newest_request()
             .filter(|request| !request.is_ordered)
@@ -215,14 +223,14 @@ impl Ingress {
         counter: u64,
     ) {
         let Some(pending) = self.pending.get(&counter) else { return };
+
         let Some(entry) = self.admission.flows.get(&pending.cell) else { return };
         let (now, deadline) = (context.now, pending.submission.deadline);
         let (flow, waited) = (&entry.flow, now - pending.started_at);
         let is_refusable = pending.get_policy() == OverloadPolicy::Refuse;
+        let waits_for_window = entry.ready_key.is_some() || !flow.is_stalled();
         let has_no_capacity = flow.is_limited()
-            || (self.admission.is_shedding()
-                && !flow.is_stalled()
-                && !flow.is_next_request(counter));
+            || (self.admission.is_shedding() && waits_for_window && !flow.is_next_request(counter));
         // A backlog ends as `unavailable`, because the cell and not the load is its cause.
         let is_in_backlog = flow.is_in_backlog(counter);
         let end_time = if is_in_backlog {
@@ -246,6 +254,9 @@ impl Ingress {
 
     fn refuse_request(&mut self, context: &mut Context, replicas: &ReplicaTable, counter: u64) {
         let Some(pending) = self.pending.get(&counter) else { return };
+        if self.admission.cell_usage.get_usage(pending.cell.0) < MAX_REFUSAL_USAGE {
+            self.admission.cell_usage.record_usage(pending.cell.0, 1);
+        }
         let retry_delay = self.admission.compute_retry_delay(context.now, pending.cell);
         self.complete_request(context, replicas, counter, Err(create_overload_error(retry_delay)));
     }
@@ -272,7 +283,9 @@ impl Ingress {
                 && waited > MAX_BURST_DURATION
                 && pending.class == WorkClass::New
                 && pending.get_policy() == OverloadPolicy::Refuse;
-            let is_late = remaining < waited.min(MIN_ANSWER_TIME);
+            // The head of a long backlog is always old, and its answers would all come too late.
+            let is_late = remaining < waited.min(MIN_ANSWER_TIME)
+                || (flow.has_backlog() && !flow.is_stalled() && remaining < waited / 2);
             if is_late && flow.is_stalled() {
                 self.schedule_wake(counter, now + remaining);
             } else if is_late || is_excess {

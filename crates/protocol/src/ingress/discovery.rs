@@ -13,7 +13,7 @@ use cellswarm_types::{
     RunStatus,
 };
 
-use super::routing::RETRY_COST;
+use super::routing::charge_retries;
 use super::{Caller, Ingress, Stage, Submission};
 use crate::context::{Context, ENGINE_RETRY_INTERVAL, RunOwner, is_engine_failure};
 use crate::message::{Message, Origin};
@@ -67,7 +67,7 @@ impl Ingress {
             }
         }
         if pending.is_slow(now) {
-            self.retry_budget.charge_cost(now, RETRY_COST * peers.len() as u32);
+            charge_retries(&mut self.retry_budget, now, peers.len() as u32);
         }
         for peer in peers.into_iter().filter(|peer| !pending.excluded.contains(peer)) {
             context.send(peer, Message::Locate { cell });

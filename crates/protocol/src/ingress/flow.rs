@@ -31,7 +31,7 @@ enum FlowState {
     /// Only the backlog of an earlier stall needs credits. New requests pass it.
     #[default]
     Open,
-    /// The host has no capacity for more, so each request needs a credit.
+    /// The host has no capacity for more, so each call needs a credit.
     Limited,
     /// The cell does not answer. New requests join the backlog.
     Stalled { probe_at: Timestamp },
@@ -41,6 +41,7 @@ enum FlowState {
 pub(super) struct WaitingRequest {
     pub counter: u64,
     pub sender: u64,
+
     /// True if it must not overtake an earlier request of `sender`.
     pub is_ordered: bool,
 }
@@ -69,6 +70,8 @@ pub(super) struct Flow {
     /// The time from which each credit is usable, ascending.
     credits: VecDeque<Timestamp>,
     answer_count: u32,
+    /// True if the host delayed the last credit.
+    is_host_busy: bool,
     /// The version in the first answer after a stall.
     recovery_version: Version,
 }
@@ -131,17 +134,24 @@ impl Flow {
         }
     }
 
+    pub fn has_backlog(&self) -> bool {
+        !self.queues[WorkClass::Background as usize].is_empty()
+    }
+
     pub fn is_in_backlog(&self, counter: u64) -> bool {
         let backlog = &self.queues[WorkClass::Background as usize];
         backlog.binary_search_by_key(&counter, |request| request.counter).is_ok()
     }
 
-    /// True if request `counter` waits only for the node's window.
+    /// True if request `counter` is the call that leaves next, and the host has capacity for it.
     pub fn is_next_request(&self, counter: u64) -> bool {
-        self.state == FlowState::Open
-            && self.queues[WorkClass::New as usize]
-                .front()
-                .is_some_and(|first| first.counter == counter)
+        let [.., new, backlog] = &self.queues;
+        let next = match self.state {
+            FlowState::Open => new.front(),
+            FlowState::Stalled { .. } => backlog.back(),
+            FlowState::Limited => None,
+        };
+        next.is_some_and(|next| next.counter == counter)
     }
 
     pub fn get_newest_request(&self) -> Option<WaitingRequest> {
@@ -159,12 +169,14 @@ impl Flow {
         let is_releasable = WorkClass::ALL.map(|class| self.can_release(now, class));
         let class = self.selector.select_class(|class| is_releasable[class as usize])?;
         let queue = &self.queues[class as usize];
-        let index = match queue.back() {
-            // The newest request has the most time to find a host.
+        let index = match queue.back().filter(|_| class == WorkClass::Background) {
+            // The newest request has the most time to find a host, and to wait for a busy one.
             Some(newest) if self.is_stalled() && newest.is_ordered => {
                 queue.iter().position(|other| other.sender == newest.sender)?
             }
-            Some(_) if self.is_stalled() => queue.len() - 1,
+            Some(newest) if !newest.is_ordered && (self.is_stalled() || self.is_host_busy) => {
+                queue.len() - 1
+            }
             _ => 0,
         };
         Some((self.queues[class as usize].remove(index)?.counter, self.needs_credit(class)))
@@ -174,7 +186,7 @@ impl Flow {
         if self.in_flight_count == 0 {
             self.progress_at = now;
         }
-        if let FlowState::Stalled { probe_at } = &mut self.state {
+        if let (FlowState::Stalled { probe_at }, true) = (&mut self.state, uses_credit) {
             *probe_at = now + STALL_PROBE_INTERVAL;
         }
         self.in_flight_count += 1;
@@ -193,6 +205,7 @@ impl Flow {
         credit_delay: Duration,
     ) {
         self.in_flight_count -= 1;
+        self.is_host_busy = !credit_delay.is_zero();
         self.credited_count -= usize::from(used_credit);
         let credit_count = match outcome {
             FlowOutcome::TimedOut => 0,
@@ -267,7 +280,7 @@ impl Flow {
     }
 
     fn needs_credit(&self, class: WorkClass) -> bool {
-        self.state != FlowState::Open || class == WorkClass::Background
+        class == WorkClass::Background || (class == WorkClass::New && self.state != FlowState::Open)
     }
 
     fn can_release(&self, now: Timestamp, class: WorkClass) -> bool {

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use cellswarm_types::{CellId, CellResult, Config, ErrorCode, ReplicaId, ReplicaSet, Timestamp};
+use cellswarm_types::{
+    CellId, CellResult, Config, ErrorCode, RateBucket, ReplicaId, ReplicaSet, Timestamp,
+};
 
 use super::{Caller, Ingress, PROGRESS_TIMEOUT, PendingRequest, Stage};
 use crate::context::Context;
 use crate::delivery::create_overload_error;
 use crate::message::{
-    ForwardedReply, ForwardedRequest, Message, ReplyStatus, RequestNumber, ReturnPath,
+    ForwardedReply, ForwardedRequest, Message, Origin, ReplyStatus, RequestNumber, ReturnPath,
 };
 use crate::peer_monitor::PROBE_INTERVAL;
 use crate::replica_table::ReplicaTable;
@@ -27,9 +29,17 @@ const BUSY_HOST_DELAY: Duration = Duration::from_millis(300);
 /// From this age on, a request's retries and searches count against the retry budget.
 const SLOW_REQUEST_AGE: Duration = Duration::from_millis(300);
 /// The budget allows a burst of 1,000 messages, then 100 per second and two per answer.
-pub(super) const RETRY_COST: Duration = Duration::from_millis(10);
+const RETRY_COST: Duration = Duration::from_millis(10);
 const MAX_RETRY_DEBT: Duration = Duration::from_secs(10);
+/// Searches are charged even beyond the budget. Without a bound, those of a partition would block
+/// all retries for long after its end. Sends may use half of it, and so go before calls.
+const MAX_RETRY_OVERDRAFT: Duration = Duration::from_millis(200);
 const RETRIES_PER_ANSWER: u32 = 2;
+
+pub(super) fn charge_retries(budget: &mut RateBucket, now: Timestamp, message_count: u32) {
+    let max_cost = (MAX_RETRY_DEBT + MAX_RETRY_OVERDRAFT).saturating_sub(budget.get_debt(now));
+    budget.charge_cost(now, max_cost.min(RETRY_COST * message_count));
+}
 
 impl PendingRequest {
     pub(super) fn is_slow(&self, now: Timestamp) -> bool {
@@ -177,7 +187,9 @@ impl Ingress {
                 pending.progress_deadline = time + PROGRESS_TIMEOUT;
                 return self.schedule_wake(counter, time);
             }
-            if self.retry_budget.get_debt(now) >= MAX_RETRY_DEBT {
+            let is_send = pending.submission.origin != Origin::External;
+            let max_debt = MAX_RETRY_DEBT + MAX_RETRY_OVERDRAFT / 2 * u32::from(is_send);
+            if self.retry_budget.get_debt(now) >= max_debt {
                 // Pings are limited per peer, and a failover must not wait for the budget.
                 pending.destination.inspect(|&peer| context.probe_peer(peer));
                 let can_fail_over =
@@ -188,7 +200,7 @@ impl Ingress {
                 }
             }
             let sends_copy = pending.resend_at <= now || pending.destination.is_none();
-            self.retry_budget.charge_cost(now, RETRY_COST * u32::from(sends_copy));
+            charge_retries(&mut self.retry_budget, now, sends_copy.into());
         }
         if let Some(destination) = pending.destination {
             if pending.resend_at <= now || context.node.peers.is_awaiting_answer(destination, now) {

@@ -60,7 +60,7 @@ impl Window {
         self.congested_hosts |= u64::from(is_congested) << index;
     }
 
-    /// Shrinks the window while this node or most of the answering hosts are congested.
+    /// Shrinks the window while this node or a third of the answering hosts are congested.
     pub fn adjust_size(&mut self, now: Timestamp, load: &LoadMonitor) {
         if now < self.adjustment_time {
             return;
@@ -69,8 +69,7 @@ impl Window {
         let answering_count = std::mem::take(&mut self.answering_hosts).count_ones();
         let congested_count = std::mem::take(&mut self.congested_hosts).count_ones();
         let used_size = self.in_flight_cost.min(self.size);
-        let are_hosts_congested =
-            congested_count >= MIN_CONGESTED_HOSTS.max(answering_count / 2 + 1);
+        let are_hosts_congested = congested_count >= MIN_CONGESTED_HOSTS.max(answering_count / 3);
         let delay = load
             .is_congested()
             .then(|| load.get_delay())

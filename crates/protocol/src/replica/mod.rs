@@ -11,6 +11,7 @@ mod reconfiguration;
 mod transfer;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use candidate::{CampaignReason, Candidate};
 use cellswarm_types::mutation::is_mutation_active;
@@ -28,6 +29,9 @@ use crate::host::Host;
 use crate::message::{Message, RegisterMessage, ReplyStatus};
 use crate::record::{Record, VoteSet};
 use crate::transitions::ResignationReason;
+
+/// Committed work passes only calls that have waited for less than this.
+const MAX_OVERTAKEN_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 enum Role {
@@ -119,7 +123,19 @@ impl Replica {
             let cost = get_request_cost(&delivery.forwarded.request);
             context.node.scheduler.hosted_usage.record_usage(cell.0, cost);
         }
-        self.queue.push_back(delivery);
+        // Committed requests keep their order among themselves.
+        let is_committed = |delivery: &Delivery| delivery.get_class() == WorkClass::Committed;
+        if is_committed(&delivery)
+            && !self.queue.iter().rev().any(is_committed)
+            && self
+                .queue
+                .front()
+                .is_none_or(|first| context.now - first.received_at < MAX_OVERTAKEN_WAIT)
+        {
+            self.queue.push_front(delivery);
+        } else {
+            self.queue.push_back(delivery);
+        }
     }
 
     /// Returns the class of the work that the next poll does.

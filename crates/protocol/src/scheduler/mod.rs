@@ -19,13 +19,21 @@ pub(crate) use pool::RequestMemory;
 pub use pool::SharedPool;
 pub use usage::UsageTracker;
 
-/// A turn ends after this many handler runs, so that the node reads its socket again.
-const MAX_TURN_MESSAGES: u64 = 1024;
-const MAX_CONGESTED_TURN_MESSAGES: u64 = 128;
-/// A busy cell yields to the others after at most this many steps. The protocol reads no clock
-/// during a turn, so it finds a number that keeps turns short from the delay that they cause.
-const MAX_STEPS_PER_POLL: usize = 64;
-const MIN_STEPS_PER_POLL: usize = 4;
+/// A limit on the work of a turn. The protocol reads no clock during a turn, so it finds the amount
+/// that keeps turns short from the delay that they cause.
+struct WorkLimit<const MIN: usize, const MAX: usize>(usize);
+
+impl<const MIN: usize, const MAX: usize> Default for WorkLimit<MIN, MAX> {
+    fn default() -> Self {
+        Self(MAX)
+    }
+}
+
+impl<const MIN: usize, const MAX: usize> WorkLimit<MIN, MAX> {
+    fn adjust_limit(&mut self, is_delayed: bool) {
+        self.0 = if is_delayed { self.0 * 2 / 3 } else { self.0 + 1 + self.0 / 16 }.clamp(MIN, MAX);
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Scheduler {
@@ -37,7 +45,10 @@ pub(crate) struct Scheduler {
     selector: ClassSelector,
     /// The node's message count at which the current turn ends.
     turn_end_count: u64,
-    step_limit: Option<usize>,
+    /// The handler runs after which a turn ends, so that the node reads its socket again.
+    turn_limit: WorkLimit<16, 1024>,
+    /// The steps after which a busy cell yields to the others.
+    step_limit: WorkLimit<4, 64>,
 }
 
 impl Scheduler {
@@ -46,21 +57,14 @@ impl Scheduler {
         let oldest_cells = self.ready_cells.iter().filter_map(VecDeque::front);
         let ready_delay = oldest_cells.map(|&(time, _)| now - time).max().unwrap_or_default();
         self.load.record_delay(now, queue_delay.max(ready_delay));
-        let step_limit = self.get_step_limit();
-        let step_limit = if self.load.get_delay() > TARGET_DELAY / 2 {
-            step_limit * 3 / 4
-        } else {
-            step_limit + 1
-        };
-        self.step_limit = Some(step_limit.clamp(MIN_STEPS_PER_POLL, MAX_STEPS_PER_POLL));
+        self.step_limit.adjust_limit(self.load.get_delay() > TARGET_DELAY / 2);
+        self.turn_limit.adjust_limit(queue_delay > 2 * TARGET_DELAY);
+        self.turn_end_count = message_count + self.turn_limit.0 as u64;
         self.hosted_usage.decay_usage(now);
-        let is_congested = self.load.was_recently_congested(now);
-        self.turn_end_count = message_count
-            + if is_congested { MAX_CONGESTED_TURN_MESSAGES } else { MAX_TURN_MESSAGES };
     }
 
     pub fn get_step_limit(&self) -> usize {
-        self.step_limit.unwrap_or(MAX_STEPS_PER_POLL)
+        self.step_limit.0
     }
 
     pub fn push_ready_cell(&mut self, now: Timestamp, class: WorkClass, cell: CellId) {

@@ -27,7 +27,7 @@ use crate::time_check::TimeCheck;
 const SEND_BUFFER_DURATION: Duration = Duration::from_millis(3);
 const MAX_DEFERRED_RUN_DURATION: Duration = Duration::from_millis(8);
 /// Like the event loop, a batch takes no further inputs after this long.
-const MAX_INPUT_DURATION: Duration = Duration::from_millis(20);
+const MAX_INPUT_DURATION: Duration = Duration::from_millis(40);
 /// This many consecutive batches that end with an expired timeout are a busy loop.
 const MAX_OVERDUE_BATCH_COUNT: u32 = 1000;
 
@@ -59,6 +59,8 @@ pub(crate) struct Process {
     cpu_costs: CpuCosts,
     /// The end of the last batch.
     busy_until: Timestamp,
+    /// True while the datagrams of a batch wait for its end.
+    has_unsent_output: bool,
     random: Random,
     /// By arrival time, then by order of insertion.
     inputs: BTreeMap<(Timestamp, u64), Input>,
@@ -102,6 +104,7 @@ impl Process {
             engine_state,
             cpu_costs: parameters.cpu_costs,
             busy_until: now,
+            has_unsent_output: false,
             random,
             inputs: BTreeMap::new(),
             input_count: 0,
@@ -128,6 +131,11 @@ impl Process {
         is_disk_stalled: bool,
         network: &mut Network,
     ) -> Outputs {
+        if std::mem::take(&mut self.has_unsent_output) {
+            let is_link_busy = self.send_datagrams(now, network);
+            self.update_wake_time(now, is_link_busy);
+            return Outputs::default();
+        }
         let input_time = self.inputs.keys().next().map_or(now, |&(time, _)| time);
         self.runtime.start_batch(self.clock.to_local_time(now), now - input_time);
         let mut work = WorkCounts::default();
@@ -146,7 +154,8 @@ impl Process {
         work.storage_command_count = self.runtime.get_storage_commands().len() as u32;
         work.handler_run_count = self.engine_state.run_count.take();
         self.busy_until = now + self.cpu_costs.compute_duration(work);
-        let is_link_busy = self.send_datagrams(network);
+        self.has_unsent_output = self.busy_until > now;
+        let is_link_busy = !self.has_unsent_output && self.send_datagrams(now, network);
         self.update_wake_time(now, is_link_busy);
         let outputs = self.collect_outputs(now);
         if !is_disk_stalled {
@@ -173,14 +182,13 @@ impl Process {
     }
 
     /// Returns true if the link could not take every datagram.
-    fn send_datagrams(&mut self, network: &mut Network) -> bool {
-        while self.link_free_time <= self.busy_until + SEND_BUFFER_DURATION {
+    fn send_datagrams(&mut self, now: Timestamp, network: &mut Network) -> bool {
+        while self.link_free_time <= now + SEND_BUFFER_DURATION {
             let mut bytes = Vec::new();
             let Some(destination) = self.runtime.poll_transmit(&mut bytes) else { return false };
             let datagram = Datagram { source: self.address, destination, bytes };
-            self.busy_until = self.busy_until + self.cpu_costs.datagram;
-            self.link_free_time =
-                network.send_datagram(self.link_free_time.max(self.busy_until), datagram);
+            self.busy_until = self.busy_until.max(now) + self.cpu_costs.datagram;
+            self.link_free_time = network.send_datagram(self.link_free_time.max(now), datagram);
         }
         true
     }
@@ -195,7 +203,11 @@ impl Process {
             self.address
         );
         let input_time = self.inputs.keys().next().map(|&(time, _)| time);
-        let other_times = [input_time, is_link_busy.then_some(self.link_free_time)];
+        let other_times = [
+            input_time,
+            is_link_busy.then_some(self.link_free_time),
+            self.has_unsent_output.then_some(now),
+        ];
         self.wake_time = other_times.into_iter().flatten().fold(timeout, Timestamp::min);
     }
 

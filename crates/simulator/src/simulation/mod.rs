@@ -205,6 +205,13 @@ impl Simulation {
         reading.add_duration(age)
     }
 
+    /// Returns the cells that a running node hosts.
+    pub fn list_hosted_cells(&self) -> Vec<CellName> {
+        let replicas =
+            self.list_processes().flat_map(|(_, process)| process.runtime.list_replicas());
+        replicas.filter(|replica| replica.is_host).map(|replica| replica.header.name).collect()
+    }
+
     pub fn get_membership(&self, node: NodeIndex) -> &Membership {
         self.nodes[node].process.as_ref().expect("the node is running").runtime.get_membership()
     }

@@ -11,6 +11,7 @@ mod load;
 mod membership;
 #[cfg(debug_assertions)]
 mod mutations;
+mod overload;
 mod partitions;
 mod script;
 mod seeds;

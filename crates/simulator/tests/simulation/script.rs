@@ -104,6 +104,12 @@ pub fn isolate_nodes(simulation: &mut Simulation, side: &[NodeIndex]) {
 
 /// Writes to each of `cells`, and makes the checker require an answer within 5 s from now.
 pub fn require_failover(simulation: &mut Simulation, ingress: NodeIndex, cells: &[CellName]) {
+    start_failover_probes(simulation, ingress, cells);
+    simulation.run_for(5 * SECOND);
+}
+
+/// Like [`require_failover`], but returns at once.
+pub fn start_failover_probes(simulation: &mut Simulation, ingress: NodeIndex, cells: &[CellName]) {
     for cell in cells {
         let failure = HostFailure { cell: cell.clone(), time: simulation.now() };
         simulation.get_history_mut().host_failures.push(failure);
@@ -111,7 +117,6 @@ pub fn require_failover(simulation: &mut Simulation, ingress: NodeIndex, cells: 
             simulation.add_message(Command::new(cell, "counter", Operation::Add(1)), false);
         simulation.send_message(ingress, message_index);
     }
-    simulation.run_for(5 * SECOND);
 }
 
 #[track_caller]
