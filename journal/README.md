@@ -25,6 +25,7 @@ today's.
 - [Timers](timers.md): failed timers and calendar timers.
 - [Sends](sends.md): any number of senders in bounded space.
 - [Subscriptions](subscriptions.md): pushing events instead of polling.
+- [Deleted cells](deleted-cells.md): keeping versions and deduplication in little memory.
 - [Errors](errors.md): finding the failing cells among 50,000.
 
 ## Clients and devices

@@ -149,3 +149,45 @@ Idle senders and connections now belong to one process ID.
 - If the deltas that arrived during a load do not apply, `Record::finish_load` leaves the replica
   loading and logs nothing. No path to that state is known.
 - The API's member status is a string, which `doctor` and the maintenance commands compare with literals.
+
+## Third review: tests that changed for 0.3.0
+
+A model that wrote none of the changes read each hunk that alters or removes a line of a test, the
+simulator or a testbed of 0.2.0 (efe3526), and the unit tests inside source files. It did not run them.
+The checker and the scenario files of 0.2.0 are unchanged, and so are the limits, timing and workloads
+of `fault_01` to `fault_22`. Most hunks only follow a changed signature. These are the others.
+
+### Less strict, because a required behaviour changed
+
+| Test | Change | Required by |
+| --- | --- | --- |
+| `large_replies_stay_bounded_and_recent_senders_keep_theirs` | The limit is 700 KiB, and the former 340 KiB only after 60 s. | A retry within 10 s gets its reply. |
+| `sensor_that_restarts_its_sequence_gets_an_explicit_answer` | It expects the stored reply at once, and `already_applied` after 20 s. | The same |
+| `test_fences_the_connection_on_a_paused_node` | The replaced connection may still receive commands, in order, and may end after `ON` although `OFF` has committed. Before, it received none. | A delivery must not depend on a write to another cell. A device has already left that connection. |
+| `test_repeats_the_command_at_the_committed_cursor` | Renamed; it no longer emits after the takeover. | The same |
+| `test_disconnects_without_acknowledgement_when_no_majority_answers` | A second unacknowledged publish may take effect, still in order. | Several publishes to one cell are in flight. |
+| `test_refuses_a_version_3_publish_by_disconnecting`, and the oversized PUBLISH among the invalid packets | Replaced by tests that require an acknowledgement and a listed drop. | No permanent failure may cause a resend loop. |
+| `test_refuses_filters_that_name_no_cell_or_exceed_the_limit` | The first half is gone. | Filters may span cells. |
+| `test_skips_to_the_current_value_after_a_gap` | The gap arises while the client is absent. | A connected subscriber gets a whole burst. |
+| `change_of_a_counter_costs_five_bytes…` | 10 bytes | Each delta has a checksum. |
+
+### As strict
+
+| Test | Change |
+| --- | --- |
+| Restore tests | Earlier deployments keep their method, since removing one now needs `--force`. The timer test waits 8.5 s instead of until the timer is due, since a restored delay counts from the import. |
+| Script tests | Payloads and replies satisfy the new checks; an error must also have its stack. |
+| `infinite_loops_do_not_delay_another_type` | Runs carry 64 KiB to fill the queue. It no longer shows a bound for runs without a payload. |
+| `subscription_follows_a_failover` | Removed with long polls; `scripted/subscriptions.rs` has two stricter failover schedules. |
+| The climate zone's test | Its timer continues, to renew the fan's expiring "on". |
+| Simulator: convergence | It accepts an idle cell that stores errors, and must converge a second time 3 s later. Subscribers must now receive the last event. |
+| Simulator: `accept_ignores_base` | The value checksum reports it before decoding does. |
+| Simulator: seeds | The ranges of the earlier parameters are unchanged. New draws give each seed another schedule. Replies to sends are padded to 4 KiB at most, because a callback takes 8 KiB. |
+
+### Removed without a direct successor
+
+| Test | What covers it now |
+| --- | --- |
+| Unit tests of the client's throttle, the backlog pacer, admission and overload control | Their code is gone. `scripted/flow_control.rs`, `fault_21` and `fault_28` test the scheduler. |
+| `long_queues_share_the_budget_and_short_ones_need_none` | The budget has unit tests. No test was found for its use by MQTT deliveries. |
+| `selects_a_field_and_replaces_values` | Tests on real processes, except for `--map` on a route that calls a method. That worked when tried by command. |

@@ -44,3 +44,36 @@ clears its child's environment. A user namespace can register one privately.
 - A host that cannot start a script process keeps its script cells, which then do not answer.
 - `--expect-version` compares release numbers, so it cannot tell two builds of one release apart.
 - The ARM packages were built but not installed, and nothing ran on real boards.
+
+## Second trial: 0.3.0
+
+A model that wrote none of the code followed the manual on `dev` clusters of 9 and 6 nodes, with two
+builds from before the release. `apply`, `call --all`, `decommission --power`, `bench --mqtt` and the
+dashboard had no manual yet, so they were tried from `--help` and their source.
+
+| Tried | Result |
+| --- | --- |
+| The tutorial; `new` and `test`; a dose with `mosquitto_pub` and `mosquitto_sub` on the greenhouse's routes | As documented |
+| Renaming `stop` during a dose, then a rollback | Refused without `--force`. `errors` and `doctor` showed the timer, and the rollback stopped the pump. The expired "on" was not replayed. |
+| `apply` with `--dry-run`, twice, and with two contexts of which one has a wrong token | The second run changed nothing. The failing context did not stop the other. |
+| `cell delete --all`, a late retry, `deployment remove`, and a new deployment | The retry was a duplicate, and the cell stayed unlisted. A call with an invalid payload lists it again. |
+| `decommission` of a dead strip, and of two live nodes | Removed; unknown labels and live nodes with `--dead` were refused. |
+| `deploy` with zod 4.7 | A module of 588 kB that validates its payload |
+| The `time` commands, with wrong zones, dates and nodes | Clear errors; `doctor` reported a time that was set a day ahead. |
+| A token for one cell and method; `access_token`; a preflight | Other cells, methods and origins were refused. |
+| The dashboard in Chromium, 390 pixels wide, over HTTP | A double click and a second Send dosed once. After its node was killed, it called through another. |
+| 92 variants of the site file, a payload, a script, the key and `ca.pem` | Byte order marks and CRLF were read correctly. None was misread. |
+| `bench --mqtt` at 100 messages/s | 478 writes checked, none wrong |
+
+Not tried: `call --all` on 50,000 cells, the dashboard over HTTPS, and the neighbor table.
+
+| Defect | Fix |
+| --- | --- |
+| `call --all` kept a partly failed run for ever. After `set 1` failed in one cell and `set 2` succeeded in all, a new `set 1` skipped the other cells, printed their old replies as new, and exited with 0. | Only the latest run resumes by itself, within an hour. Repeated lines have `is_duplicate`. |
+| `apply` with a renamed route and a misspelt method removed the old route and then failed, which left the topic unrouted. | All routes are checked and replaced in one step. |
+| `decommission --dead` right after a kill waited for 60 s without output. | It stops waiting for a member once gossip reports it down. |
+| Repeating a successful `decommission` of live nodes gave `not_found`. | It succeeds. |
+| The README's cell had no expiry on "on" and no range check. | It has both. |
+
+These remain: `errors` shows only the first line of a message, which for zod is `[`, and
+`token create` accepts a type or method that does not exist.
