@@ -85,7 +85,7 @@ pub const ADDRESSES: &str = "/v1/addresses";
 /// `PUT` adds and `DELETE` removes the floating addresses `FIRST-LAST`. Both return
 /// [`crate::AddressPool`].
 pub const ADDRESS_RANGE: &str = "/v1/addresses/{range}";
-/// `GET` returns [`crate::RouteList`].
+/// `GET` returns [`crate::RouteList`]. `PUT` with the same replaces all routes.
 pub const ROUTES: &str = "/v1/routes";
 /// `PUT` with [`crate::Route`] returns the same. `DELETE` returns the removed route.
 pub const ROUTE: &str = "/v1/routes/{name}";

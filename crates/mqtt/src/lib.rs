@@ -28,5 +28,5 @@ mod will;
 mod wire;
 
 pub use handshake::Refusal;
-pub use route_table::{list_routes, put_route, remove_route};
+pub use route_table::{list_routes, put_route, remove_route, replace_routes, validate_route};
 pub use server::MqttServer;

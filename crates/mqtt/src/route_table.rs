@@ -92,6 +92,25 @@ pub async fn put_route(
     route: &Route,
     deadline: Deadline,
 ) -> Result<(), CellError> {
+    let routes = [(name.to_owned(), route.clone())].into();
+    store_routes(control, &RouteList { routes }, false, deadline).await
+}
+
+/// Replaces all routes in one step, so that no publish meets a mix of the old and the new ones.
+pub async fn replace_routes(
+    control: &Control,
+    list: &RouteList,
+    deadline: Deadline,
+) -> Result<(), CellError> {
+    store_routes(control, list, true, deadline).await
+}
+
+/// Makes the checks that need no swarm.
+pub fn validate_route(name: &str, route: &Route) -> Result<(), CellError> {
+    compile_route(name, route).map(drop)
+}
+
+fn compile_route(name: &str, route: &Route) -> Result<CompiledRoute, CellError> {
     validate_identifier("route name", name)?;
     let compiled = CompiledRoute::new(Some(name.into()), route.clone())?;
     if route.topic.starts_with(RESERVED_TOPIC_PREFIX) {
@@ -105,21 +124,39 @@ pub async fn put_route(
             "the route is {byte_count} bytes of JSON, above the limit of {MAX_ROUTE_BYTES}"
         )));
     }
+    Ok(compiled)
+}
+
+async fn store_routes(
+    control: &Control,
+    list: &RouteList,
+    removes_others: bool,
+    deadline: Deadline,
+) -> Result<(), CellError> {
     let catalog = control.refresh_catalog(deadline).await?;
-    // A backup can hold a route whose method a later deployment removed.
-    if catalog.check_no_restore().is_ok() {
-        check_destination(&compiled, &catalog)?;
+    for (name, route) in &list.routes {
+        let compiled = compile_route(name, route)?;
+        // A backup can hold a route whose method a later deployment removed.
+        if catalog.check_no_restore().is_ok() {
+            check_destination(&compiled, &catalog)?;
+        }
     }
-    let insert_route = |entries: &mut CatalogEntries| {
-        entries.insert(&format!("{ROUTE_PREFIX}{name}"), route);
+    let insert_routes = |entries: &mut CatalogEntries| {
+        let old_names = scan_routes(entries).map(|(name, _)| format!("{ROUTE_PREFIX}{name}"));
+        for key in old_names.filter(|_| removes_others).collect::<Vec<_>>() {
+            entries.remove(&key);
+        }
+        for (name, route) in &list.routes {
+            entries.insert(&format!("{ROUTE_PREFIX}{name}"), route);
+        }
         if scan_routes(entries).count() > MAX_ROUTE_COUNT {
             return Err(ErrorCode::TooLarge.with_message(format!(
-                "the swarm already has {MAX_ROUTE_COUNT} routes; use a {{capture}} to serve many devices with one"
+                "a swarm has at most {MAX_ROUTE_COUNT} routes; use a {{capture}} to serve many devices with one"
             )));
         }
         Ok(())
     };
-    control.update_catalog(deadline, insert_route).await.map(drop)
+    control.update_catalog(deadline, insert_routes).await.map(drop)
 }
 
 /// Fails unless some deployed type, and one of its methods, matches the patterns of `route`.

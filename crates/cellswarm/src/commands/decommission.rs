@@ -6,7 +6,7 @@ use cellswarm_api::{MemberInfo, MemberMode, MemberSelection};
 use cellswarm_client::Method;
 use serde_json::json;
 
-use crate::maintenance::{MaintenanceArguments, MaintenanceClient, find_member};
+use crate::maintenance::{MaintenanceArguments, MaintenanceClient};
 use crate::output::OutputArguments;
 use crate::progress::create_progress_bar;
 
@@ -34,9 +34,8 @@ pub async fn run(
     let swarm = maintenance.create_client_with_fallback()?;
     let members = swarm.client.list_members().await?.members;
     if !dead {
-        let leaving = nodes.iter().map(|name| find_member(&members, name));
-        for member in leaving.collect::<Result<Vec<_>>>()? {
-            move_replicas(&swarm, &member).await?;
+        for member in members.iter().filter(|member| nodes.contains(&member.name)) {
+            move_replicas(&swarm, member).await?;
         }
     }
     let request = MemberSelection { nodes, power_domain };

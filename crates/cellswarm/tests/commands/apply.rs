@@ -49,6 +49,14 @@ async fn makes_each_swarm_match_the_file() {
     project.assert_failure("apply site/site.toml --all-contexts", "a-farm: unauthorized").await;
     assert_eq!(project.run_command("call probe/a record").await, "2\n");
 
+    write_file(
+        "site.toml",
+        &SITE_FILE.replace("routes.ph", "routes.new").replace("record", "recrod"),
+    );
+    project.assert_failure("apply site/site.toml", "unknown_method").await;
+    assert_eq!(project.run_json_command("route list").await["routes"]["ph"]["method"], "record");
+    write_file("site.toml", &SITE_FILE.replace("method", "#"));
+    project.assert_failure("apply site/site.toml --dry-run", "invalid route").await;
     write_file("site.toml", "timezone = 'UTC'");
     project.assert_failure("apply site/site.toml", "unknown field `timezone`").await;
 }

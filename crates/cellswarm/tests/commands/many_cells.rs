@@ -55,7 +55,9 @@ async fn retries_only_the_cells_that_failed() {
     project.assert_failure(&command_line, "pass --all").await;
     project.assert_failure(&format!("{command_line} --all"), "1 of 2 calls failed").await;
     project.run_command(r#"call kv/b put {"key":"count","value":1}"#).await;
-    project.run_command(&format!("{command_line} --all")).await;
+    project.run_command(r#"call kv/* put {"key":"other","value":1} --all"#).await;
+    project.assert_failure(&format!("{command_line} --all"), "pass --resume").await;
+    project.run_command(&format!("{command_line} --all --resume")).await;
     assert_eq!(read_counters(&project, "kv/*").await, [2, 2]);
     project.assert_failure("call kv/c* get --all", "no cell matches").await;
 }

@@ -9,7 +9,7 @@ use crate::http::{ApiResult, Caller, JsonBody, PathSegment};
 
 pub fn create_router() -> ApiRouter {
     ApiRouter::default()
-        .routes(routes!(list_routes))
+        .routes(routes!(list_routes, replace_routes))
         .routes(routes!(put_route, remove_route))
         .routes(routes!(list_drops))
 }
@@ -26,6 +26,18 @@ async fn list_drops(caller: Caller) -> ApiResult<Json<DropList>> {
 async fn list_routes(caller: Caller) -> ApiResult<Json<RouteList>> {
     let control = caller.authorize(Scope::Admin, None)?;
     Ok(Json(cellswarm_mqtt::list_routes(control, caller.deadline).await?))
+}
+
+/// Replaces all MQTT routes in one step.
+#[utoipa::path(put, path = paths::ROUTES, request_body = RouteList,
+    responses((status = OK, body = RouteList)))]
+async fn replace_routes(
+    caller: Caller,
+    JsonBody(list): JsonBody<RouteList>,
+) -> ApiResult<Json<RouteList>> {
+    let control = caller.authorize(Scope::Admin, None)?;
+    cellswarm_mqtt::replace_routes(control, &list, caller.deadline).await?;
+    Ok(Json(list))
 }
 
 /// Adds or replaces an MQTT route. It applies to open connections too.

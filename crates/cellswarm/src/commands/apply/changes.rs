@@ -26,8 +26,9 @@ pub struct Change {
     new: Value,
     #[serde(skip)]
     path: String,
+    /// The body of a `PUT`, or `None` for a `DELETE`.
     #[serde(skip)]
-    body: Bytes,
+    body: Option<Bytes>,
 }
 
 impl fmt::Display for Change {
@@ -42,9 +43,16 @@ impl fmt::Display for Change {
 }
 
 impl Change {
+    /// All changes of routes share one request, which makes them atomic.
+    pub fn has_same_request(&self, other: &Self) -> bool {
+        self.path == other.path
+    }
+
     pub async fn send_request(&self, client: &Client) -> Result<()> {
-        let method = if self.new.is_null() { Method::DELETE } else { Method::PUT };
-        client.send_bytes::<IgnoredAny>(method, &self.path, self.body.clone()).await?;
+        let method = if self.body.is_none() { Method::DELETE } else { Method::PUT };
+        client
+            .send_bytes::<IgnoredAny>(method, &self.path, self.body.clone().unwrap_or_default())
+            .await?;
         Ok(())
     }
 }
@@ -77,7 +85,7 @@ impl Plan {
                 old: json!(old_zone),
                 new: json!(zone),
                 path: paths::TIME_ZONE.to_owned(),
-                body: json!({"zone": zone}).to_string().into(),
+                body: Some(json!({"zone": zone}).to_string().into()),
             });
         }
         Ok(())
@@ -99,7 +107,7 @@ impl Plan {
             ),
             new: Value::Null,
             path: format_path(paths::TYPE, &[name]),
-            body: Bytes::new(),
+            body: None,
         };
         self.changes.extend(types.iter().map(|(name, module)| {
             let removal = build_removal(name);
@@ -107,7 +115,7 @@ impl Plan {
                 json!(hex::encode(digest(&SHA256, module))),
                 format!("{}?force={force}", removal.path),
             );
-            Change { new, path, body: module.clone(), ..removal }
+            Change { new, path, body: Some(module.clone()), ..removal }
         }));
         let mut removals = Vec::new();
         for name in
@@ -125,14 +133,14 @@ impl Plan {
     async fn compare_routes(&mut self, client: &Client, file: &SiteFile) -> Result<()> {
         let Some(routes) = &file.routes else { return Ok(()) };
         let old_routes = client.get_json::<RouteList>(paths::ROUTES).await?.routes;
-        // A publish calls every matching route, so a renamed route must not exist twice.
+        let body = Some(Bytes::from(json!({"routes": routes}).to_string()));
         let removed_names = old_routes.keys().filter(|&name| !routes.contains_key(name));
         self.changes.extend(removed_names.chain(routes.keys()).map(|name| Change {
             subject: format!("route {name}"),
             old: json!(old_routes.get(name)),
             new: json!(routes.get(name)),
-            path: format_path(paths::ROUTE, &[name]),
-            body: routes.get(name).map(|route| json!(route).to_string()).unwrap_or_default().into(),
+            path: paths::ROUTES.to_owned(),
+            body: body.clone(),
         }));
         Ok(())
     }

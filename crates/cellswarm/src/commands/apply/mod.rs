@@ -88,7 +88,8 @@ async fn update_swarm(
     let Plan { changes, kept_types } = Plan::compute(client, file, force).await?;
     report.kept_types = kept_types;
     for change in changes {
-        if !report.is_dry_run {
+        let is_made = report.changes.last().is_some_and(|last| last.has_same_request(&change));
+        if !report.is_dry_run && !is_made {
             change.send_request(client).await.with_context(|| format!("cannot apply {change}"))?;
         }
         report.changes.push(change);

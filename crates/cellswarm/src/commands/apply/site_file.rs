@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use cellswarm_api::Route;
 use cellswarm_javascript::read_module;
+use cellswarm_mqtt::validate_route;
 use cellswarm_types::validate_identifier;
 use serde::Deserialize;
 
@@ -23,6 +24,9 @@ impl SiteFile {
     pub fn load(path: &Path) -> Result<Self> {
         let SiteFile::<PathBuf> { time_zone, types, routes } =
             toml::from_str(&std::fs::read_to_string(path)?)?;
+        for (name, route) in routes.iter().flatten() {
+            validate_route(name, route).with_context(|| format!("invalid route {name:?}"))?;
+        }
         let load_type = |(name, relative_path): (String, PathBuf)| {
             validate_identifier("type name", &name)?;
             let module_path = path.with_file_name(relative_path);

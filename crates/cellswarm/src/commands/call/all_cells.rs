@@ -9,7 +9,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 
 use super::CallResult;
-use super::progress_file::{Progress, ProgressFile};
+use super::progress_file::{Progress, ProgressFile, ResumeMode};
 use crate::cell_selection::{MAX_CONCURRENT_CELLS, list_matching_cells};
 use crate::output::print_line;
 use crate::progress::create_progress_bar;
@@ -43,19 +43,21 @@ fn describe_outcome(
         }
     };
     fields["cell"] = cell.as_str().into();
-    (fields.to_string(), Some(Progress::Succeeded(fields.to_string())))
+    let line = fields.to_string();
+    fields["is_duplicate"] = true.into();
+    (line, Some(Progress::Succeeded(fields.to_string())))
 }
 
 impl BulkCall {
-    pub async fn call_cells(self, discards_progress: bool) -> Result<()> {
+    pub async fn call_cells(self, mode: ResumeMode) -> Result<()> {
         let Self { client, pattern, method, payload } = &self;
         let cells = list_matching_cells(client, pattern).await?;
         ensure!(!cells.is_empty(), "no cell matches {pattern}; see `cellswarm cell list`");
-        let is_read_only = self.is_read_only().await?;
+        let mode = if self.is_read_only().await? { ResumeMode::ReadOnly } else { mode };
         let query = CellListQuery { limit: Some(1), ..CellListQuery::default() };
-        let key = (client.list_cells(&query).await?.swarm_id, pattern, method, payload);
+        let swarm_id = client.list_cells(&query).await?.swarm_id;
         let (file, mut earlier_progress) =
-            ProgressFile::open(&key, discards_progress || is_read_only)?;
+            ProgressFile::open(&swarm_id, &(pattern, method, payload), mode)?;
         if !earlier_progress.is_empty() {
             eprintln!(
                 "Resuming an unfinished run of this command; --restart calls every cell anew"

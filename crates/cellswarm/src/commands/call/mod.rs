@@ -12,6 +12,7 @@ use serde::Serialize;
 use serde::de::IgnoredAny;
 
 use self::all_cells::BulkCall;
+use self::progress_file::ResumeMode;
 use crate::connection::ConnectionArguments;
 use crate::output::OutputArguments;
 use crate::payload::Payload;
@@ -32,6 +33,9 @@ pub struct Arguments {
     /// With --all: discard the progress of an unfinished run, and call every cell anew
     #[arg(long, requires = "all")]
     restart: bool,
+    /// With --all: continue an unfinished run that is over an hour old, or that another run followed
+    #[arg(long, requires = "all", conflicts_with = "restart")]
+    resume: bool,
     /// Sender of the message ID. Repeating a command with the same ID takes effect once
     #[arg(long, requires = "sequence")]
     sender: Option<String>,
@@ -78,7 +82,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             method: method.clone(),
             payload: payload.into(),
         };
-        return call.call_cells(arguments.restart).await;
+        let mode = match (arguments.resume, arguments.restart) {
+            (true, _) => ResumeMode::Always,
+            (_, true) => ResumeMode::Never,
+            _ => ResumeMode::IfRecent,
+        };
+        return call.call_cells(mode).await;
     }
     let cell: &CellName = &cell.parse()?;
     let client = arguments.connection.create_client()?;

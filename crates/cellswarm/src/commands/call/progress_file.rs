@@ -10,21 +10,36 @@ use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
 use crate::contexts::get_user_directory;
 
+const MAX_RESUME_AGE: Duration = Duration::from_secs(3600);
+
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Progress {
     /// The message with this ID may have taken effect.
     Sent { sender: String, since: u64 },
-    /// It took effect, and this is its line of output.
+    /// It took effect, and this is the line that a resumed run prints.
     Succeeded(String),
     /// It had no effect, so the next run sends a new message.
     Refused,
+}
+
+/// What a run does with the progress of an unfinished run of the same command.
+#[derive(Clone, Copy, PartialEq)]
+pub enum ResumeMode {
+    /// Resumes the swarm's latest run within [`MAX_RESUME_AGE`]. Any other is ambiguous: the user
+    /// may intend a new message.
+    IfRecent,
+    Always,
+    Never,
+    /// Like `Never`, and the run does not count as the latest.
+    ReadOnly,
 }
 
 pub struct ProgressFile {
@@ -33,14 +48,17 @@ pub struct ProgressFile {
 }
 
 impl ProgressFile {
-    /// Locks the file of the command that `key` identifies, and returns the progress of each cell.
+    /// Locks the file of `command`, and returns the progress of each cell.
     pub fn open(
-        key: &impl Serialize,
-        discards_progress: bool,
+        swarm_id: &str,
+        command: &impl Serialize,
+        mode: ResumeMode,
     ) -> Result<(Self, HashMap<String, Progress>)> {
-        let directory = get_user_directory("XDG_STATE_HOME", ".local/state")?;
-        let hash = hex::encode(digest(&SHA256, &serde_json::to_vec(key)?));
-        let path = directory.join(format!("call-{hash}.jsonl"));
+        let format_hash = |bytes: &[u8]| hex::encode(digest(&SHA256, bytes));
+        let directory = get_user_directory("XDG_STATE_HOME", ".local/state")?
+            .join(format_hash(swarm_id.as_bytes()));
+        let hash = format_hash(&serde_json::to_vec(command)?);
+        let path = directory.join(format!("{hash}.jsonl"));
         let mut file = fs::create_dir_all(&directory)
             .and_then(|()| {
                 File::options().read(true).append(true).create(true).mode(0o600).open(&path)
@@ -49,8 +67,23 @@ impl ProgressFile {
         file.try_lock().context("the same command is already running")?;
         File::open(&directory)?.sync_all()?;
         let mut content = Vec::new();
-        if !discards_progress {
+        if matches!(mode, ResumeMode::IfRecent | ResumeMode::Always) {
             file.read_to_end(&mut content)?;
+        }
+        let latest_path = directory.join("latest-command");
+        let is_latest = fs::read_to_string(&latest_path).is_ok_and(|latest| latest == hash);
+        if mode == ResumeMode::IfRecent && !content.is_empty() {
+            let age = fs::metadata(&latest_path)
+                .and_then(|file| file.modified())
+                .ok()
+                .and_then(|time| time.elapsed().ok());
+            ensure!(
+                is_latest && age.is_some_and(|age| age < MAX_RESUME_AGE),
+                "an older run of this command is unfinished; pass --resume to call only the cells \
+                 that it missed, or --restart to call every cell anew"
+            );
+        } else if mode != ResumeMode::ReadOnly {
+            fs::write(latest_path, hash)?;
         }
         // An interruption can leave a partial last line.
         let lines =
