@@ -53,6 +53,11 @@ Counting every member that is down would stop the time for good on a site with f
 Listing the directory would be exact, but reads every cell's entry, and may itself have no majority.
 A cell whose creation reached only three replicas, which then all fail, is not covered.
 
+Swarm time goes back by some seconds when all nodes restart. An independent check found that a new pattern
+subscription then got one-shot commands from before the restart. Restarting from a lease would make the swarm's
+time jump at every quick restart of one node. Calendar time already never decreases, so a pattern also
+excludes the stored events from before its calendar start.
+
 ## Current values
 
 A 257th event name used to evict the oldest current value, which could be a relay's "off". Reporting

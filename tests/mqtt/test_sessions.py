@@ -154,3 +154,24 @@ def test_delivers_a_withheld_value_once_it_is_current(
     disconnect_client()
     client = connect_raw(name, token=token)
     assert list_payloads_before(2) == ([] if qos == 2 else ["OFF"])
+
+
+@pytest.mark.parametrize(("missed_count", "expected_gap_count"), [(1, 0), (300, 1)])
+def test_reports_a_gap_across_cells_only_if_events_are_lost(
+    swarm, connect_raw, name, missed_count, expected_gap_count
+):
+    def emit_values(values):
+        for start in range(0, len(values), 100):
+            swarm.emit_events(
+                name, *[(name, value, ONE_SHOT) for value in values[start : start + 100]]
+            )
+        return str(values[-1])
+
+    client = connect_raw(name)
+    client.add_subscription(f"cells/recorder/+/events/{name}", 2)
+    client.receive_payloads_until(emit_values(range(300)))
+    client.close_socket()
+    wait_until(lambda: swarm.read_metric("connections") == 0)
+    last_payload = emit_values(range(300, 300 + missed_count))
+    connect_raw(name).receive_payloads_until(last_payload)
+    assert swarm.count_drops(name)["event_gap"] == expected_gap_count

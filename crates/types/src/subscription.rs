@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    CellError, CellId, CellName, CellPattern, EventBatch, EventPosition, EventStream, FencingToken,
-    SwarmTime,
+    CellError, CellId, CellName, CellPattern, ClockReading, Event, EventBatch, EventPosition,
+    EventStream, FencingToken, SwarmTime, UnixTime,
 };
 
 /// One reader of updates, such as a connection. It is unique among a node's open subscribers.
@@ -78,6 +78,25 @@ impl FromStr for CellSelector {
     }
 }
 
+/// The calendar time at which a subscription began. Swarm time goes back by some seconds when all
+/// nodes restart, so it cannot tell the events from just before the restart from later ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CalendarStart {
+    epoch: u64,
+    unix_ms: UnixTime,
+}
+
+impl CalendarStart {
+    pub fn new(clock: &ClockReading) -> Self {
+        Self { epoch: clock.calendar_epoch, unix_ms: clock.calendar.unix_ms }
+    }
+
+    /// False once an operator has set the calendar, because it may then have gone back.
+    pub fn follows_event(self, event: &Event, clock: &ClockReading) -> bool {
+        self.epoch == clock.calendar_epoch && event.time < self.unix_ms
+    }
+}
+
 /// The cells need not exist yet.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Interest {
@@ -86,6 +105,8 @@ pub struct Interest {
     /// If set, only events of this name are delivered.
     pub event_name: Option<String>,
     pub start: EventPosition,
+    /// For a pattern: excludes earlier stored events. A start at the present implies it.
+    pub calendar_start: Option<CalendarStart>,
     /// The cells that start after a token of their own instead of at `start`.
     pub cursors: Vec<(CellId, FencingToken)>,
     /// Asks for [`EventBatch::current_values`] in the first batch of each cell that has earlier
@@ -101,6 +122,7 @@ impl Interest {
             stream: EventStream::Events,
             event_name: None,
             start: EventPosition::Now,
+            calendar_start: None,
             cursors: Vec::new(),
             includes_current_values: false,
         }

@@ -5,8 +5,8 @@ use std::num::NonZeroU32;
 
 use cellswarm_node::Subscriber;
 use cellswarm_types::{
-    CellId, CellName, CellSelector, Event, EventBatch, EventPosition, FencingToken, Interest,
-    SubscriptionId, SwarmTime,
+    CalendarStart, CellId, CellName, CellSelector, Event, EventBatch, EventPosition, FencingToken,
+    Interest, SubscriptionId, SwarmTime,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -53,10 +53,12 @@ pub fn subscribe_source(
     subscriber: &mut Subscriber,
     source: &Source,
     start: EventPosition,
+    calendar_start: Option<CalendarStart>,
 ) -> SubscriptionId {
     subscriber.subscribe(Interest {
         event_name: source.event_name.as_deref().map(String::from),
         start,
+        calendar_start,
         includes_current_values: true,
         ..Interest::new(source.cells.clone())
     })
@@ -69,11 +71,12 @@ impl Feed {
         source: &Source,
         stored_position: Option<EventPosition>,
         time: SwarmTime,
+        calendar_start: Option<CalendarStart>,
         min_replay_number: u32,
     ) -> Self {
         let start = stored_position.unwrap_or(EventPosition::Now);
         let mut feed = Self {
-            subscription: subscribe_source(subscriber, source, start),
+            subscription: subscribe_source(subscriber, source, start, calendar_start),
             state: if stored_position.is_some() { FeedState::Resuming } else { FeedState::New },
             is_pattern: matches!(source.cells, CellSelector::Pattern(_)),
             event_name_hash: source.event_name.as_deref().map(hash_event_name),
@@ -108,7 +111,12 @@ impl Feed {
         get_position_key(self.subscription.selector_id())
     }
 
-    pub fn restart_subscription(&mut self, subscriber: &mut Subscriber, source: &Source) {
+    pub fn restart_subscription(
+        &mut self,
+        subscriber: &mut Subscriber,
+        source: &Source,
+        calendar_start: Option<CalendarStart>,
+    ) {
         self.event_name_hash = source.event_name.as_deref().map(hash_event_name);
         subscriber.unsubscribe(self.subscription);
         let start = match self.state {
@@ -118,7 +126,8 @@ impl Feed {
                 self.get_position()
             }
         };
-        (self.subscription, self.is_behind) = (subscribe_source(subscriber, source, start), false);
+        (self.subscription, self.is_behind) =
+            (subscribe_source(subscriber, source, start, calendar_start), false);
     }
 
     pub fn is_after_position(&self, event: &Event) -> bool {

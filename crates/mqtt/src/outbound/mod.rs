@@ -110,6 +110,9 @@ impl Outbound {
                         .and_then(|(_, _, delivery)| compute_expiry_time(link, &delivery.event));
                     self.deliveries.load_delivery(packet_id, stored, expiry_time);
                 }
+                EntryKey::CalendarStart(id) => {
+                    _ = self.subscriptions.calendar_starts.insert(id, decode_value(&value)?)
+                }
                 EntryKey::Receipt(_) => {}
             }
         }
@@ -221,7 +224,11 @@ impl Outbound {
                 return Err(CloseReason::new_isolation());
             }
             UpdateKind::Unavailable { .. } => {}
-            UpdateKind::Batch(batch) => {
+            UpdateKind::Batch(mut batch) => {
+                // A cross-cell feed resumes from a time, which precedes events that the client has.
+                batch.gap.take_if(|gap| {
+                    self.cursors.has_delivered(subscription.selector_id(), batch.cell.id(), *gap)
+                });
                 if feed.state == FeedState::New && batch.events.is_empty() {
                     feed.advance_position(batch.cursor);
                 }
@@ -337,6 +344,7 @@ impl Outbound {
                     &backlog.cell,
                     &matched.topic,
                     event,
+                    (!feeds[feed_index].is_behind).then(|| backlog.subscription.selector_id()),
                     is_tracked.then_some(&mut link.record),
                 );
             }
@@ -482,6 +490,7 @@ async fn read_current_values(node: NodeHandle, cell: CellName) -> CurrentValues 
         &mut subscriber,
         &Source { cells: CellSelector::Cell(cell), event_name: None },
         EventPosition::Now,
+        None,
     );
     loop {
         if let UpdateKind::Batch(batch) = subscriber.receive_update().await?.kind {

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use cellswarm_node::Subscriber;
-use cellswarm_types::{CellName, EventPosition, SubscriptionId};
+use cellswarm_types::{
+    CalendarStart, CellId, CellName, CellSelector, EventPosition, SubscriptionId,
+};
 use rmqtt_codec::types::QoS;
 use rmqtt_codec::v5::{
     Packet, RetainHandling, Subscribe, SubscribeAck, SubscribeAckReason, SubscriptionOptions,
@@ -30,6 +32,8 @@ pub struct Subscriptions {
     pub routes: Arc<RouteTable>,
     pub filters: FilterList,
     pub feeds: Vec<Feed>,
+    /// Of the cross-cell feeds, by hash of the source.
+    pub calendar_starts: BTreeMap<CellId, CalendarStart>,
     /// Counts the calls of `update_feeds`, from 1.
     change_number: u32,
     has_changes: bool,
@@ -47,6 +51,7 @@ impl Subscriptions {
             routes: session.server.get_routes(),
             filters: FilterList::default(),
             feeds: Vec::new(),
+            calendar_starts: BTreeMap::new(),
             change_number: 1,
             has_changes: false,
             stored_positions: BTreeMap::new(),
@@ -244,18 +249,26 @@ impl Subscriptions {
             std::mem::replace(&mut self.feeds, Vec::with_capacity(sources.len()));
         for (source, is_replayed) in sources {
             let key = get_position_key(source.cells.compute_id());
+            let calendar_start = self.record_calendar_start(link, &source.cells);
             let feed = match previous_feeds.iter().position(|feed| feed.get_position_key() == key) {
                 None => {
                     let (position, time) =
                         (self.stored_positions.remove(&key), link.session.server.get_swarm_time());
-                    Feed::start(&mut self.subscriber, &source, position, time, self.change_number)
+                    Feed::start(
+                        &mut self.subscriber,
+                        &source,
+                        position,
+                        time,
+                        calendar_start,
+                        self.change_number,
+                    )
                 }
                 Some(index) => {
                     let mut feed = previous_feeds.swap_remove(index);
                     let name_hash = source.event_name.as_deref().map(hash_event_name);
                     if is_replayed || may_catch_up(&feed) || feed.event_name_hash != name_hash {
                         feed.min_replay_number = feed.min_replay_number.min(self.change_number);
-                        feed.restart_subscription(&mut self.subscriber, &source);
+                        feed.restart_subscription(&mut self.subscriber, &source, calendar_start);
                     }
                     feed
                 }
@@ -264,12 +277,33 @@ impl Subscriptions {
         }
         for feed in previous_feeds {
             self.subscriber.unsubscribe(feed.subscription);
+            let selector_id = feed.subscription.selector_id();
+            if self.calendar_starts.remove(&selector_id).is_some() {
+                link.record.delete_entry(EntryKey::CalendarStart(selector_id));
+            }
             self.revision = link.record.delete_entry(feed.get_position_key());
         }
         for key in std::mem::take(&mut self.stored_positions).into_keys() {
             link.record.delete_entry(key);
         }
         self.change_number = self.change_number.saturating_add(1);
+    }
+
+    /// Returns when the session first subscribed to `cells`, if they are a pattern.
+    fn record_calendar_start(
+        &mut self,
+        link: &mut Link,
+        cells: &CellSelector,
+    ) -> Option<CalendarStart> {
+        let CellSelector::Pattern(_) = cells else { return None };
+        Some(*self.calendar_starts.entry(cells.compute_id()).or_insert_with_key(|&id| {
+            let start = CalendarStart::new(&link.session.server.control.node().read_clock());
+            // A record that is not loaded may hold an earlier start, which then replaces this one.
+            if link.record.is_loaded() {
+                link.record.put_entry(EntryKey::CalendarStart(id), &start);
+            }
+            start
+        }))
     }
 
     /// Returns one source for each cell or pattern, and whether a filter wants its current values.

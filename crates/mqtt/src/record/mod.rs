@@ -81,6 +81,8 @@ pub enum EntryKey {
     Cursor(CellId, u64),
     /// A retained event of a cell that the client gets if it becomes current, by hash of the topic.
     PendingValue(CellId, u64),
+    /// When a cross-cell feed began, by hash of its source.
+    CalendarStart(CellId),
 }
 
 /// The latest connection of a client.

@@ -115,7 +115,7 @@ impl Subscriptions {
             return;
         };
         let host = result.as_ref().ok().map(|response| response.host);
-        let page = match result.and_then(|response| response.decode_body()) {
+        let mut page = match result.and_then(|response| response.decode_body()) {
             Ok(page) => page,
             Err(error) if error.code == ErrorCode::UnknownCell => LocatedBatch {
                 batch: EventBatch::new(catch_up.name.clone(), catch_up.start.get_cursor_at(0)),
@@ -136,6 +136,15 @@ impl Subscriptions {
             self.registry.pattern_hosts.insert(catch_up.name.clone(), host);
         }
         catch_up.failing_since = None;
+        if let Some(start) =
+            self.registry.patterns.get(&id).and_then(|pattern| pattern.calendar_start)
+            && matches!(catch_up.start, EventPosition::Since(_))
+            && self.registry.get_cursor(id, cell).is_none()
+            && !is_mutation_active("start_pattern_by_swarm_time")
+        {
+            let clock = context.environment.read_clock();
+            page.batch.events.retain(|event| !start.follows_event(event, &clock));
+        }
         self.apply_page(context.now, key, catch_up, page.batch);
     }
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellName, CellPattern, EventPosition, FencingToken, Interest, ReplicaId, SubscriptionId,
-    UpdateKind, Version,
+    CalendarStart, CellName, CellPattern, EventPosition, FencingToken, Interest, ReplicaId,
+    SubscriptionId, UpdateKind, Version,
 };
 use rustc_hash::FxHashMap;
 
@@ -38,12 +38,16 @@ impl Subscriptions {
         pattern: &CellPattern,
         interest: &Interest,
     ) {
+        let clock = context.environment.read_clock();
         let subscription = PatternSubscription {
+            calendar_start: interest
+                .calendar_start
+                .or((interest.start == EventPosition::Now).then(|| CalendarStart::new(&clock))),
             pattern: pattern.clone(),
             filter: Filter::new(interest),
             start: interest.start,
             start_time: match interest.start {
-                EventPosition::Now => context.environment.read_clock().swarm_time,
+                EventPosition::Now => clock.swarm_time,
                 EventPosition::After(_) => 0,
                 EventPosition::Since(time) => time,
             },

@@ -8,8 +8,8 @@ use std::num::NonZeroU64;
 
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::{
-    CellId, CellName, CellPattern, EventPosition, EventStream, FencingToken, Interest, ReplicaId,
-    SubscriberId, SubscriptionId, SwarmTime, Timestamp, Version,
+    CalendarStart, CellId, CellName, CellPattern, EventPosition, EventStream, FencingToken,
+    Interest, ReplicaId, SubscriberId, SubscriptionId, SwarmTime, Timestamp, Version,
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -78,6 +78,7 @@ pub(super) struct PatternSubscription {
     pub filter: Filter,
     pub start: EventPosition,
     pub start_time: SwarmTime,
+    pub calendar_start: Option<CalendarStart>,
     pub start_tokens: FxHashMap<CellId, FencingToken>,
     pub cursors: FxHashMap<CellId, Version>,
     /// The peers whose listing the first checkpoint waits for.

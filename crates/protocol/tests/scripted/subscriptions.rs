@@ -286,6 +286,22 @@ fn check_resumption_after_failures(failure_count: usize) {
     assert!(get_resume_time(&first) > 40_000);
 }
 
+#[test]
+fn new_pattern_gets_no_event_from_before_a_restart_that_set_swarm_time_back() {
+    let mut cluster = ScriptedCluster::new();
+    cluster.nodes.iter_mut().for_each(|node| node.environment.swarm_time_offset = 10_000);
+    cluster.call(0, "emit", "before").unwrap();
+    for index in 0..NODE_COUNT {
+        let environment = &mut cluster.nodes[index].environment;
+        (environment.swarm_time_offset, environment.calendar_offset_ms) = (0, 11_000);
+        cluster.restart_node(index);
+    }
+    let mut subscriber = subscribe(&mut cluster, "test/*");
+    cluster.call(0, "emit", "after").unwrap();
+    subscriber.read_for(&mut cluster, 1000);
+    assert_eq!(subscriber.list_payloads(), ["after"]);
+}
+
 /// Node 8 subscribes to `cell_count` cells, and then unsubscribes if `is_unsubscribed`.
 fn create_idle_cluster(cell_count: usize, is_unsubscribed: bool) -> ScriptedCluster {
     let mut cluster = ScriptedCluster::new();
@@ -343,7 +359,11 @@ fn idle_subscriptions_take_no_request_and_little_memory_or_traffic() {
 
 #[test]
 fn scenarios_catch_mutations() {
-    let cases: [(&str, fn()); 7] = [
+    let cases: [(&str, fn()); 8] = [
+        (
+            "start_pattern_by_swarm_time",
+            new_pattern_gets_no_event_from_before_a_restart_that_set_swarm_time_back,
+        ),
         (
             "checkpoint_passes_lost_replica_set",
             checkpoint_does_not_pass_an_event_of_a_cell_without_live_replicas,
