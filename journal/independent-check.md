@@ -1,5 +1,85 @@
 # The independent check
 
+Each release is checked from outside by an author who did not write its code. The checks are model-written,
+share no code with the project, and are not in the repository.
+
+## The check of 0.3.0
+
+The author read the promises and the manual, but no source. The binary was a release build of 26c466b, on an
+8-core VM shared with other builds. **The check failed there, with five findings, all in deliveries to MQTT
+subscribers.** It found none in HTTP calls, MQTT publishes, wills, timers, sends or backups.
+
+### Promises
+
+| Promise | Check | Findings |
+| --- | --- | --- |
+| Durable, linearizable, once | Each append returns its index in a list. Replies, reads and the final list form one order that follows real time. | |
+| No divergence | With 2 of 7 nodes reachable, each call gets 503 | |
+| Failover within 5 s | Time until each of 10 cells accepts a write after two nodes fail | |
+| An acknowledged publish is durable; QoS 2 runs once in a persistent session | The cell's list against the client's packets | |
+| Publishes take effect in order, and an old connection's never follow a newer one's | Payloads have a counter and, below QoS 2, the connection's number | |
+| A subscriber gets the current value, and no older command after a newer | Deliveries against the cell's list of events | 4 |
+| A persistent session gets each one-shot command, once at QoS 2 | The same; also none from before its subscription | 1, 2, 5 |
+| No expired event is delivered | Arrival against the acknowledgement time plus the expiry, with 0.3 s for the client | |
+| A gap means that events were missed | Sessions that miss 1 or 300 events | 3 |
+| Filters across cells cover new cells | `cells/relay/+/events/#` and the route filter `cmnd/+/+`, with a new cell every 3 s | |
+| An HTTP event stream resumes in order | It equals the cell's list, apart from expired events | |
+| A will runs once, outlives its node, and keeps its delay | 14 wills per long fault; none after DISCONNECT or a reconnect | |
+| A timer fires once, and never early | Firings are counted; their events arrive no earlier than the call's start plus the delay | |
+| An interrupted dose stays off | Subscribers connect as the site returns | |
+| A send runs once and in order, with exactly one callback; `onError` means no effect | Both cells list each send. Some throw, and some expire. | |
+| A backup is a consistent cut with every earlier write | The same check after a restore into 5 nodes. Half of the backups run while two nodes are down. | |
+
+### Method
+
+A run takes about 260 s on 7 nodes. 21 HTTP clients, 12 MQTT publishers and 14 subscribers choose a random node for each
+request or connection. The MQTT client was written for the check, speaks 3.1.1 and 5, and uses no message IDs.
+Before or after 1 to 2% of packets it closes, resets or abandons its connection. An abandoned connection
+sends its last packet up to 2 s late. QoS 2 subscribers deliver at PUBLISH or at PUBREL.
+
+Twelve faults last 7.5 s each: SIGKILL of 2, 3, 5 and 7 nodes; SIGSTOP of 2 and 5; SIGTERM of 2; partitions of 2
+and 3, and a one-way partition; an outage in which 4 nodes stop and return before the other 3; and last a wipe of 2.
+Two of the four runs added 35 s of faults that last about a second. A second cluster runs directed scenarios, one with paho.
+
+The checkers can fail: each run corrupts its own history in 37 ways, and all were detected in every run.
+
+| In four runs | Count |
+| --- | --- |
+| Faults | 107 |
+| HTTP calls answered with 200; with 503 | 38,485; 1,314 |
+| MQTT connections; injected disconnects | 7,572; 6,279 |
+| Publishes applied at QoS 0, 1 and 2 | 8,417; 12,677; 19,600 |
+| Deliveries of current values, one-shot and expiring commands | 20,213; 21,954; 9,451 |
+| Wills that had to run; that had not to | 290; 382 |
+| Timers fired; timed by a subscriber | 3,071; 2,854 |
+| Sends with a reply; with an error | 11,908; 1,904 |
+| Backups restored; sends in them | 8; 9,414 |
+| Longest of 240 waits for a write after two nodes failed, hosts or not | 0.63 s, at a load average of 59 |
+
+### Findings at 26c466b
+
+| # | Severity | Finding | Frequency |
+| --- | --- | --- | --- |
+| 1 | High | After an outage, a new subscription across cells gets one-shot commands from up to 12 s before it. A client with a clean session executes them again. A node that had just been partitioned replayed 1 s. | 23 deliveries in 3 runs; has a scenario |
+| 2 | High | A node in a minority accepts CONNECT with no session present, and disconnects 1 ms later. An MQTT 5 client must then discard its state, so an unfinished QoS 2 command repeats, although the session's record kept its majority. | 48 such connections; has a scenario |
+| 3 | Medium | A session with a filter across cells is told of a gap when it resumes, once a cell has had 256 events, although it missed none. | 311 deliveries; has a scenario |
+| 4 | Medium | While a record is unavailable, a current value overtakes its cell's queued one-shot commands, so a dose can follow a later stop. The order within each topic held. | 285 deliveries |
+| 5 | High | A QoS 2 exchange whose event expires or is superseded gets no PUBREL, and its packet ID was reused 40 s later. The client still held the ID, and discarded the new command as a duplicate. | 2 reuses in 1 run; no scenario reproduces it |
+
+The first checkers missed findings 1, 2 and 4. They allowed any repeat at QoS 1, excused a repeat after a client
+had discarded its state, and compared events only within a topic. Listing what they had excused showed all three.
+Findings 1 and 2 now fail the check; finding 4 is only counted, since the manual says that one-shot commands wait.
+
+One failure was the check's own: it expected expired events in a resumed HTTP stream. It now requires their absence.
+
+### Not checked
+
+Outages of unknown length and wrong wall clocks (all nodes shared one clock and kernel), calendar, periodic and failed
+timers, deployments under load, the loss of unsynced writes, floating addresses, TLS, token limits, session expiry,
+inbound routes and bridges. The checks of 0.2.0 below were not repeated.
+
+## The checks of 0.1.0 and 0.2.0
+
 This is a model-written check by two authors who did not write the code: one for 0.1.0, and one who
 reviewed and extended it for 0.2.0. Its Python clients and checkers share no code with the project and
 are not in the repository. They use `cellswarm dev`, HTTP, the binary protocol, MQTT, the command line,
@@ -8,7 +88,7 @@ signals, packet filters and the data directories, on an 8-core VM shared with ot
 **The last run used a release build of 6aaf0d3, and all 899 checks passed.** The same checks, unchanged, were then run on
 039a51e by the author of that commit, and passed too.
 
-## Promises
+### Promises
 
 | Promise | Check | Findings |
 | --- | --- | --- |
@@ -31,7 +111,7 @@ signals, packet filters and the data directories, on an 8-core VM shared with ot
 | One token cannot exhaust another's memory | Stalled uploads, partial frames and slow readers; the request budget returns afterwards | |
 | A node stays within 64 MiB, and serves its other cells | Floods of reads of 200 KB values | 10, 11 |
 
-## Method
+### Method
 
 Three workloads each make the order of writes visible, so no checker needs a search.
 
@@ -72,7 +152,7 @@ The same runs passed at 470d4ec, and found only finding 11 at 9de251b. The check
 and 112,709 messages, and ended at b6c748a. It also ran `demo`, and 62 variants of files as users save
 them: 51 were accepted, and 11 invalid ones were refused with a line or cause. Those two were not repeated.
 
-## Findings
+### Findings
 
 No random history had a wrong answer. Findings 1 to 4, 6, 8 and 11 came from reading the code, and were
 then reproduced from outside. Findings 1 to 8 are from the check of 0.1.0, which also had 9 and 10.
@@ -107,7 +187,7 @@ still compete in no fair order.
 One failure was the check's own: it sent an edit above the 512 KiB limit, which was correctly refused.
 An edit now has at most two 200 KB values.
 
-## Not checked
+### Not checked
 
 The loss of unsynced writes (SIGKILL keeps the page cache), disk errors, duplicated packets, rates near
 capacity, more than 10 nodes, `too_many_senders`, `Retry-After`, TLS, token revocation, key rotation, MQTT
