@@ -153,8 +153,8 @@ Idle senders and connections now belong to one process ID.
 ## Third review: tests that changed for 0.3.0
 
 A model that wrote none of the changes read each hunk that alters or removes a line of a test, the
-simulator or a testbed of 0.2.0 (efe3526), and the unit tests inside source files. It did not run them.
-The checker and the scenario files of 0.2.0 are unchanged, and so are the limits, timing and workloads
+simulator or a testbed of 0.2.0 (efe3526), and the unit tests inside source files, up to 5ed5c5e.
+It did not run them. The checker and the scenario files of 0.2.0 are unchanged, and so are the limits, timing and workloads
 of `fault_01` to `fault_22`. Most hunks only follow a changed signature. These are the others.
 
 ### Less strict, because a required behaviour changed

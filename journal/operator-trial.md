@@ -75,5 +75,7 @@ Not tried: `call --all` on 50,000 cells, the dashboard over HTTPS, and the neigh
 | Repeating a successful `decommission` of live nodes gave `not_found`. | It succeeds. |
 | The README's cell had no expiry on "on" and no range check. | It has both. |
 
+The first four were tried again after their fixes, and passed. The dead strip was removed in 1.4 s.
+
 These remain: `errors` shows only the first line of a message, which for zod is `[`, and
 `token create` accepts a type or method that does not exist.
