@@ -46,6 +46,7 @@ A connection has one batch in flight, so concurrent exchanges share these writes
 
 paho hands a QoS 2 message to the application only at PUBREL. Releasing an expired or superseded "on"
 would therefore switch the relay on. Such an exchange is left unfinished, and its packet ID is kept out of use.
+Keeping only the last 64 such IDs lost a command in an independent check, because the client still held an older one. A bitmap now keeps all.
 On an open connection whose record answers, the newer value waits for the older exchange instead. The first version
 discarded the older one there too, and so lost a one-shot command that a current value of its topic followed at once.
 

@@ -175,3 +175,20 @@ def test_reports_a_gap_across_cells_only_if_events_are_lost(
     last_payload = emit_values(range(300, 300 + missed_count))
     connect_raw(name).receive_payloads_until(last_payload)
     assert swarm.count_drops(name)["event_gap"] == expected_gap_count
+
+
+def test_never_reuses_the_packet_id_of_an_unreleased_exchange(swarm, connect_raw, name):
+    client, held_ids = connect_raw(name), []
+    client.add_subscription(f"valve/{name}", 2)
+    for round_index in range(6):
+        swarm.emit_events(name, *[("open", value) for value in range(40)])
+        held_ids += [client.receive_publish().packet_id for _ in range(40)]
+        client.close_socket()
+        wait_until(lambda: swarm.read_metric("connections") == 0)
+        swarm.emit_events(name, ("close", round_index))
+        client = connect_raw(name)
+        assert client.receive_payloads_until(str(round_index)) == [str(round_index)]
+        client.close_socket()
+        wait_until(lambda: swarm.read_metric("connections") == 0)
+        client = connect_raw(name)
+    assert len(set(held_ids)) == len(held_ids)

@@ -7,7 +7,6 @@
 //! resent or released after it has expired, or after a newer value of its topic: some clients act
 //! only on the PUBREL.
 
-use std::collections::VecDeque;
 use std::num::{NonZeroU16, NonZeroU32};
 
 use cellswarm_api::{EVENT_GAP_PROPERTY, EVENT_ID_PROPERTY};
@@ -17,6 +16,7 @@ use rmqtt_codec::v5::{Packet, PublishAck2, PublishAck2Reason, PublishProperties}
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::abandoned_ids::AbandonedIds;
 use super::compute_expiry_time;
 use crate::connection::Link;
 use crate::drops::DropReason;
@@ -26,7 +26,6 @@ use crate::wire::create_release;
 const MAX_DELIVERY_COUNT: usize = 64;
 /// Also bounds the size of a session's record. One delivery may exceed it.
 const MAX_DELIVERY_BYTES: usize = 16 << 10;
-const MAX_ABANDONED_IDS: usize = 64;
 /// Tracked deliveries use the packet IDs from here up. The others use those below, so they need not
 /// know the record.
 const MIN_TRACKED_ID: u16 = 0x8000;
@@ -44,8 +43,8 @@ pub struct Delivery {
 }
 
 /// The value of [`EntryKey::Delivery`]: the delivery's number, whether its PUBREC has arrived, and
-/// the delivery. `None` marks an abandoned packet ID.
-pub type StoredDelivery = Option<(u64, bool, Delivery)>;
+/// the delivery.
+pub type StoredDelivery = (u64, bool, Delivery);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
@@ -89,7 +88,7 @@ impl Entry {
 
     fn store_state(&mut self, record: &mut RecordWriter) {
         if self.is_tracked() {
-            let stored = Some((self.number, self.stage == Stage::Received, &self.delivery));
+            let stored = (self.number, self.stage == Stage::Received, &self.delivery);
             self.revision = record.put_entry(EntryKey::Delivery(self.packet_id), &stored);
         }
     }
@@ -121,9 +120,7 @@ impl Entry {
 pub struct DeliveryQueue {
     /// In order of sending.
     entries: Vec<Entry>,
-    /// The IDs of unfinished QoS 2 exchanges. The client could take a new publish with one of them
-    /// for a duplicate.
-    abandoned_ids: VecDeque<NonZeroU16>,
+    pub abandoned_ids: AbandonedIds,
     /// The discarded values that may become current again, for the caller to take. The flag is true
     /// if the client cannot have received the value.
     pub missed_values: Vec<(Delivery, bool)>,
@@ -136,7 +133,7 @@ impl DeliveryQueue {
         let window_size = receive_maximum.map_or(u16::MAX, NonZeroU16::get).into();
         Self {
             entries: Vec::new(),
-            abandoned_ids: VecDeque::new(),
+            abandoned_ids: AbandonedIds::default(),
             missed_values: Vec::new(),
             window_size,
             last_number: 0,
@@ -157,10 +154,13 @@ impl DeliveryQueue {
     pub fn push_delivery(
         &mut self,
         link: &mut Link,
-        delivery: Delivery,
+        mut delivery: Delivery,
         expiry_time: Option<Instant>,
         is_tracked: bool,
     ) {
+        if self.abandoned_ids.is_full() {
+            delivery.qos = delivery.qos.min(QoS::AtLeastOnce);
+        }
         let packet_id = self.allocate_packet_id(is_tracked);
         let mut entry = Entry {
             delivery,
@@ -182,9 +182,7 @@ impl DeliveryQueue {
         stored: StoredDelivery,
         expiry_time: Option<Instant>,
     ) {
-        let Some((number, is_received, delivery)) = stored else {
-            return self.abandoned_ids.push_back(packet_id);
-        };
+        let (number, is_received, delivery) = stored;
         let stage = if is_received { Stage::Received } else { Stage::AwaitingResend };
         let index =
             self.entries.partition_point(|other| !other.is_verified && other.number < number);
@@ -256,7 +254,7 @@ impl DeliveryQueue {
         if let Some(index) = self.find_sent_entry(packet_id) {
             self.entries[index].stage = Stage::Received;
             self.entries[index].store_state(&mut link.record);
-        } else if !self.abandoned_ids.contains(&packet_id) {
+        } else if !self.abandoned_ids.contains(packet_id) {
             let reason_code = PublishAck2Reason::PacketIdNotFound;
             link.packets.queue_packet(Packet::PublishRelease(PublishAck2 {
                 reason_code,
@@ -397,13 +395,9 @@ impl DeliveryQueue {
         link.session.record_skipped_delivery(&entry.delivery.topic, &reason);
         let key = EntryKey::Delivery(entry.packet_id);
         if entry.delivery.qos == QoS::ExactlyOnce && entry.stage != Stage::Unsent {
-            link.record.put_entry(key, &StoredDelivery::None);
-            self.abandoned_ids.push_back(entry.packet_id);
-            let excess_count = self.abandoned_ids.len().saturating_sub(MAX_ABANDONED_IDS);
-            for packet_id in self.abandoned_ids.drain(..excess_count) {
-                link.record.delete_entry(EntryKey::Delivery(packet_id));
-            }
-        } else if entry.is_tracked() {
+            self.abandoned_ids.insert(&mut link.record, entry.packet_id);
+        }
+        if entry.is_tracked() {
             link.record.delete_entry(key);
         }
         entry
@@ -415,7 +409,7 @@ impl DeliveryQueue {
             let offset = (self.last_number % u64::from(MIN_TRACKED_ID - 1)) as u16;
             self.last_number += 1;
             let packet_id = NonZeroU16::new(first_id + offset).expect("first_id is positive");
-            if !self.abandoned_ids.contains(&packet_id)
+            if !self.abandoned_ids.contains(packet_id)
                 && self.entries.iter().all(|entry| entry.packet_id != packet_id)
             {
                 return packet_id;

@@ -6,6 +6,7 @@
 //! but its own: only the one-shot events and the QoS 2 deliveries of a persistent session are
 //! written to the session's record, and current values pass them while that is unavailable.
 
+mod abandoned_ids;
 mod cursors;
 mod deliveries;
 mod feed;
@@ -105,13 +106,15 @@ impl Outbound {
                 }
                 EntryKey::Delivery(packet_id) => {
                     let stored: StoredDelivery = decode_value(&value)?;
-                    let expiry_time = stored
-                        .as_ref()
-                        .and_then(|(_, _, delivery)| compute_expiry_time(link, &delivery.event));
+                    let (_, _, delivery) = &stored;
+                    let expiry_time = compute_expiry_time(link, &delivery.event);
                     self.deliveries.load_delivery(packet_id, stored, expiry_time);
                 }
                 EntryKey::CalendarStart(id) => {
                     _ = self.subscriptions.calendar_starts.insert(id, decode_value(&value)?)
+                }
+                EntryKey::AbandonedIds(page_index) => {
+                    self.deliveries.abandoned_ids.load_page(page_index, decode_value(&value)?)
                 }
                 EntryKey::Receipt(_) => {}
             }

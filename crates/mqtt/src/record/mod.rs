@@ -83,6 +83,8 @@ pub enum EntryKey {
     PendingValue(CellId, u64),
     /// When a cross-cell feed began, by hash of its source.
     CalendarStart(CellId),
+    /// One page of the packet IDs that the session must not use again.
+    AbandonedIds(u16),
 }
 
 /// The latest connection of a client.
