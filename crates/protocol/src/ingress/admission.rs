@@ -187,7 +187,15 @@ impl Ingress {
             flow.record_release(now, false);
             return self.release_request(context, replicas, counter, false);
         }
-        flow.push_request(class, request);
+        // The successors of a repeated request wait for it, while they hold the flow's capacity.
+        let get_sequence =
+            |other: &PendingRequest| other.submission.request.message_id.map(|id| id.sequence);
+        let others = self.counters_by_cell[&cell].iter().rev().map(|other| &self.pending[other]);
+        let mut own_requests = others.filter(|other| other.sender == pending.sender);
+        let has_successor = is_ordered
+            && class == WorkClass::New
+            && own_requests.nth(1).is_some_and(|other| get_sequence(other) > get_sequence(pending));
+        flow.push_request(if has_successor { WorkClass::Committed } else { class }, request);
         admission.update_flow(now, cell);
         if let Some(excess) = admission.find_excess_request(cell) {
             self.refuse_request(context, replicas, excess);
@@ -232,7 +240,7 @@ impl Ingress {
         let has_no_capacity = flow.is_limited()
             || (self.admission.is_shedding() && waits_for_window && !flow.is_next_request(counter));
         // A backlog ends as `unavailable`, because the cell and not the load is its cause.
-        let is_in_backlog = flow.is_in_backlog(counter);
+        let is_in_backlog = flow.is_stalled() || flow.is_in_backlog(counter);
         let end_time = if is_in_backlog {
             deadline
         } else {

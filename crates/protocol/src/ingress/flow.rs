@@ -42,7 +42,7 @@ pub(super) struct WaitingRequest {
     pub counter: u64,
     pub sender: u64,
 
-    /// True if it must not overtake an earlier request of `sender`.
+    /// True if it must not overtake an earlier request of `sender`. It never joins the backlog.
     pub is_ordered: bool,
 }
 
@@ -83,7 +83,8 @@ impl Flow {
             self.state = FlowState::Stalled { probe_at: now + STALL_PROBE_INTERVAL };
             self.credits.clear();
             let [.., new, backlog] = &mut self.queues;
-            backlog.append(new);
+            backlog.extend(new.iter().filter(|request| !request.is_ordered));
+            new.retain(|request| request.is_ordered);
             backlog.make_contiguous().sort_unstable_by_key(|request| request.counter);
         }
     }
@@ -98,10 +99,12 @@ impl Flow {
         let backlog = &self.queues[WorkClass::Background as usize];
         // A request that names a version from before the recovery is a retry of the backlog.
         let joins_backlog = self.is_stalled()
-            || (!backlog.is_empty() && since.is_some_and(|since| since < self.recovery_version))
-            || (request.is_ordered
-                && backlog.iter().rev().any(|other| other.sender == request.sender));
-        if class == WorkClass::New && joins_backlog { WorkClass::Background } else { class }
+            || (!backlog.is_empty() && since.is_some_and(|since| since < self.recovery_version));
+        if class == WorkClass::New && !request.is_ordered && joins_backlog {
+            WorkClass::Background
+        } else {
+            class
+        }
     }
 
     /// True if a request of `class` needs no credit and has no earlier one to wait for.
@@ -168,17 +171,10 @@ impl Flow {
     pub fn pop_request(&mut self, now: Timestamp) -> Option<(u64, bool)> {
         let is_releasable = WorkClass::ALL.map(|class| self.can_release(now, class));
         let class = self.selector.select_class(|class| is_releasable[class as usize])?;
-        let queue = &self.queues[class as usize];
-        let index = match queue.back().filter(|_| class == WorkClass::Background) {
-            // The newest request has the most time to find a host, and to wait for a busy one.
-            Some(newest) if self.is_stalled() && newest.is_ordered => {
-                queue.iter().position(|other| other.sender == newest.sender)?
-            }
-            Some(newest) if !newest.is_ordered && (self.is_stalled() || self.is_host_busy) => {
-                queue.len() - 1
-            }
-            _ => 0,
-        };
+        // The newest request has the most time to find a host, and to wait for a busy one.
+        let takes_newest =
+            class == WorkClass::Background && (self.is_stalled() || self.is_host_busy);
+        let index = if takes_newest { self.queues[class as usize].len() - 1 } else { 0 };
         Some((self.queues[class as usize].remove(index)?.counter, self.needs_credit(class)))
     }
 

@@ -16,6 +16,49 @@ const INITIAL_SIZE: u32 = 64;
 const SLOW_GROWTH_INTERVALS: u32 = 40;
 /// Fewer congested hosts limit only their own cells, through credits.
 const MIN_CONGESTED_HOSTS: u32 = 3;
+/// The hosts are judged on at least this many answers. With slow handlers, an interval has fewer.
+const ANSWERS_PER_SURVEY: u32 = 8;
+const MAX_SURVEY_INTERVALS: u32 = 10;
+/// The floor while every host is congested. Longer queues there would cause retransmissions.
+const MIN_SIZE: u32 = 12;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum CongestedHosts {
+    #[default]
+    Few,
+    /// At least a third.
+    Many,
+    All,
+}
+
+/// Collects the feedback of the answering hosts.
+#[derive(Default)]
+struct HostSurvey {
+    /// One bit per hash of a host.
+    answering_hosts: u64,
+    congested_hosts: u64,
+    has_uncongested_answer: bool,
+    answer_count: u32,
+    interval_count: u32,
+    last_result: CongestedHosts,
+}
+
+impl HostSurvey {
+    /// Returns the result of the last complete survey.
+    fn finish_interval(&mut self) -> CongestedHosts {
+        self.interval_count += 1;
+        if self.answer_count >= ANSWERS_PER_SURVEY || self.interval_count >= MAX_SURVEY_INTERVALS {
+            let min_count = MIN_CONGESTED_HOSTS.max(self.answering_hosts.count_ones() / 3);
+            let last_result = match self.has_uncongested_answer {
+                _ if self.congested_hosts.count_ones() < min_count => CongestedHosts::Few,
+                true => CongestedHosts::Many,
+                false => CongestedHosts::All,
+            };
+            *self = Self { last_result, ..Self::default() };
+        }
+        self.last_result
+    }
+}
 
 /// Sizes are in the units of [`crate::delivery::get_request_cost`].
 pub(super) struct Window {
@@ -23,9 +66,7 @@ pub(super) struct Window {
     pub in_flight_cost: u32,
     adjustment_time: Timestamp,
     slow_growth_end: Timestamp,
-    /// One bit per hash of a host that has answered since the last adjustment.
-    answering_hosts: u64,
-    congested_hosts: u64,
+    survey: HostSurvey,
 }
 
 impl Default for Window {
@@ -35,8 +76,7 @@ impl Default for Window {
             in_flight_cost: 0,
             adjustment_time: Timestamp::default(),
             slow_growth_end: Timestamp::default(),
-            answering_hosts: 0,
-            congested_hosts: 0,
+            survey: HostSurvey::default(),
         }
     }
 }
@@ -56,8 +96,10 @@ impl Window {
 
     pub fn record_answer(&mut self, host: ReplicaId, is_congested: bool) {
         let index = host.0 % u64::from(u64::BITS);
-        self.answering_hosts |= 1 << index;
-        self.congested_hosts |= u64::from(is_congested) << index;
+        self.survey.answering_hosts |= 1 << index;
+        self.survey.congested_hosts |= u64::from(is_congested) << index;
+        self.survey.has_uncongested_answer |= !is_congested;
+        self.survey.answer_count += 1;
     }
 
     /// Shrinks the window while this node or a third of the answering hosts are congested.
@@ -66,10 +108,9 @@ impl Window {
             return;
         }
         self.adjustment_time = now + CONTROL_INTERVAL;
-        let answering_count = std::mem::take(&mut self.answering_hosts).count_ones();
-        let congested_count = std::mem::take(&mut self.congested_hosts).count_ones();
         let used_size = self.in_flight_cost.min(self.size);
-        let are_hosts_congested = congested_count >= MIN_CONGESTED_HOSTS.max(answering_count / 3);
+        let congested_hosts = self.survey.finish_interval();
+        let are_hosts_congested = congested_hosts != CongestedHosts::Few;
         let delay = load
             .is_congested()
             .then(|| load.get_delay())
@@ -77,7 +118,9 @@ impl Window {
         self.size = if let Some(delay) = delay {
             self.slow_growth_end = now + CONTROL_INTERVAL * SLOW_GROWTH_INTERVALS;
             let decrease = MAX_DECREASE * (1.0 - TARGET_DELAY.div_duration_f32(delay));
-            self.size.min((self.size as f32 * (1.0 - decrease)) as u32 + CONGESTED_INCREMENT)
+            let increment =
+                if congested_hosts == CongestedHosts::All { 0 } else { CONGESTED_INCREMENT };
+            self.size.min((self.size as f32 * (1.0 - decrease)) as u32 + increment).max(MIN_SIZE)
         } else if now < self.slow_growth_end {
             self.size.max(used_size + used_size / 16 + 1)
         } else {
