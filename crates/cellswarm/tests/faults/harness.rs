@@ -32,6 +32,10 @@ impl Scenario {
         Self(TestbedOptions { grace_period: Some(SHORT_GRACE_PERIOD), ..self.0 })
     }
 
+    pub fn with_binary(self, binary: &Path) -> Self {
+        Self(TestbedOptions { binary: binary.into(), ..self.0 })
+    }
+
     /// Panics unless `steps` succeed and every promise holds.
     pub fn run_steps(self, steps: impl AsyncFnOnce(&mut Testbed) -> Result<()>) -> Report {
         let _slot = acquire_cluster_slot();

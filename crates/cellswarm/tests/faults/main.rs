@@ -8,6 +8,7 @@ mod deduplication;
 mod disks;
 mod failover;
 mod harness;
+mod isolation;
 mod membership;
 mod overload;
 mod partitions;

@@ -8,6 +8,7 @@
 mod admission;
 mod discovery;
 mod flow;
+mod ordering;
 mod route_cache;
 mod routing;
 mod window;
@@ -106,6 +107,7 @@ struct PendingRequest {
     open_copy_count: u32,
     /// A request may exceed the retry budget once, to leave a failed node.
     has_exceeded_budget: bool,
+    was_retried: bool,
     /// True if a node has no room for a replica of the cell, which must therefore not be created.
     is_target_full: bool,
     /// From the last reply.
@@ -222,6 +224,7 @@ impl Ingress {
             excluded: ReplicaSet::new(),
             open_copy_count: 0,
             has_exceeded_budget: false,
+            was_retried: false,
             is_target_full: false,
             credit_delay: Duration::ZERO,
         };
@@ -302,6 +305,9 @@ impl Ingress {
             }
         }
         self.admission.finish_request(context.now, counter, &pending, &result);
+        if result.is_ok() {
+            self.resend_successors(context, replicas, &pending);
+        }
         let Submission { caller, request, .. } = pending.submission;
         if let (Caller::Client(..), Operation::Call { .. }) = (caller, request.operation) {
             context

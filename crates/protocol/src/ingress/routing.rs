@@ -176,8 +176,15 @@ impl Ingress {
         replicas: &ReplicaTable,
         counter: u64,
     ) {
-        let Some(pending) = self.pending.get_mut(&counter) else { return };
         let now = context.now;
+        if self.awaits_predecessor(counter) {
+            return self.schedule_wake(counter, now + MAX_RETRANSMISSION_TIMEOUT);
+        }
+        let Some(pending) = self.pending.get_mut(&counter) else { return };
+        // Its predecessors may have kept it from checking its destination.
+        if !std::mem::replace(&mut pending.was_retried, true) {
+            pending.progress_deadline = now + context.scale_timeout(PROGRESS_TIMEOUT);
+        }
         if pending.is_slow(now) {
             let peers = &context.node.peers;
             if let Some(time) =
