@@ -202,6 +202,13 @@ impl ClockReading {
         self.get_max_elapsed_ms(start).is_none()
     }
 
+    /// True if the timeline of `start` has resumed from a reading that was stored before `start`.
+    /// The lower bound of the time since `start` then stays zero until the timeline reaches it again.
+    pub fn is_ahead_of_timeline(&self, start: ClockInstant) -> bool {
+        self.find_bounds(start.timeline)
+            .is_some_and(|bounds| bounds.max_us.is_none() && bounds.min_us < start.max_us)
+    }
+
     /// Returns the form of `start` for a backup: a restore is an outage of unknown length.
     pub fn detach_instant(&self, start: ClockInstant) -> ClockInstant {
         ClockInstant::from_elapsed_ms(self.get_min_elapsed_ms(start))

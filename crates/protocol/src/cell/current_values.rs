@@ -113,7 +113,7 @@ impl Transaction<'_> {
         Some(match timer.kind {
             TimerKind::Period { .. } | TimerKind::Cron(_) | TimerKind::Callback(_) => return None,
             _ if timer.failure.is_some() => 0,
-            TimerKind::Delay(Delay { start, duration_ms }) => {
+            TimerKind::Delay(Delay { start, duration_ms, .. }) => {
                 duration_ms.saturating_sub(self.clock.get_max_elapsed_ms(start).unwrap_or(u64::MAX))
             }
             // Verified calendar time measures every outage.

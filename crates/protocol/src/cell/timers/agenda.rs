@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use cellswarm_calendar::ScheduleBasis;
-use cellswarm_types::{ClockReading, DeploymentNumber, Section, Timestamp, Value};
+use cellswarm_types::{ClockInstant, ClockReading, DeploymentNumber, Section, Timestamp, Value};
 use smallvec::SmallVec;
 
 use super::list_timers;
-use super::timer::{DueTime, TimerKind};
+use super::timer::{Delay, DueTime, TimerKind};
 use crate::cell::restoration::is_suspended;
 
 const POSTPONEMENT: Duration = Duration::from_millis(100);
@@ -17,6 +17,8 @@ pub(crate) struct TimerAgenda {
     /// The earliest due time on each timeline and on the calendar. News of an outage, or a step of
     /// calendar time, can make any of them the first.
     due_times: SmallVec<[DueTime; 1]>,
+    /// The latest start of a delay on each timeline. An outage can leave it ahead of that timeline.
+    latest_starts: SmallVec<[ClockInstant; 1]>,
     /// The latest basis of the cron timers of each zone.
     cron_bases: Vec<ScheduleBasis>,
     /// The earliest deployment under which a timer that awaits a retry has failed.
@@ -75,6 +77,7 @@ impl TimerAgenda {
             _ => due_time.get_remaining_ms(clock),
         };
         let is_outdated = self.cron_bases.iter().any(|basis| basis.is_obsolete(&clock.calendar))
+            || self.latest_starts.iter().any(|&start| clock.is_ahead_of_timeline(start))
             || self.failed_deployment.is_some_and(|failed| failed < get_deployment());
         let delay_ms =
             if is_outdated { 0 } else { self.due_times.iter().map(get_remaining_ms).min()? };
@@ -88,6 +91,24 @@ impl TimerAgenda {
     }
 
     fn add_due_time(&mut self, due_time: DueTime) {
+        let DueTime::After(delay) = due_time else { return self.merge_due_time(due_time) };
+        for start in [delay.start, delay.get_latest_start()] {
+            self.merge_due_time(DueTime::After(Delay::from_start(start, delay.duration_ms)));
+        }
+        self.merge_latest_start(delay.get_latest_start());
+    }
+
+    fn merge_latest_start(&mut self, start: ClockInstant) {
+        for known in &mut self.latest_starts {
+            if let Some(ordering) = start.compare_on_timeline(*known) {
+                *known = if ordering.is_gt() { start } else { *known };
+                return;
+            }
+        }
+        self.latest_starts.push(start);
+    }
+
+    fn merge_due_time(&mut self, due_time: DueTime) {
         for known in &mut self.due_times {
             if let Some(earlier) = select_earlier(*known, due_time) {
                 *known = earlier;

@@ -19,6 +19,7 @@ impl Transaction<'_> {
         self.update_timers(|_, timer| {
             timer.map_instants(|start| convert_format_2_start(start, swarm_time));
             timer.map_instants(|start| clock.rebase_instant(start).unwrap_or(start));
+            timer.resume_delays(&clock);
             if let TimerKind::Cron(schedule) = &mut timer.kind
                 && schedule.basis.is_obsolete(&clock.calendar)
             {

@@ -26,7 +26,7 @@ pub(crate) fn decode_timer(entry: &[u8]) -> Result<(Timer, TimerCall<'_>), Decod
         return decode(entry);
     }
     let (due_time, period_ms, call): (SwarmTime, Option<u64>, _) = decode(entry)?;
-    let delay = Delay { start: ClockInstant::from_swarm_time(0), duration_ms: due_time };
+    let delay = Delay::from_start(ClockInstant::from_swarm_time(0), due_time);
     let kind = period_ms
         .map_or(TimerKind::Delay(delay), |period_ms| TimerKind::Period { delay, period_ms });
     Ok((Timer { kind, version: 0, retries_always: false, failure: None }, call))

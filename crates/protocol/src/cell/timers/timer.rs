@@ -12,19 +12,38 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct Delay {
     pub start: ClockInstant,
     pub duration_ms: u64,
+    /// An instant after an outage that left `start` ahead of its timeline. The delay counts from
+    /// both, because only `start` includes the outage if its length becomes known.
+    resumption: Option<ClockInstant>,
 }
 
 impl Delay {
     pub fn new(clock: &ClockReading, duration_ms: u64) -> Self {
-        Self { start: clock.get_instant(), duration_ms }
+        Self::from_start(clock.get_instant(), duration_ms)
+    }
+
+    pub fn from_start(start: ClockInstant, duration_ms: u64) -> Self {
+        Self { start, duration_ms, resumption: None }
     }
 
     pub fn get_remaining_ms(self, clock: &ClockReading) -> u64 {
-        clock.get_remaining_ms(self.start, self.duration_ms)
+        clock.get_remaining_ms(self.select_start(clock), self.duration_ms)
     }
 
     fn get_overdue_ms(self, clock: &ClockReading) -> Option<u64> {
-        clock.get_min_elapsed_ms(self.start).checked_sub(self.duration_ms)
+        clock.get_min_elapsed_ms(self.select_start(clock)).checked_sub(self.duration_ms)
+    }
+
+    pub(super) fn get_latest_start(self) -> ClockInstant {
+        self.resumption.unwrap_or(self.start)
+    }
+
+    /// Returns the instant that gives the greater lower bound of the elapsed time.
+    fn select_start(self, clock: &ClockReading) -> ClockInstant {
+        let get_elapsed_ms = |instant| clock.get_min_elapsed_ms(instant);
+        self.resumption
+            .filter(|&resumption| get_elapsed_ms(resumption) > get_elapsed_ms(self.start))
+            .unwrap_or(self.start)
     }
 }
 
@@ -161,8 +180,9 @@ impl Timer {
             TimerKind::Period { delay, period_ms } => {
                 let overdue_ms = delay.get_overdue_ms(clock).unwrap_or(0);
                 let skipped_ms = overdue_ms - overdue_ms % (*period_ms).max(1);
-                let start = delay.start.add_ms(delay.duration_ms.saturating_add(skipped_ms));
-                *delay = Delay { start, duration_ms: *period_ms };
+                let start =
+                    delay.select_start(clock).add_ms(delay.duration_ms.saturating_add(skipped_ms));
+                *delay = Delay::from_start(start, *period_ms);
             }
             TimerKind::Cron(schedule) => schedule.advance(clock.calendar.unix_ms),
             TimerKind::Delay(_) | TimerKind::At(_) | TimerKind::Callback(_) => {}
@@ -170,6 +190,24 @@ impl Timer {
     }
 
     pub(super) fn map_instants(&mut self, convert: impl Fn(ClockInstant) -> ClockInstant) {
+        for delay in self.list_delays_mut() {
+            (delay.start, delay.resumption) =
+                (convert(delay.start), delay.resumption.map(&convert));
+        }
+    }
+
+    /// Makes each delay that is ahead of its timeline also count from now.
+    pub(super) fn resume_delays(&mut self, clock: &ClockReading) {
+        for delay in self.list_delays_mut() {
+            if clock.is_ahead_of_timeline(delay.get_latest_start())
+                && !is_mutation_active("skip_delay_resumption")
+            {
+                delay.resumption = Some(clock.get_instant());
+            }
+        }
+    }
+
+    fn list_delays_mut(&mut self) -> impl Iterator<Item = &mut Delay> {
         let own_delay = match &mut self.kind {
             TimerKind::Delay(delay)
             | TimerKind::Period { delay, .. }
@@ -177,8 +215,6 @@ impl Timer {
             TimerKind::At(_) | TimerKind::Cron(_) => None,
         };
         let retry_delay = self.failure.as_mut().and_then(|failure| failure.retry_delay.as_mut());
-        for delay in own_delay.into_iter().chain(retry_delay) {
-            delay.start = convert(delay.start);
-        }
+        own_delay.into_iter().chain(retry_delay)
     }
 }
