@@ -26,6 +26,8 @@ pub struct TestEnvironment {
     pub upgrade_count: u32,
     /// Each starts a timeline, and leaves the earlier ones without an upper bound.
     pub unknown_outage_count: u32,
+    /// Added to the lower bounds of those earlier timelines.
+    pub earlier_timeline_offset_ms: i64,
     pub calendar_offset_ms: u64,
     pub is_congested: bool,
     pub log: Vec<LogRecord>,
@@ -161,6 +163,7 @@ impl Environment for TestEnvironment {
             let timelines = &mut std::sync::Arc::make_mut(&mut clock.timelines).bounds;
             let (TimelineId(id), bounds) = timelines[0];
             timelines[0].1.max_us = None;
+            timelines[0].1.min_us += 1000 * self.earlier_timeline_offset_ms;
             timelines.insert(0, (TimelineId(id + 1), bounds));
             clock.calendar.is_verified = false;
         }

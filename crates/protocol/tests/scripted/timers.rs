@@ -115,6 +115,43 @@ fn failed_timer_does_not_run_after_a_later_one() {
     }
 }
 
+/// Restarts every node with timelines that were last stored a minute earlier.
+fn restart_with_stale_timelines(cluster: &mut ScriptedCluster) {
+    cluster.run_for(100);
+    for index in 0..NODE_COUNT {
+        let environment = &mut cluster.nodes[index].environment;
+        environment.unknown_outage_count += 1;
+        environment.earlier_timeline_offset_ms = -60_000;
+        cluster.restart_node(index);
+    }
+}
+
+#[test]
+fn delays_that_are_ahead_of_their_timeline_count_from_the_restart() {
+    assert_text("xpyp", "skip_delay_resumption", |cluster| {
+        set_failing_timers(cluster, &["x"]);
+        set_delay(cluster, "x", 0);
+        set_delay(cluster, "y", 6000);
+        set_timer(cluster, "p", TimerSchedule::Period { delay_ms: 5000, period_ms: 5000 });
+        set_failing_timers(cluster, &[]);
+        restart_with_stale_timelines(cluster);
+        cluster.run_for(4000);
+        restart_with_stale_timelines(cluster);
+        read_text_after(cluster, 14_000)
+    });
+}
+
+#[test]
+fn outage_that_is_measured_later_counts_toward_a_resumed_delay() {
+    let cluster = &mut ScriptedCluster::with_active_host();
+    set_delay(cluster, "x", 100_000);
+    restart_with_stale_timelines(cluster);
+    assert_eq!(read_text_after(cluster, 5000), "");
+    cluster.nodes.iter_mut().for_each(|node| node.environment.earlier_timeline_offset_ms = 90_000);
+    assert_eq!(read_text_after(cluster, 4000), "");
+    assert_eq!(read_text_after(cluster, 2000), "x");
+}
+
 #[test]
 fn periodic_timer_parks_no_other() {
     let cluster = &mut ScriptedCluster::with_active_host();
