@@ -38,7 +38,7 @@ No seed has shown a fault in the register or in reconfiguration itself.
 | 6 | A host counted itself as lagging until its next write | 1 of 8,000 | Its own vote was dropped while its disk was briefly unhealthy, and nothing resends that vote | A dropped message makes the host resign |
 | 7 | A request stayed in a node's admission count forever | 1 of 8,000 | A replica became a tombstone in the batch that had queued the request | Redirect the queue first |
 | 8 | A directory cell never checked that a new cell had activated | 2 of 100,000 | Probably its due time: the swarm clock had jumped ahead and then resumed from an earlier value after a site power loss | Store the time with the due time, as timers do |
-| 9 | A delay of 1 or 2 s was still pending 90 s after a site outage | Seeds 97182394669708 and 97182394673457 at cc50791 | Its timeline resumed from a reading stored about 120 s before the delay began, and the delay made no progress until the timeline caught up | Such a delay also counts from an instant after the restart |
+| 9 | A delay of 1 or 2 s was still pending 90 s after a site outage | 5 seeds at cc50791, such as 97182394669708 | Its timeline resumed from a reading stored 107 to 121 s before the delay began, and the delay made no progress until the timeline caught up | Such a delay also counts from an instant after the restart |
 
 The overload scenario also showed goodput collapsing to 49 to 174 messages/s on 1 Mbit/s links. The
 congestion window of `overload.md`, developed from real links at the same time, brought it above 400.
@@ -49,8 +49,8 @@ target ran for 30 s (0.1 to 1 million inputs) and found nothing.
 
 In bug 9, clock faults widened a gap that otherwise reaches the 60 s between two writes of the clock file.
 Moving the delay's start to the restart would be simpler, but an outage that is measured later would then not
-count, so a delay stores both instants. With an encoding that kept all other timers' sizes, both seeds passed;
-the second one's schedule changed, because the fix also acts earlier in it. Two scripted tests cover the fix.
+count, so a delay stores both instants. With an encoding that kept all other timers' sizes, all five seeds passed.
+The fix changes their schedules, so the cause was confirmed in each without it. Two scripted tests cover the fix.
 
 ## False alarms
 
