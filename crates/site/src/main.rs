@@ -2,6 +2,7 @@
 //! `docs/site-testbed.md` is the manual.
 
 mod boards;
+mod commands;
 mod faults;
 mod html;
 mod loads;

@@ -35,6 +35,8 @@ pub struct Results {
     pub loads: Vec<LoadResult>,
     /// One per fault of the scenario.
     pub recoveries: Vec<Recovery>,
+    /// One per command of the scenario; `None` if it failed.
+    pub command_seconds: Vec<Option<f64>>,
     /// By scenario time in seconds. Negative times are the setup.
     pub samples: BTreeMap<i64, Metrics>,
     pub verification: Verification,

@@ -7,10 +7,12 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use cellswarm_board::{Network, NetworkLayout, verify_links};
+use cellswarm_client::ClientConfig;
 use cellswarm_launcher::{SwarmSetup, wait_for_termination};
 use futures_util::future::try_join_all;
 
 use crate::boards::{Boards, NodePaths, ProcessIds};
+use crate::commands::time_commands;
 use crate::faults::{ResolvedFault, inject_faults, list_down_boards, resolve_faults, sleep_until};
 use crate::loads::{LoadRunner, WARM_UP};
 use crate::monitor::{Monitor, to_unix_seconds};
@@ -89,6 +91,7 @@ struct Site<'a> {
 
 /// The clients of a swarm whose cells exist.
 struct Clients {
+    config: ClientConfig,
     monitor: Monitor,
     runners: Vec<LoadRunner>,
     sweeper: Arc<CellSweeper>,
@@ -146,7 +149,7 @@ impl Site<'_> {
         let creation_seconds = creation_start_time.elapsed().as_secs_f64();
         let sweeper = Arc::new(CellSweeper::locate_cells(scenario, layout, &config).await?);
         self.print_progress("created and located all cells");
-        Ok(Clients { monitor, runners, sweeper, creation_seconds })
+        Ok(Clients { config, monitor, runners, sweeper, creation_seconds })
     }
 
     async fn create_cells(&self, runner: &LoadRunner) -> Result<()> {
@@ -177,9 +180,11 @@ impl Site<'_> {
     async fn measure_scenario(&self, clients: &Clients, boards: &mut Boards) -> Result<Results> {
         let Self { scenario, faults, network, .. } = self;
         let start_time = self.select_start_time()?;
-        let (load_results, recoveries) = tokio::try_join!(
+        let commands = if network.layout.machine_index == 0 { &scenario.commands[..] } else { &[] };
+        let (load_results, recoveries, command_seconds) = tokio::try_join!(
             try_join_all(clients.runners.iter().map(|runner| runner.send_traffic(start_time))),
             inject_faults(faults, start_time, network, boards, &clients.sweeper),
+            time_commands(commands, &clients.config, start_time),
         )?;
         sleep_until(start_time + Duration::from_secs_f64(scenario.duration_seconds)).await;
         self.print_progress("verifying every cell");
@@ -191,6 +196,7 @@ impl Site<'_> {
             creation_seconds: clients.creation_seconds,
             loads: vec![LoadResult::default(); scenario.loads.len()],
             recoveries,
+            command_seconds,
             strip_tolerance: clients.sweeper.measure_strip_tolerance(scenario).await?,
             ..Results::default()
         };

@@ -39,6 +39,8 @@ pub struct Scenario {
     pub node_arguments: Vec<String>,
     pub loads: Vec<Load>,
     pub faults: Vec<Fault>,
+    /// Arguments of `cellswarm`, separated by spaces. The first machine runs them in turn.
+    pub commands: Vec<String>,
 }
 
 impl Default for Scenario {
@@ -62,6 +64,7 @@ impl Default for Scenario {
             node_arguments: Vec::new(),
             loads: Vec::new(),
             faults: Vec::new(),
+            commands: Vec::new(),
         }
     }
 }

@@ -13,6 +13,7 @@ use crate::summary::MEBIBYTE;
 
 const FAILOVER_LIMIT_SECONDS: f64 = 5.0;
 const RESTART_LIMIT_SECONDS: f64 = 30.0;
+const COMMAND_LIMIT_SECONDS: f64 = 30.0;
 const REPAIR_LIMIT_SECONDS: f64 = 300.0;
 const LATENCY_LIMIT_SECONDS: f64 = 0.25;
 const MAX_LATE_PERCENT: f64 = 1.0;
@@ -40,6 +41,7 @@ pub fn list_verdicts(results: &Results) -> Vec<Verdict> {
         None => check_placement(results),
     });
     verdicts.push(check_status(results.strip_tolerance));
+    verdicts.extend((0..scenario.commands.len()).map(|index| check_command(results, index)));
     for (fault, recovery) in scenario.faults.iter().zip(&results.recoveries) {
         verdicts.extend(fault.stops_nodes().then(|| check_recovery(fault, recovery)));
     }
@@ -54,7 +56,7 @@ pub fn list_verdicts(results: &Results) -> Vec<Verdict> {
             // After a fault, a relay that reconnects gets only its current command.
             let checks_commands =
                 load.devices_per_board > 0 && list_exempt_periods(scenario).is_empty();
-            verdicts.extend(checks_commands.then(|| check_commands(results, index)));
+            verdicts.extend(checks_commands.then(|| check_relays(results, index)));
         } else if load.role == LoadRole::Overload {
             verdicts.push(check_overload(results, index));
         }
@@ -172,6 +174,16 @@ fn check_status(StripTolerance { reported_count, actual_count }: StripTolerance)
     Verdict { check: "status", has_passed: reported_count <= actual_count, details }
 }
 
+fn check_command(results: &Results, index: usize) -> Verdict {
+    let seconds = results.command_seconds.get(index).copied().flatten();
+    let outcome = seconds.map_or("failed".to_owned(), |seconds| format!("took {seconds:.1} s"));
+    Verdict {
+        check: "command",
+        has_passed: seconds.is_some_and(|seconds| seconds <= COMMAND_LIMIT_SECONDS),
+        details: format!("`{}` {outcome}", results.scenario.commands[index]),
+    }
+}
+
 fn check_repair(results: &Results, start_seconds: f64) -> Verdict {
     let rates = results.list_rates("reconfigurations_total");
     let last_change = rates.iter().rfind(|&&(time, rate)| time > start_seconds && rate > 0.0);
@@ -280,7 +292,7 @@ fn check_overload(results: &Results, load_index: usize) -> Verdict {
     Verdict { check: "overload", has_passed, details }
 }
 
-fn check_commands(results: &Results, load_index: usize) -> Verdict {
+fn check_relays(results: &Results, load_index: usize) -> Verdict {
     let statistics = &results.loads[load_index].statistics;
     let [expected_count, received_count, on_time_count] =
         [COMMANDS_EXPECTED, COMMANDS_RECEIVED, COMMANDS_ON_TIME]
