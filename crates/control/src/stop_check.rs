@@ -8,7 +8,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use cellswarm_api::StopCheck;
 use cellswarm_node::{DiskHealth, ReplicaSummary};
@@ -16,9 +15,6 @@ use cellswarm_types::{CellError, CellId, Config, Epoch, ReplicaId, ValueStatus};
 use serde::{Deserialize, Serialize};
 
 use crate::{Control, Deadline, PeerService, ServiceId};
-
-/// A member that has just failed does not answer. The caller retries, and gossip then excludes it.
-const ABILITY_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct QueryVoteAbility;
@@ -91,8 +87,7 @@ impl Control {
         let stopping = stopping.collect::<Result<BTreeSet<_>, CellError>>()?;
         let mut members = Vec::clone(&self.get_members());
         members.retain(|member| member.is_alive());
-        let query_deadline = Deadline::after(deadline.get_remaining_time().min(ABILITY_TIMEOUT));
-        let abilities = self.call_members(&members, &QueryVoteAbility, query_deadline).await?;
+        let abilities = self.call_members(&members, &QueryVoteAbility, deadline).await?;
         let voting = abilities
             .into_iter()
             .filter_map(|(replica, can_vote)| can_vote.then_some(replica))

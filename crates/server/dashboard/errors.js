@@ -11,7 +11,7 @@ let nextQueryTime = 0;
 
 function formatError({ last_time, source, method, code, message, count }) {
   const description = truncateText(`${code}: ${message}`);
-  return [formatTime(last_time), `${source} ${method}, ${formatNumber(count)}×`, description];
+  return [formatTime(last_time), `${method} (${source}), ${formatNumber(count)}×`, description];
 }
 
 export function renderCellErrors(errors) {

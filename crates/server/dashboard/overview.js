@@ -64,8 +64,8 @@ export async function refreshOverview(signal) {
     ["errors/s", status.errors_per_second.toFixed(1), status.errors_per_second ? "error" : "good"],
     ["repair kB/s", formatNumber(status.repair_bytes_per_second / 1000)],
     [
-      time.is_verified ? time.zone : "unverified time",
-      time.local_time.slice(0, 16).replace("T", " "),
+      `${time.local_time.slice(0, 10)}, ${time.is_verified ? time.zone : "unverified time"}`,
+      time.local_time.slice(11, 16),
       time.is_verified ? "" : "warning",
     ],
   ]);

@@ -27,7 +27,16 @@ async fn opens_a_swarm_of_format_version_2() {
 
 #[tokio::test]
 async fn continues_the_timers_sends_and_events_of_format_version_2() {
-    let swarm = verify_fixture("format-2-pending-work", 6).await;
+    verify_pending_work("format-2-pending-work").await;
+}
+
+#[tokio::test]
+async fn continues_the_timers_sends_and_events_of_format_version_3() {
+    verify_pending_work("format-3").await;
+}
+
+async fn verify_pending_work(fixture_name: &str) {
+    let swarm = verify_fixture(fixture_name, 6).await;
     let open_stream = |name: &str| {
         let request = swarm.build_request(0, &format!("GET /v1/cells/valve/a/{name}"));
         request.with_header("Last-Event-ID: 0-0-0").open_stream()

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
 use cellswarm_api::{RouteList, TimeStatus};
@@ -52,7 +52,8 @@ impl Change {
         let method = if self.body.is_none() { Method::DELETE } else { Method::PUT };
         client
             .send_bytes::<IgnoredAny>(method, &self.path, self.body.clone().unwrap_or_default())
-            .await?;
+            .await
+            .with_context(|| format!("cannot update {}", self.path))?;
         Ok(())
     }
 }

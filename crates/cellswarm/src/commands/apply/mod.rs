@@ -90,7 +90,7 @@ async fn update_swarm(
     for change in changes {
         let is_made = report.changes.last().is_some_and(|last| last.has_same_request(&change));
         if !report.is_dry_run && !is_made {
-            change.send_request(client).await.with_context(|| format!("cannot apply {change}"))?;
+            change.send_request(client).await?;
         }
         report.changes.push(change);
     }
