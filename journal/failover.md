@@ -29,3 +29,12 @@ copy. Each copy therefore remembers whether a host proposed it, and the ingress 
 it cannot account for. It passes either error on only at zero. At first `sequence_expired` carried
 that count as a flag instead. The independent check showed that a script which ignores the flag
 renumbers a message that has been applied, so the ambiguous case is now `unavailable`.
+
+## A candidate with a slow fetch
+
+A candidate with a stale value claims the cell while it fetches, for up to 10 s. After 1 s it invites
+the holder to take over. That campaign needs the inviter's grant, but only a host gave one: a candidate
+declined the pre-vote that it had asked for. A random seed with a fetch of over 3.5 s missed the 5 s limit.
+
+The candidate now grants the invited holder's pre-vote, and keeps fetching until it sees the higher
+ballot, so a holder that fails to campaign costs nothing. The same request is answered after 3.4 s.

@@ -101,7 +101,11 @@ impl Replica {
             return host.start_handover(context.now, candidate);
         }
         let promised = self.record.header().promised;
-        let is_claimed = if self.claims_cell() {
+        // A candidate with a slow fetch invites the holder, whose campaign needs this grant.
+        let is_invited_holder = is_invited
+            && matches!(&self.role, Role::Candidate(local)
+                if local.get_fetch().is_some_and(|(_, _, holder)| holder == candidate));
+        let is_claimed = if self.claims_cell() && !is_invited_holder {
             Some(true)
         } else if is_invited
             || promised == Ballot::ZERO

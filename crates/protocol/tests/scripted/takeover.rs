@@ -72,3 +72,24 @@ fn candidate_whose_fetch_stalls_yields_to_the_holder() {
     });
     assert_eq!(cluster.call(1, "get", "").as_deref(), Ok("ab"));
 }
+
+#[test]
+fn fetching_candidate_grants_the_pre_vote_of_the_invited_holder() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.isolate_nodes(&[1]);
+    cluster.call(0, "append", "b").unwrap();
+    cluster.run_for(10);
+    cluster.nodes[0].is_running = false;
+    // Only node 1, whose value is stale, can campaign without an invitation.
+    cluster.set_filter(|from, _, message| match message {
+        Message::Register { body: RegisterMessage::Snapshot(_), .. } => Action::Drop,
+        Message::Register { body: RegisterMessage::PreVote { is_invited: false }, .. }
+            if from != 1 =>
+        {
+            Action::Drop
+        }
+        _ => Action::Deliver,
+    });
+    assert_eq!(cluster.call(1, "append", "c").as_deref(), Ok("abc"));
+    assert_eq!(cluster.sum_statistic(|statistics| statistics.handovers_total), 1);
+}
