@@ -89,3 +89,13 @@ the two bounds on any node.
 - A random seed found that a resumed estimate got no new lease, so a second power loss set time back.
 - On real processes, `time set` to an earlier time left the other nodes unverified: they took the new
   epoch, but raised its estimate with the old anchor.
+- Two random seeds set time back by 13 and 492 ms across a very short outage of the whole site. Verified
+  time resumed at the midpoint of the measured outage, which can be too early, and lost a lead that was
+  being slewed. It now resumes at the upper bound, limited by the lease, unless a node kept running.
+  The resulting lead is about 0.5 s, so a lead of up to 0.75 s counts as verified.
+- That alone failed in 8 of 1,000 runs of repeated outages: an immediate second outage was measured with
+  a lower upper bound. Handlers now wait until the resumed estimate is durable, and a lease starts on
+  the anchor's timeline.
+
+One gap is known from reasoning only. If wall clocks verify the date at a restart but cannot measure an
+outage that is shorter than the lease, the lease is not applied. A read-only method can then see a lead undone.

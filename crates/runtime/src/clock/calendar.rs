@@ -18,8 +18,9 @@ use serde::{Deserialize, Serialize};
 use super::timelines::TimelineTable;
 
 const TOLERANCE_US: i64 = CALENDAR_TOLERANCE_MS as i64 * 1000;
-/// An estimate that is further ahead of the anchor is unverified.
-const MAX_VERIFIED_LEAD_US: i64 = TOLERANCE_US / 4;
+/// An estimate that is further ahead of the anchor is unverified. It exceeds the margin of an
+/// outage's measurement, which is the lead after a short outage.
+const MAX_VERIFIED_LEAD_US: i64 = TOLERANCE_US * 3 / 8;
 /// An estimate that is ahead by at most this runs at half speed until it is right. It exceeds the
 /// longest lease.
 const MAX_SLEWED_LEAD_US: i64 = 90_000_000;
@@ -129,7 +130,12 @@ impl Calendar {
     ) -> CalendarState {
         let state = self.get_state(now);
         let duration_us = lease_duration.as_micros() as i64;
-        let lease = Lease { unix_us: state.estimate_us, duration_us, start: table.get_current() };
+        // Just after a restart, too few nodes have stored the current timeline to measure an outage on it.
+        let start = state
+            .anchor
+            .and_then(|anchor| Some((anchor.timeline, table.get_midpoint_us(anchor.timeline)?)))
+            .unwrap_or_else(|| table.get_current());
+        let lease = Lease { unix_us: state.estimate_us, duration_us, start };
         let extended_lease = state.lease.map(|pending| Lease {
             duration_us: self
                 .get_max_resumed_us(now)
@@ -196,12 +202,13 @@ impl Calendar {
             || self.state.lease.is_some_and(|lease| table.get_midpoint_us(lease.start.0).is_some())
     }
 
-    /// Raises the estimate above every value that was read under the pending lease.
-    pub fn apply_lease(&mut self, table: &TimelineTable) {
+    /// Raises the estimate above every value that was read under the pending lease. Returns true
+    /// if it used the upper bound of a site-wide outage, which a second measurement may not reach.
+    pub fn apply_lease(&mut self, table: &TimelineTable) -> bool {
         let Some(Lease { unix_us, duration_us, start: (timeline, start_us) }) =
             self.state.lease.take()
         else {
-            return;
+            return false;
         };
         let elapsed_us = match table.get_bounds(timeline).zip(table.get_midpoint_us(timeline)) {
             Some((bounds, midpoint_us)) => (midpoint_us.saturating_sub(start_us).min(duration_us))
@@ -218,6 +225,17 @@ impl Calendar {
         if self.read_time(self.timestamp).1.is_none() {
             self.state.estimate_us = self.state.estimate_us.max(resumed_us);
         }
+        // If no running node has carried the estimate across the outage, earlier readings can exceed
+        // verified time by their lead and by the error of the measurement.
+        if !table.has_heartbeat(timeline)
+            && let Some(max_us) = table.get_bounds(timeline).and_then(|bounds| bounds.max_us)
+        {
+            let max_read_us =
+                unix_us.saturating_add(max_us.saturating_sub(start_us).min(duration_us));
+            self.state.estimate_us = self.state.estimate_us.max(max_read_us);
+            return max_us.saturating_sub(start_us) < duration_us;
+        }
+        false
     }
 
     /// Does nothing unless `epoch` is new.

@@ -90,6 +90,13 @@ struct Summary {
     anchor: Option<Anchor>,
 }
 
+#[derive(PartialEq)]
+enum Durability {
+    Unwritten,
+    Writing,
+    Durable,
+}
+
 pub(crate) struct NodeClock {
     pub swarm_time: SwarmClock,
     timelines: TimelineTable,
@@ -111,6 +118,7 @@ pub(crate) struct NodeClock {
     /// The calendar in the latest write that has started.
     written_calendar: CalendarState,
     durable_epoch: u64,
+    resumed_estimate: Durability,
 }
 
 fn draw_timeline_id(rng: &mut StdRng) -> TimelineId {
@@ -150,6 +158,7 @@ impl NodeClock {
             needs_write: false,
             written_calendar: CalendarState::default(),
             durable_epoch: 0,
+            resumed_estimate: Durability::Durable,
         };
         clock.publish_state(now, false);
         clock.needs_write = false;
@@ -188,9 +197,10 @@ impl NodeClock {
         self.is_timeline_used.set(true);
     }
 
-    /// False while calendar time may be below a value that was read before a restart.
+    /// False while calendar time may be below a value that was read before a restart, or a second
+    /// restart could undo its resumption.
     pub fn is_ready(&self) -> bool {
-        self.is_ready
+        self.is_ready && self.resumed_estimate == Durability::Durable
     }
 
     pub fn get_status(&self, now: Timestamp) -> ClockStatus {
@@ -305,6 +315,9 @@ impl NodeClock {
     pub fn start_write(&mut self, now: Timestamp, lease_duration: Duration) -> StoredClock {
         self.advance_state(now);
         let lease_duration = if self.needs_lease() { lease_duration } else { Duration::ZERO };
+        if self.resumed_estimate == Durability::Unwritten {
+            self.resumed_estimate = Durability::Writing;
+        }
         self.wall_clock.update_anchors(now, &self.timelines);
         self.written_calendar =
             self.calendar.create_stored_state(now, &self.timelines, lease_duration);
@@ -318,6 +331,9 @@ impl NodeClock {
 
     pub fn finish_write(&mut self) {
         self.durable_epoch = self.written_calendar.epoch;
+        if self.resumed_estimate == Durability::Writing {
+            self.resumed_estimate = Durability::Durable;
+        }
     }
 
     /// A node takes its lease while it waits to become ready. One that restarts without any peer takes
@@ -344,9 +360,10 @@ impl NodeClock {
         self.timelines.select_timeline(self.get_anchor_timeline());
         self.calendar.refresh_estimate(now, &self.timelines);
         let is_complete = self.first_reply_time.is_some_and(|time| now - time >= MAX_STARTUP_DELAY);
+        let was_ready = self.is_ready;
         self.is_ready |= is_complete || self.calendar.can_resume_exactly(&self.timelines);
-        if self.is_ready {
-            self.calendar.apply_lease(&self.timelines);
+        if self.is_ready && self.calendar.apply_lease(&self.timelines) && !was_ready {
+            (self.resumed_estimate, self.needs_write) = (Durability::Unwritten, true);
         }
         let bounds = self.timelines.list_bounds();
         self.snapshot = Arc::new(TimelineSnapshot { timestamp: now, bounds, is_complete });

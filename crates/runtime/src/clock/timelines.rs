@@ -129,6 +129,11 @@ impl TimelineTable {
         self.get_bounds(id)?.get_midpoint_us()
     }
 
+    /// Heartbeats do not survive a restart, so this is false for an `id` from before a site-wide outage.
+    pub fn has_heartbeat(&self, id: TimelineId) -> bool {
+        self.find_timeline(id).is_some_and(|timeline| timeline.heartbeat_us.is_some())
+    }
+
     pub fn advance_bounds(&mut self, now: Timestamp) {
         let elapsed_us = (now - self.now).as_micros() as i64;
         self.now = now;

@@ -1,7 +1,12 @@
 //! The bounds on elapsed time, in situations that the random seeds are too small or too short for.
 
+use std::time::Duration;
+
 use cellswarm_simulator::{Crash, Parameters, Simulation};
-use cellswarm_types::{ClockInstant, MAX_TIMELINE_COUNT, Timestamp};
+use cellswarm_types::codec::decode;
+use cellswarm_types::{
+    CalendarTime, ClockInstant, MAX_TIMELINE_COUNT, Operation, Request, Timestamp,
+};
 
 use crate::script::{SECOND, isolate_nodes};
 
@@ -86,4 +91,39 @@ fn rebased_delay_outlasts_the_table_of_timelines() {
     assert!(simulation.read_clock(0).has_unknown_outage_since(original_start));
     // Wall clocks measure each outage to within 0.5 s on either side.
     assert_bounds(&simulation, (start, start_time), 1000 * 2 * MAX_TIMELINE_COUNT as u64);
+}
+
+/// Returns the calendar time that a handler of the cell `clock/0` reads.
+fn read_cell_time_ms(simulation: &mut Simulation, is_read_only: bool) -> u64 {
+    let (method, payload) = ("get".into(), Default::default());
+    let operation = Operation::Call { method, payload, is_read_only, min_deployment: 0 };
+    let request = Request::new("clock/0".parse().unwrap(), operation);
+    let response = simulation.execute_request(0, request).unwrap();
+    decode::<CalendarTime>(&response.body).unwrap().unix_ms
+}
+
+#[test]
+fn calendar_time_is_monotonic_across_outages_shorter_than_their_measurement_error() {
+    for seed in 0..100 {
+        let mut simulation = Simulation::new(Parameters {
+            seed,
+            node_count: 3,
+            replica_count: 3,
+            ..Parameters::default()
+        });
+        read_cell_time_ms(&mut simulation, false);
+        for uptime in [10 * SECOND, SECOND / 2, 3 * SECOND, Duration::ZERO] {
+            simulation.run_for(uptime);
+            let previous_ms = read_cell_time_ms(&mut simulation, true);
+            for node in simulation.list_nodes() {
+                simulation.crash_node(node, Crash::PowerLoss);
+            }
+            simulation.end_faults();
+            let unix_ms = read_cell_time_ms(&mut simulation, true);
+            assert!(
+                unix_ms >= previous_ms,
+                "seed {seed}, uptime {uptime:?}: read {unix_ms} after {previous_ms}"
+            );
+        }
+    }
 }
