@@ -58,6 +58,14 @@ subscription then got one-shot commands from before the restart. Restarting from
 time jump at every quick restart of one node. Calendar time already never decreases, so a pattern also
 excludes the stored events from before its calendar start.
 
+That failed after a staggered outage: a node's calendar lags until the nodes that ran last return. Noting each
+cell's version when the interest arrives would lose the events that a returning cell commits before then.
+So a one-shot command stores its instant on a [timeline](swarm-clock.md), as does a pattern's start. A command
+whose minimum age exceeds the pattern's maximum age is dropped. If its age has no upper bound, its replicas may
+have been down since before the start, or partitioned and then restarted. No node can tell which, and a repeated
+dose is worse than a reported loss, so it becomes a gap. The host's bounds count too, because the subscribing
+node may not yet know a new timeline. `Last-Event-ID` holds only a swarm time, so an HTTP resumption lacks this check.
+
 ## Current values
 
 A 257th event name used to evict the oldest current value, which could be a relay's "off". Reporting

@@ -9,7 +9,7 @@ use cellswarm_api::TimeStatus;
 use cellswarm_membership::Mode;
 use cellswarm_node::{CalendarSource, TimeSettings, read_wall_clock};
 use cellswarm_time_zone::find_time_zone;
-use cellswarm_types::{CalendarTime, CellError, ErrorCode, ReplicaId, UnixTime};
+use cellswarm_types::{CalendarTime, CellError, ClockReading, ErrorCode, ReplicaId, UnixTime};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,9 @@ const SETTINGS_KEY: &str = "time/settings";
 const SETTABLE_TIMES: std::ops::Range<i64> = 946_684_800_000..7_258_118_400_000;
 const EPOCH_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_EPOCH_POLL_COUNT: u32 = 14;
+/// Exceeds the time for which a starting node tries to learn the length of its outage.
+const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
 struct ReadWallClock;
@@ -48,6 +51,20 @@ fn get_settings(entries: &CatalogEntries) -> TimeSettings {
 }
 
 impl Control {
+    /// Waits up to `CLOCK_TIMEOUT` for a starting node to set its clocks. Until then, a new pattern
+    /// would treat the events from just before the restart as new.
+    pub async fn wait_for_clocks(&self) {
+        let is_set =
+            |clock: ClockReading| clock.timelines.is_complete || clock.calendar.is_verified;
+        let started_at = Instant::now();
+        while !is_set(self.node.read_clock())
+            && self.get_members().len() > 1
+            && started_at.elapsed() < CLOCK_TIMEOUT
+        {
+            tokio::time::sleep(CLOCK_POLL_INTERVAL).await;
+        }
+    }
+
     /// Must precede the loading of code, so that no handler runs in a wrong time zone.
     pub(crate) fn start_time_services(self: &Arc<Self>) {
         self.register_service(|_, _, ReadWallClock| async { Ok(read_wall_clock()) });

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cellswarm_control::Deadline;
-use cellswarm_types::{CellError, ClockReading, ErrorCode};
+use cellswarm_types::{CellError, ErrorCode};
 use futures_util::FutureExt;
 use rmqtt_codec::error::DecodeError;
 use rmqtt_codec::types::QoS;
@@ -18,7 +18,7 @@ use crate::connection::{Connection, Link};
 use crate::inbound::{MAX_PENDING_PUBLISHES, PublishQueue};
 use crate::pattern::is_valid_topic;
 use crate::record::{ClaimRequest, RecordWriter, StoredFilters};
-use crate::retry::{OPERATION_TIMEOUT, compute_retry_delay};
+use crate::retry::OPERATION_TIMEOUT;
 use crate::session::Session;
 use crate::termination::{CLOSE_TIMEOUT, MAX_SESSION_EXPIRY_SECONDS, Termination};
 use crate::will::Will;
@@ -32,9 +32,6 @@ const CLAIM_TIMEOUT: Duration = Duration::from_millis(800);
 /// The same for a client that asks to resume a session. It outlasts most failovers. The record's
 /// replicas are then asked for the session's filters.
 const RESUMING_CLAIM_TIMEOUT: Duration = Duration::from_millis(2000);
-
-/// Exceeds the time for which a starting node tries to learn the length of its outage.
-const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Why the listener does not admit a connection.
 #[derive(Clone, Copy, Debug)]
@@ -181,7 +178,7 @@ async fn admit_client(
     let token = String::from_utf8_lossy(connect.password.as_deref().unwrap_or_default());
     let credential =
         server.control.authenticate(&token, Deadline::after(OPERATION_TIMEOUT)).await?;
-    _ = timeout(CLOCK_TIMEOUT, wait_for_clocks(server)).await;
+    server.control.wait_for_clocks().await;
     let client_id = match &*connect.client_id {
         "" => &format!("auto-{:016x}", rand::random::<u64>()),
         client_id => client_id,
@@ -189,15 +186,6 @@ async fn admit_client(
     let session =
         Session::new(server.clone(), credential, server.control.get_genesis()?.swarm_id, client_id);
     Ok(open_session(session.into(), connect).await?)
-}
-
-/// Until a starting node has set its clocks, a cross-cell filter would take the commands from just
-/// before the restart for new ones.
-async fn wait_for_clocks(server: &MqttServer) {
-    let is_set = |clock: ClockReading| clock.timelines.is_complete || clock.calendar.is_verified;
-    while !is_set(server.control.node().read_clock()) && server.control.get_members().len() > 1 {
-        sleep(compute_retry_delay(0)).await;
-    }
 }
 
 async fn open_session(session: Arc<Session>, connect: &Connect) -> Result<Admission, CellError> {

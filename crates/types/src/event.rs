@@ -68,12 +68,23 @@ pub struct Event {
     pub is_retained: bool,
     /// Boxed, because most events have none.
     pub expiry: Option<Box<Expiry>>,
+    /// Set for a one-shot command. Unlike `time` and `swarm_time`, it reveals later outages.
+    pub emitted_at: Option<Box<ClockInstant>>,
 }
 
 impl Event {
     /// Returns a retained event without an expiry. `time` also serves as its swarm time.
     pub fn new(token: FencingToken, time: UnixTime, name: String, payload: Bytes) -> Self {
-        Self { token, time, name, payload, swarm_time: time, is_retained: true, expiry: None }
+        Self {
+            token,
+            time,
+            name,
+            payload,
+            swarm_time: time,
+            is_retained: true,
+            expiry: None,
+            emitted_at: None,
+        }
     }
 
     /// Decodes an entry of a cell's value. Those of disk formats 1 and 2 end after `payload`.
@@ -82,6 +93,14 @@ impl Event {
             let mut remainder = entry;
             let (token, time, name, payload) = decode_next(&mut remainder)?;
             remainder.is_empty().then(|| Self::new(token, time, name, payload)).ok_or(error)
+        })
+    }
+
+    /// Returns `None` unless the event has `emitted_at`.
+    pub fn get_age(&self, clock: &ClockReading) -> Option<EventAge> {
+        self.emitted_at.as_deref().map(|&instant| EventAge {
+            min_ms: clock.get_min_elapsed_ms(instant),
+            is_bounded: !clock.has_unknown_outage_since(instant),
         })
     }
 
@@ -95,6 +114,14 @@ impl Event {
         };
         Some(Duration::from_millis(lifetime_ms.saturating_sub(elapsed_ms)))
     }
+}
+
+/// What one node knows of the real time since an event was emitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EventAge {
+    pub min_ms: u64,
+    /// False after an outage of unknown length, or if the node lacks the event's timeline.
+    pub is_bounded: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -179,4 +206,6 @@ impl EventBatch {
 pub struct LocatedBatch {
     pub batch: EventBatch,
     pub replicas: ReplicaSet,
+    /// The host's [`Event::get_age`] of each event of `batch`.
+    pub event_ages: Vec<Option<EventAge>>,
 }

@@ -6,9 +6,10 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::mutation::is_mutation_active;
 use crate::{
-    CellError, CellId, CellName, CellPattern, ClockReading, Event, EventBatch, EventPosition,
-    EventStream, FencingToken, SwarmTime, UnixTime,
+    CellError, CellId, CellName, CellPattern, ClockInstant, ClockReading, Event, EventBatch,
+    EventPosition, EventStream, FencingToken, LocatedBatch, SwarmTime, UnixTime,
 };
 
 /// One reader of updates, such as a connection. It is unique among a node's open subscribers.
@@ -80,19 +81,53 @@ impl FromStr for CellSelector {
 
 /// The calendar time at which a subscription began. Swarm time goes back by some seconds when all
 /// nodes restart, so it cannot tell the events from just before the restart from later ones.
+/// Calendar time also lags while the nodes that ran last are down, which `instant` covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CalendarStart {
     epoch: u64,
     unix_ms: UnixTime,
+    instant: ClockInstant,
 }
 
 impl CalendarStart {
     pub fn new(clock: &ClockReading) -> Self {
-        Self { epoch: clock.calendar_epoch, unix_ms: clock.calendar.unix_ms }
+        Self {
+            epoch: clock.calendar_epoch,
+            unix_ms: clock.calendar.unix_ms,
+            instant: clock.get_instant(),
+        }
+    }
+
+    /// Removes the events of `page` that precede this start. A one-shot command that cannot be
+    /// ordered against it is replaced with a gap.
+    pub fn remove_earlier_events(self, page: &mut LocatedBatch, clock: &ClockReading) {
+        let host_ages = std::mem::take(&mut page.event_ages);
+        let max_start_age_ms = clock
+            .get_max_elapsed_ms(self.instant)
+            .filter(|_| !is_mutation_active("start_pattern_without_timelines"));
+        let batch = &mut page.batch;
+        for (index, event) in std::mem::take(&mut batch.events).into_iter().enumerate() {
+            if self.follows_event(&event, clock) {
+                continue;
+            }
+            // Either node may be the first to learn of a timeline, or of an outage's length.
+            if let Some(start_age_ms) = max_start_age_ms
+                && let Some(Some(host_age)) = host_ages.get(index)
+                && let Some(local_age) = event.get_age(clock)
+            {
+                let is_earlier = host_age.min_ms.max(local_age.min_ms) > start_age_ms;
+                if is_earlier || !(host_age.is_bounded || local_age.is_bounded) {
+                    batch.events.clear();
+                    batch.gap = (!is_earlier).then_some(event.token);
+                    continue;
+                }
+            }
+            batch.events.push(event);
+        }
     }
 
     /// False once an operator has set the calendar, because it may then have gone back.
-    pub fn follows_event(self, event: &Event, clock: &ClockReading) -> bool {
+    fn follows_event(self, event: &Event, clock: &ClockReading) -> bool {
         self.epoch == clock.calendar_epoch && event.time < self.unix_ms
     }
 }

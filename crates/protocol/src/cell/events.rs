@@ -196,6 +196,7 @@ impl Transaction<'_> {
             swarm_time: self.clock.swarm_time,
             is_retained,
             expiry: expires_in_ms.map(create_expiry).map(Box::new),
+            emitted_at: (!is_retained).then(|| self.clock.get_instant().into()),
         }
     }
 

@@ -80,6 +80,11 @@ impl Transaction<'_> {
             Operation::ReadEvents { stream, start, current_values } => {
                 let batch = self.read_events(*stream, *start, *current_values);
                 Ok(encode_body(LocatedBatch {
+                    event_ages: batch
+                        .events
+                        .iter()
+                        .map(|event| event.get_age(&self.clock))
+                        .collect(),
                     batch,
                     replicas: self.header.config.members.clone(),
                 }))

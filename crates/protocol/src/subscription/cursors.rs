@@ -120,6 +120,7 @@ impl Subscriptions {
             Err(error) if error.code == ErrorCode::UnknownCell => LocatedBatch {
                 batch: EventBatch::new(catch_up.name.clone(), catch_up.start.get_cursor_at(0)),
                 replicas: context.environment.select_replicas(cell),
+                event_ages: Vec::new(),
             },
             Err(_) => {
                 if context.now - *catch_up.failing_since.get_or_insert(started_at) >= READ_TIMEOUT
@@ -142,8 +143,7 @@ impl Subscriptions {
             && self.registry.get_cursor(id, cell).is_none()
             && !is_mutation_active("start_pattern_by_swarm_time")
         {
-            let clock = context.environment.read_clock();
-            page.batch.events.retain(|event| !start.follows_event(event, &clock));
+            start.remove_earlier_events(&mut page, &context.environment.read_clock());
         }
         self.apply_page(context.now, key, catch_up, page.batch);
     }

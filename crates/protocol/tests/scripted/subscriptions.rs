@@ -302,6 +302,59 @@ fn new_pattern_gets_no_event_from_before_a_restart_that_set_swarm_time_back() {
     assert_eq!(subscriber.list_payloads(), ["after"]);
 }
 
+fn emit_one_shot(cluster: &mut ScriptedCluster, payload: &str) {
+    let event = EmittedEvent { is_retained: false, ..create_event("dose", payload) };
+    cluster.execute_request(0, create_emit_call(CELL, [event])).unwrap();
+}
+
+/// The replicas run 60 s longer than the other nodes, and return `delay_ms` after the subscription.
+fn list_payloads_after_staggered_outage(delay_ms: u64) -> Vec<String> {
+    let mut cluster = ScriptedCluster::new();
+    cluster.nodes.iter_mut().for_each(|node| node.environment.swarm_time_offset = 60_000);
+    emit_one_shot(&mut cluster, "before");
+    cluster.run_for(10_000);
+    for index in 0..NODE_COUNT {
+        let is_replica = index < 5;
+        let environment = &mut cluster.nodes[index].environment;
+        environment.unknown_outage_count = 1;
+        environment.swarm_time_offset = if is_replica { 60_000 - delay_ms } else { 0 };
+        cluster.restart_node(index);
+        cluster.nodes[index].is_running = !is_replica;
+    }
+    let mut subscriber = subscribe(&mut cluster, "test/*");
+    subscriber.read_for(&mut cluster, delay_ms);
+    cluster.nodes.iter_mut().for_each(|node| node.is_running = true);
+    // This commits before the interest reaches the host.
+    drop_pushes_of_first_node(&mut cluster);
+    emit_one_shot(&mut cluster, "after");
+    cluster.isolate_nodes(&[]);
+    subscriber.read_for(&mut cluster, 5000);
+    subscriber.list_payloads()
+}
+
+#[test]
+fn new_pattern_with_a_lagging_calendar_gets_no_earlier_one_shot() {
+    assert_eq!(list_payloads_after_staggered_outage(1000), ["after"]);
+}
+
+#[test]
+fn new_pattern_gets_a_gap_for_a_one_shot_from_before_an_unmeasured_outage() {
+    assert_eq!(list_payloads_after_staggered_outage(20_000), ["gap", "after"]);
+}
+
+#[test]
+fn new_pattern_gets_a_one_shot_on_a_timeline_that_only_the_host_knows() {
+    let mut cluster = ScriptedCluster::new();
+    cluster.nodes[0].environment.unknown_outage_count = 1;
+    emit_one_shot(&mut cluster, "before");
+    cluster.isolate_nodes(&[8]);
+    let mut subscriber = subscribe(&mut cluster, "test/*");
+    emit_one_shot(&mut cluster, "after");
+    cluster.isolate_nodes(&[]);
+    subscriber.read_for(&mut cluster, 5000);
+    assert_eq!(subscriber.list_payloads(), ["after"]);
+}
+
 /// Node 8 subscribes to `cell_count` cells, and then unsubscribes if `is_unsubscribed`.
 fn create_idle_cluster(cell_count: usize, is_unsubscribed: bool) -> ScriptedCluster {
     let mut cluster = ScriptedCluster::new();
@@ -359,7 +412,15 @@ fn idle_subscriptions_take_no_request_and_little_memory_or_traffic() {
 
 #[test]
 fn scenarios_catch_mutations() {
-    let cases: [(&str, fn()); 8] = [
+    let cases: [(&str, fn()); 10] = [
+        (
+            "start_pattern_without_timelines",
+            new_pattern_gets_a_gap_for_a_one_shot_from_before_an_unmeasured_outage,
+        ),
+        (
+            "start_pattern_without_timelines",
+            new_pattern_with_a_lagging_calendar_gets_no_earlier_one_shot,
+        ),
         (
             "start_pattern_by_swarm_time",
             new_pattern_gets_no_event_from_before_a_restart_that_set_swarm_time_back,

@@ -116,6 +116,9 @@ async fn open_pattern_stream(
     }
     let start =
         parse_header(headers, LAST_EVENT_ID)?.map_or(EventPosition::Now, EventPosition::Since);
+    if start == EventPosition::Now {
+        caller.state.control.wait_for_clocks().await;
+    }
     let interest =
         Interest { stream, event_name, start, ..Interest::new(CellSelector::Pattern(pattern)) };
     Subscription::start_response(caller, interest).await
