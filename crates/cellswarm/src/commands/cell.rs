@@ -210,7 +210,11 @@ pub fn format_error_table<'a>(rows: impl Iterator<Item = (&'a String, &'a ErrorI
             error.count.to_string(),
             format!("{}{}", error.source, target.unwrap_or_default()),
             error.method.clone(),
-            format!("{}: {}", error.code, error.message.lines().next().unwrap_or_default()),
+            format!(
+                "{}: {:.200}",
+                error.code,
+                Vec::from_iter(error.message.split_whitespace()).join(" ")
+            ),
         ]
     });
     format_table(["CELL", "LAST FAILURE", "COUNT", "SOURCE", "METHOD", "ERROR"], rows)
