@@ -54,6 +54,17 @@ The last-ack rule retransmits every gap as soon as the last transmission is ackn
 A fixed window limits fast or long paths. 1 MB takes 2.3 ms live and 9.3 ms in the background at
 10 Gbit/s with a 0.1 ms round trip, and 0.86 s and 2.0 s at 10 Mbit/s with a 20 ms round trip.
 
+## Order of the transfers to one peer
+
+The transfer with the fewest remaining fragments goes first. Alone, that rule starves a long message.
+In simulator seed 65504179075556, messages of 140 KB saturated a host's link and kept overtaking a
+longer `Accept`, so its cell missed the 5 s limit.
+
+The oldest foreground transfer now gets every second fragment once it has been queued for 1 s. Giving
+it every fragment would block short messages for its whole duration. With the rule enabled from the
+failing request on, that request is answered after 3.9 s. In the transport's test, 280 KB beside a
+stream of 140 KB messages took 7.7 s, and now take under 2 s.
+
 ## Many background senders, one receiver
 
 The table gives the p99 of live messages to a node, while other nodes each send it a backlog of

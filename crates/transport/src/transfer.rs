@@ -24,6 +24,8 @@ const ACK_LIFETIME: Duration = Duration::from_millis(250);
 const REORDERING_THRESHOLD: u64 = 3;
 /// An ack covers no more transmissions than this.
 const MAX_TRACKED_TRANSMISSIONS: usize = 64;
+/// After this time in the queue, the oldest foreground transfer gets every second fragment.
+const STARVATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct Transfer {
     id: u64,
@@ -228,11 +230,16 @@ impl TransferSender {
     }
 
     /// Selects from the transfer that is nearest to completion, so short messages pass long ones.
+    /// `STARVATION_TIMEOUT` keeps a stream of short messages from blocking a long one.
     fn select_fragment(&self, now: Timestamp) -> Option<FragmentHeader> {
         self.get_send_time().filter(|&time| time <= now)?;
-        let transfer = (self.list_sendable())
-            .filter(|transfer| transfer.deferred_until <= now)
-            .min_by_key(|transfer| transfer.unacknowledged_count)?;
+        let mut ready =
+            self.list_sendable().filter(|transfer| transfer.deferred_until <= now).peekable();
+        let prefers_oldest =
+            self.priority != Priority::Background && self.next_sequence.is_multiple_of(2);
+        let transfer = ready
+            .next_if(|oldest| prefers_oldest && now - oldest.queued_at >= STARVATION_TIMEOUT)
+            .or_else(|| ready.min_by_key(|transfer| transfer.unacknowledged_count))?;
         Some(FragmentHeader {
             priority: self.priority,
             sequence: self.next_sequence,

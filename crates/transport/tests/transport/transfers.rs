@@ -180,3 +180,17 @@ fn deferred_transfer_is_not_starved_by_later_ones() {
     let (median, maximum) = (latencies[250], latencies[499]);
     assert!(maximum < 2 * median, "the median is {median:?} and the maximum {maximum:?}");
 }
+
+#[test]
+fn long_transfer_is_not_starved_by_shorter_ones_that_saturate_the_link() {
+    let mut network = Network::new(2, LOSSLESS_LINK, 0);
+    network.deliver_message(0, 1, 8).unwrap();
+    let number = network.send_live_message(0, 1, 280_000);
+    for _ in 0..100 {
+        // The offered load is twice the link rate, so a full queue is expected.
+        _ = network.try_send_message(0, 1, Priority::Live, 140_000);
+        network.run_for(60 * MILLISECOND);
+    }
+    let latency = network.wait_for_delivery(number).unwrap();
+    assert!(latency < 2 * SECOND, "{latency:?}");
+}
