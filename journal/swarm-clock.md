@@ -99,3 +99,21 @@ the two bounds on any node.
 
 One gap is known from reasoning only. If wall clocks verify the date at a restart but cannot measure an
 outage that is shorter than the lease, the lease is not applied. A read-only method can then see a lead undone.
+
+## A change of host
+
+Seed 65504179119021 set time back by 17 ms when a cell moved between two running nodes. The new host's
+unverified estimate lagged the previous host's by more than the duration of the handover.
+
+The earlier reading was a writing handler's, which the cell's `CalendarFloor` covers. The simulated engine
+did not set `Effects::has_read_time`, as the Wasm and JavaScript engines do, so it never stored a floor.
+It now sets the flag, and a test fails over to a host that lags by 600 s.
+
+A read-only method stores no floor, so a change of host can still undo its reading. The simulator's
+assertion covers that case, so another seed can fail on it. None of these options is implemented:
+
+| Option | Flaw |
+| --- | --- |
+| Store the floor on each read | Each read becomes a replicated write. |
+| Send the estimate in `Promise` and `SealCommitted` | It does not cover a host that has crashed. |
+| Delay handlers after a takeover | It slows every failover, and the skew of unverified estimates has no bound. |

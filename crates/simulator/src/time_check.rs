@@ -101,7 +101,11 @@ pub(crate) fn run_clock_method(invocation: &Invocation) -> Option<Effects> {
     if invocation.cell.type_name() != CLOCK_TYPE {
         return None;
     }
-    let mut effects = Effects { reply: encode(&invocation.calendar).into(), ..Effects::default() };
+    let mut effects = Effects {
+        reply: encode(&invocation.calendar).into(),
+        has_read_time: true,
+        ..Effects::default()
+    };
     if invocation.method == "set" {
         let timers: Vec<(String, Option<TimerSchedule>)> =
             decode(&invocation.payload).expect("payloads arrive intact");

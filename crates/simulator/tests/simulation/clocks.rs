@@ -94,11 +94,11 @@ fn rebased_delay_outlasts_the_table_of_timelines() {
 }
 
 /// Returns the calendar time that a handler of the cell `clock/0` reads.
-fn read_cell_time_ms(simulation: &mut Simulation, is_read_only: bool) -> u64 {
+fn read_cell_time_ms(simulation: &mut Simulation, ingress: usize, is_read_only: bool) -> u64 {
     let (method, payload) = ("get".into(), Default::default());
     let operation = Operation::Call { method, payload, is_read_only, min_deployment: 0 };
     let request = Request::new("clock/0".parse().unwrap(), operation);
-    let response = simulation.execute_request(0, request).unwrap();
+    let response = simulation.execute_request(ingress, request).unwrap();
     decode::<CalendarTime>(&response.body).unwrap().unix_ms
 }
 
@@ -111,19 +111,43 @@ fn calendar_time_is_monotonic_across_outages_shorter_than_their_measurement_erro
             replica_count: 3,
             ..Parameters::default()
         });
-        read_cell_time_ms(&mut simulation, false);
+        read_cell_time_ms(&mut simulation, 0, false);
         for uptime in [10 * SECOND, SECOND / 2, 3 * SECOND, Duration::ZERO] {
             simulation.run_for(uptime);
-            let previous_ms = read_cell_time_ms(&mut simulation, true);
+            let previous_ms = read_cell_time_ms(&mut simulation, 0, true);
             for node in simulation.list_nodes() {
                 simulation.crash_node(node, Crash::PowerLoss);
             }
             simulation.end_faults();
-            let unix_ms = read_cell_time_ms(&mut simulation, true);
+            let unix_ms = read_cell_time_ms(&mut simulation, 0, true);
             assert!(
                 unix_ms >= previous_ms,
                 "seed {seed}, uptime {uptime:?}: read {unix_ms} after {previous_ms}"
             );
         }
+    }
+}
+
+#[test]
+fn calendar_time_of_a_write_is_a_floor_after_failover_to_a_lagging_host() {
+    for seed in 0..10 {
+        let mut simulation = Simulation::new(Parameters {
+            seed,
+            node_count: 3,
+            replica_count: 3,
+            ..Parameters::default()
+        });
+        read_cell_time_ms(&mut simulation, 0, false);
+        simulation.run_for(10 * SECOND);
+        let host = simulation.list_members(&"clock/0".parse().unwrap())[0];
+        // Peers with verified time do not adopt a lead of over 90 s.
+        simulation.skew_clock(host, 600 * SECOND, 100);
+        let written_ms = read_cell_time_ms(&mut simulation, host, false);
+        simulation.crash_node(host, Crash::PowerLoss);
+        let ingress = simulation.list_other_nodes(&[host])[0];
+        let unix_ms = read_cell_time_ms(&mut simulation, ingress, true);
+        let node_ms = simulation.read_clock(ingress).calendar.unix_ms;
+        assert!(node_ms < written_ms, "seed {seed}: node time {node_ms} reached {written_ms}");
+        assert!(unix_ms >= written_ms, "seed {seed}: read {unix_ms} after {written_ms}");
     }
 }
