@@ -66,6 +66,11 @@ have been down since before the start, or partitioned and then restarted. No nod
 dose is worse than a reported loss, so it becomes a gap. The host's bounds count too, because the subscribing
 node may not yet know a new timeline. `Last-Event-ID` holds only a swarm time, so an HTTP resumption lacks this check.
 
+An independent check lost a one-shot command of a resumed MQTT session. The session had discarded an outdated
+value and requested its cell's current values, while a partition delayed the host's listing. That read was the
+pattern's first of the cell and began at the present, so the cursor passed the command. It now begins at the
+pattern's start. Waiting for the listing instead would delay the current values for as long as the partition lasts.
+
 ## Current values
 
 A 257th event name used to evict the oldest current value, which could be a relay's "off". Reporting

@@ -28,6 +28,7 @@ mod withheld_values;
 use std::time::Duration;
 
 use catch_ups::CatchUps;
+use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     CellId, CellSelector, EventBatch, FencingToken, Interest, ReplicaId, SubscriberId,
     SubscriptionCommand, SubscriptionId, Timestamp, Update,
@@ -274,11 +275,7 @@ impl Subscriptions {
         self.catch_ups.release_memory();
         self.follow_placement(context);
         self.withheld_values.handle_clock_reading(context.now, &context.environment.read_clock());
-        for (key @ (id, _), name) in self.withheld_values.list_due_reads(context.now) {
-            if !self.catch_ups.contains(key) {
-                self.catch_ups.request_read(context.now, id, name);
-            }
-        }
+        self.read_withheld_values(context);
         if self.registry.links.iter().any(|(_, link)| link.is_unresponsive()) {
             self.read_unreachable_cells(context);
         }
@@ -288,6 +285,20 @@ impl Subscriptions {
                 context,
                 self.tick_count.is_multiple_of(TICKS_PER_CHECKPOINT),
             );
+        }
+    }
+
+    fn read_withheld_values(&mut self, context: &Context) {
+        let due_reads = self.withheld_values.list_due_reads(context.now);
+        let due_reads: Vec<_> = due_reads.map(|(key, name)| (key, name.clone())).collect();
+        for (key @ (id, _), name) in due_reads {
+            // A pattern's first read of a cell must begin at the pattern's start position.
+            if !is_mutation_active("refresh_without_discovery") {
+                self.discover_cell(context, id, &name, None);
+            }
+            if !self.catch_ups.contains(key) {
+                self.catch_ups.request_read(context.now, id, &name);
+            }
         }
     }
 
