@@ -154,3 +154,31 @@ async fn refuses_an_oversized_payload_without_sending_it() {
     assert_eq!(result.unwrap_err().get_code(), ErrorCode::TooLarge);
     assert!(swarm.list_calls().is_empty());
 }
+
+#[tokio::test]
+async fn moves_an_idempotent_write_from_a_silent_node() {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let (mut urls, has_node_failed) = (Vec::new(), Arc::new(AtomicBool::new(false)));
+    for _ in 0..2 {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        urls.push(format!("http://{}", listener.local_addr().unwrap()));
+        let has_node_failed = has_node_failed.clone();
+        tokio::spawn(async move {
+            let (mut stream, _) = listener.accept().await.unwrap();
+            if has_node_failed.swap(true, Ordering::Relaxed) {
+                stream.read_u8().await.unwrap();
+                stream.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\n7").await.unwrap();
+            }
+            std::future::pending::<()>().await;
+        });
+    }
+    let client = Client::new(ClientConfig::new(urls, "token"))
+        .unwrap()
+        .with_timeout(Duration::from_secs(30));
+    let reply = client.send_bytes::<u8>(cellswarm_client::Method::PUT, "/", Default::default());
+    assert_eq!(reply.await.unwrap(), 7);
+}
