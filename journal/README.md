@@ -72,6 +72,8 @@ today's.
 - [Simulator](simulator.md): a deterministic swarm in one thread.
 - [Testbed](testbed.md): faults on real processes, and checking long histories.
 - [Site testbed](site-testbed.md): 300 to 1,000 nodes with a board's limits.
+- [Device path](device-path.md): MQTT and TypeScript under a CPU quota.
 - [Independent check](independent-check.md): the promises, checked with separate clients and checkers.
 - [Code review](code-review.md): defects found by reading, and every change to an existing test.
 - [Operator trial](operator-trial.md): the product, tried from its manual.
+- [Bulk commands](bulk-commands.md): how the dashboard, `call --all` and `apply` take effect once.
