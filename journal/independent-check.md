@@ -72,6 +72,16 @@ Findings 1 and 2 now fail the check; finding 4 is only counted, since the manual
 
 One failure was the check's own: it expected expired events in a resumed HTTP stream. It now requires their absence.
 
+### Repeats
+
+Findings 1, 2, 3 and 5 were fixed, and finding 4 is documented: order holds per topic. The check was then
+run unchanged with the seed of finding 5.
+
+| Commit | Result |
+| --- | --- |
+| 65a6970 | One lost one-shot command, from another cause ([subscriptions.md](subscriptions.md)); fixed in 9e25955 |
+| 9e25955 | **One current value was delivered twice at QoS 2.** It is not traced. A value that is released while its session's record has no majority is known to repeat. |
+
 ### Not checked
 
 Outages of unknown length and wrong wall clocks (all nodes shared one clock and kernel), calendar, periodic and failed

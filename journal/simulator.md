@@ -80,3 +80,11 @@ scripted test covers it.
 The false alarm destroyed two of a cell's three replicas. The first node held nothing, so its phase converged within its grace
 period, and a cell of the next phase was placed on it. A phase now also waits until destroyed nodes have left the placement.
 A second author traced the same cause, and confirmed that this adds an assertion and relaxes none.
+
+## The seeds of 0.3.0
+
+| Commit | Seeds | Failures |
+| --- | --- | --- |
+| cc50791 | 100,000 | Five stalled delays, two readings of time that went back, one slow failover |
+| 65a6970 | 100,000 | One starved transfer; one reading that went back, which was a fault of the simulated engine |
+| 65a6970 | 100,000 | One cell that did not answer within 5 s (seed 178740262485115); not traced |
