@@ -88,3 +88,8 @@ A second author traced the same cause, and confirmed that this adds an assertion
 | cc50791 | 100,000 | Five stalled delays, two readings of time that went back, one slow failover |
 | 65a6970 | 100,000 | One starved transfer; one reading that went back, which was a fault of the simulated engine |
 | 65a6970 | 100,000 | One cell that did not answer within 5 s (seed 178740262485115); not traced |
+| 9e25955 | 100,000 | One reading of time that went back by 44 ms (seed 99424760199462); not traced |
+
+The last failure is probably the known gap: a read-only method stores no floor, so a change of host can undo its reading.
+Fault 25 passed once on real processes with 100,000 senders, in 366 s. Its first run failed because a deployment waited
+for its whole timeout on the node that had lost power; the client now probes that node and moves on.
