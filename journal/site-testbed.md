@@ -12,7 +12,7 @@ CPU time per commit (a 4 KiB write and a sync), three runs of 500 on a 32-core E
 | The VM's real disk, no delay | 76 to 82 µs | Not simulated |
 | Preloaded library that sleeps | 114 to 135 µs | Discards unsynced overwrites |
 | seccomp notification | 256 to 262 µs | Would need a second notification for each write |
-| FUSE (`crates/fault-disk`, development build) | 450 to 490 µs | Complete, with torn writes |
+| FUSE (`tools/fault-disk`, development build) | 450 to 490 µs | Complete, with torn writes |
 
 The library won. Its first design had an undo log, with about six more system calls per commit. Holding overwrites in the node's memory until the sync ends makes SIGKILL discard them for free.
 It needs a dynamically linked binary, and leaves appends and renames to the FUSE tests.

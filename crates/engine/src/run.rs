@@ -6,8 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellswarm_host::Transaction;
-use cellswarm_host::limits::{DEFAULT_MAX_STATE_BYTES, MAX_MEMORY_BYTES};
+use cellswarm_handler_api::Transaction;
+use cellswarm_handler_api::limits::{DEFAULT_MAX_STATE_BYTES, MAX_MEMORY_BYTES};
 use cellswarm_types::{CellError, DeploymentNumber, ErrorCode, Invocation, RunOutcome};
 
 use crate::registry::{CompiledCode, Deployment, TypeRegistry};

@@ -12,8 +12,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cellswarm_engine::script::protocol::{Command, Query, Slice};
-use cellswarm_host::limits::MAX_TEXT_BYTES;
-use cellswarm_host::{encode_local_time, get_utc_offset_ms, parse_destination};
+use cellswarm_handler_api::limits::MAX_TEXT_BYTES;
+use cellswarm_handler_api::{encode_local_time, get_utc_offset_ms, parse_destination};
 use cellswarm_types::{CellError, CellSend, EmittedEvent, ErrorCode, TimerSchedule, TimerSetting};
 use rquickjs::{Ctx, Exception, FromJs, Function, Object, TypedArray, Value};
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 pub use cellswarm_engine::script::protocol::Failure;
-use cellswarm_host::limits::MAX_MEMORY_BYTES;
+use cellswarm_handler_api::limits::MAX_MEMORY_BYTES;
 use cellswarm_types::{CellError, ErrorCode, codec};
 use rquickjs::{Coerced, Ctx, Value};
 

@@ -72,7 +72,7 @@ pub fn encode_value(value: &Value, max_bytes: usize) -> Result<Vec<u8>, EncodeEr
 /// Returns JSON for a log line or an error message, with a description of each part that JSON
 /// cannot represent. Long text is truncated.
 pub fn format_value(value: &Value) -> rquickjs::Result<String> {
-    let mut encoder = Encoder::new(cellswarm_host::limits::MAX_TEXT_BYTES, true);
+    let mut encoder = Encoder::new(cellswarm_handler_api::limits::MAX_TEXT_BYTES, true);
     if let Err(EncodeError::Engine(error)) = encoder.write_value(value, &|| String::new()) {
         return Err(error);
     }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use cellswarm_engine::script::protocol::{
     Command, Failure, HostCall, MAX_PREFETCHED_KEYS, Query, RunTask, Slice,
 };
-use cellswarm_host::RandomSequence;
+use cellswarm_handler_api::RandomSequence;
 use cellswarm_types::{CalendarTime, CellError, KeyState, codec};
 use serde::de::DeserializeOwned;
 

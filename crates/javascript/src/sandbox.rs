@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use cellswarm_engine::script::protocol::{Command, RunTask, Slice, describe_cpu_limit};
 use cellswarm_engine::{Language, Method, ModuleDescription};
-use cellswarm_host::limits::MAX_MEMORY_BYTES;
+use cellswarm_handler_api::limits::MAX_MEMORY_BYTES;
 use cellswarm_types::{ErrorCode, codec};
 use rquickjs::context::intrinsic;
 use rquickjs::function::This;

@@ -18,9 +18,9 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::inbound::PublishQueue;
 use crate::outbound::Outbound;
-use crate::record::{EntryKey, RecordEvent, RecordWriter, StoredFilters, decode_value};
 use crate::retry::compute_retry_delay;
 use crate::session::{Session, Signal};
+use crate::session_store::{EntryKey, RecordEvent, RecordWriter, StoredFilters, decode_value};
 use crate::termination::Termination;
 use crate::wire::{CloseReason, FixedHeader, PacketStream, is_failure_code};
 
@@ -121,12 +121,12 @@ impl Connection {
         publishes: PublishQueue,
         termination: Termination,
         keep_alive: Duration,
-        presumed_filters: Option<StoredFilters>,
+        provisional_filters: Option<StoredFilters>,
     ) -> Self {
         link.session.server.metrics.connections.inc();
-        let outbound = presumed_filters.map(|filters| {
+        let outbound = provisional_filters.map(|filters| {
             let mut outbound = Box::new(Outbound::new(&link));
-            outbound.subscriptions.presume_filters(filters);
+            outbound.subscriptions.set_provisional_filters(filters);
             outbound
         });
         let has_unknown_filters =

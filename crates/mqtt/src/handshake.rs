@@ -17,9 +17,9 @@ use crate::MqttServer;
 use crate::connection::{Connection, Link};
 use crate::inbound::{MAX_PENDING_PUBLISHES, PublishQueue};
 use crate::pattern::is_valid_topic;
-use crate::record::{ClaimRequest, RecordWriter, StoredFilters};
 use crate::retry::OPERATION_TIMEOUT;
 use crate::session::Session;
+use crate::session_store::{ClaimRequest, RecordWriter, StoredFilters};
 use crate::termination::{CLOSE_TIMEOUT, MAX_SESSION_EXPIRY_SECONDS, Termination};
 use crate::will::Will;
 use crate::wire::PacketStream;
@@ -78,7 +78,7 @@ struct Admission {
     termination: Termination,
     is_session_present: bool,
     /// From a replica, if the record has not answered.
-    presumed_filters: Option<StoredFilters>,
+    provisional_filters: Option<StoredFilters>,
 }
 
 /// Returns `None` if the connection must be closed.
@@ -102,7 +102,7 @@ pub async fn accept_client(
         );
         return refuse_client(&server, packets, &connect.client_id, error).await;
     }
-    let Admission { session, record, termination, is_session_present, presumed_filters } =
+    let Admission { session, record, termination, is_session_present, provisional_filters } =
         match admit_client(&server, &connect, refusal).await {
             Ok(admission) => admission,
             Err(error) => return refuse_client(&server, packets, &connect.client_id, error).await,
@@ -124,7 +124,7 @@ pub async fn accept_client(
     let publishes = PublishQueue::new(&session, termination.epoch, is_session_present);
     let link = Link::new(session, packets, record, connect.receive_max);
     let keep_alive = Duration::from_secs(connect.keep_alive.into());
-    Some(Connection::new(link, publishes, termination, keep_alive, presumed_filters).into())
+    Some(Connection::new(link, publishes, termination, keep_alive, provisional_filters).into())
 }
 
 async fn refuse_client(
@@ -210,7 +210,7 @@ async fn open_session(session: Arc<Session>, connect: &Connect) -> Result<Admiss
         sleep(claim_timeout).await;
         if may_resume { server.find_stored_filters(session.client_key).await } else { None }
     };
-    let (epoch, is_session_present, claim, presumed_filters) =
+    let (epoch, is_session_present, claim, provisional_filters) =
         if connect.client_id.is_empty() && will.is_none() && expiry_seconds == 0 {
             (server.convert_to_epoch(0)?, false, None, None)
         } else {
@@ -252,6 +252,6 @@ async fn open_session(session: Arc<Session>, connect: &Connect) -> Result<Admiss
         termination: Termination { epoch, has_stored_will: will.is_some(), will, expiry_seconds },
         session,
         is_session_present,
-        presumed_filters,
+        provisional_filters,
     })
 }

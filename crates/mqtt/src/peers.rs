@@ -12,8 +12,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::MqttServer;
-use crate::record::{ClientKey, ReplicaCopy, decode_value, encode_value, read_local_copy};
 use crate::session::Signal;
+use crate::session_store::{ClientKey, ReplicaCopy, decode_value, encode_value, read_local_copy};
 
 /// Covers a pause that is too short for gossip to notice. After a longer one, the node itself
 /// verifies all of its connections.

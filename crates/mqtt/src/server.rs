@@ -14,9 +14,9 @@ use crate::drops::{DropReason, DropTable};
 use crate::epoch::ConnectionEpoch;
 use crate::handshake::{Refusal, accept_client};
 use crate::metrics::MqttMetrics;
-use crate::record::{Sweeper, start_sweeps};
 use crate::route_table::RouteTable;
 use crate::session::{Registry, Signal};
+use crate::session_store::{Sweeper, start_sweeps};
 use crate::wire::{ByteStream, PacketStream};
 
 const MAX_PENDING_NOTIFICATIONS: usize = 64;

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use crate::MqttServer;
 use crate::drops::DropReason;
-use crate::record::{ClientKey, Record};
+use crate::session_store::{ClientKey, Record};
 
 #[derive(Clone, Copy)]
 pub enum Signal {

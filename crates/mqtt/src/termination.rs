@@ -14,8 +14,8 @@ use tokio::time::timeout;
 use crate::connection::Link;
 use crate::epoch::ConnectionEpoch;
 use crate::inbound::{CALL_TIMEOUT, PublishQueue};
-use crate::record::Owner;
 use crate::retry::{OPERATION_TIMEOUT, retry_transient};
+use crate::session_store::Owner;
 use crate::will::Will;
 use crate::wire::{CloseReason, PacketStream};
 

@@ -15,9 +15,9 @@ use serde::{Deserialize, Serialize};
 use crate::MqttServer;
 use crate::epoch::ConnectionEpoch;
 use crate::inbound::{CallPosition, MissCache, resolve_publish};
-use crate::record::ClientKey;
 use crate::retry::OPERATION_TIMEOUT;
 use crate::session::Session;
+use crate::session_store::ClientKey;
 
 /// This format is stored.
 #[derive(Serialize, Deserialize)]

@@ -5,7 +5,7 @@
 use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use cellswarm_host::{Transaction, parse_destination};
+use cellswarm_handler_api::{Transaction, parse_destination};
 use cellswarm_types::{
     CellError, CellSend, EmittedEvent, ErrorCode, RunOutcome, TimerSchedule, TimerSetting,
 };

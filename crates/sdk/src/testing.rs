@@ -5,8 +5,8 @@
 use std::mem::take;
 use std::time::Duration;
 
-use cellswarm_host::limits::DEFAULT_MAX_STATE_BYTES;
-use cellswarm_host::{ManualClock, Transaction};
+use cellswarm_handler_api::limits::DEFAULT_MAX_STATE_BYTES;
+use cellswarm_handler_api::{ManualClock, Transaction};
 pub use cellswarm_types::{CalendarTime, CellError, ErrorCode};
 use cellswarm_types::{CellName, DeploymentNumber, Effects, EmittedEvent, Invocation, Table};
 

@@ -35,7 +35,7 @@ static RUST_TEMPLATE: Template = Template {
     ],
     directories: &[
         ("vendor/crates/calendar", include_dir!("$CARGO_MANIFEST_DIR/../calendar")),
-        ("vendor/crates/host", include_dir!("$CARGO_MANIFEST_DIR/../host")),
+        ("vendor/crates/handler-api", include_dir!("$CARGO_MANIFEST_DIR/../handler-api")),
         ("vendor/crates/sdk", include_dir!("$CARGO_MANIFEST_DIR/../sdk")),
         ("vendor/crates/time-zone", include_dir!("$CARGO_MANIFEST_DIR/../time-zone")),
         ("vendor/crates/types", include_dir!("$CARGO_MANIFEST_DIR/../types")),

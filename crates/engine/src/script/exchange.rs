@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use cellswarm_host::Transaction;
+use cellswarm_handler_api::Transaction;
 use cellswarm_types::{CellError, codec};
 
 use super::Script;

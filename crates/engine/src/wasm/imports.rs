@@ -11,7 +11,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use cellswarm_host::{Transaction, parse_destination};
+use cellswarm_handler_api::{Transaction, parse_destination};
 use cellswarm_types::{CellError, CellSend, EmittedEvent, ErrorCode, TimerSchedule, TimerSetting};
 use wasmi::errors::{HostError, LinkerError};
 use wasmi::{Linker, Memory, Module, StoreLimits, TrapCode};

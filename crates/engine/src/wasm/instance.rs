@@ -1,6 +1,6 @@
 //! One instance of a Wasm module, and the translation of its traps to errors.
 
-use cellswarm_host::Transaction;
+use cellswarm_handler_api::Transaction;
 use cellswarm_types::{CellError, ErrorCode};
 use rustc_hash::FxHashMap;
 use wasmi::{Linker, Module, Store, StoreLimits, StoreLimitsBuilder, TrapCode, TypedFunc};

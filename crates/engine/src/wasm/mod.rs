@@ -10,7 +10,7 @@ mod snapshot;
 
 use std::sync::Arc;
 
-use cellswarm_host::Transaction;
+use cellswarm_handler_api::Transaction;
 use cellswarm_types::CellError;
 use parking_lot::Mutex;
 use wasmi::{CompilationMode, Config, CustomFuelCosts, EnforcedLimits, Linker, Module};

@@ -2,7 +2,7 @@
 
 use cellswarm_engine::inspect_module;
 use cellswarm_engine::testing::{EngineDriver, assert_error};
-use cellswarm_host::limits::DEFAULT_MAX_STATE_BYTES;
+use cellswarm_handler_api::limits::DEFAULT_MAX_STATE_BYTES;
 use cellswarm_types::{CellSend, EmittedEvent, ErrorCode, TimerSchedule};
 
 use crate::load_example;

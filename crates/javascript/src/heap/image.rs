@@ -14,7 +14,7 @@ use std::sync::Once;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicPtr, AtomicUsize};
 
-use cellswarm_host::limits::MAX_MEMORY_BYTES;
+use cellswarm_handler_api::limits::MAX_MEMORY_BYTES;
 use rustix::mm::{MprotectFlags, mprotect};
 
 use super::pool::{close_pool, reset_pool};

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cellswarm_engine::testing::EngineDriver;
 use cellswarm_engine::{Method, inspect_module};
-use cellswarm_host::{ManualClock, get_utc_offset_ms};
+use cellswarm_handler_api::{ManualClock, get_utc_offset_ms};
 use cellswarm_types::{CalendarTime, CellName, DeploymentNumber, Effects, Invocation, Table};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use cellswarm_engine::testing::assert_error;
-use cellswarm_host::RandomSequence;
+use cellswarm_handler_api::RandomSequence;
 use cellswarm_types::{ErrorCode, Invocation};
 use serde_json::{Value, json};
 

@@ -19,9 +19,9 @@ use tokio::time::Instant;
 use super::resolution::{CallPosition, ResolvedCall};
 use crate::drops::DropReason;
 use crate::epoch::ConnectionEpoch;
-use crate::record::{RecordWriter, Revision};
 use crate::retry::compute_retry_delay;
 use crate::session::Session;
+use crate::session_store::{RecordWriter, Revision};
 use crate::wire::CloseReason;
 
 /// Twice the time of a failover. A QoS 0 publish is dropped if its cell is unavailable for as long.

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::resolution::convert_to_seconds;
-use crate::record::{ClientKey, EntryKey, RecordWriter, Revision};
+use crate::session_store::{ClientKey, EntryKey, RecordWriter, Revision};
 use crate::wire::{CloseReason, PacketStream, create_release};
 
 /// MQTT 3.1.1 has no Receive Maximum, so some clients send many publishes before their first PUBREL.

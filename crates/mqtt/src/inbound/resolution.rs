@@ -15,10 +15,10 @@ use crate::MqttServer;
 use crate::drops::DropReason;
 use crate::pattern::Captures;
 use crate::payload::convert_inbound_payload;
-use crate::record::ClientKey;
 use crate::retry::{OPERATION_TIMEOUT, retry_transient};
 use crate::route::{CompiledRoute, SENDER_CAPTURE, SEQUENCE_CAPTURE, create_invalid_error};
 use crate::route_table::RESERVED_TOPIC_PREFIX;
+use crate::session_store::ClientKey;
 
 const MAX_CACHED_MISSES: usize = 16;
 const MISS_LIFETIME: Duration = Duration::from_secs(5);

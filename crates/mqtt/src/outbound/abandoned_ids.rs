@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU16;
 
-use crate::record::{EntryKey, RecordWriter};
+use crate::session_store::{EntryKey, RecordWriter};
 
 const IDS_PER_PAGE: u16 = u128::BITS as u16;
 /// Leaves enough of the 32,767 IDs of either kind for the open deliveries.

@@ -10,7 +10,7 @@ use cellswarm_types::{CellId, CellName, Event, FencingToken, SwarmTime};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::record::{EntryKey, RecordWriter};
+use crate::session_store::{EntryKey, RecordWriter};
 
 /// This format is stored.
 #[derive(Clone, Copy, Serialize, Deserialize)]

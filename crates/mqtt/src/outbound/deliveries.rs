@@ -20,7 +20,7 @@ use super::abandoned_ids::AbandonedIds;
 use super::compute_expiry_time;
 use crate::connection::Link;
 use crate::drops::DropReason;
-use crate::record::{EntryKey, RecordWriter, Revision};
+use crate::session_store::{EntryKey, RecordWriter, Revision};
 use crate::wire::create_release;
 
 const MAX_DELIVERY_COUNT: usize = 64;

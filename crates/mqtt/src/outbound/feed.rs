@@ -11,7 +11,7 @@ use cellswarm_types::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::filter::Source;
-use crate::record::{EntryKey, RecordWriter, Revision};
+use crate::session_store::{EntryKey, RecordWriter, Revision};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum FeedState {

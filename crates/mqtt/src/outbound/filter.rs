@@ -24,7 +24,7 @@ pub struct Filter {
     /// The number of the last change of filters at which it asked for current values, or 0.
     pub replay_number: u32,
     /// True if it comes from one replica of a record that is not loaded yet.
-    pub is_presumed: bool,
+    pub is_provisional: bool,
 }
 
 /// The events that one filter needs from one route.

@@ -42,7 +42,7 @@ use crate::connection::Link;
 use crate::drops::DropReason;
 use crate::pattern::is_valid_topic;
 use crate::payload::convert_outbound_payload;
-use crate::record::{EntryKey, decode_value};
+use crate::session_store::{EntryKey, decode_value};
 use crate::wire::CloseReason;
 
 /// A backlog this short needs none of the budget, so slow readers cannot block its events.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cursors::build_key;
 use super::feed::{EventNameHash, hash_event_name};
-use crate::record::{EntryKey, RecordWriter};
+use crate::session_store::{EntryKey, RecordWriter};
 
 /// Bounds the size of a session's record. Further values are pending only on this connection.
 const MAX_STORED_VALUES: usize = 4096;

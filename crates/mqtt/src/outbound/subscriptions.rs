@@ -19,9 +19,9 @@ use super::filter_list::FilterList;
 use crate::connection::Link;
 use crate::drops::DropReason;
 use crate::pattern::is_valid_filter;
-use crate::record::{EntryKey, Revision};
 use crate::route_table::RouteTable;
 use crate::session::Session;
+use crate::session_store::{EntryKey, Revision};
 
 const MAX_FILTER_COUNT: usize = 128;
 const MAX_PENDING_ACKNOWLEDGEMENTS: usize = 2 * MAX_FILTER_COUNT;
@@ -137,7 +137,7 @@ impl Subscriptions {
             }
             _ => 0,
         };
-        let filter = Filter { text: text.into(), options, replay_number, is_presumed: false };
+        let filter = Filter { text: text.into(), options, replay_number, is_provisional: false };
         match index {
             Some(index) => filters[index] = filter,
             None => filters.push(filter),
@@ -170,30 +170,35 @@ impl Subscriptions {
     }
 
     /// Serves the current values of `stored` until the record is loaded. There must be no filters.
-    pub fn presume_filters(&mut self, stored: Vec<(String, FilterOptions)>) {
+    pub fn set_provisional_filters(&mut self, stored: Vec<(String, FilterOptions)>) {
         let create_filter = |(text, options): (String, FilterOptions)| Filter {
             text: text.into(),
             options,
             replay_number: if options.receives_current_values { self.change_number } else { 0 },
-            is_presumed: true,
+            is_provisional: true,
         };
         self.filters = FilterList::encode(&Vec::from_iter(stored.into_iter().map(create_filter)));
         self.has_changes = true;
     }
 
-    /// Replaces the presumed filters with those of the record.
+    /// Replaces the provisional filters with those of the record.
     pub fn load_filters(&mut self, stored: Vec<(String, FilterOptions)>) {
-        let (presumed, mut filters): (Vec<_>, Vec<_>) =
-            self.filters.decode().into_iter().partition(|filter| filter.is_presumed);
+        let (provisional, mut filters): (Vec<_>, Vec<_>) =
+            self.filters.decode().into_iter().partition(|filter| filter.is_provisional);
         for (text, options) in stored {
             // Only at QoS 2 does the record tell which current values the client has.
             let is_replayed = options.receives_current_values && options.qos != QoS::ExactlyOnce;
-            let replay_number = match presumed.iter().find(|filter| *filter.text == text) {
+            let replay_number = match provisional.iter().find(|filter| *filter.text == text) {
                 Some(filter) => filter.replay_number,
                 None if is_replayed => self.change_number,
                 None => 0,
             };
-            filters.push(Filter { text: text.into(), options, replay_number, is_presumed: false });
+            filters.push(Filter {
+                text: text.into(),
+                options,
+                replay_number,
+                is_provisional: false,
+            });
         }
         (self.filters, self.has_changes) = (FilterList::encode(&filters), true);
     }

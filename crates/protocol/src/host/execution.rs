@@ -108,10 +108,10 @@ impl Host {
     }
 
     fn get_timer_delay(&self, context: &Context, record: &Record) -> Option<Duration> {
-        let agenda = self.pending_work.as_ref()?.timers.as_ref()?;
+        let timer_queue = self.pending_work.as_ref()?.timers.as_ref()?;
         let get_deployment =
             || context.environment.get_deployment(record.header().name.type_name());
-        agenda.get_delay(&context.environment.read_clock(), get_deployment)
+        timer_queue.get_delay(&context.environment.read_clock(), get_deployment)
     }
 
     fn is_timer_due(&self, context: &Context, record: &Record) -> bool {
@@ -151,9 +151,9 @@ impl Host {
             if let Some((firing, invocation)) = run {
                 return self.start_job(context, record, queue, Job::Timer(firing), invocation);
             } else if self.version == previous_version
-                && let Some(PendingWork { timers: Some(agenda), .. }) = &mut self.pending_work
+                && let Some(PendingWork { timers: Some(timer_queue), .. }) = &mut self.pending_work
             {
-                agenda.postpone(context.now);
+                timer_queue.postpone(context.now);
             }
         } else if let Some(delivery) = queue.pop_front() {
             self.was_last_job_timer = false;
@@ -266,7 +266,7 @@ impl Host {
         answer: Answer,
         is_write: bool,
     ) {
-        delivery.feedback = self.intake.record_answer(context, &delivery);
+        delivery.feedback = self.admission.record_answer(context, &delivery);
         let statistics = &mut context.node.statistics;
         statistics.duplicates_total += u64::from(answer.is_duplicate);
         self.message_count += 1;

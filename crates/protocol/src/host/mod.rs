@@ -5,10 +5,10 @@
 //! A host exists only while its record has promised the host's ballot. It proposes nothing after
 //! a seal, and starts no read after one.
 
+mod admission;
 mod event_gate;
 mod execution;
 mod inbox_evictor;
-mod intake;
 mod outbox_sender;
 mod output_gate;
 mod pending_work;
@@ -19,6 +19,7 @@ mod sends;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use admission::HostAdmission;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     Ballot, Config, DeltaBuilder, NextEpochStatus, ReplicaId, RunOutcome, Timestamp, ValueId,
@@ -27,7 +28,6 @@ use cellswarm_types::{
 use event_gate::EventGate;
 use execution::{DeferredJob, Job};
 use inbox_evictor::InboxEvictor;
-use intake::Intake;
 use outbox_sender::OutboxSender;
 use output_gate::OutputGate;
 use pending_work::PendingWork;
@@ -74,7 +74,7 @@ pub(crate) struct Host {
     inbox: Option<Box<InboxEvictor>>,
     may_need_inbox_eviction: bool,
     deferred_job: Option<Box<DeferredJob>>,
-    pub intake: Intake,
+    pub admission: HostAdmission,
     was_last_job_timer: bool,
     /// The longest recent reply. It decays with each shorter one.
     peak_answer_bytes: u32,
@@ -100,7 +100,7 @@ impl Host {
             inbox: None,
             may_need_inbox_eviction: false,
             deferred_job: None,
-            intake: Intake::default(),
+            admission: HostAdmission::default(),
             was_last_job_timer: false,
             peak_answer_bytes: 0,
             event_gate: EventGate::new(adopted.version),

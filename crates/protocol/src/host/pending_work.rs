@@ -5,11 +5,11 @@ use cellswarm_types::{FailureSummary, Section, UnixTime, Value, ValueStatus};
 use super::Host;
 use crate::cell::deletion::is_deleted;
 use crate::cell::error_log::get_last_error_time;
-use crate::cell::timers::TimerAgenda;
+use crate::cell::timers::TimerQueue;
 
 #[derive(Default)]
 pub(super) struct PendingWork {
-    pub timers: Option<Box<TimerAgenda>>,
+    pub timers: Option<Box<TimerQueue>>,
     pub has_sends: bool,
     last_error_time: Option<UnixTime>,
     is_deleted: bool,
@@ -18,7 +18,7 @@ pub(super) struct PendingWork {
 impl PendingWork {
     pub fn from_value(value: &Value) -> Self {
         Self {
-            timers: TimerAgenda::from_value(value),
+            timers: TimerQueue::from_value(value),
             has_sends: !value[Section::Outbox].is_empty(),
             last_error_time: get_last_error_time(value),
             is_deleted: is_deleted(value),
@@ -59,8 +59,8 @@ impl Host {
         let PendingWork { timers, last_error_time, .. } = self.pending_work.as_ref()?;
         Some(FailureSummary {
             last_error_time: *last_error_time,
-            failing_timer_count: timers.as_ref().map_or(0, |agenda| agenda.failing_count),
-            parked_timer_count: timers.as_ref().map_or(0, |agenda| agenda.parked_count),
+            failing_timer_count: timers.as_ref().map_or(0, |timer_queue| timer_queue.failing_count),
+            parked_timer_count: timers.as_ref().map_or(0, |timer_queue| timer_queue.parked_count),
         })
     }
 }

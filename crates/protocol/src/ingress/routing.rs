@@ -33,11 +33,11 @@ const RETRY_COST: Duration = Duration::from_millis(10);
 const MAX_RETRY_DEBT: Duration = Duration::from_secs(10);
 /// Searches are charged even beyond the budget. Without a bound, those of a partition would block
 /// all retries for long after its end. Sends may use half of it, and so go before calls.
-const MAX_RETRY_OVERDRAFT: Duration = Duration::from_millis(200);
+const MAX_RETRY_BUDGET_EXCESS: Duration = Duration::from_millis(200);
 const RETRIES_PER_ANSWER: u32 = 2;
 
 pub(super) fn charge_retries(budget: &mut RateBucket, now: Timestamp, message_count: u32) {
-    let max_cost = (MAX_RETRY_DEBT + MAX_RETRY_OVERDRAFT).saturating_sub(budget.get_debt(now));
+    let max_cost = (MAX_RETRY_DEBT + MAX_RETRY_BUDGET_EXCESS).saturating_sub(budget.get_debt(now));
     budget.charge_cost(now, max_cost.min(RETRY_COST * message_count));
 }
 
@@ -195,7 +195,7 @@ impl Ingress {
                 return self.schedule_wake(counter, time);
             }
             let is_send = pending.submission.origin != Origin::External;
-            let max_debt = MAX_RETRY_DEBT + MAX_RETRY_OVERDRAFT / 2 * u32::from(is_send);
+            let max_debt = MAX_RETRY_DEBT + MAX_RETRY_BUDGET_EXCESS / 2 * u32::from(is_send);
             if self.retry_budget.get_debt(now) >= max_debt {
                 // Pings are limited per peer, and a failover must not wait for the budget.
                 pending.destination.inspect(|&peer| context.probe_peer(peer));

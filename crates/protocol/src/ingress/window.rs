@@ -17,8 +17,8 @@ const SLOW_GROWTH_INTERVALS: u32 = 40;
 /// Fewer congested hosts limit only their own cells, through credits.
 const MIN_CONGESTED_HOSTS: u32 = 3;
 /// The hosts are judged on at least this many answers. With slow handlers, an interval has fewer.
-const ANSWERS_PER_SURVEY: u32 = 8;
-const MAX_SURVEY_INTERVALS: u32 = 10;
+const ANSWERS_PER_SAMPLE: u32 = 8;
+const MAX_SAMPLE_INTERVALS: u32 = 10;
 /// The floor while every host is congested. Longer queues there would cause retransmissions.
 const MIN_SIZE: u32 = 12;
 
@@ -33,7 +33,7 @@ enum CongestedHosts {
 
 /// Collects the feedback of the answering hosts.
 #[derive(Default)]
-struct HostSurvey {
+struct CongestionSample {
     /// One bit per hash of a host.
     answering_hosts: u64,
     congested_hosts: u64,
@@ -43,11 +43,11 @@ struct HostSurvey {
     last_result: CongestedHosts,
 }
 
-impl HostSurvey {
-    /// Returns the result of the last complete survey.
+impl CongestionSample {
+    /// Returns the result of the last complete sample.
     fn finish_interval(&mut self) -> CongestedHosts {
         self.interval_count += 1;
-        if self.answer_count >= ANSWERS_PER_SURVEY || self.interval_count >= MAX_SURVEY_INTERVALS {
+        if self.answer_count >= ANSWERS_PER_SAMPLE || self.interval_count >= MAX_SAMPLE_INTERVALS {
             let min_count = MIN_CONGESTED_HOSTS.max(self.answering_hosts.count_ones() / 3);
             let last_result = match self.has_uncongested_answer {
                 _ if self.congested_hosts.count_ones() < min_count => CongestedHosts::Few,
@@ -66,7 +66,7 @@ pub(super) struct Window {
     pub in_flight_cost: u32,
     adjustment_time: Timestamp,
     slow_growth_end: Timestamp,
-    survey: HostSurvey,
+    sample: CongestionSample,
 }
 
 impl Default for Window {
@@ -76,7 +76,7 @@ impl Default for Window {
             in_flight_cost: 0,
             adjustment_time: Timestamp::default(),
             slow_growth_end: Timestamp::default(),
-            survey: HostSurvey::default(),
+            sample: CongestionSample::default(),
         }
     }
 }
@@ -96,10 +96,10 @@ impl Window {
 
     pub fn record_answer(&mut self, host: ReplicaId, is_congested: bool) {
         let index = host.0 % u64::from(u64::BITS);
-        self.survey.answering_hosts |= 1 << index;
-        self.survey.congested_hosts |= u64::from(is_congested) << index;
-        self.survey.has_uncongested_answer |= !is_congested;
-        self.survey.answer_count += 1;
+        self.sample.answering_hosts |= 1 << index;
+        self.sample.congested_hosts |= u64::from(is_congested) << index;
+        self.sample.has_uncongested_answer |= !is_congested;
+        self.sample.answer_count += 1;
     }
 
     /// Shrinks the window while this node or a third of the answering hosts are congested.
@@ -109,7 +109,7 @@ impl Window {
         }
         self.adjustment_time = now + CONTROL_INTERVAL;
         let used_size = self.in_flight_cost.min(self.size);
-        let congested_hosts = self.survey.finish_interval();
+        let congested_hosts = self.sample.finish_interval();
         let are_hosts_congested = congested_hosts != CongestedHosts::Few;
         let delay = load
             .is_congested()

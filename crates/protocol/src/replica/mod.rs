@@ -116,8 +116,8 @@ impl Replica {
         let Some(delivery) = delivery.register(context) else { return };
         if let Role::Host(host) = &mut self.role {
             let cell = self.record.cell;
-            if host.intake.must_refuse_request(context, cell, &self.queue, &delivery) {
-                let feedback = host.intake.create_refusal_feedback(context.now);
+            if host.admission.must_refuse_request(context, cell, &self.queue, &delivery) {
+                let feedback = host.admission.create_refusal_feedback(context.now);
                 return delivery.refuse(context, feedback);
             }
             let cost = get_request_cost(&delivery.forwarded.request);

@@ -5,15 +5,14 @@
 //! A firing commits together with the removal or rescheduling of its timer, so it takes effect once
 //! on whichever host runs it.
 
-mod agenda;
 mod clock_changes;
 mod encoding;
 mod firing;
+mod queue;
 pub(super) mod timer;
 
 use std::collections::BTreeMap;
 
-pub(crate) use agenda::TimerAgenda;
 use bytes::Bytes;
 use cellswarm_calendar::validate_cron;
 use cellswarm_types::{
@@ -22,6 +21,7 @@ use cellswarm_types::{
 use encoding::{TimerCall, decode_stored_timer, encode_timer};
 pub(crate) use encoding::{decode_timer, list_timers};
 pub(crate) use firing::Firing;
+pub(crate) use queue::TimerQueue;
 pub(crate) use timer::{Delay, Timer, TimerKind};
 
 use super::Transaction;

@@ -54,14 +54,14 @@ impl CreditDelay {
 }
 
 #[derive(Default)]
-pub(crate) struct Intake {
+pub(crate) struct HostAdmission {
     credit_delay: CreditDelay,
     /// A moving average of the time that a request spends at the head of the queue.
     mean_service_time: Duration,
     last_answer_at: Option<Timestamp>,
 }
 
-impl Intake {
+impl HostAdmission {
     /// True if `delivery` must not join `queue`, the waiting requests of `cell`.
     pub fn must_refuse_request(
         &self,

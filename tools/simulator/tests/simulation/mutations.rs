@@ -50,7 +50,7 @@ const CAUGHT_BY_SCENARIOS: [(&str, fn()); 3] = [
 ];
 
 /// The tests of other crates that run mutations.
-const OTHER_TEST_PATHS: [&str; 2] = ["../protocol/tests", "../storage/tests"];
+const OTHER_TEST_PATHS: [&str; 2] = ["../../crates/protocol/tests", "../../crates/storage/tests"];
 
 /// Returns the concatenation of the Rust files under `path`.
 fn read_sources(path: &Path) -> String {
@@ -92,7 +92,7 @@ fn scenarios_catch_mutations() {
 
 #[test]
 fn every_mutation_in_the_source_has_a_test() {
-    let sources = read_sources(Path::new(".."));
+    let sources = ["../../crates", ".."].map(|path| read_sources(Path::new(path))).concat();
     let guards = sources.split("is_mutation_active(\"").skip(1);
     let mut untested: BTreeSet<_> = guards.filter_map(|text| text.split('"').next()).collect();
     let listed =
@@ -113,7 +113,7 @@ fn release_build_contains_no_mutation() {
     assert!(!manifest["profile"]["release"].to_string().contains("debug-assertions"));
 
     let output_directory = tempfile::tempdir().unwrap();
-    let guard_source = read_sources(Path::new("../types/src/mutation.rs"));
+    let guard_source = read_sources(Path::new("../../crates/types/src/mutation.rs"));
     let probe_path = output_directory.path().join("probe.rs");
     fs::write(
         &probe_path,

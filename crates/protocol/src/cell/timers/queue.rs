@@ -13,7 +13,7 @@ use crate::cell::restoration::is_suspended;
 const POSTPONEMENT: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub(crate) struct TimerAgenda {
+pub(crate) struct TimerQueue {
     /// The earliest due time on each timeline and on the calendar. News of an outage, or a step of
     /// calendar time, can make any of them the first.
     due_times: SmallVec<[DueTime; 1]>,
@@ -41,29 +41,29 @@ fn select_earlier(left: DueTime, right: DueTime) -> Option<DueTime> {
     Some(if ordering.is_le() { left } else { right })
 }
 
-impl TimerAgenda {
+impl TimerQueue {
     /// Returns `None` if `value` has no timers, or they are suspended.
     pub fn from_value(value: &Value) -> Option<Box<Self>> {
         if value[Section::Timers].is_empty() || is_suspended(value) {
             return None;
         }
-        let mut agenda = Box::<Self>::default();
+        let mut timer_queue = Box::<Self>::default();
         for (_, timer) in list_timers(value) {
-            timer.list_due_times().for_each(|due_time| agenda.add_due_time(due_time));
+            timer.list_due_times().for_each(|due_time| timer_queue.add_due_time(due_time));
             if let TimerKind::Cron(schedule) = timer.kind {
-                agenda.add_cron_basis(schedule.basis);
+                timer_queue.add_cron_basis(schedule.basis);
             }
             match timer.failure {
                 Some(failure) if failure.retry_delay.is_some() => {
-                    agenda.failing_count += 1;
-                    let earliest = agenda.failed_deployment.get_or_insert(failure.deployment);
+                    timer_queue.failing_count += 1;
+                    let earliest = timer_queue.failed_deployment.get_or_insert(failure.deployment);
                     *earliest = failure.deployment.min(*earliest);
                 }
-                Some(_) => agenda.parked_count += 1,
+                Some(_) => timer_queue.parked_count += 1,
                 None => {}
             }
         }
-        Some(agenda)
+        Some(timer_queue)
     }
 
     /// Returns the time until the cell needs `start_due_timer`, or `None` if every timer is parked.

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use cellswarm_host::limits::{DEFAULT_MAX_STATE_BYTES, MAX_TEXT_BYTES};
-use cellswarm_host::{Transaction, parse_destination};
+use cellswarm_handler_api::limits::{DEFAULT_MAX_STATE_BYTES, MAX_TEXT_BYTES};
+use cellswarm_handler_api::{Transaction, parse_destination};
 use cellswarm_types::{
     CellError, CellSend, EmittedEvent, Invocation, MAX_EFFECTS_PER_RUN, Table, TimerSchedule,
     TimerSetting,
