@@ -226,7 +226,7 @@ fn define_effect_functions<'js>(
             } else {
                 encode_json(state, &payload, format_args!("event {name}: payload"))?.into()
             };
-            let event = EmittedEvent { name, payload, is_retained, expires_in_ms };
+            let event = EmittedEvent { name, payload, is_retained, expires_in_ms, fallback: None };
             send_command(context, state, Command::EmitEvent(event))
         }
         fn sendMessage(

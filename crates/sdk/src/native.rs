@@ -80,6 +80,7 @@ pub fn emit_event(name: &str, payload: &[u8], options: EventOptions) {
         payload: payload.to_vec().into(),
         is_retained,
         expires_in_ms,
+        fallback: None,
     };
     call_host(|transaction| transaction.emit_event(event));
 }

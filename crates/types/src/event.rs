@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{DecodeError, decode, decode_next};
+use crate::codec::{DecodeError, decode, decode_next, encode};
 use crate::mutation::is_mutation_active;
 use crate::{
     CellError, CellName, ClockInstant, ClockReading, ErrorCode, GENERATION_SHIFT, ReplicaSet,
@@ -70,7 +70,41 @@ pub struct Event {
     pub expiry: Option<Box<Expiry>>,
     /// Set for a one-shot command. Unlike `time` and `swarm_time`, it reveals later outages.
     pub emitted_at: Option<Box<ClockInstant>>,
+    /// The payload of [`Self::create_fallback`].
+    pub fallback: Option<Bytes>,
+    /// True if the event is the fallback of one that has expired, or whose cell was deleted.
+    pub is_fallback: bool,
 }
+
+/// The encoding of an [`Event`] in the cells and MQTT sessions of disk format 3.
+#[derive(Deserialize)]
+pub struct Format3Event(
+    FencingToken,
+    UnixTime,
+    String,
+    Bytes,
+    SwarmTime,
+    bool,
+    Option<Box<Expiry>>,
+    Option<Box<ClockInstant>>,
+);
+
+impl From<Format3Event> for Event {
+    fn from(event: Format3Event) -> Self {
+        let Format3Event(token, time, name, payload, swarm_time, is_retained, expiry, emitted_at) =
+            event;
+        Self {
+            swarm_time,
+            is_retained,
+            expiry,
+            emitted_at,
+            ..Self::new(token, time, name, payload)
+        }
+    }
+}
+
+/// The first byte of an entry of disk format 4. Earlier entries start with a version, which is not 0.
+const ENTRY_PREFIX: u8 = 0;
 
 impl Event {
     /// Returns a retained event without an expiry. `time` also serves as its swarm time.
@@ -84,12 +118,39 @@ impl Event {
             is_retained: true,
             expiry: None,
             emitted_at: None,
+            fallback: None,
+            is_fallback: false,
         }
+    }
+
+    /// Returns the retained event that replaces this one at its expiry. It has the next token,
+    /// which the cell has reserved, the same times, and no expiry.
+    pub fn create_fallback(&self) -> Option<Self> {
+        let payload = self.fallback.clone()?;
+        let token = FencingToken { index: self.token.index.saturating_add(1), ..self.token };
+        Some(Self {
+            swarm_time: self.swarm_time,
+            is_fallback: true,
+            ..Self::new(token, self.time, self.name.clone(), payload)
+        })
+    }
+
+    /// Returns the event as an entry of a cell's value.
+    pub fn encode_entry(&self) -> Bytes {
+        encode(&(ENTRY_PREFIX, self)).into()
+    }
+
+    /// True if `entry` has disk format 1, 2 or 3.
+    pub fn is_legacy_entry(entry: &[u8]) -> bool {
+        entry.first() != Some(&ENTRY_PREFIX)
     }
 
     /// Decodes an entry of a cell's value. Those of disk formats 1 and 2 end after `payload`.
     pub fn decode_entry(entry: &[u8]) -> Result<Self, DecodeError> {
-        decode(entry).or_else(|error| {
+        if !Self::is_legacy_entry(entry) {
+            return decode(&entry[1..]);
+        }
+        decode::<Format3Event>(entry).map(Self::from).or_else(|error| {
             let mut remainder = entry;
             let (token, time, name, payload) = decode_next(&mut remainder)?;
             remainder.is_empty().then(|| Self::new(token, time, name, payload)).ok_or(error)
@@ -170,19 +231,31 @@ pub enum CurrentValues {
     Always,
 }
 
+/// A retained event that has expired, or that a one-shot command or a deletion has replaced. It still
+/// cancels the earlier one-shot commands of its topic.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EndedValue {
+    pub name: String,
+    pub token: FencingToken,
+}
+
 /// The next part of one cell's stream.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EventBatch {
     pub cell: CellName,
-    /// In token order. Events that had expired when they were read are omitted.
+    /// In token order. An event that had expired when it was read is omitted, or is replaced with
+    /// its fallback if that is current.
     pub events: Vec<Event>,
-    /// The last event of each name at `cursor`, in token order, unless it is not retained, has
-    /// expired, or is withheld because a one-shot timer of its run may be overdue.
+    /// The current value of each name at `cursor`, in token order.
     pub current_values: Option<Vec<Event>>,
     /// The retained events that `current_values` lacks, but a later read may include. They have no
     /// payloads.
     pub withheld_values: Vec<Event>,
-    /// Set if events before `events` are no longer stored. None of them has a higher token.
+    /// The last retained event of each name that has no current value. Without `current_values`,
+    /// those that the reader has passed, or that are in `events`, may be omitted.
+    pub ended_values: Vec<EndedValue>,
+    /// Set if the reader has missed events that are no longer stored. None of them has a higher
+    /// token. Members of `events` may have lower ones, because each name has its own share of storage.
     pub gap: Option<FencingToken>,
     /// The token after which the stream continues.
     pub cursor: FencingToken,
@@ -196,6 +269,7 @@ impl EventBatch {
             events: Vec::new(),
             current_values: None,
             withheld_values: Vec::new(),
+            ended_values: Vec::new(),
             gap: None,
             cursor,
         }

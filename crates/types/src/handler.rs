@@ -113,12 +113,15 @@ pub struct EmittedEvent {
     pub is_retained: bool,
     /// The event is never delivered later than this after its run.
     pub expires_in_ms: Option<u64>,
+    /// The payload that becomes current when the event expires or its cell is deleted. Only a
+    /// retained event has one.
+    pub fallback: Option<Bytes>,
 }
 
 impl EmittedEvent {
     /// Returns a retained event without an expiry.
     pub fn new(name: impl Into<String>, payload: Bytes) -> Self {
-        Self { name: name.into(), payload, is_retained: true, expires_in_ms: None }
+        Self { name: name.into(), payload, is_retained: true, expires_in_ms: None, fallback: None }
     }
 }
 

@@ -175,7 +175,8 @@ pub struct Backlog {
 
 impl Backlog {
     pub fn new(subscription: SubscriptionId, batch: EventBatch, is_refresh: bool) -> Self {
-        let EventBatch { cell, mut events, current_values, withheld_values, gap, cursor } = batch;
+        let EventBatch { cell, mut events, current_values, withheld_values, gap, cursor, .. } =
+            batch;
         let withheld_tokens = withheld_values.iter().map(|value| value.token).collect();
         let is_snapshot = current_values.is_some();
         if let Some(current_values) = current_values {

@@ -11,9 +11,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use cellswarm_types::codec::decode;
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{
-    CellError, ClockInstant, EmittedEvent, ErrorCode, Event, Expiry, FencingToken, Section,
-};
+use cellswarm_types::{CellError, ClockInstant, EmittedEvent, ErrorCode, Event, Expiry, Section};
 
 use super::Transaction;
 use super::events::decode_event;
@@ -44,7 +42,7 @@ impl Transaction<'_> {
     pub(super) fn supersede_current_value(&mut self, event: &Event) {
         let key = event.name.as_bytes();
         if event.is_retained || is_mutation_active("retain_one_shot_event") {
-            self.put_encoded(Section::LatestEvents, key, &(event, self.clock.get_instant()));
+            self.put_encoded(Section::LatestEvents, key, &(0u8, event, self.clock.get_instant()));
         } else if !is_mutation_active("keep_superseded_event") {
             self.set(Section::LatestEvents, key, None);
         }
@@ -91,9 +89,8 @@ impl Transaction<'_> {
         let Some(Ok((timer, _))) = self.value[Section::Timers].get(name).map(decode_timer) else {
             return false;
         };
-        // The token is the first field of an entry.
         self.value[Section::LatestEvents].iter().any(|(_, entry)| {
-            super::decode_entry::<FencingToken>(entry).version == timer.version
+            decode_event(entry).token.version == timer.version
                 && self.get_min_remaining_ms(&timer, &decode_event(entry)) == Some(0)
         })
     }
@@ -128,8 +125,8 @@ impl Transaction<'_> {
 
     fn has_unknown_outage_since(&self, event: &Event) -> bool {
         let entry = self.value[Section::LatestEvents].get(event.name.as_bytes());
-        let stored = entry.and_then(|entry| decode::<(Event, ClockInstant)>(entry).ok());
-        stored.is_none_or(|(_, instant)| self.clock.has_unknown_outage_since(instant))
+        let stored = entry.and_then(|entry| decode::<(u8, Event, ClockInstant)>(entry).ok());
+        stored.is_none_or(|(_, _, instant)| self.clock.has_unknown_outage_since(instant))
     }
 
     fn list_retained_events(&self) -> Vec<Event> {

@@ -116,6 +116,7 @@ impl Transaction<'_> {
             events,
             current_values,
             withheld_values: withheld_values.unwrap_or_default(),
+            ended_values: Vec::new(),
             gap,
             cursor: start.get_cursor_at(self.base_version),
         }
@@ -166,9 +167,8 @@ impl Transaction<'_> {
 
     /// Returns the version of the newest event of `buffer`, even if that has been dropped.
     fn get_last_version(&self, buffer: &EventBuffer) -> Version {
-        // The token is the first field of the encoding, so the rest need not be decoded.
         let last_token: FencingToken = match self.value[buffer.section].iter().next_back() {
-            Some((_, entry)) => super::decode_entry(entry),
+            Some((_, entry)) => decode_event(entry).token,
             None => self.get_metadata(buffer.last_dropped_key),
         };
         last_token.version
@@ -185,8 +185,11 @@ impl Transaction<'_> {
     }
 
     fn create_event(&mut self, buffer: &EventBuffer, emitted: EmittedEvent) -> Event {
-        let EmittedEvent { name, payload, is_retained, expires_in_ms } = emitted;
-        let index = self.open_segment(buffer).events.len() as u16;
+        let EmittedEvent { name, payload, is_retained, expires_in_ms, fallback } = emitted;
+        // An event with a fallback also takes the index of that.
+        let previous = self.open_segment(buffer).events.last();
+        let index =
+            previous.map_or(0, |event| event.token.index + 1 + u16::from(event.fallback.is_some()));
         let create_expiry = |lifetime_ms| Expiry { start: self.clock.get_instant(), lifetime_ms };
         Event {
             token: FencingToken { version: self.new_version, index },
@@ -197,11 +200,13 @@ impl Transaction<'_> {
             is_retained,
             expiry: expires_in_ms.map(create_expiry).map(Box::new),
             emitted_at: (!is_retained).then(|| self.clock.get_instant().into()),
+            fallback,
+            is_fallback: false,
         }
     }
 
     fn append_event(&mut self, buffer: &EventBuffer, event: Event) {
-        self.put_encoded(buffer.section, &get_key(event.token), &event);
+        self.set(buffer.section, &get_key(event.token), Some(event.encode_entry()));
         self.drop_excess_events(buffer);
         self.open_segment(buffer).events.push(event);
     }

@@ -71,7 +71,7 @@ fn count_batch_bytes(batch: &EventBatch) -> usize {
 
 impl QueuedBatch {
     fn into_update(self) -> Update {
-        let EventBatch { cell, events, current_values, withheld_values, gap, cursor } =
+        let EventBatch { cell, events, current_values, withheld_values, ended_values, gap, cursor } =
             &self.batch.value;
         let select_events = |events: &[Event]| -> Vec<Event> {
             events.iter().filter(|event| self.filter.matches_name(&event.name)).cloned().collect()
@@ -87,6 +87,7 @@ impl QueuedBatch {
             events: select_events(&events[first_index..]),
             current_values: current_values.as_deref().map(select_events),
             withheld_values: select_events(withheld_values),
+            ended_values: ended_values.clone(),
             gap: *gap,
             cursor: *cursor,
         };
