@@ -28,6 +28,9 @@ pub struct MethodInfo {
     pub has_text_payload: bool,
     /// The TypeScript type of the payload, if the method has an annotation.
     pub payload_type: Option<String>,
+    /// Why the node cannot check the whole payload of a script's method. Absent if it can.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payload_warning: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

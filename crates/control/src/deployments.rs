@@ -91,6 +91,7 @@ async fn validate_module(module: Bytes) -> Result<Vec<MethodInfo>, CellError> {
             is_read_only: method.is_read_only,
             has_text_payload: method.has_text_payload,
             payload_type: method.payload_type,
+            payload_warning: method.payload_warning,
         })
         .collect())
 }

@@ -41,6 +41,8 @@ pub struct Method {
     pub has_text_payload: bool,
     /// The TypeScript annotation of the payload, with its aliases expanded.
     pub payload_type: Option<String>,
+    /// Why a script's method can run with a payload that does not match its type.
+    pub payload_warning: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use cellswarm_engine::script::protocol::BUNDLE_HEADER;
 use serde::{Deserialize, Serialize};
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SourceFile {
     /// For messages. Empty for a script of one file.
     pub path: String,
@@ -15,9 +15,23 @@ pub struct SourceFile {
     /// The index of the file that each import specifier refers to.
     pub imports: BTreeMap<String, usize>,
     pub source: String,
+    /// True if `useDefineForClassFields` is false.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub assigns_class_fields: bool,
+    /// True for JavaScript, and with `verbatimModuleSyntax`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_unused_imports: bool,
+}
+
+pub fn is_declaration_path(path: &str) -> bool {
+    [".d.ts", ".d.mts", ".d.cts"].iter().any(|suffix| path.ends_with(suffix))
 }
 
 impl SourceFile {
+    pub fn is_declaration_file(&self) -> bool {
+        is_declaration_path(&self.path)
+    }
+
     /// Prefixes `message` with the path, if there is one.
     pub fn describe_error(&self, message: impl std::fmt::Display) -> String {
         if self.path.is_empty() { message.to_string() } else { format!("{}: {message}", self.path) }

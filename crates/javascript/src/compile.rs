@@ -1,5 +1,8 @@
 //! Compiles source text to QuickJS bytecode, which a new runtime loads much faster than text.
 
+use std::collections::BTreeMap;
+
+use cellswarm_engine::Method;
 use cellswarm_engine::script::protocol::{CompiledScript, create_module_error};
 use cellswarm_types::{CalendarTime, CellError, codec};
 use rquickjs::{Context, Module, WriteOptions};
@@ -7,13 +10,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::bundle::{SourceFile, decode_bundle};
 use crate::exception::{SourceMap, describe_exception};
+use crate::exports::FunctionPosition;
 use crate::modules::{CompiledFile, EmptyImports, format_module_name};
 use crate::payload_type::{PayloadTypes, extract_payload_types};
 use crate::sandbox::{Sandbox, create_runtime};
-use crate::transpile::{TranspiledSource, transpile_source};
+use crate::transpile::{FunctionMap, TranspiledSource, normalize_source, transpile_source};
 
 /// In order of evaluation. The last module returns the `Cell`.
-const PRELUDE_SOURCES: [(&str, &str); 4] = [
+const PRELUDE_SOURCES: [(&str, &str); 5] = [
+    ("loading", include_str!("prelude/loading.js")),
     ("options", include_str!("prelude/options.js")),
     ("date", include_str!("prelude/date.js")),
     ("web", include_str!("prelude/web.js")),
@@ -41,24 +46,66 @@ pub fn compile_prelude() -> Result<Prelude, String> {
 
 /// Compiles `source`, and evaluates it to list its exports.
 pub fn compile_script(source: &str, prelude: &Prelude) -> Result<CompiledScript, CellError> {
-    let code = decode_bundle(source).and_then(|files| compile_files(&files));
-    let code = codec::encode(&code.map_err(create_module_error)?);
-    let sandbox = Sandbox::load_module(prelude, &code, CalendarTime::default().zone)
-        .map_err(|failure| create_module_error(failure.error.message))?;
-    Ok(CompiledScript { code: code.into(), description: sandbox.describe_exports() })
+    let mut files = decode_bundle(source).map_err(create_module_error)?;
+    for file in &mut files {
+        normalize_source(file).map_err(|error| create_module_error(file.describe_error(error)))?;
+    }
+    let mut code = compile_files(&files).map_err(create_module_error)?;
+    let (mut description, positions) =
+        Sandbox::load_module(prelude, &codec::encode(&code), CalendarTime::default().zone)
+            .map_err(|failure| create_module_error(failure.error.message))?
+            .describe_exports();
+    code.payload_types = describe_payloads(&files, &mut description.methods, &positions);
+    Ok(CompiledScript { code: codec::encode(&code).into(), description })
 }
 
-/// Compiles the first of `files`, and those from which it imports values, directly or not.
+/// Sets the payload type and warning of each of `methods`, whose functions are at `positions`.
+fn describe_payloads(
+    files: &[SourceFile],
+    methods: &mut [Method],
+    positions: &[Option<FunctionPosition>],
+) -> PayloadTypes {
+    let mut function_maps = BTreeMap::new();
+    let mut find_parameters = |FunctionPosition { file_index, line, column }| {
+        let map = function_maps.entry(file_index).or_insert_with(|| {
+            let file = files.get(file_index).filter(|file| !file.is_dependency)?;
+            let source = transpile_source(file).ok()?;
+            Some(FunctionMap::new(&source.javascript, &source.functions))
+        });
+        Some((file_index, map.as_ref()?.find_parameters(line, column)?))
+    };
+    let signatures = methods
+        .iter()
+        .zip(positions)
+        .map(|(method, position)| (method.name.clone(), position.and_then(&mut find_parameters)));
+    let (types, mut warnings) = extract_payload_types(files, signatures.collect());
+    for method in methods {
+        method.payload_type = types.format_method_type(&method.name);
+        let is_plain_text = method.has_text_payload && method.payload_type.is_none();
+        method.payload_warning = warnings.remove(&method.name).filter(|_| !is_plain_text);
+    }
+    types
+}
+
+/// Compiles the first of `files`, and those from which it imports values, directly or not. The
+/// result has no payload types.
 pub fn compile_files(files: &[SourceFile]) -> Result<ScriptCode, String> {
+    compile_files_from(files, 0)
+}
+
+pub fn compile_files_from(files: &[SourceFile], entry_index: usize) -> Result<ScriptCode, String> {
     let mut compiled_files: Vec<_> = files.iter().map(|_| CompiledFile::default()).collect();
-    let (mut map, mut pending_indexes) = (SourceMap::new(), vec![0]);
+    let (mut map, mut pending_indexes) = (SourceMap::new(), vec![entry_index]);
     while let Some(index) = pending_indexes.pop() {
         if map.contains_key(&index) {
             continue;
         }
         let (file, compiled) = (&files[index], &mut compiled_files[index]);
-        let TranspiledSource { javascript, line_map, imports } =
-            transpile_source(&file.source).map_err(|error| file.describe_error(error))?;
+        let TranspiledSource { javascript, line_map, imports, .. } = if file.is_dependency {
+            wrap_dependency(file)
+        } else {
+            transpile_source(file).map_err(|error| file.describe_error(error))?
+        };
         for specifier in imports {
             let target = *file.imports.get(&specifier).ok_or_else(|| {
                 file.describe_error(format!(
@@ -72,8 +119,19 @@ pub fn compile_files(files: &[SourceFile]) -> Result<ScriptCode, String> {
         let bytecode = compile_module(&format_module_name(index), &javascript, &map);
         compiled.bytecode = bytecode.map_err(|error| file.describe_error(error))?.into();
     }
-    let (line_map, payload_types) = (codec::encode(&map).into(), extract_payload_types(files));
+    let (line_map, payload_types) = (codec::encode(&map).into(), PayloadTypes::default());
     Ok(ScriptCode { files: compiled_files, line_map, payload_types })
+}
+
+/// Marks the top-level code of `file`, which is JavaScript, for prelude/loading.js.
+fn wrap_dependency(file: &SourceFile) -> TranspiledSource {
+    let source = &file.source;
+    let comment = if source.starts_with("#!") { "//" } else { "" };
+    TranspiledSource {
+        javascript: format!("$isPackageLoading=true;{comment}{source}\n;$isPackageLoading=false"),
+        imports: file.imports.keys().cloned().collect(),
+        ..TranspiledSource::default()
+    }
 }
 
 fn compile_module(name: &str, javascript: &str, map: &SourceMap) -> Result<Vec<u8>, String> {

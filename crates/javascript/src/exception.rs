@@ -41,7 +41,15 @@ pub fn describe_exception(context: &Ctx, error: rquickjs::Error, line_map: &[u8]
         _ => ErrorCode::HandlerError,
     };
     let stack = exception.as_exception().and_then(|exception| exception.stack());
+    let text = replace_module_name(&text, line_map).unwrap_or(text);
     append_stack(code.with_message(text), &stack.unwrap_or_default(), line_map).into()
+}
+
+/// Replaces the module's name in a link error of QuickJS, such as a missing export, with its path.
+fn replace_module_name(text: &str, line_map: &[u8]) -> Option<String> {
+    let name = text.split_once(" in module '")?.1.split('\'').next()?;
+    let map: SourceMap = codec::decode(line_map).ok()?;
+    Some(text.replace(name, &map.get(&parse_module_name(name)?)?.0))
 }
 
 /// Returns `None` if the conversion itself fails, as it does when the heap is full.
@@ -56,11 +64,17 @@ fn format_exception(exception: &Value) -> Option<String> {
 }
 
 /// Appends the source line of the innermost frame in the user's own files. If they have several
-/// frames in `stack`, also appends one line for each.
+/// frames in `stack`, also appends one line for each. If they have none, names the innermost dependency.
 pub fn append_stack(mut error: CellError, stack: &str, line_map: &[u8]) -> CellError {
     let line_map = codec::decode(line_map).unwrap_or_default();
-    let frames = stack.lines().filter_map(|frame| parse_frame(frame, &line_map));
-    let mut frames: Vec<_> = frames.take(MAX_FRAME_COUNT).collect();
+    let parse_frames = |is_dependency| {
+        let line_map = &line_map;
+        stack.lines().filter_map(move |frame| parse_frame(frame, line_map, is_dependency))
+    };
+    let mut frames: Vec<_> = parse_frames(false).take(MAX_FRAME_COUNT).collect();
+    if frames.is_empty() {
+        frames.extend(parse_frames(true).next());
+    }
     frames.dedup();
     let message = &mut error.message;
     message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
@@ -73,11 +87,19 @@ pub fn append_stack(mut error: CellError, stack: &str, line_map: &[u8]) -> CellE
     error
 }
 
-/// Returns the function name and source position of `at NAME (MODULE:LINE:COLUMN)`.
-fn parse_frame<'a>(frame: &'a str, map: &SourceMap) -> Option<(&'a str, String)> {
+/// Returns the function name and source position of `at NAME (MODULE:LINE:COLUMN)`. With
+/// `is_dependency`, the position is only a path.
+fn parse_frame<'a>(
+    frame: &'a str,
+    map: &SourceMap,
+    is_dependency: bool,
+) -> Option<(&'a str, String)> {
     let (name, position) = frame.trim_start().strip_prefix("at ")?.rsplit_once(" (")?;
     let mut fields = position.strip_suffix(')')?.split(':');
     let (path, line_map) = map.get(&parse_module_name(fields.next()?)?)?;
+    if is_dependency {
+        return line_map.is_none().then(|| (name, path.clone()));
+    }
     let (line, column) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
     let line = line_map.as_ref()?.find_source_line(line, column)?;
     Some((name, if path.is_empty() { format!("line {line}") } else { format!("{path}:{line}") }))

@@ -4,11 +4,22 @@ use cellswarm_engine::Method;
 use rquickjs::{Exception, Function, Object, Persistent, Value};
 
 use crate::json::format_value;
+use crate::modules::parse_module_name;
+
+/// The start of a function in the generated JavaScript.
+#[derive(Clone, Copy)]
+pub struct FunctionPosition {
+    pub file_index: usize,
+    pub line: u32,
+    pub column: u32,
+}
 
 pub struct Exports {
     /// The `this` of each method.
     pub default_export: Persistent<Object<'static>>,
     pub methods: Vec<(Method, Persistent<Function<'static>>)>,
+    /// The position of each of `methods`. A bound or native function has none.
+    pub positions: Vec<Option<FunctionPosition>>,
     pub migration_hook: Option<Persistent<Function<'static>>>,
 }
 
@@ -30,16 +41,26 @@ pub fn read_exports(namespace: &Object) -> rquickjs::Result<Exports> {
     }
     let read_only = read_method_list(namespace, "readOnly", &functions)?;
     let text_payload = read_method_list(namespace, "textPayload", &functions)?;
+    let positions = functions.iter().map(|(_, function)| read_position(function)).collect();
     let methods = functions.into_iter().map(|(name, function)| {
         let (is_read_only, has_text_payload) =
             (read_only.contains(&name), text_payload.contains(&name));
-        let method = Method { name, is_read_only, has_text_payload, payload_type: None };
+        let method = Method { name, is_read_only, has_text_payload, ..Method::default() };
         (method, Persistent::save(context, function))
     });
     Ok(Exports {
         default_export: Persistent::save(context, default_export),
         methods: methods.collect(),
+        positions,
         migration_hook: migration_hook.map(|hook| Persistent::save(context, hook)),
+    })
+}
+
+fn read_position(function: &Function) -> Option<FunctionPosition> {
+    Some(FunctionPosition {
+        file_index: parse_module_name(&function.get::<_, String>("fileName").ok()?)?,
+        line: function.get("lineNumber").ok()?,
+        column: function.get("columnNumber").ok()?,
     })
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use rquickjs::loader::{ImportAttributes, Loader, Resolver};
+use rquickjs::object::Property;
 use rquickjs::{Ctx, Error, Module, Object, Runtime};
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +38,8 @@ pub fn install_files(runtime: &Runtime, files: Vec<CompiledFile>) -> bytes::Byte
 
 /// Runs the top-level code of a module and of its imports, and returns its exports.
 pub fn evaluate_module<'js>(context: &Ctx<'js>, bytecode: &[u8]) -> rquickjs::Result<Object<'js>> {
+    // Dependencies assign this variable. They cannot use `globalThis`, which some of them shadow.
+    context.globals().prop("$isPackageLoading", Property::from(false).writable())?;
     let (module, completion) = load_bytecode(context, bytecode)?.eval()?;
     settle_value(completion.into_value())?;
     module.namespace()

@@ -19,7 +19,7 @@ use crate::channel::Channel;
 use crate::compile::{Prelude, ScriptCode};
 use crate::cpu_timer::{has_cpu_timer_expired, set_cpu_timer};
 use crate::exception::{Failure, append_stack, create_memory_failure};
-use crate::exports::{Exports, read_exports};
+use crate::exports::{Exports, FunctionPosition, read_exports};
 use crate::heap::{HeapImage, ImageBuilder, PoolAllocator, has_allocation_failed};
 use crate::modules::{evaluate_module, install_files};
 use crate::payload_type::PayloadTypes;
@@ -110,16 +110,14 @@ impl Sandbox {
         self.image.count_resident_bytes() + self.line_map.len()
     }
 
-    pub fn describe_exports(&self) -> ModuleDescription {
-        let methods = self.exports.methods.iter().map(|(method, _)| Method {
-            payload_type: self.payload_types.format_method_type(&method.name),
-            ..method.clone()
-        });
-        ModuleDescription {
+    /// Returns a description without payload types, and the position of each of its methods.
+    pub fn describe_exports(&self) -> (ModuleDescription, Vec<Option<FunctionPosition>>) {
+        let description = ModuleDescription {
             language: Language::JavaScript,
-            methods: methods.collect(),
+            methods: self.exports.methods.iter().map(|(method, _)| method.clone()).collect(),
             has_migration: self.exports.migration_hook.is_some(),
-        }
+        };
+        (description, self.exports.positions.clone())
     }
 
     pub fn run_task(&self, task: &RunTask, transaction: RemoteTransaction) -> Channel {
@@ -230,6 +228,13 @@ fn configure_runtime(runtime: Runtime) -> Runtime {
     runtime.set_max_stack_size(MAX_STACK_BYTES);
     track_rejections(&runtime);
     runtime
+}
+
+/// Defines the globals that top-level code may use, in a `context` that runs no method.
+pub fn install_globals(context: &Ctx, prelude: &Prelude) -> rquickjs::Result<()> {
+    let zone = cellswarm_types::CalendarTime::default().zone;
+    let state = Rc::new(RefCell::new(HostState { zone, transaction: None, first_error: None }));
+    evaluate_prelude(context, prelude, &create_host_object(context, &state)?).map(drop)
 }
 
 /// Returns the `Cell`.

@@ -1,87 +1,126 @@
-//! Converts CommonJS files to ES modules.
+//! Converts CommonJS files to ES modules, with esbuild's rules for imports between the two formats.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
-use oxc::ast::ast::{CallExpression, Program, StaticMemberExpression};
-use oxc::ast_visit::{Visit, walk};
+use anyhow::{Error, Result};
 use oxc::syntax::module_record::{ExportImportName, ImportImportName, ModuleRecord};
+use rquickjs::Context;
 use serde_json::json;
 
-#[derive(Default)]
-pub struct Usage {
-    /// The literal arguments of `require`.
-    pub specifiers: BTreeSet<String>,
-    /// The names in `exports.NAME` and `module.exports.NAME`.
-    pub export_names: Vec<String>,
-}
+use crate::bundle::SourceFile;
+use crate::compile::{compile_files_from, compile_prelude};
+use crate::modules::{evaluate_module, install_files};
+use crate::promises::fail_on_unhandled_rejection;
+use crate::sandbox::{create_runtime, install_globals};
 
-impl<'a> Visit<'a> for Usage {
-    fn visit_call_expression(&mut self, call: &CallExpression<'a>) {
-        self.specifiers.extend(call.common_js_require().map(|literal| literal.value.to_string()));
-        walk::walk_call_expression(self, call);
-    }
+/// The specifier by which an adapter imports its CommonJS file.
+pub const ADAPTED_SPECIFIER: &str = "commonjs";
 
-    fn visit_static_member_expression(&mut self, member: &StaticMemberExpression<'a>) {
-        let object = &member.object;
-        if object.is_specific_id("exports") || object.is_specific_member_access("module", "exports")
-        {
-            self.export_names.push(member.property.name.to_string());
-        }
-        walk::walk_static_member_expression(self, member);
-    }
-}
-
-pub fn find_usage(program: &Program) -> Usage {
-    let mut usage = Usage::default();
-    usage.visit_program(program);
-    usage
-}
+/// Returns the result of `require` for the namespace of an ES module.
+const CONVERT_NAMESPACE: &str = "function $convert(namespace){\
+    const all=Object.defineProperty({},'__esModule',{value:true});\
+    for(const key in namespace)Reflect.defineProperty(all,key,{get:()=>namespace[key],enumerable:true});\
+    return all}";
 
 /// Returns a module whose export `$load` runs `code` once, and returns its `module.exports`. The
-/// function is hoisted, so circular `require` calls work.
-pub fn wrap_code<'a>(code: &str, specifiers: impl Iterator<Item = &'a String>) -> String {
-    let (mut imports, mut cases) = (String::new(), String::new());
-    for (index, specifier) in specifiers.enumerate() {
+/// function is hoisted, so circular `require` calls work. `requests` has each specifier that `code`
+/// requires, and whether it refers to CommonJS.
+pub fn wrap_code(code: &str, requests: &[(String, bool)]) -> String {
+    let (mut header, mut cases) = (String::new(), String::new());
+    for (index, (specifier, is_commonjs)) in requests.iter().enumerate() {
         let (name, literal) = (format!("$import{index}"), json!(specifier));
-        let member = if specifier.ends_with(".json") { ".default" } else { "" };
-        imports += &format!("import*as {name} from{literal};");
-        cases += &format!("if(name==={literal})return {name}.$load?{name}.$load():{name}{member};");
+        let value = if *is_commonjs {
+            format!("{name}.$load()")
+        } else {
+            format!("$require[{index}]??=$convert({name})")
+        };
+        header += &format!("import*as {name} from{literal};");
+        cases += &format!("if(name==={literal})return {value};");
+    }
+    if requests.iter().any(|(_, is_commonjs)| !is_commonjs) {
+        header += CONVERT_NAMESPACE;
     }
     format!(
-        "{imports}var $module;\
+        "{header}var $module;\
          function $require(name){{{cases}throw new Error('cannot require '+name)}}\
-         function $run(module,exports,require,process){{{code}\n}}\
-         export function $load(){{if(!$module){{$module={{exports:{{}}}};\
-         $run.call($module.exports,$module,$module.exports,$require,{{env:{{NODE_ENV:'production'}}}})}}\
-         return $module.exports}}"
+         function $run(module,exports,require){{{code}\n}}\
+         export function $load(){{if(!$module)try{{$module={{exports:{{}}}};\
+         $run.call($module.exports,$module,$module.exports,$require)}}\
+         catch(error){{$module=null;throw error}}return $module.exports}}"
     )
 }
 
-/// Returns a module that loads the CommonJS file `specifier`. It exports `export_names`, and the
-/// names that `importer` imports from it.
-pub fn create_adapter(importer: &ModuleRecord, specifier: &str, export_names: &[String]) -> String {
-    let mut names: BTreeSet<&str> = export_names.iter().map(String::as_str).collect();
-    for entry in &importer.import_entries {
-        if let ImportImportName::Name(name) = &entry.import_name
-            && entry.module_request.name == specifier
-        {
-            names.insert(name.name.as_str());
+/// The ES module through which one file imports one CommonJS file.
+pub struct Adapter {
+    pub export_names: BTreeSet<String>,
+    /// True after `import * as` or `export *`, for which the importer does not list the names.
+    pub needs_all_names: bool,
+    /// If true, the default export is `module.exports` even if that has `__esModule`, as in Node.js.
+    ignores_module_flag: bool,
+}
+
+impl Adapter {
+    pub fn new(importer: &ModuleRecord, specifier: &str, ignores_module_flag: bool) -> Self {
+        let (mut export_names, mut needs_all_names) = (BTreeSet::new(), false);
+        for entry in &importer.import_entries {
+            match &entry.import_name {
+                _ if entry.module_request.name != specifier => {}
+                ImportImportName::Name(name) => _ = export_names.insert(name.name.to_string()),
+                ImportImportName::NamespaceObject => needs_all_names = true,
+                ImportImportName::Default(_) => {}
+            }
         }
-    }
-    for entry in &importer.indirect_export_entries {
-        if let ExportImportName::Name(name) = &entry.import_name
-            && entry.module_request.as_ref().is_some_and(|request| request.name == specifier)
-        {
-            names.insert(name.name.as_str());
+        for entry in importer.indirect_export_entries.iter().chain(&importer.star_export_entries) {
+            match &entry.import_name {
+                _ if entry.module_request.as_ref().is_none_or(|name| name.name != specifier) => {}
+                ExportImportName::Name(name) => _ = export_names.insert(name.name.to_string()),
+                _ => needs_all_names = true,
+            }
         }
+        Self { export_names, needs_all_names, ignores_module_flag }
     }
-    names.remove("default");
-    let mut source = format!(
-        "import{{$load}}from{};const all=$load();export default all?.__esModule?all.default:all;",
-        json!(specifier)
+
+    pub fn generate_source(&self) -> String {
+        let default =
+            if self.ignores_module_flag { "all" } else { "all?.__esModule?all.default:all" };
+        let mut source = generate_loader(default);
+        for (index, name) in self.export_names.iter().filter(|name| *name != "default").enumerate()
+        {
+            let name = json!(name);
+            source += &format!("const ${index}=all[{name}];export{{${index} as{name}}};");
+        }
+        source
+    }
+}
+
+/// Returns a module whose default export is `expression`, in which `all` is `module.exports`.
+fn generate_loader(expression: &str) -> String {
+    format!(
+        "import{{$load}}from'{ADAPTED_SPECIFIER}';const all=$load();export default {expression};"
+    )
+}
+
+/// Runs the CommonJS file of the adapter `files[index]`, without I/O, and returns the names of its
+/// exports. Syntax cannot show them: lodash, for example, computes them. Overwrites the adapter.
+pub fn list_export_names(files: &mut [SourceFile], index: usize) -> Result<Vec<String>> {
+    const LOAD_TIMEOUT: Duration = Duration::from_secs(30);
+    files[index].source = generate_loader(
+        "(function listNames(value){\
+         return Object(value)!==value||value===Object.prototype||value===Function.prototype?[]:\
+         [...Object.getOwnPropertyNames(value),...listNames(Object.getPrototypeOf(value))]})(all)",
     );
-    for (index, name) in names.into_iter().map(|name| json!(name)).enumerate() {
-        source += &format!("const ${index}=all[{name}];export{{${index} as{name}}};");
-    }
-    source
+    let mut code = compile_files_from(files, index).map_err(Error::msg)?;
+    let prelude = compile_prelude().map_err(Error::msg)?;
+    let (runtime, deadline) = (create_runtime()?, Instant::now() + LOAD_TIMEOUT);
+    runtime.set_interrupt_handler(Some(Box::new(move || Instant::now() > deadline)));
+    let bytecode = std::mem::take(&mut code.files[index].bytecode);
+    install_files(&runtime, code.files);
+    let names = Context::full(&runtime)?.with(|context| {
+        fail_on_unhandled_rejection(&context, &code.line_map, || {
+            install_globals(&context, &prelude)?;
+            evaluate_module(&context, &bytecode)?.get("default")
+        })
+    });
+    names.map_err(|failure| Error::msg(failure.error.message))
 }

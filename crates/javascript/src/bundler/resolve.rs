@@ -1,82 +1,102 @@
-//! Finds the file that an import refers to, by the rules that npm packages expect of a bundler.
+//! Configures `oxc_resolver` to find the files that esbuild finds for the platform `browser`.
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use serde_json::Value;
+use anyhow::{Result, bail};
+use oxc_resolver::{CompilerOptions, ResolveError, ResolveOptions, Resolver, TsconfigDiscovery};
 
-pub const PACKAGES_DIRECTORY: &str = "node_modules";
-const SUFFIXES: [&str; 9] =
-    ["", ".ts", ".js", ".mjs", ".cjs", ".json", "/index.ts", "/index.js", ".d.ts"];
-
-/// Returns a canonical path. `condition` is `import` or `require`.
-pub fn resolve_import(importer: &Path, specifier: &str, condition: &str) -> Result<PathBuf> {
-    ensure!(!specifier.starts_with("node:"), "a cell has no I/O, and no modules of Node.js");
-    let target = if specifier.starts_with(['.', '/']) {
-        importer.parent().unwrap_or(importer).join(specifier)
-    } else {
-        resolve_package_path(importer, specifier, condition)?
-    };
-    let candidates = SUFFIXES.iter().map(|suffix| {
-        let mut path = target.clone();
-        path.as_mut_os_string().push(suffix);
-        path
-    });
-    // TypeScript lets `./a.js` refer to `./a.ts`.
-    let source = specifier.ends_with(".js").then(|| target.with_extension("ts"));
-    let path = candidates.chain(source).find(|path| path.is_file());
-    Ok(path.with_context(|| format!("{} is not a file", target.display()))?.canonicalize()?)
+#[derive(Clone, Copy)]
+pub enum ImportKind {
+    Import,
+    /// An `import` that prefers the field `main` of package.json to `module`.
+    ImportMain,
+    Require,
+    /// An `import` of types only, which follows the rules of tsc.
+    Type,
 }
 
-fn resolve_package_path(importer: &Path, specifier: &str, condition: &str) -> Result<PathBuf> {
-    let name_end = specifier.match_indices('/').nth(specifier.starts_with('@').into());
-    let (name, subpath) = specifier.split_at(name_end.map_or(specifier.len(), |(index, _)| index));
-    let mut directories =
-        importer.ancestors().map(|parent| parent.join(PACKAGES_DIRECTORY).join(name));
-    let directory = directories
-        .find(|directory| directory.is_dir())
-        .with_context(|| format!("the npm package {name} is not installed"))?;
-    let manifest: Value = serde_json::from_slice(&std::fs::read(directory.join("package.json"))?)?;
-    let subpath = format!(".{subpath}");
-    let target = if !manifest["exports"].is_null() {
-        find_export(&manifest["exports"], &subpath, condition)
-            .with_context(|| format!("the package {name} does not export {subpath}"))?
-    } else if subpath == "." {
-        let fields: &[_] = if condition == "import" {
-            &["module", "browser", "main"]
-        } else {
-            &["browser", "main"]
+/// Caches the file system, so it serves one bundle.
+#[derive(Default)]
+pub struct ImportResolver(Resolver);
+
+impl ImportResolver {
+    /// Returns a canonical path, or `None` if a `browser` map replaces the module with `false`.
+    pub fn resolve_import(
+        &self,
+        importer: &Path,
+        specifier: &str,
+        kind: ImportKind,
+    ) -> Result<Option<PathBuf>> {
+        match self.configure_resolver(importer, kind).resolve_file(importer, specifier) {
+            Ok(resolution) => Ok(Some(resolution.into_path_buf())),
+            Err(ResolveError::Ignored(_)) => Ok(None),
+            Err(_) if specifier.starts_with("node:") => {
+                bail!("a cell has no I/O, and no modules of Node.js")
+            }
+            Err(ResolveError::NotFound(_)) if !specifier.starts_with(['.', '/']) => {
+                bail!("the npm package {specifier} is not installed, or lacks that file")
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Returns the options of the tsconfig.json that applies to `path`, if there is one.
+    pub fn find_compiler_options(&self, path: &Path) -> Result<Option<CompilerOptions>> {
+        let config = self.configure_resolver(path, ImportKind::Type).find_tsconfig(path)?;
+        Ok(config.map(|config| config.compiler_options.clone()))
+    }
+
+    fn configure_resolver(&self, importer: &Path, kind: ImportKind) -> Resolver {
+        let (conditions, main_fields) = match kind {
+            ImportKind::Import => ("browser module import", "browser module main"),
+            ImportKind::ImportMain => ("browser module import", "browser main module"),
+            ImportKind::Require => ("browser module require", "browser main module"),
+            ImportKind::Type => ("types import", "types main"),
         };
-        fields.iter().find_map(|field| manifest[field].as_str()).unwrap_or("index").to_owned()
-    } else {
-        subpath
-    };
-    Ok(directory.join(target))
+        let (extensions, aliases) = match kind {
+            ImportKind::Type => (".ts .tsx .d.ts .js .mjs", ".*ts .d.*ts .*js"),
+            _ if is_in_package(importer) => (".js .ts .json .mjs .cjs", ".*js .*ts"),
+            _ => (".tsx .ts .js .json .mjs .cjs", ".*js .*ts"),
+        };
+        let split_words = |text: &str| text.split(' ').map(str::to_owned).collect::<Vec<_>>();
+        // TypeScript lets `./a.js` refer to `./a.ts`, and `./a.mjs` to `./a.mts`.
+        let extension_alias = ["", "m", "c"]
+            .map(|prefix| (format!(".{prefix}js"), split_words(&aliases.replace('*', prefix))));
+        self.0.clone_with_options(ResolveOptions {
+            tsconfig: Some(TsconfigDiscovery::Auto),
+            alias_fields: vec![split_words("browser")],
+            condition_names: split_words(conditions),
+            main_fields: split_words(main_fields),
+            extensions: split_words(extensions),
+            extension_alias: extension_alias.into(),
+            node_path: false,
+            ..ResolveOptions::default()
+        })
+    }
 }
 
-fn find_export(exports: &Value, subpath: &str, condition: &str) -> Option<String> {
-    let subpaths = exports.as_object().filter(|map| map.keys().any(|key| key.starts_with('.')));
-    let Some(subpaths) = subpaths else {
-        return select_target(exports, condition).filter(|_| subpath == ".");
-    };
-    if let Some(target) = subpaths.get(subpath) {
-        return select_target(target, condition);
-    }
-    let matches = subpaths.iter().filter_map(|(pattern, target)| {
-        let (prefix, suffix) = pattern.split_once('*')?;
-        Some((subpath.strip_prefix(prefix)?.strip_suffix(suffix)?, target))
-    });
-    let (capture, target) = matches.min_by_key(|(capture, _)| capture.len())?;
-    Some(select_target(target, condition)?.replace('*', capture))
+pub fn is_in_package(path: &Path) -> bool {
+    path.iter().any(|component| component == "node_modules")
 }
 
-/// Prefers a build for browsers, which needs no modules of Node.js.
-fn select_target(target: &Value, condition: &str) -> Option<String> {
-    match target {
-        Value::String(path) => Some(path.clone()),
-        Value::Array(targets) => targets.iter().find_map(|target| select_target(target, condition)),
-        _ => ["browser", condition, "default"]
-            .iter()
-            .find_map(|key| select_target(target.get(key)?, condition)),
-    }
+pub fn has_extension(path: &Path, extensions: &[&str]) -> bool {
+    extensions.iter().any(|extension| path.extension().is_some_and(|actual| actual == *extension))
+}
+
+/// Returns true if the extension of `path`, or the nearest package.json, declares an ES module.
+pub fn is_node_module(path: &Path) -> bool {
+    let read_manifest = |directory: &Path| std::fs::read(directory.join("package.json")).ok();
+    let manifest = path.ancestors().find_map(read_manifest).unwrap_or_default();
+    let json = manifest.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&manifest);
+    has_extension(path, &["mjs", "mts"])
+        || serde_json::from_slice(json)
+            .is_ok_and(|json: serde_json::Value| json["type"] == "module")
+}
+
+/// Returns the value of `useDefineForClassFields`, or the default that `target` gives it.
+pub fn defines_class_fields(options: &CompilerOptions) -> Option<bool> {
+    options.use_define_for_class_fields.or_else(|| {
+        let edition = options.target.as_ref()?.get("ES".len()..)?.parse::<u32>();
+        Some(!edition.is_ok_and(|edition| edition < 2022))
+    })
 }

@@ -1,61 +1,104 @@
 //! Converts the syntax tree of type annotations to [`Type`].
 
-use oxc::allocator::Allocator;
-use oxc::ast::ast::{
-    Declaration, Expression, TSEnumDeclaration, TSInterfaceDeclaration, TSLiteral, TSSignature,
-    TSTupleElement, TSType, TSTypeName, TSTypeOperatorOperator, TSTypeParameterInstantiation,
-    UnaryExpression, UnaryOperator,
-};
-use oxc::span::GetSpan;
+use std::collections::BTreeMap;
 
-use super::declarations::{Declarations, Name, Scope};
+use oxc::allocator::Allocator;
+use oxc::ast::AstKind;
+use oxc::ast::ast::{
+    Expression, TSEnumDeclaration, TSInterfaceDeclaration, TSLiteral, TSSignature, TSTupleElement,
+    TSType, TSTypeOperatorOperator, TSTypeParameterInstantiation, UnaryExpression, UnaryOperator,
+};
+use oxc::span::{GetSpan, Span};
+
+use super::declarations::{Declarations, Reference, Signature, Symbol};
 use super::{Field, PayloadTypes, Type};
 use crate::bundle::SourceFile;
 use crate::transpile::parse_source;
 
-/// Reads the annotation of the second parameter of each method that the first of `files` exports.
-pub fn extract_payload_types(files: &[SourceFile]) -> PayloadTypes {
+/// Reads the annotation of the second parameter of each method. `methods` has each name, with the
+/// file index and offset of its parameter list, if that is in the project's own files.
+///
+/// Also returns, by method name, why a payload is not completely checked.
+pub fn extract_payload_types(
+    files: &[SourceFile],
+    methods: Vec<(String, Option<(usize, u32)>)>,
+) -> (PayloadTypes, BTreeMap<String, String>) {
     let allocator = Allocator::default();
     let own_files = files.iter().enumerate().filter(|(_, file)| !file.is_dependency);
-    let trees: Vec<_> =
-        own_files.map(|(index, file)| (index, parse_source(&allocator, &file.source))).collect();
-    let mut declarations = Declarations::default();
-    trees.iter().for_each(|(index, parsed)| declarations.add_file(*index, &files[*index], parsed));
-    let (scope, defined_names, output) = Default::default();
+    let programs: Vec<_> =
+        own_files.map(|(index, file)| (index, parse_source(&allocator, file).program)).collect();
+    let mut declarations = Declarations::new(files);
+    programs.iter().for_each(|(index, program)| declarations.add_file(*index, program));
+    let (file_index, defined_symbols, output) = Default::default();
     let mut converter =
-        Converter { files, declarations: &declarations, scope, defined_names, output };
-    for (name, (scope, parameters)) in declarations.list_methods() {
-        let Some(parameter) = parameters.items.get(1) else { continue };
-        let Some(annotation) = &parameter.type_annotation else { continue };
-        converter.scope = scope;
-        let mut payload_type = converter.convert_type(&annotation.type_annotation);
-        if parameter.optional || parameter.initializer.is_some() {
-            payload_type = Type::Union(vec![payload_type, Type::Undefined]);
-        }
-        converter.output.methods.insert(name, payload_type);
+        Converter { files, declarations: &declarations, file_index, defined_symbols, output };
+    let mut warnings = BTreeMap::new();
+    for (name, position) in methods {
+        let warning = match position.and_then(|key| declarations.signatures.get_key_value(&key)) {
+            Some(((file_index, _), signature)) => {
+                converter.add_method(&name, *file_index, signature)
+            }
+            None => {
+                Some("its function is bound, or is defined in a package or CommonJS file".into())
+            }
+        };
+        warnings.extend(Some(name).zip(warning));
     }
-    converter.output
+    (converter.output, warnings)
 }
 
-struct Converter<'a> {
+struct Converter<'a, 'b> {
     files: &'a [SourceFile],
-    declarations: &'a Declarations<'a>,
-    scope: Scope<'a>,
+    declarations: &'b Declarations<'a>,
+    /// The file of the annotation that is being converted.
+    file_index: usize,
     /// The declaration of each of `output.definitions`.
-    defined_names: Vec<Name<'a>>,
+    defined_symbols: Vec<Symbol>,
     output: PayloadTypes,
 }
 
-impl<'a> Converter<'a> {
+impl<'a> Converter<'a, '_> {
+    /// Returns the reason if the payload is not completely checked.
+    fn add_method(
+        &mut self,
+        name: &str,
+        file_index: usize,
+        signature: &Signature<'a>,
+    ) -> Option<String> {
+        let parameter = signature.parameters.items.get(1);
+        let annotation = parameter.and_then(|parameter| parameter.type_annotation.as_ref());
+        let Some((parameter, annotation)) = parameter.zip(annotation) else {
+            let reads_payload = parameter.is_some()
+                || signature.parameters.rest.is_some()
+                || signature.reads_arguments;
+            return reads_payload.then(|| "its second parameter has no type annotation".into());
+        };
+        self.file_index = file_index;
+        let mut payload_type = self.convert_type(&annotation.type_annotation);
+        let unchecked_types = Vec::from_iter(self.output.list_unchecked_types(&payload_type));
+        let warning = if signature.is_nested && payload_type.is_top_type() {
+            Some("its function is a wrapper that accepts any payload".into())
+        } else {
+            let list = unchecked_types.join("`, `");
+            (!list.is_empty()).then(|| format!("any value is accepted for `{list:.200}`"))
+        };
+        if parameter.optional || parameter.initializer.is_some() {
+            payload_type = Type::Union(vec![payload_type, Type::Undefined]);
+        }
+        self.output.methods.insert(name.to_owned(), payload_type);
+        warning
+    }
+
+    fn get_source_text(&self, span: Span) -> &'a str {
+        span.source_text(&self.files[self.file_index].source)
+    }
+
+    fn create_unchecked_type(&self, span: Span) -> Type {
+        Type::Unchecked(Vec::from_iter(self.get_source_text(span).split_whitespace()).join(" "))
+    }
+
     fn convert_type(&mut self, node: &TSType<'a>) -> Type {
-        self.try_convert_type(node).unwrap_or_else(|| {
-            let words: Vec<_> = node
-                .span()
-                .source_text(&self.files[self.scope.file_index].source)
-                .split_whitespace()
-                .collect();
-            Type::Unchecked(words.join(" "))
-        })
+        self.try_convert_type(node).unwrap_or_else(|| self.create_unchecked_type(node.span()))
     }
 
     fn convert_types(&mut self, nodes: &[TSType<'a>]) -> Vec<Type> {
@@ -76,7 +119,7 @@ impl<'a> Converter<'a> {
                 let mut members = self.convert_types(&node.types);
                 match members.iter().position(|member| self.is_primitive(member)) {
                     Some(index) => members.swap_remove(index),
-                    None if members.iter().any(|member| self.is_type_parameter(member)) => {
+                    None if node.types.iter().any(|member| self.is_type_parameter(member)) => {
                         return None;
                     }
                     None => Type::Intersection(members),
@@ -94,11 +137,13 @@ impl<'a> Converter<'a> {
             {
                 self.convert_type(&node.type_annotation)
             }
-            TSType::TSTypeReference(node)
-                if let TSTypeName::IdentifierReference(identifier) = &node.type_name =>
-            {
-                self.convert_reference(identifier.name.as_str(), node.type_arguments.as_deref())?
+            TSType::TSTypeReference(node) => {
+                self.convert_reference(node.type_name.span(), node.type_arguments.as_deref())?
             }
+            TSType::TSImportType(node) => self.define_type(Reference::Export {
+                file_index: *self.files[self.file_index].imports.get(node.source.value.as_str())?,
+                name: self.get_source_text(node.qualifier.as_ref()?.span()),
+            })?,
             _ => return None,
         })
     }
@@ -114,13 +159,12 @@ impl<'a> Converter<'a> {
             .any(|member| matches!(member, Type::Number | Type::String))
     }
 
-    fn is_type_parameter(&self, member: &Type) -> bool {
-        matches!(member, Type::Unchecked(name) if self.has_type_parameter(name))
-    }
-
-    fn has_type_parameter(&self, name: &str) -> bool {
-        let mut parameters = self.scope.type_parameters.iter().flat_map(|list| &list.params);
-        parameters.any(|parameter| parameter.name.name == name)
+    fn is_type_parameter(&self, member: &TSType) -> bool {
+        let reference = Reference::Local { file_index: self.file_index, span: member.span() };
+        matches!(
+            self.declarations.resolve_type(reference),
+            Some((_, [AstKind::TSTypeParameter(_)]))
+        )
     }
 
     /// Returns `None` for an optional or rest element.
@@ -134,7 +178,7 @@ impl<'a> Converter<'a> {
 
     /// Returns `None` for `{}`, which in TypeScript also accepts primitives.
     fn convert_members(&mut self, members: &[TSSignature<'a>]) -> Option<Type> {
-        let (mut fields, mut value_type) = (Vec::new(), None);
+        let (mut fields, mut value_type, mut parts) = (Vec::new(), None, Vec::new());
         for member in members {
             match member {
                 TSSignature::TSPropertySignature(property)
@@ -154,24 +198,25 @@ impl<'a> Converter<'a> {
                     let annotation = &signature.type_annotation.type_annotation;
                     value_type = Some(self.convert_type(annotation).into());
                 }
-                _ => {}
+                _ => parts.push(self.create_unchecked_type(member.span())),
             }
         }
-        (!fields.is_empty() || value_type.is_some()).then_some(Type::Object { fields, value_type })
-    }
-
-    fn convert_reference(
-        &mut self,
-        name: &'a str,
-        arguments: Option<&TSTypeParameterInstantiation<'a>>,
-    ) -> Option<Type> {
-        if self.has_type_parameter(name) {
+        if fields.is_empty() && value_type.is_none() {
             return None;
         }
-        if let Some((name, declarations)) =
-            self.declarations.resolve_name((self.scope.file_index, name), &self.declarations.types)
-        {
-            return Some(Type::Reference(self.define_type(name, declarations)));
+        parts.insert(0, Type::Object { fields, value_type });
+        Some(if parts.len() == 1 { parts.remove(0) } else { Type::Intersection(parts) })
+    }
+
+    /// `span` is that of the type's name.
+    fn convert_reference(
+        &mut self,
+        span: Span,
+        arguments: Option<&TSTypeParameterInstantiation<'a>>,
+    ) -> Option<Type> {
+        let name = self.get_source_text(span);
+        if name.contains('.') || self.declarations.has_binding(self.file_index, span) {
+            return self.define_type(Reference::Local { file_index: self.file_index, span });
         }
         Some(match (name, &arguments?.params[..]) {
             ("Array" | "ReadonlyArray", [element]) => {
@@ -187,54 +232,48 @@ impl<'a> Converter<'a> {
         })
     }
 
-    /// Returns the index of the definition of `name`, which is reserved first to end recursion.
-    fn define_type(&mut self, name: Name<'a>, declarations: &[&'a Declaration<'a>]) -> usize {
-        if let Some(index) =
-            self.defined_names.iter().position(|defined_name| *defined_name == name)
-        {
-            return index;
+    /// Returns a reference to the definition, which is reserved first to end recursion.
+    fn define_type(&mut self, reference: Reference) -> Option<Type> {
+        let (symbol, declarations) = self.declarations.resolve_type(reference)?;
+        if let Some(index) = self.defined_symbols.iter().position(|defined| *defined == symbol) {
+            return Some(Type::Reference(index));
         }
-        let index = self.defined_names.len();
-        self.defined_names.push(name);
-        self.output.definitions.push((name.1.to_owned(), Type::Unchecked(name.1.to_owned())));
-        let outer_scope = self.scope;
-        self.scope.file_index = name.0;
+        let (index, name) = (self.defined_symbols.len(), symbol.1.rsplit('.').next()?);
+        self.output.definitions.push((name.to_owned(), Type::Unchecked(name.to_owned())));
+        let outer_file_index = std::mem::replace(&mut self.file_index, symbol.0);
+        self.defined_symbols.push(symbol);
         let (mut parts, mut variants) = (Vec::new(), Vec::new());
         for declaration in declarations {
             match declaration {
-                Declaration::TSTypeAliasDeclaration(alias) => {
-                    self.scope.type_parameters = alias.type_parameters.as_deref();
+                AstKind::TSTypeAliasDeclaration(alias) => {
                     parts.push(self.convert_type(&alias.type_annotation));
                 }
-                Declaration::TSInterfaceDeclaration(node) => {
-                    self.convert_interface(node, &mut parts)
-                }
-                Declaration::TSEnumDeclaration(node) => variants.extend(convert_enum(node)),
+                AstKind::TSInterfaceDeclaration(node) => self.convert_interface(node, &mut parts),
+                AstKind::TSEnumDeclaration(node) => variants.extend(convert_enum(node)),
                 _ => {}
             }
         }
-        self.scope = outer_scope;
+        self.file_index = outer_file_index;
         self.output.definitions[index].1 = match parts.len() {
-            0 if variants.is_empty() => return index,
+            0 if variants.is_empty() => return Some(Type::Reference(index)),
             0 => Type::Union(variants),
             1 => parts.remove(0),
             _ => Type::Intersection(parts),
         };
-        index
+        Some(Type::Reference(index))
     }
 
     /// Appends the bases and the body of `interface` to `parts`.
-    fn convert_interface(
-        &mut self,
-        interface: &'a TSInterfaceDeclaration<'a>,
-        parts: &mut Vec<Type>,
-    ) {
-        self.scope.type_parameters = interface.type_parameters.as_deref();
-        parts.extend(interface.extends.iter().filter_map(|base| {
-            let name = base.expression.get_identifier_reference()?.name.as_str();
-            self.convert_reference(name, base.type_arguments.as_deref())
-        }));
-        parts.extend(self.convert_members(&interface.body.body));
+    fn convert_interface(&mut self, interface: &TSInterfaceDeclaration<'a>, parts: &mut Vec<Type>) {
+        for base in &interface.extends {
+            let part =
+                self.convert_reference(base.expression.span(), base.type_arguments.as_deref());
+            parts.push(part.unwrap_or_else(|| self.create_unchecked_type(base.span)));
+        }
+        if !interface.body.body.is_empty() {
+            let part = self.convert_members(&interface.body.body);
+            parts.push(part.unwrap_or_else(|| self.create_unchecked_type(interface.body.span)));
+        }
     }
 }
 

@@ -1,205 +1,369 @@
-//! Indexes the top-level declarations of a script's files, and finds the signatures of its methods.
+//! Indexes the declarations of a script's files, and resolves the names in type annotations.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use oxc::allocator::Allocator;
+use oxc::ast::AstKind;
 use oxc::ast::ast::{
-    Declaration, Expression, FormalParameters, Function, ObjectPropertyKind, Statement,
-    TSTypeParameterDeclaration, VariableDeclarationKind,
+    ExportDefaultDeclarationKind, ExportNamedDeclaration, FormalParameters, Program, TSImportType,
+    TSModuleReference,
 };
-use oxc::parser::ParserReturn;
-use oxc::syntax::module_record::ImportImportName;
+use oxc::ast_visit::{Visit, walk};
+use oxc::span::{GetSpan, Span};
 
 use crate::bundle::SourceFile;
+use crate::transpile::parse_source;
 
-/// Limits chains of constants and spreads, which may be circular.
-const MAX_INDIRECTION_COUNT: usize = 8;
+/// Limits a chain of imports and aliases, which may be circular.
+const MAX_ALIAS_DEPTH: usize = 64;
+/// The path of the scope that holds a file's exports.
+const EXPORTS_PATH: &str = "exports";
 
-/// The index of a file, and a name in it.
-pub type Name<'a> = (usize, &'a str);
-/// The index of a file, and an expression in it.
-type FileExpression<'a> = (usize, &'a Expression<'a>);
+/// The index of a file, and a path in it: the path of a scope, a dot and a name. The path of a
+/// namespace is also that of the scope of its exports.
+pub type Symbol = (usize, String);
 
-/// What the names in a type annotation refer to.
-#[derive(Clone, Copy, Default)]
-pub struct Scope<'a> {
-    pub file_index: usize,
-    /// Those of the enclosing function, alias or interface. They hide top-level names.
-    pub type_parameters: Option<&'a TSTypeParameterDeclaration<'a>>,
+/// A name that may be qualified, such as `types.Dose`, and the scope in which to start its lookup.
+#[derive(Clone, Copy)]
+pub enum Reference<'a> {
+    Local {
+        file_index: usize,
+        span: Span,
+    },
+    /// An empty `name` refers to the module itself.
+    Export {
+        file_index: usize,
+        name: &'a str,
+    },
 }
 
-pub type Signature<'a> = (Scope<'a>, &'a FormalParameters<'a>);
+enum Binding<'a> {
+    Alias(Reference<'a>),
+    /// The aliases, interfaces and enums that TypeScript merges, or a type parameter. Empty for a
+    /// namespace, a class or an import from outside the bundle.
+    Declared(Vec<AstKind<'a>>),
+}
+
+pub struct Signature<'a> {
+    pub parameters: &'a FormalParameters<'a>,
+    /// True if another function creates this one.
+    pub is_nested: bool,
+    pub reads_arguments: bool,
+}
 
 #[derive(Default)]
 pub struct Declarations<'a> {
-    /// Aliases, interfaces and enums. TypeScript merges the declarations of one name.
-    pub types: BTreeMap<Name<'a>, Vec<&'a Declaration<'a>>>,
-    functions: BTreeMap<Name<'a>, &'a Function<'a>>,
-    /// Includes the expression of `export default`, as `default`.
-    constants: BTreeMap<Name<'a>, &'a Expression<'a>>,
-    /// The target of each import and renamed export.
-    aliases: BTreeMap<Name<'a>, Name<'a>>,
+    files: &'a [SourceFile],
+    /// By file index and offset of the parameter list.
+    pub signatures: BTreeMap<(usize, u32), Signature<'a>>,
+    bindings: BTreeMap<Symbol, Binding<'a>>,
+    /// The span and path of the scopes of each file. An inner scope precedes the outer one.
+    scopes: BTreeMap<usize, Vec<(Span, String)>>,
     /// The indexes of the two files of each `export * from`.
     star_exports: Vec<(usize, usize)>,
-    exported_names: BTreeSet<Name<'a>>,
 }
 
 impl<'a> Declarations<'a> {
-    pub fn add_file(&mut self, index: usize, file: &SourceFile, parsed: &'a ParserReturn<'a>) {
-        let find_file = |specifier: &str| file.imports.get(specifier).copied();
-        let names = parsed.module_record.exported_bindings.keys();
-        self.exported_names.extend(names.map(|name| (index, name.as_str())));
-        for entry in &parsed.module_record.import_entries {
-            let name = match &entry.import_name {
-                ImportImportName::Name(name) => name.name.as_str(),
-                ImportImportName::Default(_) => "default",
-                ImportImportName::NamespaceObject => continue,
-            };
-            let target = find_file(&entry.module_request.name).map(|target| (target, name));
-            self.aliases.extend(Some((index, entry.local_name.name.as_str())).zip(target));
-        }
-        for statement in &parsed.program.body {
-            match statement {
-                Statement::ExportNamedDeclaration(export) => {
-                    export.declaration.iter().for_each(|node| self.add_declaration(index, node));
-                    let source = export.source.as_ref();
-                    let target = source.map_or(Some(index), |source| find_file(&source.value));
-                    self.aliases.extend(export.specifiers.iter().filter_map(|specifier| {
-                        let target = (target?, specifier.local.name().as_str());
-                        Some(((index, specifier.exported.name().as_str()), target))
-                            .filter(|(name, _)| *name != target)
-                    }));
-                }
-                Statement::ExportDefaultDeclaration(export) => {
-                    self.constants
-                        .extend(Some((index, "default")).zip(export.declaration.as_expression()));
-                }
-                Statement::ExportAllDeclaration(export) if export.exported.is_none() => {
-                    self.star_exports.extend(Some(index).zip(find_file(&export.source.value)));
-                }
-                _ if let Some(node) = statement.as_declaration() => {
-                    self.add_declaration(index, node)
-                }
-                _ => {}
-            }
+    pub fn new(files: &'a [SourceFile]) -> Self {
+        Self { files, ..Self::default() }
+    }
+
+    pub fn add_file(&mut self, file_index: usize, program: &'a Program<'a>) {
+        let (ancestors, scopes) = Default::default();
+        Indexer { output: self, file_index, ancestors, scopes }.visit_program(program);
+    }
+
+    /// Returns true if a declaration or import is in scope for the name at `span`.
+    pub fn has_binding(&self, file_index: usize, span: Span) -> bool {
+        let name = span.source_text(&self.files[file_index].source);
+        self.find_local(file_index, span, name).is_some()
+    }
+
+    pub fn resolve_type(&self, reference: Reference) -> Option<(Symbol, &[AstKind<'a>])> {
+        let symbol = self.resolve_reference(reference, 0)?;
+        match self.bindings.get(&symbol)? {
+            Binding::Declared(nodes) if !nodes.is_empty() => Some((symbol, nodes)),
+            _ => None,
         }
     }
 
-    /// Omits the methods whose function is computed, such as by a call.
-    pub fn list_methods(&self) -> BTreeMap<String, Signature<'a>> {
-        let mut methods = BTreeMap::new();
-        if let Some(object) = self.find_constant((0, "default")) {
-            self.collect_methods(object, 0, &mut methods);
-        }
-        methods
+    fn resolve_reference(&self, reference: Reference, depth: usize) -> Option<Symbol> {
+        let follow_alias = |symbol: Symbol| match self.bindings.get(&symbol)? {
+            Binding::Alias(_) if depth == MAX_ALIAS_DEPTH => None,
+            Binding::Alias(target) => self.resolve_reference(*target, depth + 1),
+            Binding::Declared(_) => Some(symbol),
+        };
+        let (first, members) = match reference {
+            Reference::Export { file_index, name } => ((file_index, EXPORTS_PATH.into()), name),
+            Reference::Local { file_index, span } => {
+                let text = span.source_text(&self.files[file_index].source);
+                let (name, members) = text.split_once('.').unwrap_or((text, ""));
+                (follow_alias(self.find_local(file_index, span, name.trim())?)?, members)
+            }
+        };
+        let mut names = members.split_terminator('.');
+        names.try_fold(first, |scope, name| follow_alias(self.find_member(scope, name.trim())?))
     }
 
-    /// Follows imports and exports from `name` to an entry of `entries`.
-    pub fn resolve_name<'b, T>(
-        &self,
-        name: Name<'a>,
-        entries: &'b BTreeMap<Name<'a>, T>,
-    ) -> Option<(Name<'a>, &'b T)> {
-        let (mut pending_names, mut visited_names) = (vec![name], BTreeSet::new());
-        while let Some(name) = pending_names.pop() {
-            if !visited_names.insert(name) {
-                continue;
+    fn find_local(&self, file_index: usize, span: Span, name: &str) -> Option<Symbol> {
+        let scopes = self.scopes.get(&file_index)?.iter();
+        scopes
+            .filter(|(scope, _)| scope.contains_inclusive(span))
+            .map(|(_, path)| (file_index, format!("{path}.{name}")))
+            .find(|symbol| self.bindings.contains_key(symbol))
+    }
+
+    fn find_member(&self, (file_index, path): Symbol, name: &str) -> Option<Symbol> {
+        let (mut pending_indexes, mut visited_indexes) = (vec![file_index], BTreeSet::new());
+        while let Some(index) = pending_indexes.pop() {
+            let symbol = (index, format!("{path}.{name}"));
+            if self.bindings.contains_key(&symbol) {
+                return Some(symbol);
             }
-            match (entries.get(&name), self.aliases.get(&name)) {
-                (Some(entry), None) => return Some((name, entry)),
-                // The file declares this name, and exports something else under it.
-                (Some(_), Some(_)) => return None,
-                (None, Some(target)) => pending_names.push(*target),
-                (None, None) => {
-                    let exports = self.star_exports.iter().filter(|(index, _)| *index == name.0);
-                    pending_names.extend(
-                        exports
-                            .map(|(_, index)| (*index, name.1))
-                            .filter(|name| self.exported_names.contains(name)),
-                    );
-                }
+            if path == EXPORTS_PATH && name != "default" && visited_indexes.insert(index) {
+                let exports = self.star_exports.iter().filter(|(source, _)| *source == index);
+                pending_indexes.extend(exports.map(|(_, target)| target));
             }
         }
         None
     }
+}
 
-    fn add_declaration(&mut self, index: usize, declaration: &'a Declaration<'a>) {
-        if let Declaration::VariableDeclaration(variables) = declaration
-            && variables.kind != VariableDeclarationKind::Let
-        {
-            self.constants.extend(variables.declarations.iter().filter_map(|variable| {
-                Some((
-                    (index, variable.id.get_identifier_name()?.as_str()),
-                    variable.init.as_ref()?,
-                ))
-            }));
+/// Returns the specifier of each import and export of `file`, and of each type `import("...")`.
+pub fn list_type_specifiers(file: &SourceFile) -> BTreeSet<String> {
+    struct Specifiers(BTreeSet<String>);
+
+    impl<'a> Visit<'a> for Specifiers {
+        fn visit_ts_import_type(&mut self, node: &TSImportType<'a>) {
+            self.0.insert(node.source.value.to_string());
+            walk::walk_ts_import_type(self, node);
         }
-        let Some(name) = declaration.id().map(|id| (index, id.name.as_str())) else { return };
-        match declaration {
-            Declaration::FunctionDeclaration(function) => _ = self.functions.insert(name, function),
-            Declaration::TSTypeAliasDeclaration(_)
-            | Declaration::TSInterfaceDeclaration(_)
-            | Declaration::TSEnumDeclaration(_) => {
-                self.types.entry(name).or_default().push(declaration);
+    }
+
+    let allocator = Allocator::default();
+    let parsed = parse_source(&allocator, file);
+    let requests = parsed.module_record.requested_modules.keys();
+    let mut specifiers = Specifiers(requests.map(|key| key.to_string()).collect());
+    specifiers.visit_program(&parsed.program);
+    specifiers.0
+}
+
+struct OpenScope {
+    /// The number of ancestors of the scope's node.
+    depth: usize,
+    path: String,
+    /// The path of the namespace, if the scope is one of its blocks.
+    namespace_path: Option<String>,
+    has_bindings: bool,
+}
+
+struct Indexer<'a, 'b> {
+    output: &'b mut Declarations<'a>,
+    file_index: usize,
+    ancestors: Vec<AstKind<'a>>,
+    scopes: Vec<OpenScope>,
+}
+
+impl<'a> Indexer<'a, '_> {
+    fn get_file(&self) -> &'a SourceFile {
+        &self.output.files[self.file_index]
+    }
+
+    /// Binds `name` in the current scope, and returns its path.
+    fn declare_name(&mut self, name: &str, binding: Binding<'a>) -> String {
+        // An ambient namespace exports every member.
+        let is_ambient =
+            |node: &AstKind| node.as_ts_module_declaration().is_some_and(|node| node.declare);
+        let is_exported = self.get_file().is_declaration_file()
+            || self.ancestors.iter().any(is_ambient)
+            || matches!(
+                self.ancestors.last(),
+                Some(AstKind::ExportNamedDeclaration(_) | AstKind::TSModuleDeclaration(_))
+            );
+        let scope = self.scopes.last_mut().expect("the program is a scope");
+        scope.has_bindings = true;
+        let scope_path =
+            scope.namespace_path.as_ref().filter(|_| is_exported).unwrap_or(&scope.path);
+        let path = format!("{scope_path}.{name}");
+        let entry = self.output.bindings.entry((self.file_index, path.clone()));
+        match (entry.or_insert(Binding::Declared(Vec::new())), binding) {
+            (Binding::Declared(nodes), Binding::Declared(added_nodes)) => nodes.extend(added_nodes),
+            (previous, binding) => *previous = binding,
+        }
+        path
+    }
+
+    /// Binds the name at `span`. A declaration file also exports its top-level names.
+    fn declare_type(&mut self, span: Span, node: Option<AstKind<'a>>) -> String {
+        let name = span.source_text(&self.get_file().source);
+        if self.get_file().is_declaration_file() && self.scopes.len() == 1 {
+            self.export_name(name, self.create_local_alias(span));
+        }
+        self.declare_name(name, Binding::Declared(node.into_iter().collect()))
+    }
+
+    fn declare_import(&mut self, local_name: &str, imported_name: &'a str) {
+        if let Some(AstKind::ImportDeclaration(import)) = self.ancestors.last() {
+            let binding = self.create_import_alias(&import.source.value, imported_name);
+            self.declare_name(local_name, binding);
+        }
+    }
+
+    fn export_name(&mut self, name: &str, binding: Binding<'a>) {
+        self.output.bindings.insert((self.file_index, format!("{EXPORTS_PATH}.{name}")), binding);
+    }
+
+    fn create_local_alias(&self, span: Span) -> Binding<'a> {
+        Binding::Alias(Reference::Local { file_index: self.file_index, span })
+    }
+
+    fn create_import_alias(&self, specifier: &str, name: &'a str) -> Binding<'a> {
+        match self.get_file().imports.get(specifier) {
+            Some(&file_index) => Binding::Alias(Reference::Export { file_index, name }),
+            None => Binding::Declared(Vec::new()),
+        }
+    }
+
+    fn add_named_exports(&mut self, export: &ExportNamedDeclaration<'a>) {
+        if let Some(id) = export.declaration.as_ref().and_then(|declaration| declaration.id()) {
+            self.export_name(&id.name, self.create_local_alias(id.span));
+        }
+        for item in &export.specifiers {
+            let binding = match &export.source {
+                Some(source) => self.create_import_alias(&source.value, item.local.name().as_str()),
+                None => self.create_local_alias(item.local.span()),
+            };
+            self.export_name(&item.exported.name(), binding);
+        }
+    }
+
+    fn add_exports(&mut self, statement: AstKind<'a>) {
+        match statement {
+            AstKind::ExportNamedDeclaration(export) => self.add_named_exports(export),
+            AstKind::ExportDefaultDeclaration(export) => {
+                let span = match &export.declaration {
+                    ExportDefaultDeclarationKind::TSInterfaceDeclaration(node) => node.id.span,
+                    expression => expression.span(),
+                };
+                self.export_name("default", self.create_local_alias(span));
+            }
+            AstKind::ExportAllDeclaration(export) if let Some(name) = &export.exported => {
+                self.export_name(&name.name(), self.create_import_alias(&export.source.value, ""));
+            }
+            AstKind::ExportAllDeclaration(export) => {
+                let target = self.get_file().imports.get(export.source.value.as_str());
+                self.output.star_exports.extend(target.map(|target| (self.file_index, *target)));
             }
             _ => {}
         }
     }
 
-    fn collect_methods(
-        &self,
-        object: FileExpression<'a>,
-        depth: usize,
-        methods: &mut BTreeMap<String, Signature<'a>>,
-    ) {
-        let (index, Expression::ObjectExpression(object)) = self.resolve_constant(object) else {
-            return;
-        };
-        for property in &object.properties {
-            match property {
-                ObjectPropertyKind::SpreadProperty(spread) if depth < MAX_INDIRECTION_COUNT => {
-                    self.collect_methods((index, &spread.argument), depth + 1, methods);
-                }
-                ObjectPropertyKind::ObjectProperty(property)
-                    if let Some(name) = property.key.static_name() =>
-                {
-                    match self.find_signature((index, &property.value)) {
-                        Some(signature) => methods.insert(name.into_owned(), signature),
-                        None => methods.remove(&*name),
-                    };
-                }
-                _ => {}
+    fn add_bindings(&mut self, node: AstKind<'a>) {
+        match node {
+            AstKind::TSTypeAliasDeclaration(item) => {
+                _ = self.declare_type(item.id.span, Some(node))
             }
+            AstKind::TSInterfaceDeclaration(item) => {
+                _ = self.declare_type(item.id.span, Some(node))
+            }
+            AstKind::TSEnumDeclaration(item) => _ = self.declare_type(item.id.span, Some(node)),
+            AstKind::TSTypeParameter(item) => _ = self.declare_type(item.name.span, Some(node)),
+            AstKind::Class(class)
+                if class.is_declaration()
+                    && let Some(id) = &class.id =>
+            {
+                self.declare_type(id.span, None);
+            }
+            AstKind::ImportSpecifier(item) => {
+                self.declare_import(&item.local.name, item.imported.name().as_str());
+            }
+            AstKind::ImportDefaultSpecifier(item) => {
+                self.declare_import(&item.local.name, "default")
+            }
+            AstKind::ImportNamespaceSpecifier(item) => self.declare_import(&item.local.name, ""),
+            AstKind::TSImportEqualsDeclaration(import) => {
+                let binding = match &import.module_reference {
+                    TSModuleReference::ExternalModuleReference(_) => Binding::Declared(Vec::new()),
+                    name => self.create_local_alias(name.span()),
+                };
+                self.declare_name(&import.id.name, binding);
+            }
+            _ => {}
         }
     }
 
-    fn find_signature(&self, expression: FileExpression<'a>) -> Option<Signature<'a>> {
-        let (file_index, type_parameters, parameters) = match self.resolve_constant(expression) {
-            (index, Expression::FunctionExpression(node)) => {
-                (index, &node.type_parameters, &node.params)
+    fn add_signature(&mut self, node: AstKind<'a>) {
+        match node {
+            AstKind::FormalParameters(parameters) => {
+                let functions = self.ancestors.iter().filter(|node| node.is_function_like());
+                let signature = Signature {
+                    parameters,
+                    is_nested: functions.count() > 1,
+                    reads_arguments: false,
+                };
+                self.output.signatures.insert((self.file_index, parameters.span.start), signature);
             }
-            (index, Expression::ArrowFunctionExpression(node)) => {
-                (index, &node.type_parameters, &node.params)
+            AstKind::IdentifierReference(identifier) if identifier.name == "arguments" => {
+                let function = self.ancestors.iter().rev().find_map(|node| node.as_function());
+                let key = function.map(|function| (self.file_index, function.params.span.start));
+                if let Some(signature) = key.and_then(|key| self.output.signatures.get_mut(&key)) {
+                    signature.reads_arguments = true;
+                }
             }
-            (index, Expression::Identifier(identifier)) => {
-                let ((index, _), &node) =
-                    self.resolve_name((index, identifier.name.as_str()), &self.functions)?;
-                (index, &node.type_parameters, &node.params)
-            }
-            _ => return None,
-        };
-        Some((Scope { file_index, type_parameters: type_parameters.as_deref() }, parameters))
+            _ => {}
+        }
+    }
+}
+
+impl<'a> Visit<'a> for Indexer<'a, '_> {
+    fn enter_node(&mut self, node: AstKind<'a>) {
+        let depth = self.ancestors.len();
+        if depth == 1 {
+            self.add_exports(node);
+        }
+        self.add_bindings(node);
+        self.add_signature(node);
+        if is_scope(node) {
+            let namespace = node.as_ts_module_declaration();
+            let namespace_path = namespace.map(|block| self.declare_type(block.id.span(), None));
+            let path = format!("{}:{depth}", node.span().start);
+            self.scopes.push(OpenScope { depth, path, namespace_path, has_bindings: false });
+        }
+        self.ancestors.push(node);
     }
 
-    fn find_constant(&self, name: Name<'a>) -> Option<FileExpression<'a>> {
-        self.resolve_name(name, &self.constants)
-            .map(|((index, _), expression)| (index, *expression))
+    fn leave_node(&mut self, node: AstKind<'a>) {
+        self.ancestors.pop();
+        if let Some(scope) = self.scopes.pop_if(|scope| scope.depth == self.ancestors.len()) {
+            let paths = [scope.has_bindings.then_some(scope.path), scope.namespace_path];
+            let scopes = self.output.scopes.entry(self.file_index).or_default();
+            scopes.extend(paths.into_iter().flatten().map(|path| (node.span(), path)));
+        }
     }
+}
 
-    fn resolve_constant(&self, expression: FileExpression<'a>) -> FileExpression<'a> {
-        let chain = std::iter::successors(Some(expression), |&(index, expression)| {
-            self.find_constant((index, expression.get_identifier_reference()?.name.as_str()))
-        });
-        let (index, expression) = chain.take(MAX_INDIRECTION_COUNT).last().unwrap_or(expression);
-        (index, expression.get_inner_expression())
-    }
+/// Returns true if `node` can contain declarations or type parameters.
+fn is_scope(node: AstKind) -> bool {
+    use AstKind::*;
+    matches!(
+        node,
+        Program(_)
+            | BlockStatement(_)
+            | SwitchStatement(_)
+            | StaticBlock(_)
+            | FunctionBody(_)
+            | Function(_)
+            | ArrowFunctionExpression(_)
+            | Class(_)
+            | TSModuleDeclaration(_)
+            | TSGlobalDeclaration(_)
+            | TSTypeAliasDeclaration(_)
+            | TSInterfaceDeclaration(_)
+            | TSConditionalType(_)
+            | TSFunctionType(_)
+            | TSConstructorType(_)
+            | TSMethodSignature(_)
+            | TSCallSignatureDeclaration(_)
+            | TSConstructSignatureDeclaration(_)
+    )
 }

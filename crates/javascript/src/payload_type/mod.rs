@@ -3,17 +3,18 @@
 //! # Invariant
 //!
 //! A JSON value that TypeScript would accept for an annotation passes its check. Every annotation
-//! that is not understood becomes [`Type::Unchecked`].
+//! that is not understood becomes [`Type::Unchecked`], and its method gets a warning.
 
 mod check;
 mod convert;
 mod declarations;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 pub use self::convert::extract_payload_types;
+pub use self::declarations::list_type_specifiers;
 
 /// The text of a type is truncated at this length.
 const MAX_TYPE_TEXT_BYTES: usize = 400;
@@ -44,6 +45,13 @@ enum Type {
     Reference(usize),
 }
 
+impl Type {
+    /// Returns true for `any` and `unknown`, which need no check.
+    fn is_top_type(&self) -> bool {
+        matches!(self, Self::Unchecked(text) if text == "any" || text == "unknown")
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 struct Field {
     name: String,
@@ -63,6 +71,30 @@ impl PayloadTypes {
     /// Returns the payload type of `method` in TypeScript syntax, with its aliases expanded.
     pub fn format_method_type(&self, method: &str) -> Option<String> {
         self.methods.get(method).map(|payload_type| self.format_type(payload_type))
+    }
+
+    /// Returns the source text of each part of `root` that accepts more values than TypeScript does.
+    fn list_unchecked_types<'a>(&'a self, root: &'a Type) -> BTreeSet<&'a str> {
+        let (mut pending_types, mut visited_indexes, mut texts) =
+            (vec![root], BTreeSet::new(), BTreeSet::new());
+        while let Some(part) = pending_types.pop() {
+            match part {
+                Type::Unchecked(text) if !part.is_top_type() => _ = texts.insert(text.as_str()),
+                Type::Union(parts) | Type::Intersection(parts) | Type::Tuple(parts) => {
+                    pending_types.extend(parts);
+                }
+                Type::Array(inner) | Type::Partial(inner) => pending_types.push(inner),
+                Type::Object { fields, value_type } => {
+                    pending_types.extend(fields.iter().map(|field| &field.value_type));
+                    pending_types.extend(value_type.as_deref());
+                }
+                Type::Reference(index) if visited_indexes.insert(index) => {
+                    pending_types.push(&self.definitions[*index].1);
+                }
+                _ => {}
+            }
+        }
+        texts
     }
 
     fn format_type(&self, payload_type: &Type) -> String {
