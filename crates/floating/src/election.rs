@@ -7,8 +7,8 @@
 //!
 //! - A node acquires an address only if every predecessor is known to be unavailable, and it has
 //!   reached a quorum since it learned that.
-//! - A node with a quorum releases an address only when a predecessor holds it, so a return of the
-//!   preferred node leaves no gap.
+//! - A node with a quorum releases an address only when another node holds it, so neither its own
+//!   departure nor a return of the preferred node leaves a gap. [`HANDOVER_TIMEOUT`] limits the wait.
 
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
@@ -37,6 +37,8 @@ pub struct Output {
     pub probes: Vec<(ReplicaId, Probe)>,
     /// It needs one call of [`Election::handle_quorum_result`], within [`PROBE_TIMEOUT`].
     pub quorum_check: Option<QuorumCheck>,
+    /// True if `changes` releases addresses because this node reaches no majority.
+    pub is_cut_off: bool,
     pub changes: NetworkChanges,
 }
 
@@ -63,6 +65,8 @@ struct AddressState {
     announcement_count: usize,
     /// The connections that the last move has orphaned.
     orphans: Vec<Connection>,
+    /// True if a probe since the last [`Election::advance`] came from another holder.
+    has_other_holder: bool,
 }
 
 impl AddressState {
@@ -121,6 +125,9 @@ pub struct Election {
     peers: BTreeMap<ReplicaId, PeerState>,
     quorum: QuorumState,
     hold_down_end_time: Instant,
+    has_lost_quorum: bool,
+    /// `Some` while this node stops or is drained.
+    handover_deadline: Option<Instant>,
     isolation_probe_time: Instant,
 }
 
@@ -142,6 +149,8 @@ impl Election {
             peers: BTreeMap::new(),
             quorum: QuorumState::default(),
             hold_down_end_time: now + HOLD_DOWN_DURATION,
+            has_lost_quorum: false,
+            handover_deadline: None,
             isolation_probe_time: now,
         }
     }
@@ -179,6 +188,12 @@ impl Election {
         self.subnets = subnets;
     }
 
+    /// A node that `is_leaving` acquires no address, and keeps each until a standby holds it too.
+    pub fn set_leaving(&mut self, now: Instant, is_leaving: bool) {
+        let deadline = self.handover_deadline.unwrap_or(now + HANDOVER_TIMEOUT);
+        self.handover_deadline = is_leaving.then_some(deadline);
+    }
+
     /// Releases all addresses, and acquires none for [`HOLD_DOWN_DURATION`].
     pub fn start_hold_down(&mut self, now: Instant) {
         self.hold_down_end_time = now + HOLD_DOWN_DURATION;
@@ -199,13 +214,18 @@ impl Election {
             if let Some(state) = self.addresses.get_mut(&address)
                 && state.renewal_time.is_some()
             {
+                state.has_other_holder = true;
                 state.start_announcements(now);
             }
+        }
+        let connections = probe.cursor.map(|cursor| self.connections.read_page(cursor));
+        if self.handover_deadline.is_some() {
+            return ProbeReply { connections, ..ProbeReply::default() };
         }
         ProbeReply {
             held_addresses: self.list_held_addresses(),
             subnets: self.get_usable_subnets(now).to_vec(),
-            connections: probe.cursor.map(|cursor| self.connections.read_page(cursor)),
+            connections,
         }
     }
 
@@ -247,7 +267,12 @@ impl Election {
         let mut addresses = std::mem::take(&mut self.addresses);
         addresses.retain(|&address, state| {
             let is_in_pool = self.pool.binary_search(&address).is_ok();
+            let has_other_holder = std::mem::take(&mut state.has_other_holder);
+            let is_handed_over = self.handover_deadline.is_some_and(|deadline| {
+                state.renewal_time.is_none() || has_other_holder || deadline <= now
+            });
             let is_eligible = is_in_pool
+                && !is_handed_over
                 && self.get_usable_subnets(now).iter().any(|subnet| subnet.can_hold(address));
             let verdict = is_eligible
                 .then(|| self.assess_predecessors(now, address, state, &mut probe_intervals));
@@ -273,6 +298,8 @@ impl Election {
             is_in_pool
         });
         self.addresses = addresses;
+        output.is_cut_off =
+            std::mem::take(&mut self.has_lost_quorum) && !output.changes.released.is_empty();
         if (needs_quorum || (is_holder && !self.quorum.is_confirmed()))
             && self.quorum.check_time.is_none()
         {

@@ -17,6 +17,8 @@ pub const MAX_EVIDENCE_AGE: Duration = Duration::from_millis(1500);
 /// A node holds no address for this long after it starts, stalls or loses its quorum, so a node in
 /// a crash loop does not disconnect devices again and again.
 pub const HOLD_DOWN_DURATION: Duration = Duration::from_secs(3);
+/// A node that leaves releases an address after this time even if no standby has taken it.
+pub const HANDOVER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The kernel removes an address that is not renewed, as when the process is killed or paused.
 pub const ADDRESS_LIFETIME: Duration = Duration::from_secs(2);
 pub const RENEWAL_INTERVAL: Duration = Duration::from_millis(400);

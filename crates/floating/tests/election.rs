@@ -1,9 +1,10 @@
 //! Runs the elections of many nodes against each other in simulated time, without gossip.
 
+use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
-use cellswarm_floating::timing::{HOLD_DOWN_DURATION, PROBE_TIMEOUT};
+use cellswarm_floating::timing::{HANDOVER_TIMEOUT, HOLD_DOWN_DURATION, PROBE_TIMEOUT};
 use cellswarm_floating::{Candidate, ConnectionRegistry, Election, Subnet};
 use cellswarm_types::ReplicaId;
 
@@ -22,6 +23,7 @@ struct Node {
     side: Option<usize>,
     /// The due time of each timeout, with its peer, or `None` for a quorum check.
     timeouts: Vec<(Instant, Option<ReplicaId>)>,
+    cut_off_count: usize,
 }
 
 struct Site {
@@ -54,7 +56,7 @@ impl Site {
             );
             election.set_configuration(now, pool.clone(), candidates.clone());
             election.set_subnets(vec![SUBNET]);
-            Node { election, connections, side: Some(0), timeouts: Vec::new() }
+            Node { election, connections, side: Some(0), timeouts: Vec::new(), cut_off_count: 0 }
         };
         let nodes = candidates.iter().map(create_node).collect();
         let mut site = Self { now, nodes, pool, tickled_ports: Vec::new(), probe_count: 0 };
@@ -80,6 +82,7 @@ impl Site {
             }
         }
         let output = node.election.advance(now);
+        node.cut_off_count += usize::from(output.is_cut_off);
         self.tickled_ports
             .extend(output.changes.tickled.iter().map(|connection| connection.client.port()));
         self.probe_count += output.probes.len();
@@ -159,10 +162,36 @@ fn a_minority_releases_its_addresses_and_acquires_none() {
         previous_count = count;
     }
     assert_eq!(previous_count, 0);
+    for (index, node) in site.nodes.iter().enumerate() {
+        let has_released = node.side == Some(1) && original.contains(&index);
+        assert_eq!(node.cut_off_count, usize::from(has_released), "node {index}");
+    }
     site.expect_single_holders();
     site.set_strip_side(0, Some(0));
     site.run_for(HOLD_DOWN_DURATION + Duration::from_secs(2));
     assert_eq!(site.expect_single_holders(), original);
+}
+
+#[test]
+fn a_leaving_node_keeps_each_address_until_a_standby_holds_it() {
+    let mut site = Site::start();
+    let holder = site.expect_single_holders()[0];
+    site.nodes[holder].election.set_leaving(site.now, true);
+    for _ in 0..12 {
+        site.run_for(STEP);
+        let held = site.nodes.iter().flat_map(|node| node.election.list_held_addresses());
+        assert_eq!(BTreeSet::from_iter(held).len(), site.pool.len());
+    }
+    assert!(!site.expect_single_holders().contains(&holder));
+    assert_eq!(site.nodes[holder].cut_off_count, 0);
+}
+
+#[test]
+fn a_leaving_node_without_a_standby_releases_its_addresses_at_the_timeout() {
+    let mut site = Site::start();
+    site.nodes.iter_mut().for_each(|node| node.election.set_leaving(site.now, true));
+    site.run_for(HANDOVER_TIMEOUT);
+    assert!(site.nodes.iter().all(|node| node.election.list_held_addresses().is_empty()));
 }
 
 #[test]

@@ -25,10 +25,8 @@ use crate::will::Will;
 use crate::wire::PacketStream;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// After this long, a client is accepted although its record has not answered. Its epoch is then
-/// the clock's reading in the middle of the wait. That orders it correctly against earlier and later
-/// connections as long as the nodes' swarm clocks differ by less than half of the wait.
-const CLAIM_TIMEOUT: Duration = Duration::from_millis(800);
+/// After this long, a client is accepted although its record has not answered.
+const CLAIM_TIMEOUT: Duration = ClaimRequest::MIN_PROVISIONAL_DELAY;
 /// The same for a client that asks to resume a session. It outlasts most failovers. The record's
 /// replicas are then asked for the session's filters.
 const RESUMING_CLAIM_TIMEOUT: Duration = Duration::from_millis(2000);
@@ -192,19 +190,18 @@ async fn open_session(session: Arc<Session>, connect: &Connect) -> Result<Admiss
     let server = session.server.clone();
     let will = connect.last_will.as_ref().map(|will| Arc::new(Will::new(&session, will)));
     let expiry_seconds = connect.session_expiry_interval_secs.min(MAX_SESSION_EXPIRY_SECONDS);
+    let connection_id = rand::random();
     let mut request = ClaimRequest {
         session: session.clone(),
         record: session.get_record(),
-        connection_id: rand::random(),
+        connection_id,
         is_clean_start: connect.clean_start,
         expiry_seconds,
         will: will.clone(),
-        provisional_epoch: None,
+        arrival_time: server.get_swarm_time(),
+        is_provisional: false,
     };
     let claim_timeout = if connect.clean_start { CLAIM_TIMEOUT } else { RESUMING_CLAIM_TIMEOUT };
-    // The clock is read before the wait, which lasts longer if the node is paused.
-    let clock_epoch =
-        server.convert_to_epoch(server.get_swarm_time() + CLAIM_TIMEOUT.as_millis() as u64 / 2)?;
     let may_resume = !connect.clean_start && !connect.client_id.is_empty();
     let find_filters = || async {
         sleep(claim_timeout).await;
@@ -236,9 +233,9 @@ async fn open_session(session: Arc<Session>, connect: &Connect) -> Result<Admiss
                     // so only the record may say that.
                     let is_present = may_resume && (expiry_seconds > 0 || filters.is_some());
                     session.relies_on_stored_session.store(is_present, Ordering::Relaxed);
-                    request.provisional_epoch = Some(clock_epoch);
+                    request.is_provisional = true;
                     (
-                        clock_epoch,
+                        request.get_provisional_epoch()?,
                         is_present,
                         Some(async move { request.claim_record().await }.boxed()),
                         filters,
@@ -249,7 +246,13 @@ async fn open_session(session: Arc<Session>, connect: &Connect) -> Result<Admiss
     let is_persistent = expiry_seconds > 0 || is_session_present;
     Ok(Admission {
         record: RecordWriter::new(session.get_record(), claim, is_persistent),
-        termination: Termination { epoch, has_stored_will: will.is_some(), will, expiry_seconds },
+        termination: Termination {
+            connection_id,
+            epoch,
+            has_declared_will: will.is_some(),
+            will,
+            expiry_seconds,
+        },
         session,
         is_session_present,
         provisional_filters,

@@ -19,6 +19,7 @@ mod payload;
 mod peers;
 mod retry;
 mod route;
+mod route_conflict;
 mod route_table;
 mod server;
 mod session;
@@ -28,5 +29,6 @@ mod will;
 mod wire;
 
 pub use handshake::Refusal;
+pub use route_conflict::check_route_conflicts;
 pub use route_table::{list_routes, put_route, remove_route, replace_routes, validate_route};
 pub use server::MqttServer;

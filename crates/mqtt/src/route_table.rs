@@ -1,11 +1,15 @@
 //! The swarm's routes: their catalog entries, and the compiled table of one catalog revision.
 
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
+
 use cellswarm_api::{Route, RouteList};
 use cellswarm_control::{Catalog, CatalogEntries, Control, Deadline, ROUTE_PREFIX};
 use cellswarm_types::{CellError, ErrorCode, validate_identifier};
 
 use crate::pattern::{Captures, Pattern};
 use crate::route::{CompiledRoute, create_invalid_error};
+use crate::route_conflict::{RouteConflict, check_route_conflicts, find_conflict};
 
 pub const MAX_ROUTE_COUNT: usize = 256;
 const MAX_ROUTE_BYTES: usize = 1024;
@@ -15,6 +19,7 @@ pub const RESERVED_TOPIC_PREFIX: &str = "cells/";
 pub struct RouteTable {
     pub revision: u64,
     routes: Vec<CompiledRoute>,
+    conflict: OnceLock<Option<RouteConflict>>,
 }
 
 impl RouteTable {
@@ -38,7 +43,11 @@ impl RouteTable {
                     |error: &CellError| tracing::error!(%error, "ignoring an invalid route");
                 CompiledRoute::new(name, route).inspect_err(log_error).ok()
             });
-        Self { revision: catalog.revision, routes: routes.collect() }
+        Self { revision: catalog.revision, routes: routes.collect(), conflict: OnceLock::new() }
+    }
+
+    pub fn get_conflict(&self) -> Option<&RouteConflict> {
+        self.conflict.get_or_init(|| find_conflict(&self.routes, |_| true)).as_ref()
     }
 
     /// Iterates over the method routes that match `topic`.
@@ -134,17 +143,18 @@ async fn store_routes(
     deadline: Deadline,
 ) -> Result<(), CellError> {
     let catalog = control.refresh_catalog(deadline).await?;
+    // A backup can hold conflicting routes, or one whose method a later deployment removed.
+    let is_restore = catalog.check_no_restore().is_err();
     for (name, route) in &list.routes {
         let compiled = compile_route(name, route)?;
-        // A backup can hold a route whose method a later deployment removed.
-        if catalog.check_no_restore().is_ok() {
+        if !is_restore {
             check_destination(&compiled, &catalog)?;
         }
     }
     let insert_routes = |entries: &mut CatalogEntries| {
-        let old_names = scan_routes(entries).map(|(name, _)| format!("{ROUTE_PREFIX}{name}"));
-        for key in old_names.filter(|_| removes_others).collect::<Vec<_>>() {
-            entries.remove(&key);
+        let current: BTreeMap<_, _> = scan_routes(entries).collect();
+        for name in current.keys().filter(|_| removes_others) {
+            entries.remove(&format!("{ROUTE_PREFIX}{name}"));
         }
         for (name, route) in &list.routes {
             entries.insert(&format!("{ROUTE_PREFIX}{name}"), route);
@@ -154,7 +164,11 @@ async fn store_routes(
                 "a swarm has at most {MAX_ROUTE_COUNT} routes; use a {{capture}} to serve many devices with one"
             )));
         }
-        Ok(())
+        if is_restore {
+            Ok(())
+        } else {
+            check_route_conflicts(&current, &scan_routes(entries).collect())
+        }
     };
     control.update_catalog(deadline, insert_routes).await.map(drop)
 }

@@ -98,6 +98,12 @@ impl Session {
         Record { control: self.server.control.clone(), client_key: self.client_key }
     }
 
+    /// True if the client has opened a later connection to this node.
+    pub fn has_successor(&self) -> bool {
+        let clients = self.server.registry.0.lock();
+        clients[&self.client_key].last().is_some_and(|last| !Arc::ptr_eq(last, &self.signals))
+    }
+
     /// Makes the client's other connections on this node check their ownership.
     pub fn signal_other_connections(&self) {
         let clients = self.server.registry.0.lock();

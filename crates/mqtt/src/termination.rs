@@ -1,8 +1,10 @@
 //! Ends a connection: finishes its publishes, records the disconnection and runs its will.
 //!
 //! Whatever is left undone here, because the node stops or the record is unavailable, a sweep does.
+//! A sweep knows only the wills that are stored, so a connection with a will waits for its record.
 
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -15,6 +17,7 @@ use crate::connection::Link;
 use crate::epoch::ConnectionEpoch;
 use crate::inbound::{CALL_TIMEOUT, PublishQueue};
 use crate::retry::{OPERATION_TIMEOUT, retry_transient};
+use crate::session::Session;
 use crate::session_store::Owner;
 use crate::will::Will;
 use crate::wire::{CloseReason, PacketStream};
@@ -22,13 +25,13 @@ use crate::wire::{CloseReason, PacketStream};
 /// 30 days. It is also the expiry of a persistent 3.1.1 session.
 pub const MAX_SESSION_EXPIRY_SECONDS: u32 = 30 * 24 * 3600;
 pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
-/// If a DISCONNECT is not recorded, a sweep runs the will that it should have discarded.
-const WILL_REMOVAL_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Termination {
+    pub connection_id: u64,
     pub epoch: ConnectionEpoch,
     pub will: Option<Arc<Will>>,
-    pub has_stored_will: bool,
+    /// True if CONNECT had a will, also after a DISCONNECT has discarded it.
+    pub has_declared_will: bool,
     pub expiry_seconds: u32,
 }
 
@@ -56,7 +59,8 @@ impl Termination {
         if server.shutdown.is_cancelled() {
             drain_publishes(link, &mut publishes).await;
         }
-        if let Some(CloseReason { code, message }) = reason {
+        if let Some(reason) = reason {
+            let CloseReason { code, message } = self.verify_reason(&link.session, reason).await;
             tracing::info!(
                 client = &*link.session.client_label,
                 reason = message,
@@ -85,6 +89,19 @@ impl Termination {
         }
     }
 
+    /// Replaces Session Taken Over if the record shows no later connection, because some clients
+    /// do not reconnect after that code.
+    async fn verify_reason(&self, session: &Session, reason: CloseReason) -> CloseReason {
+        let confirmation = session.confirm_takeover(self.connection_id, self.epoch);
+        if reason.code == DisconnectReasonCode::SessionTakenOver
+            && let Ok(Ok(false)) = timeout(CLOSE_TIMEOUT, confirmation).await
+        {
+            let message = "the swarm ended this connection during an outage; connect again";
+            return CloseReason::new(DisconnectReasonCode::ServerBusy, message);
+        }
+        reason
+    }
+
     /// Returns the delay after which a sweep must continue.
     async fn end_session(&self, link: &mut Link) -> Option<Duration> {
         let session = link.session.clone();
@@ -93,21 +110,48 @@ impl Termination {
             _ = link.record.flush_changes().await;
             return None;
         }
-        let issue_time = session.server.get_swarm_time();
-        let is_will_discarded = self.has_stored_will && self.will.is_none();
-        let max_duration = if is_will_discarded { WILL_REMOVAL_TIMEOUT } else { OPERATION_TIMEOUT };
-        let owner = match timeout(max_duration, self.record_disconnection(link)).await {
-            Ok(Ok(owner)) => Some(owner?),
-            Ok(Err(error)) if error.code == ErrorCode::Conflict => return None,
-            Ok(Err(_)) | Err(_) => None,
+        let run_will = async |will: &Will| {
+            let issue_time = session.server.get_swarm_time();
+            will.run_calls(&session.server, session.client_key, self.epoch, issue_time).await
         };
-        let Some(will) = &self.will else { return owner.is_none().then_some(OPERATION_TIMEOUT) };
-        let delay_seconds = will.delay_seconds.min(self.expiry_seconds);
+        let delay_seconds =
+            self.will.as_ref().map_or(0, |will| will.delay_seconds.min(self.expiry_seconds));
+        let mut disconnection = pin!(self.record_disconnection(link));
+        let mut may_skip_record = delay_seconds == 0;
+        let result = loop {
+            if let Ok(result) = timeout(OPERATION_TIMEOUT, &mut disconnection).await {
+                break result;
+            } else if !self.has_declared_will || session.has_successor() {
+                return Some(OPERATION_TIMEOUT);
+            } else if let Some(will) = self.will.as_ref().filter(|_| may_skip_record)
+                && run_will(will).await.is_ok()
+            {
+                return Some(OPERATION_TIMEOUT);
+            }
+            // The client of an isolated node has probably moved, which only its record can tell.
+            may_skip_record = delay_seconds == 0 && !session.server.is_isolated();
+        };
+        let Some(will) = &self.will else {
+            let needs_sweep = result.is_err_and(|error| error.code != ErrorCode::Conflict);
+            return needs_sweep.then_some(OPERATION_TIMEOUT);
+        };
+        let owner = match result {
+            Ok(owner) => owner?,
+            Err(error) => {
+                // Without a record there is no session, so the will is due (MQTT-3.1.2-8).
+                if error.code != ErrorCode::Conflict {
+                    _ = retry_transient(|| async {
+                        if session.has_successor() { Ok(()) } else { run_will(will).await }
+                    })
+                    .await;
+                }
+                return Some(OPERATION_TIMEOUT);
+            }
+        };
         if delay_seconds > 0 {
             return Some(Duration::from_secs(delay_seconds.into()));
         }
-        if will.run_calls(&session.server, session.client_key, self.epoch, issue_time).await.is_ok()
-            && let Some(owner) = owner
+        if run_will(will).await.is_ok()
             && session
                 .get_record()
                 .replace_owner(&owner, &Owner { will_delay_seconds: None, ..owner })

@@ -10,6 +10,8 @@ use cellswarm_control::{Control, Deadline, load_stored_keys};
 use cellswarm_node::start_node;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use crate::NodeSettings;
 use crate::http::serve_http;
@@ -26,6 +28,14 @@ const LISTEN_BACKLOG: u32 = 1024;
 const REQUEST_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 /// A hung disk must not keep the process alive.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The task that serves the floating addresses. It stops before the listeners do, so that a device
+/// that reconnects at once is never refused.
+#[derive(Clone, Default)]
+struct AddressTask {
+    stop_signal: CancellationToken,
+    tracker: TaskTracker,
+}
 
 /// Runs a node until `stop_signal` completes or the node fails. Call it once in a process.
 pub async fn run_node(settings: NodeSettings, stop_signal: impl Future) -> Result<()> {
@@ -45,8 +55,15 @@ pub async fn run_node(settings: NodeSettings, stop_signal: impl Future) -> Resul
     state.tls.operator_certificate = operator_certificate.map(Arc::new);
     let state = Arc::new(state);
     tokio::spawn(state.clone().invalidate_host_names());
-    let server_task =
-        tokio::spawn(serve_clients(state.clone(), settings, node_name, http_socket, mqtt_listener));
+    let address_task = AddressTask::default();
+    let server_task = tokio::spawn(serve_clients(
+        state.clone(),
+        settings,
+        node_name,
+        http_socket,
+        mqtt_listener,
+        address_task.clone(),
+    ));
     tokio::spawn(report_liveness(state.control.node().clone()));
 
     tokio::select! {
@@ -55,7 +72,7 @@ pub async fn run_node(settings: NodeSettings, stop_signal: impl Future) -> Resul
         _ = stop_signal => {}
     }
     let shutdown = async {
-        stop_node(&state).await;
+        stop_node(&state, address_task).await;
         node_task.await
     };
     Ok(timeout(SHUTDOWN_TIMEOUT, shutdown)
@@ -78,6 +95,7 @@ async fn serve_clients(
     node_name: String,
     http_socket: TcpSocket,
     mqtt_listener: Option<TcpListener>,
+    address_task: AddressTask,
 ) -> Result<()> {
     _ = state.control.refresh_all_shards(Deadline::after(STARTUP_REFRESH_TIMEOUT)).await;
     let http_listener = http_socket.listen(LISTEN_BACKLOG).context("cannot listen on --http")?;
@@ -86,19 +104,23 @@ async fn serve_clients(
         tokio::spawn(serve_mqtt(listener, state.clone(), settings.allow_plain_mqtt));
     }
     let mut listen_addresses = settings.mqtt.into_iter().chain([settings.http]);
-    state.connection_tasks.spawn(state.control.clone().serve_floating_addresses(
+    address_task.tracker.spawn(state.control.clone().serve_floating_addresses(
         node_name,
         listen_addresses.all(|address| address.ip().is_unspecified()),
-        state.shutdown.clone().cancelled_owned(),
+        address_task.stop_signal.cancelled_owned(),
+        || std::future::ready(()),
     ));
     let router = create_router(state.clone(), settings.allow_origin);
     serve_http(http_listener, router, state, settings.allow_plain_http).await;
     Ok(())
 }
 
-async fn stop_node(state: &ServerState) {
+async fn stop_node(state: &ServerState, address_task: AddressTask) {
     tracing::info!("stopping: finishing requests and handing over cells");
     tokio::spawn(report_stopping());
+    address_task.stop_signal.cancel();
+    address_task.tracker.close();
+    address_task.tracker.wait().await;
     state.shutdown.cancel();
     state.connection_tasks.close();
     _ = timeout(REQUEST_DRAIN_TIMEOUT, state.connection_tasks.wait()).await;

@@ -2,8 +2,8 @@
 //!
 //! `CELLSWARM_BOARD_COUNT` sets the number of boards, which is 5 by default.
 
-use std::io::{BufRead, BufReader};
-use std::net::Ipv4Addr;
+use std::io::{BufRead, BufReader, Read};
+use std::net::{Ipv4Addr, TcpStream};
 use std::process::{Child, Stdio};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
@@ -211,6 +211,26 @@ fn idle_relays_get_their_command_after_their_board_fails() {
         wait_until(|| list_holders(&site) == [holder]);
         println!("  after the return: {:.2?}", deliver_command(&site, Instant::now()));
     }
+}
+
+#[test]
+#[ignore = "requires root or a user namespace; scripts/test runs it"]
+fn a_stopping_node_hands_its_address_over_before_it_closes_connections() {
+    let mut site = start_site(3);
+    site.run_command(0, &format!("address add {RELAY_ADDRESS}")).unwrap();
+    // Until every node's hold-down has ended, the preferred holder may not have the address.
+    std::thread::sleep(Duration::from_secs(4));
+    wait_until(|| list_holders(&site).len() == 1);
+    let holder = list_holders(&site)[0];
+    let connect_device = |site: &ImagedSite| {
+        let connect_socket = || Ok(TcpStream::connect((RELAY_ADDRESS, 1883))?);
+        site.lan.hosts[site.operator_index].call_function(connect_socket).unwrap()
+    };
+    let mut connection = connect_device(&site);
+    Fault::Shutdown.inject(&mut site, holder);
+    assert_eq!(connection.read(&mut [0]).unwrap_or(0), 0);
+    assert!(list_holders(&site).iter().any(|&index| index != holder));
+    connect_device(&site);
 }
 
 #[test]

@@ -36,19 +36,23 @@ fn convert_member(member: &Member) -> Candidate {
 }
 
 impl Control {
-    pub(super) async fn run_election(
+    pub(super) async fn run_election<F: Future<Output = ()>>(
         self: &Arc<Self>,
         service: &AddressService,
         stop_signal: impl Future<Output = ()>,
+        notify_cut_off: impl Fn() -> F,
     ) {
         let (mut catalog, mut members) = (self.watch_catalog(), self.node.watch_members());
         catalog.mark_changed();
         let (mut calls, mut stop_signal) = (JoinSet::new(), pin!(stop_signal));
-        let mut subnet_check_time = Instant::now();
-        loop {
+        let (mut subnet_check_time, mut is_stopping) = (Instant::now(), false);
+        while !is_stopping || !service.election.lock().list_held_addresses().is_empty() {
             let is_idle = service.election.lock().is_idle();
             let is_configuration_changed = tokio::select! {
-                () = &mut stop_signal => break,
+                () = &mut stop_signal, if !is_stopping => {
+                    (subnet_check_time, is_stopping) = (Instant::now(), true);
+                    false
+                }
                 Ok(()) = catalog.changed() => true,
                 Ok(()) = members.changed(), if !is_idle => true,
                 Some(_) = calls.join_next() => false,
@@ -68,13 +72,13 @@ impl Control {
             if Instant::now() >= subnet_check_time {
                 subnet_check_time = Instant::now() + SUBNET_CHECK_INTERVAL;
                 let subnets = service.access_network(HostNetwork::list_subnets).await;
-                let subnets = subnets.ok().filter(|_| self.is_active_member());
-                service.election.lock().set_subnets(subnets.unwrap_or_default());
+                let is_leaving = is_stopping || !self.is_active_member();
+                let mut election = service.election.lock();
+                election.set_subnets(subnets.unwrap_or_default());
+                election.set_leaving(Instant::now(), is_leaving);
             }
-            self.advance_election(service, &mut calls).await;
+            self.advance_election(service, &mut calls, &notify_cut_off).await;
         }
-        service.election.lock().set_subnets(Vec::new());
-        self.advance_election(service, &mut calls).await;
     }
 
     /// A node that is draining hands its addresses over, as it does its cells.
@@ -87,9 +91,14 @@ impl Control {
         self.get_members().iter().find(|member| member.profile.replica == replica).cloned()
     }
 
-    async fn advance_election(self: &Arc<Self>, service: &AddressService, calls: &mut JoinSet<()>) {
+    async fn advance_election<F: Future<Output = ()>>(
+        self: &Arc<Self>,
+        service: &AddressService,
+        calls: &mut JoinSet<()>,
+        notify_cut_off: impl Fn() -> F,
+    ) {
         let previous_addresses = service.election.lock().list_held_addresses();
-        let Output { probes, quorum_check, changes } =
+        let Output { probes, quorum_check, is_cut_off, changes } =
             service.election.lock().advance(Instant::now());
         for (peer, probe) in probes {
             calls.spawn(self.clone().run_probe(peer, probe));
@@ -107,6 +116,9 @@ impl Control {
             changes.assigned.iter().filter(|address| !previous_addresses.contains(address))
         {
             tracing::info!(%address, "acquiring a floating address");
+        }
+        if is_cut_off {
+            notify_cut_off().await;
         }
         self.addresses.connections.reset_connections(&changes.released);
         if let Ok(Err(error)) =

@@ -53,12 +53,15 @@ impl Control {
     }
 
     /// Holds this node's share of the floating addresses until `stop_signal` completes, and then
-    /// releases them. Call it once, when the listeners accept connections.
-    pub async fn serve_floating_addresses(
+    /// hands them over. Call it once, when the listeners accept connections.
+    ///
+    /// A node that reaches no majority awaits `notify_cut_off` before it resets their connections.
+    pub async fn serve_floating_addresses<F: Future<Output = ()>>(
         self: Arc<Self>,
         node_name: String,
         has_wildcard_listeners: bool,
         stop_signal: impl Future<Output = ()>,
+        notify_cut_off: impl Fn() -> F,
     ) {
         let service = self.addresses.service.get_or_init(|| {
             let connections = self.addresses.connections.clone();
@@ -68,7 +71,7 @@ impl Control {
                 network: open_network(has_wildcard_listeners),
             }
         });
-        self.run_election(service, stop_signal).await;
+        self.run_election(service, stop_signal, notify_cut_off).await;
     }
 
     pub(crate) fn start_address_services(self: &Arc<Self>) {

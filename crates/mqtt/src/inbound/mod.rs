@@ -8,6 +8,7 @@
 
 mod calls;
 mod receipts;
+mod resends;
 mod resolution;
 
 use std::collections::VecDeque;
@@ -24,6 +25,7 @@ use cellswarm_types::ErrorCode;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use receipts::{Receipt, Receipts};
+use resends::{MIN_RESEND_DELAY, ResendFilter};
 pub use resolution::{CallPosition, MissCache, resolve_publish};
 use resolution::{ResolvedCall, RouteResults};
 use rmqtt_codec::types::{Publish, QoS};
@@ -88,6 +90,7 @@ pub struct PublishQueue {
     /// The newest publish, until its calls are known. Nothing may overtake it.
     resolution: Option<BoxFuture<'static, Resolution>>,
     misses: MissCache,
+    resends: ResendFilter,
     pending: VecDeque<PendingPublish>,
     calls: CallQueue,
     unused_sequences: Range<u64>,
@@ -107,6 +110,7 @@ impl PublishQueue {
             receipts: Receipts::default(),
             resolution: None,
             misses: MissCache::default(),
+            resends: ResendFilter::default(),
             pending: VecDeque::new(),
             calls: CallQueue::default(),
             unused_sequences: epoch.get_publish_sequences(),
@@ -148,6 +152,9 @@ impl PublishQueue {
         }
         let is_reserved = self.reservation.try_resize(self.active_bytes + byte_count);
         self.incoming_bytes = if is_reserved { byte_count } else { 0 };
+        if !is_reserved {
+            self.resends.record_delay(Instant::now());
+        }
         is_reserved
     }
 
@@ -182,6 +189,8 @@ impl PublishQueue {
                     }))
                 }
             }
+        } else if self.is_qos_1_resend(&publish, link.now) {
+            // A second PUBACK could acknowledge a new publish that reuses the packet ID.
         } else if header.is_oversized() {
             let error = ErrorCode::TooLarge.with_message(format!(
                 "the packet is {} bytes, above the limit of {MAX_PACKET_BYTES}",
@@ -203,6 +212,16 @@ impl PublishQueue {
             }));
         }
         Ok(())
+    }
+
+    fn is_qos_1_resend(&self, publish: &Publish, now: Instant) -> bool {
+        let is_original = |PendingPublish { publish: other, .. }: &PendingPublish| {
+            (other.packet_id, other.qos, &other.topic, &other.payload)
+                == (publish.packet_id, publish.qos, &publish.topic, &publish.payload)
+        };
+        publish.dup
+            && publish.qos == QoS::AtLeastOnce
+            && (self.pending.iter().any(is_original) || self.resends.is_acknowledged(publish, now))
     }
 
     pub fn handle_release(
@@ -234,6 +253,9 @@ impl PublishQueue {
         context: &mut Context,
         link: &mut Link,
     ) -> Result<(), CloseReason> {
+        if self.is_full() {
+            self.resends.record_delay(link.now);
+        }
         self.poll_resolution(context, link);
         if link.record.is_persistent() && link.record.is_loaded() {
             self.store_receipts(link);
@@ -424,6 +446,10 @@ impl PublishQueue {
             reason.map(|reason| reason.message.replace(char::is_control, " ").into());
         let ack = PublishAck { packet_id, reason_code, reason_string, properties: Vec::new() };
         if pending.publish.qos == QoS::AtLeastOnce {
+            if link.now >= pending.arrival_time + MIN_RESEND_DELAY {
+                self.resends.record_delay(link.now);
+            }
+            self.resends.record_acknowledgement(&pending.publish, link.now);
             link.packets.queue_packet(Packet::PublishAck(ack));
             return;
         }

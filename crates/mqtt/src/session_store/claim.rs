@@ -1,16 +1,25 @@
 //! Makes a new connection the owner of its client's record, and loads the session.
+//!
+//! # Invariant
+//!
+//! A connection's epoch follows from the arrival of its CONNECT, however long its claim takes.
+//! Otherwise a slow claim could displace a later connection of the client, or its own next attempt.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
-use cellswarm_types::{CellError, ErrorCode};
+use cellswarm_types::{CellError, ErrorCode, SwarmTime};
 
 use super::{EntryKey, KeyKind, Owner, Record, create_takeover_error, encode_value};
 use crate::epoch::ConnectionEpoch;
 use crate::retry::retry_transient;
 use crate::session::Session;
 use crate::will::Will;
+
+/// Connections on two nodes are ordered correctly if their swarm clocks differ by less than this.
+const MAX_CLOCK_SKEW_MS: u64 = 400;
 
 pub struct ClaimRequest {
     pub session: Arc<Session>,
@@ -19,8 +28,10 @@ pub struct ClaimRequest {
     pub is_clean_start: bool,
     pub expiry_seconds: u32,
     pub will: Option<Arc<Will>>,
-    /// Set if the connection was accepted, with this epoch, before its claim completed.
-    pub provisional_epoch: Option<ConnectionEpoch>,
+    /// When the CONNECT arrived.
+    pub arrival_time: SwarmTime,
+    /// True if the connection was accepted, with its provisional epoch, before its claim completed.
+    pub is_provisional: bool,
 }
 
 pub struct Claim {
@@ -34,9 +45,36 @@ impl Claim {
     }
 }
 
+impl Session {
+    /// Reads whether a connection later than the one with `connection_id` and `epoch` has claimed
+    /// the record. A connection also loses its record to a sweep, or to an epoch that was stored
+    /// before a restart of all nodes set the swarm clock back.
+    pub async fn confirm_takeover(
+        &self,
+        connection_id: u64,
+        epoch: ConnectionEpoch,
+    ) -> Result<bool, CellError> {
+        let owner: Option<Owner> = self.get_record().read_value(KeyKind::Owner).await?;
+        Ok(owner.is_some_and(|owner| {
+            owner.connection_id != connection_id
+                && owner.epoch >= epoch
+                && owner.is_process_alive(&self.server)
+        }))
+    }
+}
+
 impl ClaimRequest {
-    /// Waits while the record is unavailable. Fails with `conflict` if the record's epoch is not
-    /// below `provisional_epoch`, and with `state_too_large` if its shard is full.
+    /// A connection becomes provisional only after this wait, so that every later connection has a
+    /// higher epoch.
+    pub const MIN_PROVISIONAL_DELAY: Duration = Duration::from_millis(2 * MAX_CLOCK_SKEW_MS);
+
+    /// Returns an epoch above those of the earlier connections, without reading the record.
+    pub fn get_provisional_epoch(&self) -> Result<ConnectionEpoch, CellError> {
+        self.session.server.convert_to_epoch(self.arrival_time + MAX_CLOCK_SKEW_MS)
+    }
+
+    /// Waits while the record is unavailable. Fails with `conflict` if the record has the epoch of
+    /// a later connection, and with `state_too_large` if its shard is full.
     pub async fn claim_record(&self) -> Result<Claim, CellError> {
         let owner = loop {
             if let Some(owner) = retry_transient(|| self.write_owner()).await? {
@@ -98,14 +136,19 @@ impl ClaimRequest {
                 )
             }
         };
-        let epoch = match self.provisional_epoch {
-            Some(epoch) if Some(epoch) < min_epoch => return Err(create_takeover_error()),
-            Some(epoch) => epoch,
-            None => {
-                let epoch = server.convert_to_epoch(clock.swarm_time)?;
-                min_epoch.map_or(epoch, |min_epoch| min_epoch.max(epoch))
-            }
-        };
+        let arrival_epoch = server.convert_to_epoch(self.arrival_time)?;
+        let min_epoch = min_epoch.map_or(arrival_epoch, |epoch| epoch.max(arrival_epoch));
+        let provisional_epoch = self.get_provisional_epoch()?;
+        // An epoch above this one was stored before the swarm clock went back.
+        let max_current_epoch = server.convert_to_epoch(clock.swarm_time + MAX_CLOCK_SKEW_MS)?;
+        let has_later_connection = previous.is_some_and(|other| {
+            other.connection_id != *connection_id
+                && (provisional_epoch.get_successor()..=max_current_epoch).contains(&other.epoch)
+        });
+        if has_later_connection || (self.is_provisional && min_epoch > provisional_epoch) {
+            return Err(create_takeover_error());
+        }
+        let epoch = if self.is_provisional { provisional_epoch } else { min_epoch };
         Ok(Owner {
             connection_id: *connection_id,
             session_id,

@@ -86,6 +86,17 @@ fn is_assigned(server: &MqttServer, shard_index: usize) -> bool {
         == Some(server.control.node().get_replica_id())
 }
 
+impl Owner {
+    /// False if gossip reports that the node of the connection has failed or restarted.
+    pub(super) fn is_process_alive(&self, server: &MqttServer) -> bool {
+        server.control.get_members().iter().any(|member| {
+            member.is_alive()
+                && (member.profile.replica, member.incarnation.boot_count)
+                    == (self.node, self.boot_count)
+        })
+    }
+}
+
 struct Shard {
     server: Arc<MqttServer>,
     index: usize,
@@ -127,7 +138,7 @@ impl Shard {
                 continue;
             } else if owner.disconnect_time.is_some() {
                 ended.push((client_key, owner));
-            } else if is_complete || owner.node == local_node || !self.is_process_alive(&owner) {
+            } else if is_complete || owner.node == local_node || !owner.is_process_alive(server) {
                 connected.entry(owner.node).or_default().push((client_key, owner));
             }
         }
@@ -142,14 +153,6 @@ impl Shard {
         errors.find(|error| error.code != ErrorCode::Conflict).map_or(Ok(()), Err)
     }
 
-    fn is_process_alive(&self, owner: &Owner) -> bool {
-        self.server.control.get_members().iter().any(|member| {
-            member.is_alive()
-                && (member.profile.replica, member.incarnation.boot_count)
-                    == (owner.node, owner.boot_count)
-        })
-    }
-
     /// Returns those of `owners` whose connection `node` no longer holds.
     async fn select_ended(
         &self,
@@ -160,7 +163,7 @@ impl Shard {
         match self.server.query_connected_clients(node, clients).await {
             Ok(connected) => owners.retain(|(client_key, _)| !connected.contains(client_key)),
             Err(_) if self.server.is_isolated() => owners.clear(),
-            Err(_) => owners.retain(|(_, owner)| !self.is_process_alive(owner)),
+            Err(_) => owners.retain(|(_, owner)| !owner.is_process_alive(&self.server)),
         }
         owners
     }

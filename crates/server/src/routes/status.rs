@@ -19,6 +19,10 @@ async fn get_status(caller: Caller) -> ApiResult<Json<SwarmStatus>> {
         caller.deadline.run("collecting the status", control.get_swarm_status()).await?;
     hide_other_cells(&caller, &mut status.cells);
     status.hottest_cells.retain(|rate| is_visible(&caller, &rate.cell));
+    // The finding names routes, which only an administrator may list.
+    if caller.authorize(Scope::Admin, None).is_ok() {
+        status.findings.splice(0..0, caller.state.mqtt.diagnose_routes());
+    }
     Ok(Json(status))
 }
 

@@ -3,6 +3,8 @@
 //! A level has at most one capture, so matching takes linear time. A captured value is never
 //! parsed again, and never contains `/`.
 
+mod intersection;
+
 use cellswarm_types::{CellError, ErrorCode, validate_identifier};
 use smallvec::SmallVec;
 
@@ -28,7 +30,7 @@ impl<'a> Captures<'a> {
     }
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 enum Level {
     Literal(String),
     Capture { prefix: String, name: String, suffix: String },

@@ -1,0 +1,107 @@
+"""Publishes, wills and new connections while the swarm has no majority."""
+
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from raw_client import DISCONNECT, PUBACK, encode_packet
+from support import pause_nodes, run_swarm, wait_until
+
+SESSION_TAKEN_OVER, SERVER_BUSY = 0x8E, 0x89
+
+
+@pytest.fixture
+def swarm(tmp_path):
+    with run_swarm(tmp_path) as swarm:
+        yield swarm
+
+
+def pause_majority(swarm):
+    return pause_nodes(swarm.nodes[2:])
+
+
+def test_merges_qos_1_resends_on_one_connection(swarm, connect_raw, name):
+    client, topic = connect_raw(name, is_clean=True), f"cells/recorder/{name}/record"
+    with pause_majority(swarm):
+        for is_duplicate in [False, True, True]:
+            client.send_publish(topic, 1, qos=1, is_duplicate=is_duplicate)
+            time.sleep(0.5)
+    client.expect_acknowledgement(PUBACK)
+    # This copy has crossed the PUBACK.
+    client.send_publish(topic, 1, qos=1, is_duplicate=True)
+    # Another payload, or the same one without DUP, is a new message.
+    for payload, is_duplicate in [(2, True), (1, False)]:
+        client.send_publish(topic, payload, qos=1, is_duplicate=is_duplicate)
+        client.expect_acknowledgement(PUBACK)
+    client.exchange_ping()
+    assert swarm.list_records(name) == [1, 2, 1]
+
+
+def test_settles_each_will_after_a_long_outage(swarm, connect_raw):
+    def connect_client(client_id):
+        will = (f"tele/{client_id}/LWT", "Offline")
+        return connect_raw(client_id, is_clean=True, will=will)
+
+    expected = {"before": 1, "during": 1, "disconnected": 0, "reconnected": 0}
+    for client_id in expected:
+        swarm.call_method(f"recorder/{client_id}", "record", "Online")
+    clients = [connect_client("before"), connect_client("disconnected")]
+    with pause_majority(swarm):
+        clients += [connect_client("during"), connect_client("reconnected")]
+        clients[1].send_bytes(encode_packet(DISCONNECT))
+        for client in clients:
+            client.close_socket()
+        connect_client("reconnected")
+        # Outlasts the timeouts of one write to the record and of one run of the will.
+        time.sleep(23)
+
+    def count_wills():
+        return {name: swarm.list_records(name).count("Offline") for name in expected}
+
+    wait_until(lambda: count_wills() == expected)
+    time.sleep(2)
+    assert count_wills() == expected
+
+
+def test_keeps_connections_whose_claims_complete_at_the_timeout(swarm, connect_device):
+    with ThreadPoolExecutor(100) as executor:
+        with pause_majority(swarm):
+            futures = []
+            for index in range(100):
+                futures.append(executor.submit(connect_device, client_id=f"device-{index}"))
+                time.sleep(0.004)
+            time.sleep(0.4)
+        devices = [future.result() for future in futures]
+    time.sleep(3)
+    assert [device for device in devices if not device.callbacks["disconnect"].empty()] == []
+
+
+def test_prefers_the_later_of_two_slow_handshakes(swarm, connect_raw):
+    def connect_twice(client_id):
+        first_attempt = executor.submit(connect_raw, client_id)
+        time.sleep(0.8)
+        client = connect_raw(client_id, node_index=1)
+        with contextlib.suppress(AssertionError):
+            first_attempt.result()
+        return client
+
+    with ThreadPoolExecutor(40) as executor:
+        with pause_majority(swarm):
+            futures = [executor.submit(connect_twice, f"device-{index}") for index in range(20)]
+            time.sleep(1.2)
+        clients = [future.result() for future in futures]
+    time.sleep(2)
+    for client in clients:
+        client.exchange_ping()
+
+
+def test_reports_a_takeover_only_after_another_connection(swarm, connect_device):
+    only_device = connect_device(client_id="only", will=("tele/only/LWT", "Offline"))
+    replaced_device = connect_device(client_id="replaced")
+    only_device.publish_message("tele/only/LWT", "Online")
+    with pause_nodes(swarm.nodes[:1]):
+        wait_until(lambda: swarm.list_records("only") == ["Online", "Offline"])
+        connect_device(node_index=1, client_id="replaced")
+    assert only_device.wait_for_disconnection() == SERVER_BUSY
+    assert replaced_device.wait_for_disconnection() == SESSION_TAKEN_OVER
