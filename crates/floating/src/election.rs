@@ -253,6 +253,7 @@ impl Election {
         if has_quorum {
             self.quorum.success_time = Some(check_time);
         } else if now - check_time <= MAX_TIMELY_RESULT_AGE {
+            self.has_lost_quorum = true;
             self.start_hold_down(now);
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! `CELLSWARM_BOARD_COUNT` sets the number of boards, which is 5 by default.
 
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
 use std::process::{Child, Stdio};
 use std::sync::mpsc::{Receiver, channel};
@@ -227,6 +227,9 @@ fn a_stopping_node_hands_its_address_over_before_it_closes_connections() {
         site.lan.hosts[site.operator_index].call_function(connect_socket).unwrap()
     };
     let mut connection = connect_device(&site);
+    connection.set_read_timeout(Some(COMMAND_TIMEOUT)).unwrap();
+    // The first byte of a CONNECT. A node tracks a connection once it knows its protocol.
+    connection.write_all(&[0x10]).unwrap();
     Fault::Shutdown.inject(&mut site, holder);
     assert_eq!(connection.read(&mut [0]).unwrap_or(0), 0);
     assert!(list_holders(&site).iter().any(|&index| index != holder));
