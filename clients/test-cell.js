@@ -9,6 +9,9 @@ export default {
   publish(cell, { count, text }) {
     for (let index = 0; index < count; index++) cell.emit("message", text);
   },
+  switchOn(cell, options) {
+    cell.emitText("relay", "ON", options);
+  },
   fail() {
     throw new Error("tank is empty");
   },

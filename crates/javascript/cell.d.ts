@@ -45,11 +45,16 @@ interface CellTimerOptions {
   payload?: unknown;
 }
 
-interface CellEventOptions {
+interface CellEventOptions<Payload = unknown> {
   /** `false` makes the event a one-shot command, which is never replayed as a current value. */
   retain?: boolean;
   /** The event is never delivered later than this. Give each "on" command an expiry. */
   expiresInMs?: number;
+  /**
+   * The payload that becomes the current value when the event expires or the cell is deleted, even if
+   * no method can run. Give each "on" command the fallback "off". Not allowed with `retain: false`.
+   */
+  fallback?: Payload;
 }
 
 interface CellSendOptions {
@@ -112,7 +117,7 @@ interface Cell {
   /** Publishes an event with a JSON payload, after the run has committed. */
   emit(event: string, payload?: unknown, options?: CellEventOptions): void;
   /** Publishes an event whose payload is `text` itself, for devices that do not read JSON. */
-  emitText(event: string, text: string, options?: CellEventOptions): void;
+  emitText(event: string, text: string, options?: CellEventOptions<string>): void;
   /** Sends a message to the cell `TYPE/NAME`. Messages to one cell take effect once, in order. */
   send(destination: string, method: string, payload?: unknown, options?: CellSendOptions): void;
   /** Sets a durable timer, replacing any timer with that name. */

@@ -3,7 +3,7 @@
 /* eslint-disable @typescript-eslint/no-explicit-any -- payloads and replies have no static type */
 
 declare module "cellswarm:test" {
-  /** Defines a test, which fails if `body` throws. */
+  /** Defines a test, which fails if `body` throws. A nested test runs at once, and fails its parent. */
   export function test(name: string, body: () => unknown): void;
 
   export const assert: {
@@ -38,6 +38,13 @@ declare module "cellswarm:test" {
     setTime(time: string | number, options?: { timeZone?: string; isVerified?: boolean }): void;
     /** Returns the time until the timer `name` fires, or `undefined` if it is not set. */
     getTimerDelay(name: string): number | undefined;
+    /**
+     * Returns the payload that a device would receive if it subscribed to the event `name` now. After
+     * the event's expiry or the cell's deletion, that is its fallback.
+     */
+    getCurrentValue(name: string): any;
+    /** Does what `cell delete --force` does: clears the state and timers, and applies fallbacks. */
+    deleteCell(): void;
     getState(key: string): any;
     putState(key: string, value: unknown): void;
     /** Deploys `path` over the current state, so that the next call runs its `migrate`. */

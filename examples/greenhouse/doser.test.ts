@@ -11,8 +11,8 @@ test("a dose ends by itself", () => {
   doser.call("startDose", { milliliters: 5 });
   doser.advanceTime(500);
   assert.equal(doser.takeEvents(), [
-    { name: "relay", payload: "ON", expiresInMs: 500 },
-    { name: "relay", payload: "OFF" },
+    { name: "relay", payload: "ON", expiresInMs: 1500, fallback: "OFF" },
+    { name: "relay", payload: "OFF", fallback: "OFF" },
   ]);
 });
 

@@ -4,6 +4,8 @@ import { setAlarm } from "./lib/alarm";
 import { getRelayCommand, relayMethods, switchRelayOff, switchRelayOn } from "./lib/relay";
 
 const MS_PER_MILLILITER = 100;
+/** ON expires this long after the stop timer is due, so that its fallback does not shorten a dose. */
+const EXPIRY_MARGIN_MS = 1000;
 const MAX_DAILY_MILLILITERS = 500;
 const MIN_TANK_LITERS = 1;
 const MAX_TANK_LITERS = 200;
@@ -44,7 +46,7 @@ export default {
     if (total > MAX_DAILY_MILLILITERS) throw new Error(`${total} ml would exceed the daily cap`);
     cell.state.put("usage", { date: cell.getLocalTime().date, milliliters: total });
     const durationMs = milliliters * MS_PER_MILLILITER;
-    switchRelayOn(cell, durationMs);
+    switchRelayOn(cell, durationMs + EXPIRY_MARGIN_MS);
     cell.setTimer("stopDose", { delayMs: durationMs, retry: "always" });
     return getStatus(cell);
   },

@@ -25,3 +25,12 @@ test("unverified time raises an alarm", () => {
   assert.equal(lights.call("configure"), { on: true });
   assert.equal(lights.takeSends()[0].payload.kind, "time");
 });
+
+test("deleting the cell switches the lights off", () => {
+  const lights = new TestCell("lights.ts", "lights/room-1");
+  lights.setTime("2030-01-01T12:00:00Z");
+  lights.call("configure");
+  assert.equal(lights.getCurrentValue("relay"), "ON");
+  lights.deleteCell();
+  assert.equal(lights.getCurrentValue("relay"), "OFF");
+});

@@ -141,6 +141,23 @@ def test_pattern_subscription_repeats_nothing_after_a_reconnection(client):
     assert abs(first.time.timestamp() - time.time()) < 60
 
 
+@pytest.mark.parametrize("fallback", ["OFF", "", "two\nlines"])
+def test_events_have_their_fallback_and_lifetime(client, fallback):
+    cell = f"counter/relay-{len(fallback)}"
+    with (
+        client.subscribe_to_events(cell) as subscription,
+        client.subscribe_to_pattern(f"{cell}*") as pattern_subscription,
+    ):
+        client.call(cell, "switchOn", {"expiresInMs": 60_000, "fallback": fallback})
+        for event in map(next, [subscription, pattern_subscription]):
+            assert (event.fallback, event.is_fallback) == (fallback.encode(), False)
+            assert 30 < event.expires_in <= 60
+        client.call(cell, "switchOn", {"expiresInMs": 0, "fallback": fallback})
+        for event in map(next, [subscription, pattern_subscription]):
+            assert (event.payload, event.is_fallback) == (fallback.encode(), True)
+            assert (event.expires_in, event.fallback) == (None, None)
+
+
 def test_subscription_reports_a_gap(client):
     for _ in range(2):
         client.call("counter/gap", "publish", {"count": 200, "text": "a\u2028b"})

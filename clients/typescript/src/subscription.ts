@@ -19,6 +19,12 @@ export class CellEvent {
     readonly time: Date,
     /** Set in a subscription to a pattern. */
     readonly cell?: string,
+    /** The remaining lifetime, when the node sent the event. */
+    readonly expiresInMs?: number,
+    /** The payload to apply after `expiresInMs`, unless a newer event of this name has arrived. */
+    readonly fallback?: Uint8Array,
+    /** True if this is the fallback of an event that expired, or whose cell was deleted. */
+    readonly isFallback = false,
   ) {}
 
   parseJson<T = unknown>(): T {
@@ -56,28 +62,38 @@ function isLaterToken(token: string, other: string): boolean {
   return number > otherNumber;
 }
 
-function createEvent(
-  token: string,
-  name: string,
-  { payload = "", time = "", cell }: Fields,
-): CellEvent {
+function decodePayload(text: string, isBase64: boolean): Uint8Array {
+  return isBase64
+    ? Uint8Array.from(atob(text), (character) => character.charCodeAt(0))
+    : new TextEncoder().encode(text);
+}
+
+/** `fields` are those of a server-sent message, or those of its JSON in a pattern's stream. */
+function createEvent(token: string, name: string, fields: Fields): CellEvent {
   const isBase64 = name.endsWith(BASE64_SUFFIX);
-  const bytes = isBase64
-    ? Uint8Array.from(atob(payload), (character) => character.charCodeAt(0))
-    : new TextEncoder().encode(payload);
-  const eventName = isBase64 ? name.slice(0, -BASE64_SUFFIX.length) : name;
-  return new CellEvent(token, eventName, bytes, new Date(time), cell);
+  const fallback = fields.fallback ?? fields.fallback_base64;
+  return new CellEvent(
+    token,
+    isBase64 ? name.slice(0, -BASE64_SUFFIX.length) : name,
+    decodePayload(fields.payload ?? "", isBase64),
+    new Date(fields.time ?? ""),
+    fields.cell,
+    "expires_in_ms" in fields ? Number(fields.expires_in_ms) : undefined,
+    fallback === undefined ? undefined : decodePayload(fallback, "fallback_base64" in fields),
+    "is_fallback" in fields,
+  );
 }
 
 export class CellFence implements Fence<CellEvent | Gap> {
   constructor(public cursor: string | undefined) {}
 
-  convertMessage({ event: name, id: token, data, time }: Fields): CellEvent | Gap | undefined {
+  convertMessage(fields: Fields): CellEvent | Gap | undefined {
+    const { event: name, id: token, data } = fields;
     if (name === "$gap") return { kind: "gap" };
     if (token === undefined || (this.cursor !== undefined && !isLaterToken(token, this.cursor)))
       return undefined;
     this.cursor = token;
-    return name === undefined ? undefined : createEvent(token, name, { payload: data, time });
+    return name === undefined ? undefined : createEvent(token, name, { ...fields, payload: data });
   }
 }
 

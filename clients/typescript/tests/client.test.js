@@ -120,6 +120,33 @@ test("a pattern subscription repeats nothing after a reconnection", async () => 
   assert.ok(Math.abs(first.time - Date.now()) < 60_000);
 });
 
+test("events have their fallback and lifetime", async () => {
+  for (const fallback of ["OFF", "", "two\nlines"]) {
+    const [cell, expected] = [
+      `counter/relay-${fallback.length}`,
+      new TextEncoder().encode(fallback),
+    ];
+    const subscriptions = [
+      await client.subscribeToEvents(cell),
+      await client.subscribeToPattern(`${cell}*`),
+    ];
+    await client.call(cell, "switchOn", { expiresInMs: 60_000, fallback });
+    for (const subscription of subscriptions) {
+      const [event] = await takeNotifications(subscription, 1);
+      assert.deepEqual([event.fallback, event.isFallback], [expected, false]);
+      assert.ok(event.expiresInMs > 30_000 && event.expiresInMs <= 60_000);
+    }
+    await client.call(cell, "switchOn", { expiresInMs: 0, fallback });
+    for (const subscription of subscriptions) {
+      const [event] = await takeNotifications(subscription, 1);
+      assert.deepEqual(
+        [event.payload, event.isFallback, event.expiresInMs],
+        [expected, true, undefined],
+      );
+    }
+  }
+});
+
 test("a subscription reports a gap", async () => {
   for (const count of [200, 200])
     await client.call("counter/gap", "publish", { count, text: "a\u2028b" });

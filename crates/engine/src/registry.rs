@@ -41,7 +41,7 @@ impl Deployment {
     fn estimate_memory_bytes(&self) -> usize {
         let compiled_bytes = self.compiled.get().map_or(0, |code| match code {
             CompiledCode::Wasm(module) => module.memory_bytes(),
-            CompiledCode::Script(script) => script.code.len(),
+            CompiledCode::Script(script) => script.estimate_memory_bytes(),
         });
         self.module.len() + compiled_bytes
     }

@@ -1,6 +1,6 @@
 //! The limits of one run, in addition to those of `cellswarm_types`.
 
-use cellswarm_types::{CellError, ErrorCode};
+use cellswarm_types::{CellError, ErrorCode, MAX_EFFECT_PAYLOAD_BYTES};
 
 /// The default limit on the total length of a cell's keys and values.
 pub const DEFAULT_MAX_STATE_BYTES: usize = 256 << 10;
@@ -28,6 +28,12 @@ pub(crate) fn check_limit(quantity: &str, value: usize, limit: usize) -> Result<
         .with_message(format!("{quantity} is {value}, above the limit of {limit}")))
 }
 
-pub(crate) fn truncate_text(text: &str) -> String {
-    text[..text.floor_char_boundary(MAX_TEXT_BYTES)].to_owned()
+/// A binding can call this before it copies `payload`.
+pub fn check_effect_payload(payload: &[u8]) -> Result<(), CellError> {
+    let quantity = "the payload length in bytes of an event, send or timer";
+    check_limit(quantity, payload.len(), MAX_EFFECT_PAYLOAD_BYTES)
+}
+
+pub fn truncate_text(text: &str) -> &str {
+    &text[..text.floor_char_boundary(MAX_TEXT_BYTES)]
 }

@@ -1,15 +1,20 @@
-//! The clock and the timers of one cell in a unit test.
+//! The clock, the timers and the current values of one cell in a unit test.
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use cellswarm_calendar::find_next_cron_time;
-use cellswarm_types::{CalendarTime, TimerSchedule, TimerSetting};
+use cellswarm_types::{CalendarTime, EmittedEvent, TimerSchedule, TimerSetting};
 
 #[derive(Clone, Default)]
 pub struct ManualClock {
     calendar: CalendarTime,
     /// The due time in Unix milliseconds and the setting of each timer.
     timers: BTreeMap<String, (u64, TimerSetting)>,
+    /// The sum of all advances. Unlike calendar time, it cannot be set.
+    elapsed_ms: u64,
+    /// The last event of each name, and `elapsed_ms` at its run.
+    last_events: BTreeMap<String, (u64, EmittedEvent)>,
 }
 
 impl ManualClock {
@@ -53,17 +58,40 @@ impl ManualClock {
         self.timers.get(name).map(|(due_ms, _)| due_ms.saturating_sub(self.calendar.unix_ms))
     }
 
+    pub fn record_event(&mut self, event: EmittedEvent) {
+        self.last_events.insert(event.name.clone(), (self.elapsed_ms, event));
+    }
+
+    /// Returns the payload that a device would receive if it subscribed to the event `name` now.
+    pub fn get_current_value(&self, name: &str) -> Option<&Bytes> {
+        let (emitted_ms, event) = self.last_events.get(name)?;
+        match event.expires_in_ms {
+            Some(lifetime_ms) if self.elapsed_ms - emitted_ms >= lifetime_ms => {
+                event.fallback.as_ref()
+            }
+            _ => event.is_retained.then_some(&event.payload),
+        }
+    }
+
+    /// Cancels all timers, and replaces each current value with its fallback.
+    pub fn apply_deletion(&mut self) {
+        self.timers.clear();
+        for (name, (_, event)) in std::mem::take(&mut self.last_events) {
+            self.record_event(EmittedEvent { name, expires_in_ms: Some(0), ..event });
+        }
+    }
+
     /// Advances to the first timer that is due by `end_ms`, removes or reschedules it, and returns
     /// its setting. If there is none, advances to `end_ms`.
     pub fn advance_to_next_timer(&mut self, end_ms: u64) -> Option<TimerSetting> {
         let due_timers = self.timers.iter().filter(|(_, (due_ms, _))| *due_ms <= end_ms);
         let Some((name, (due_ms, setting))) = due_timers.min_by_key(|(_, (due_ms, _))| *due_ms)
         else {
-            self.calendar.unix_ms = end_ms;
+            self.advance_to_time(end_ms);
             return None;
         };
-        self.calendar.unix_ms = self.calendar.unix_ms.max(*due_ms);
         let (name, setting) = (name.clone(), setting.clone());
+        self.advance_to_time(*due_ms);
         let next_schedule = match setting.schedule {
             TimerSchedule::Delay { .. } | TimerSchedule::At { .. } => None,
             TimerSchedule::Period { period_ms, .. } => {
@@ -76,5 +104,11 @@ impl ManualClock {
             next_schedule.map(|schedule| TimerSetting { schedule, ..setting.clone() }),
         );
         Some(setting)
+    }
+
+    fn advance_to_time(&mut self, unix_ms: u64) {
+        let step_ms = unix_ms.saturating_sub(self.calendar.unix_ms);
+        self.calendar.unix_ms += step_ms;
+        self.elapsed_ms = self.elapsed_ms.saturating_add(step_ms);
     }
 }

@@ -10,13 +10,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cellswarm_types::{
     CellError, CellName, CellSend, DeploymentNumber, Effects, EmittedEvent, ErrorCode, Invocation,
-    MAX_EFFECT_PAYLOAD_BYTES, MAX_EFFECTS_PER_RUN, MAX_PAYLOAD_BYTES, RunOutcome, TimerSchedule,
-    TimerSetting, validate_identifier,
+    MAX_EFFECTS_PER_RUN, MAX_PAYLOAD_BYTES, RunOutcome, TimerSchedule, TimerSetting,
+    validate_identifier,
 };
 
 use crate::limits::{
-    MAX_DURATION_MS, MAX_TOTAL_EFFECT_BYTES, MAX_UNIX_MS, MIN_TIMER_PERIOD_MS, check_limit,
-    truncate_text,
+    MAX_DURATION_MS, MAX_TOTAL_EFFECT_BYTES, MAX_UNIX_MS, MIN_TIMER_PERIOD_MS,
+    check_effect_payload, check_limit, truncate_text,
 };
 use crate::local_time::encode_local_time;
 use crate::random::RandomSequence;
@@ -108,6 +108,16 @@ impl Transaction {
         check_duration("the expiry of event", &event.name, event.expires_in_ms.unwrap_or(0), 0)?;
         check_limit("the event count", self.effects.events.len() + 1, MAX_EFFECTS_PER_RUN)?;
         self.reserve_payload(&event.payload)?;
+        if let Some(fallback) = &event.fallback {
+            if !event.is_retained {
+                return Err(ErrorCode::HandlerError.with_message(format!(
+                    "event {} has a fallback and retain: false, but a one-shot command is never a \
+                     current value; remove one of the options",
+                    event.name
+                )));
+            }
+            self.reserve_payload(fallback)?;
+        }
         self.effects.events.push(event);
         Ok(())
     }
@@ -165,7 +175,7 @@ impl Transaction {
     /// Never fails a run: long lines are truncated, and lines above the limit are dropped.
     pub fn write_log(&mut self, line: &str) {
         if self.log_lines.len() + 1 < MAX_EFFECTS_PER_RUN {
-            self.log_lines.push(truncate_text(line));
+            self.log_lines.push(truncate_text(line).to_owned());
         } else if self.log_lines.len() < MAX_EFFECTS_PER_RUN {
             self.log_lines.push(format!("log truncated at {MAX_EFFECTS_PER_RUN} lines per run"));
         }
@@ -227,8 +237,7 @@ impl Transaction {
     }
 
     fn reserve_payload(&mut self, payload: &[u8]) -> Result<(), CellError> {
-        let quantity = "the payload length in bytes of an event, send or timer";
-        check_limit(quantity, payload.len(), MAX_EFFECT_PAYLOAD_BYTES)?;
+        check_effect_payload(payload)?;
         self.effect_bytes += payload.len();
         let quantity = "the total payload length in bytes of events, sends and timers";
         check_limit(quantity, self.effect_bytes, MAX_TOTAL_EFFECT_BYTES)

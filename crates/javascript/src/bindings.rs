@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! The first error of a host call is kept and fails the run even if the script catches the
-//! exception, as the corresponding trap does in Wasm.
+//! exception, as the corresponding trap does in Wasm. Later calls throw it again, and buffer nothing.
 
 use std::cell::RefCell;
 use std::fmt;
@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cellswarm_engine::script::protocol::{Command, Query, Slice};
-use cellswarm_handler_api::limits::MAX_TEXT_BYTES;
+use cellswarm_handler_api::limits::{check_effect_payload, truncate_text};
 use cellswarm_handler_api::{encode_local_time, get_utc_offset_ms, parse_destination};
 use cellswarm_types::{CellError, CellSend, EmittedEvent, ErrorCode, TimerSchedule, TimerSetting};
 use rquickjs::{Ctx, Exception, FromJs, Function, Object, TypedArray, Value};
@@ -46,6 +46,10 @@ fn call_host<T>(
     state: &SharedHostState,
     body: impl FnOnce(&mut RemoteTransaction) -> Result<T, CellError>,
 ) -> rquickjs::Result<T> {
+    let first_error = state.borrow().first_error.as_ref().map(|(error, _)| error.clone());
+    if let Some(error) = first_error {
+        return Err(fail_run(context, state, error));
+    }
     let result = state.borrow_mut().transaction.as_mut().map(body);
     let Some(result) = result else {
         let message = "time, random numbers and logging are available only inside a method";
@@ -164,8 +168,7 @@ fn define_run_functions<'js>(host: &Object<'js>, state: &SharedHostState) -> rqu
             Ok(bits as f64 / (1_u64 << f64::MANTISSA_DIGITS) as f64)
         }
         fn writeLog(line: String) {
-            let line = &line[..line.floor_char_boundary(MAX_TEXT_BYTES)];
-            send_command(context, state, Command::WriteLog(line))
+            send_command(context, state, Command::WriteLog(truncate_text(&line)))
         }
     })
 }
@@ -220,13 +223,21 @@ fn define_effect_functions<'js>(
             is_text: bool,
             is_retained: bool,
             expires_in_ms: Option<u64>,
+            fallback: Value<'js>,
         ) {
-            let payload = if is_text {
-                payload.get::<String>()?.into()
-            } else {
-                encode_json(state, &payload, format_args!("event {name}: payload"))?.into()
+            let encode = |value: Value, role| -> rquickjs::Result<Bytes> {
+                Ok(if is_text {
+                    let text: rquickjs::CString = value.get()?;
+                    call_host(context, state, |_| check_effect_payload(text.as_bytes()))?;
+                    Bytes::copy_from_slice(str::from_utf8(text.as_bytes())?.as_bytes())
+                } else {
+                    encode_json(state, &value, format_args!("event {name}: {role}"))?.into()
+                })
             };
-            let event = EmittedEvent { name, payload, is_retained, expires_in_ms, fallback: None };
+            let payload = encode(payload, "payload")?;
+            let fallback =
+                (!fallback.is_undefined()).then(|| encode(fallback, "fallback")).transpose()?;
+            let event = EmittedEvent { name, payload, is_retained, expires_in_ms, fallback };
             send_command(context, state, Command::EmitEvent(event))
         }
         fn sendMessage(

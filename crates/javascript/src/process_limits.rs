@@ -31,6 +31,36 @@ pub fn limit_compiler_memory() -> io::Result<()> {
     lower_limit(Resource::Data, MAX_COMPILER_DATA_BYTES)
 }
 
+/// Limits the writable memory of the process, so that no binding can hold an unbounded amount
+/// outside QuickJS's heap. An allocation beyond the limit aborts the process, which fails its run.
+pub struct DataLimit {
+    initial_bytes: usize,
+    additional_bytes: usize,
+}
+
+impl DataLimit {
+    /// Avoids a system call for each small change.
+    const GRANULARITY_BYTES: usize = 256 << 10;
+
+    pub fn from_current_usage() -> io::Result<Self> {
+        let statistics = std::fs::read_to_string("/proc/self/statm")?;
+        let page_count: usize =
+            statistics.split(' ').nth(5).unwrap_or_default().parse().map_err(io::Error::other)?;
+        Ok(Self { initial_bytes: page_count * rustix::param::page_size(), additional_bytes: 0 })
+    }
+
+    /// Allows `additional_bytes` of mappings beyond the initial usage.
+    pub fn set_allowance(&mut self, additional_bytes: usize) {
+        let additional_bytes = additional_bytes.next_multiple_of(Self::GRANULARITY_BYTES);
+        if std::mem::replace(&mut self.additional_bytes, additional_bytes) != additional_bytes {
+            let maximum = getrlimit(Resource::Data).maximum;
+            let limit = (self.initial_bytes + additional_bytes) as u64;
+            let current = Some(limit.min(maximum.unwrap_or(u64::MAX)));
+            setrlimit(Resource::Data, Rlimit { current, maximum }).expect("it is within `maximum`");
+        }
+    }
+}
+
 fn lower_limit(resource: Resource, limit: u64) -> io::Result<()> {
     let limit = Some(getrlimit(resource).maximum.map_or(limit, |maximum| maximum.min(limit)));
     Ok(setrlimit(resource, Rlimit { current: limit, maximum: limit })?)

@@ -4,12 +4,15 @@ use std::io;
 
 use bytes::Bytes;
 use cellswarm_engine::script::protocol::{Failure, LOAD_CPU_TIME, Query, RunTask, Task};
+use cellswarm_handler_api::limits::MAX_MEMORY_BYTES;
 use cellswarm_types::codec;
 
 use crate::channel::Channel;
 use crate::compile::{Prelude, compile_prelude, compile_script};
 use crate::cpu_timer::{install_cpu_timer_handler, set_cpu_timer};
-use crate::process_limits::{apply_memory_limits, drop_capabilities, limit_compiler_memory};
+use crate::process_limits::{
+    DataLimit, apply_memory_limits, drop_capabilities, limit_compiler_memory,
+};
 use crate::remote_transaction::{RemoteTransaction, query_node};
 use crate::sandbox::Sandbox;
 
@@ -20,8 +23,11 @@ pub fn serve_requests() -> io::Result<()> {
     apply_memory_limits()?;
     drop_capabilities()?;
     install_cpu_timer_handler();
-    let mut cache =
-        ScriptCache { prelude: compile_prelude().map_err(io::Error::other)?, scripts: Vec::new() };
+    let mut cache = ScriptCache {
+        prelude: compile_prelude().map_err(io::Error::other)?,
+        scripts: Vec::new(),
+        data_limit: DataLimit::from_current_usage()?,
+    };
     let (mut channel, mut frame) = (Channel::from_standard_streams()?, Vec::new());
     loop {
         channel.receive_frame(&mut frame);
@@ -49,6 +55,7 @@ struct ScriptCache {
     prelude: Prelude,
     /// By script ID, the least recently used first.
     scripts: Vec<(u64, Box<Sandbox>)>,
+    data_limit: DataLimit,
 }
 
 impl ScriptCache {
@@ -59,6 +66,8 @@ impl ScriptCache {
         let sandbox = match cached.filter(|sandbox| sandbox.has_zone(&task.calendar.zone)) {
             Some(sandbox) => sandbox,
             None => {
+                // The new image, and as much for native buffers.
+                self.limit_memory(2 * MAX_MEMORY_BYTES);
                 let code: Bytes = query_node(channel, Query::Code)?;
                 set_cpu_timer(Some(LOAD_CPU_TIME));
                 let result = Sandbox::load_module(&self.prelude, &code, task.calendar.zone.clone());
@@ -73,6 +82,14 @@ impl ScriptCache {
         });
         self.scripts.drain(..evicted_index.map_or(0, |index| index + 1));
         self.scripts.push((task.script_id, sandbox));
+        self.limit_memory(task.limits.memory_bytes);
         Ok(&self.scripts[self.scripts.len() - 1].1)
+    }
+
+    /// Allows `free_bytes` besides the loaded scripts and the scratch region.
+    fn limit_memory(&mut self, free_bytes: usize) {
+        let script_bytes: usize =
+            self.scripts.iter().map(|(_, sandbox)| sandbox.count_resident_bytes()).sum();
+        self.data_limit.set_allowance(script_bytes + MAX_MEMORY_BYTES + free_bytes);
     }
 }

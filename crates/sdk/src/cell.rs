@@ -83,7 +83,20 @@ impl Cell {
         payload: &(impl Encode + ?Sized),
         options: EventOptions,
     ) {
-        host::emit_event(event, &payload.encode(), options);
+        host::emit_event(event, &payload.encode(), None, options);
+    }
+
+    /// Publishes a retained event. `fallback` becomes the current value when the event expires or
+    /// the cell is deleted, even if no method can run. Give each "on" command an expiry and the
+    /// fallback "off".
+    pub fn emit_with_fallback(
+        &mut self,
+        event: &str,
+        payload: &(impl Encode + ?Sized),
+        fallback: &(impl Encode + ?Sized),
+        options: EventOptions,
+    ) {
+        host::emit_event(event, &payload.encode(), Some(&fallback.encode()), options);
     }
 
     /// Sends a message to the cell `destination` (`TYPE/NAME`), after the run has committed.

@@ -73,14 +73,14 @@ pub fn delete_value(key: &[u8]) {
     call_host(|transaction| transaction.delete_value(key));
 }
 
-pub fn emit_event(name: &str, payload: &[u8], options: EventOptions) {
+pub fn emit_event(name: &str, payload: &[u8], fallback: Option<&[u8]>, options: EventOptions) {
     let EventOptions { is_retained, expires_in_ms } = options;
     let event = EmittedEvent {
         name: name.into(),
         payload: payload.to_vec().into(),
         is_retained,
         expires_in_ms,
-        fallback: None,
+        fallback: fallback.map(|fallback| fallback.to_vec().into()),
     };
     call_host(|transaction| transaction.emit_event(event));
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use cellswarm_handler_api::limits::DEFAULT_MAX_STATE_BYTES;
 use cellswarm_handler_api::{ManualClock, Transaction};
 pub use cellswarm_types::{CalendarTime, CellError, ErrorCode};
-use cellswarm_types::{CellName, DeploymentNumber, Effects, EmittedEvent, Invocation, Table};
+use cellswarm_types::{CellName, DeploymentNumber, Effects, Invocation, Table};
 
 use crate::export::{CellType, Method, call_migration_hook};
 use crate::{Decode, Encode, Value, host};
@@ -122,6 +122,18 @@ impl TestCell {
         self.clock.get_timer_delay_ms(name).map(Duration::from_millis)
     }
 
+    /// Returns the payload that a device would receive if it subscribed to the event `name` now.
+    /// After the event's expiry or the cell's deletion, that is its fallback.
+    pub fn get_current_value(&self, name: &str) -> Option<Value> {
+        self.clock.get_current_value(name).map(|payload| convert_to_value(payload))
+    }
+
+    /// Does what `cell delete --force` does: clears the state and timers, and applies fallbacks.
+    pub fn delete_cell(&mut self) {
+        (self.state, self.state_deployment) = Default::default();
+        self.clock.apply_deletion();
+    }
+
     /// Removes and returns the name and payload of each committed event.
     pub fn take_events(&mut self) -> Vec<(String, Value)> {
         take(&mut self.events)
@@ -155,8 +167,9 @@ impl TestCell {
         for (key, value) in effects.writes {
             self.state.set(&key, value);
         }
-        for EmittedEvent { name, payload, .. } in effects.events {
-            self.events.push((name, convert_to_value(&payload)));
+        for event in effects.events {
+            self.events.push((event.name.clone(), convert_to_value(&event.payload)));
+            self.clock.record_event(event);
         }
         self.sends.extend(effects.sends.into_iter().map(|send| SentMessage {
             destination: send.destination.to_string(),

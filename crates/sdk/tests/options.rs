@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use cellswarm_sdk::testing::{CalendarTime, TestCell};
 use cellswarm_sdk::{
-    Cell, NoPayload, Raw, Result, SendOptions, Timer, Value, export_cell, json, serde_json,
+    Cell, EventOptions, NoPayload, Raw, Result, SendOptions, Timer, Value, export_cell, json,
+    serde_json,
 };
 
 fn start(cell: &mut Cell, _: NoPayload) -> Result {
@@ -40,7 +41,31 @@ fn fail(cell: &mut Cell, case_index: usize) -> Result<Option<f32>> {
     Ok(Some(f32::NAN))
 }
 
-export_cell! { methods: [start, report, fail] }
+fn switch_on(cell: &mut Cell, is_retained: bool) -> Result {
+    let options = EventOptions::default().with_expiry(Duration::from_secs(2));
+    cell.emit_with_fallback("pump", &Raw("ON"), &Raw("OFF"), options.with_retain(is_retained));
+    cell.emit_with_options("light", &Raw("ON"), options);
+    Ok(())
+}
+
+export_cell! { methods: [start, report, fail, switch_on] }
+
+#[test]
+fn fallback_becomes_current_at_expiry_and_deletion() {
+    let mut cell = TestCell::new(CELL_TYPE, "test/cell");
+    let get_values =
+        |cell: &TestCell| json!(["pump", "light"].map(|name| cell.get_current_value(name)));
+    assert!(cell.call("switch_on", &false).unwrap_err().message.contains("retain: false"));
+    cell.call("switch_on", &true).unwrap();
+    cell.set_calendar(CalendarTime { unix_ms: 1_806_105_600_000, ..Default::default() });
+    cell.advance_time(Duration::from_millis(1999)).unwrap();
+    assert_eq!(get_values(&cell), json!(["ON", "ON"]));
+    cell.advance_time(Duration::from_millis(1)).unwrap();
+    assert_eq!(get_values(&cell), json!(["OFF", null]));
+    cell.call("switch_on", &true).unwrap();
+    cell.delete_cell();
+    assert_eq!(get_values(&cell), json!(["OFF", null]));
+}
 
 #[test]
 fn calendar_timers_fire_at_local_times() {

@@ -10,18 +10,18 @@ export function getRelayCommand(cell: Cell): RelayState {
   return cell.state.get("relay") ?? "OFF";
 }
 
-/** ON expires after `lifetimeMs`, so a relay that reconnects later does not act on it. */
+/** ON falls back to OFF after `lifetimeMs` or when the cell is deleted, even if no method can run. */
 export function switchRelayOn(cell: Cell, lifetimeMs: number) {
-  emitCommand(cell, "ON", { expiresInMs: lifetimeMs });
+  emitCommand(cell, "ON", lifetimeMs);
 }
 
 export function switchRelayOff(cell: Cell) {
-  emitCommand(cell, "OFF", {});
+  emitCommand(cell, "OFF");
 }
 
-function emitCommand(cell: Cell, command: RelayState, options: CellEventOptions) {
+function emitCommand(cell: Cell, command: RelayState, expiresInMs?: number) {
   cell.state.put("relay", command);
-  cell.emitText("relay", command, options);
+  cell.emitText("relay", command, { expiresInMs, fallback: "OFF" });
   awaitAcknowledgement(cell);
 }
 

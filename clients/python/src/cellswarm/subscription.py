@@ -4,7 +4,7 @@ import base64
 import json
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Generator
+from collections.abc import Generator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -30,6 +30,12 @@ class Event:
     """The calendar time of the run that emitted the event, in UTC."""
     cell: str | None = None
     """Set in a subscription to a pattern."""
+    expires_in: float | None = field(default=None, compare=False)
+    """The remaining lifetime in seconds, when the node sent the event."""
+    fallback: bytes | None = None
+    """The payload to apply after `expires_in`, unless a newer event of this name has arrived."""
+    is_fallback: bool = False
+    """True if this is the fallback of an event that expired, or whose cell was deleted."""
 
     def parse_json(self) -> Any:
         return json.loads(self.payload)
@@ -54,12 +60,22 @@ def _parse_token(token: str) -> list[int]:
     return [int(part) for part in token.split("-")]
 
 
-def _create_event(
-    token: str, name: str, data: str, time_text: str | None, cell: str | None = None
-) -> Event:
-    payload = base64.b64decode(data) if name.endswith(_BASE64_SUFFIX) else data.encode()
-    event_time = datetime.fromisoformat(time_text.replace("Z", "+00:00")) if time_text else None
-    return Event(token, name.removesuffix(_BASE64_SUFFIX), payload, event_time, cell)
+def _create_event(token: str, name: str, data: str, fields: Mapping[str, Any]) -> Event:
+    """`fields` are those of a server-sent message, or those of its JSON in a pattern's stream."""
+    time_text, expires_in_ms = fields.get("time"), fields.get("expires_in_ms")
+    fallback = fields["fallback"].encode() if "fallback" in fields else None
+    if "fallback_base64" in fields:
+        fallback = base64.b64decode(fields["fallback_base64"])
+    return Event(
+        token,
+        name.removesuffix(_BASE64_SUFFIX),
+        payload=base64.b64decode(data) if name.endswith(_BASE64_SUFFIX) else data.encode(),
+        time=datetime.fromisoformat(time_text.replace("Z", "+00:00")) if time_text else None,
+        cell=fields.get("cell"),
+        expires_in=None if expires_in_ms is None else int(expires_in_ms) / 1000,
+        fallback=fallback,
+        is_fallback="is_fallback" in fields,
+    )
 
 
 def _read_messages(response: Response) -> Generator[dict[str, str], None, None]:
@@ -152,7 +168,7 @@ class Subscription(_EventStream[Event | Gap]):
         self.cursor = token
         if name is None:
             return None
-        return _create_event(token, name, fields.get("data", ""), fields.get("time"))
+        return _create_event(token, name, fields.get("data", ""), fields)
 
 
 class PatternSubscription(_EventStream[Event | Gap | UnavailableCell]):
@@ -178,4 +194,4 @@ class PatternSubscription(_EventStream[Event | Gap | UnavailableCell]):
         if name == "$gap":
             return Gap(cell)
         self._tokens_by_cell[cell] = token
-        return _create_event(data["token"], name, data["payload"], data["time"], cell)
+        return _create_event(data["token"], name, data["payload"], data)

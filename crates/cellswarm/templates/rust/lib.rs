@@ -1,4 +1,4 @@
-use cellswarm_sdk::{Cell, NoPayload, Result, ensure, export_cell};
+use cellswarm_sdk::{Cell, EventOptions, NoPayload, Result, ensure, export_cell};
 use serde::Deserialize;
 
 #[derive(Deserialize)]
@@ -10,7 +10,8 @@ fn add(cell: &mut Cell, AddRequest { amount }: AddRequest) -> Result<i64> {
     let total = get_total(cell, NoPayload)? + i64::from(amount);
     ensure!(total >= 0, "the total would be {total}, below zero");
     cell.put("total", &total);
-    cell.emit("changed", &total);
+    // Subscribers receive the fallback 0 if the cell is deleted.
+    cell.emit_with_fallback("changed", &total, &0, EventOptions::default());
     Ok(total)
 }
 

@@ -9,7 +9,8 @@ export default {
     if (!Number.isInteger(amount)) throw new Error(`amount must be an integer, got ${amount}`);
     const total = getTotal(cell) + amount;
     cell.state.put("total", total);
-    cell.emit("changed", total);
+    // Subscribers receive the fallback if the cell is deleted.
+    cell.emit("changed", total, { fallback: 0 });
     return total;
   },
   getTotal,

@@ -40,6 +40,14 @@ pub(crate) struct Script {
     predicted_keys: Mutex<FxHashMap<String, Vec<String>>>,
 }
 
+impl Script {
+    pub fn estimate_memory_bytes(&self) -> usize {
+        /// The name of a method and its predicted keys.
+        const BYTES_PER_METHOD: usize = 6 << 10;
+        self.code.len() + self.method_names.len() * BYTES_PER_METHOD
+    }
+}
+
 impl From<CompiledScript> for Script {
     fn from(CompiledScript { code, description }: CompiledScript) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);

@@ -6,11 +6,13 @@
 //!
 //! # Invariant
 //!
-//! Each call is charged fuel in proportion to its work, so fuel bounds the host's time as well.
+//! Each call is charged fuel in proportion to its work, so fuel bounds the host's time as well. No
+//! argument is copied out of linear memory before its length is bounded.
 
 use std::ops::Range;
 
 use bytes::Bytes;
+use cellswarm_handler_api::limits::{check_effect_payload, truncate_text};
 use cellswarm_handler_api::{Transaction, parse_destination};
 use cellswarm_types::{CellError, CellSend, EmittedEvent, ErrorCode, TimerSchedule, TimerSetting};
 use wasmi::errors::{HostError, LinkerError};
@@ -86,22 +88,34 @@ impl GuestMemory<'_> {
         Ok(&self.bytes[self.resolve_slice(slice)?])
     }
 
+    /// Truncates long text. That does not make a name or a cron expression valid: their limits are lower.
     fn read_text(&self, slice: u64) -> Result<&str, CellError> {
-        str::from_utf8(self.read_bytes(slice)?).map_err(|error| {
+        str::from_utf8(self.read_bytes(slice)?).map(truncate_text).map_err(|error| {
             ErrorCode::HandlerTrapped.with_message(format!("a host call's text argument: {error}"))
         })
     }
 
-    fn copy_bytes(&self, slice: u64) -> Result<Bytes, CellError> {
-        self.read_bytes(slice).map(Bytes::copy_from_slice)
+    fn copy_payload(&self, slice: u64) -> Result<Bytes, CellError> {
+        let payload = self.read_bytes(slice)?;
+        check_effect_payload(payload).map(|()| Bytes::copy_from_slice(payload))
     }
 
     fn read_optional_text(&self, slice: u64) -> Result<Option<String>, CellError> {
         (slice != 0).then(|| self.read_text(slice).map(str::to_owned)).transpose()
     }
 
-    fn read_event(&self, name: u64, payload: u64) -> Result<EmittedEvent, CellError> {
-        Ok(EmittedEvent::new(self.read_text(name)?, self.copy_bytes(payload)?))
+    fn read_event(
+        &self,
+        name: u64,
+        payload: u64,
+        is_retained: bool,
+        expires_in_ms: i64,
+    ) -> Result<EmittedEvent, CellError> {
+        Ok(EmittedEvent {
+            is_retained,
+            expires_in_ms: expires_in_ms.try_into().ok(),
+            ..EmittedEvent::new(self.read_text(name)?, self.copy_payload(payload)?)
+        })
     }
 
     fn read_send(
@@ -111,7 +125,7 @@ impl GuestMemory<'_> {
         payload: u64,
     ) -> Result<CellSend, CellError> {
         let destination = parse_destination(self.read_text(destination)?)?;
-        Ok(CellSend::new(destination, self.read_text(method)?, self.copy_bytes(payload)?))
+        Ok(CellSend::new(destination, self.read_text(method)?, self.copy_payload(payload)?))
     }
 
     /// Copies as much of `data` as fits into `output`, and returns the length of `data`.
@@ -242,14 +256,22 @@ fn define_state_imports(linker: &mut Linker<HostState>) -> Result<(), LinkerErro
 fn define_effect_imports(linker: &mut Linker<HostState>) -> Result<(), LinkerError> {
     define_imports!(linker, |transaction, memory| {
         fn emit_event(name: u64, payload: u64) {
-            transaction.emit_event(memory.read_event(name, payload)?)
+            transaction.emit_event(memory.read_event(name, payload, true, -1)?)
         }
         fn emit_event_with_options(name: u64, payload: u64, is_retained: u32, expires_in_ms: i64) {
-            transaction.emit_event(EmittedEvent {
-                is_retained: is_retained != 0,
-                expires_in_ms: expires_in_ms.try_into().ok(),
-                ..memory.read_event(name, payload)?
-            })
+            let event = memory.read_event(name, payload, is_retained != 0, expires_in_ms)?;
+            transaction.emit_event(event)
+        }
+        fn emit_event_with_fallback(
+            name: u64,
+            payload: u64,
+            is_retained: u32,
+            expires_in_ms: i64,
+            fallback: u64,
+        ) {
+            let event = memory.read_event(name, payload, is_retained != 0, expires_in_ms)?;
+            let fallback = Some(memory.copy_payload(fallback)?);
+            transaction.emit_event(EmittedEvent { fallback, ..event })
         }
         fn send_message(destination: u64, method: u64, payload: u64) {
             transaction.send_message(memory.read_send(destination, method, payload)?)
@@ -282,7 +304,7 @@ fn create_relative_schedule(delay_ms: u64, period_ms: i64) -> TimerSchedule {
 fn define_timer_imports(linker: &mut Linker<HostState>) -> Result<(), LinkerError> {
     define_imports!(linker, |transaction, memory| {
         fn set_timer(name: u64, method: u64, payload: u64, delay_ms: u64, period_ms: i64) {
-            let (method, payload) = (memory.read_text(method)?, memory.copy_bytes(payload)?);
+            let (method, payload) = (memory.read_text(method)?, memory.copy_payload(payload)?);
             let schedule = create_relative_schedule(delay_ms, period_ms);
             let setting = TimerSetting::new(method, payload, schedule);
             transaction.set_timer(memory.read_text(name)?, setting)
@@ -298,7 +320,7 @@ fn define_timer_imports(linker: &mut Linker<HostState>) -> Result<(), LinkerErro
             period_ms: i64,
             retries_always: u32,
         ) {
-            let (method, payload) = (memory.read_text(method)?, memory.copy_bytes(payload)?);
+            let (method, payload) = (memory.read_text(method)?, memory.copy_payload(payload)?);
             let schedule = match (memory.read_optional_text(cron)?, unix_ms.try_into()) {
                 (Some(expression), _) => TimerSchedule::Cron { expression },
                 (None, Ok(unix_ms)) => TimerSchedule::At { unix_ms },

@@ -102,7 +102,8 @@ fn high_ph_reading_starts_a_timed_dose() {
         effects = driver.run_method(&send.method, payload).result.unwrap();
     }
     let event = EmittedEvent::new("pump", r#"{"on":true,"dose_id":1}"#.into());
-    assert_eq!(effects.events, [EmittedEvent { expires_in_ms: Some(1000), ..event }]);
+    let fallback = Some(r#"{"on":false,"dose_id":1}"#.into());
+    assert_eq!(effects.events, [EmittedEvent { expires_in_ms: Some(2000), fallback, ..event }]);
     let timer = effects.timers.pop().unwrap().1.unwrap();
     assert_eq!(
         (&*timer.method, timer.schedule),
@@ -124,12 +125,14 @@ fn climate_zone_reads_the_time_and_sets_a_periodic_timer() {
     );
 }
 
-/// Modules that were built with the SDK of 0.2.0 use the imports without options.
+/// Modules that were built with the SDK of 0.2.0 use the imports without options, and those of 0.3.0
+/// the ones with options.
 #[test]
 fn imports_with_and_without_options_produce_their_effects() {
     let module = wat::parse_str(
         r#"(module
           (import "cellswarm" "emit_event" (func $emit (param i64 i64)))
+          (import "cellswarm" "emit_event_with_options" (func $emit_with_options (param i64 i64 i32 i64)))
           (import "cellswarm" "send_message" (func $send (param i64 i64 i64)))
           (import "cellswarm" "set_timer" (func $set_timer (param i64 i64 i64 i64 i64)))
           (import "cellswarm" "set_timer_with_options"
@@ -139,13 +142,16 @@ fn imports_with_and_without_options_produce_their_effects() {
           (global $a i64 (i64.const 0x100000000))
           (func (export "call:a") (param i32)
             (call $emit (global.get $a) (global.get $a))
+            (call $emit_with_options (global.get $a) (global.get $a) (i32.const 0) (i64.const 7))
             (call $send (i64.const 0x300000000) (global.get $a) (global.get $a))
             (call $set_timer (global.get $a) (global.get $a) (global.get $a) (i64.const 5) (i64.const -1))
             (call $set_calendar_timer (global.get $a) (global.get $a) (global.get $a)
               (i64.const 0x900000003) (i64.const -1) (i64.const 0) (i64.const -1) (i32.const 0))))"#,
     );
     let effects = EngineDriver::new(module.unwrap()).run_method("a", "").result.unwrap();
-    assert_eq!(effects.events, [EmittedEvent::new("a", "a".into())]);
+    let event = EmittedEvent::new("a", "a".into());
+    let command = EmittedEvent { is_retained: false, expires_in_ms: Some(7), ..event.clone() };
+    assert_eq!(effects.events, [event, command]);
     assert_eq!(effects.sends, [CellSend::new("a/b".parse().unwrap(), "a", "a".into())]);
     let schedules = effects.timers.into_iter().map(|(_, setting)| setting.unwrap().schedule);
     let cron = TimerSchedule::Cron { expression: "0 6 * * *".into() };

@@ -60,16 +60,16 @@ impl ImageBuilder {
         let (mut memory, page_bytes) = (self.1, rustix::param::page_size());
         // SAFETY: no block has ever been beyond the used part.
         unsafe { memory.truncate(close_pool()) };
-        let image = HeapImage {
+        // Protecting it first keeps it and `originals` from counting twice toward the data limit.
+        set_protection(&memory, MprotectFlags::READ);
+        HeapImage {
             originals: Region::new(memory.length),
             dirty_offsets: (0..memory.length / page_bytes).map(|_| 0.into()).collect(),
             dirty_count: 0.into(),
             restored_page_count: 0.into(),
             memory,
             page_bytes,
-        };
-        image.set_protection(MprotectFlags::READ);
-        image
+        }
     }
 }
 
@@ -109,8 +109,10 @@ impl HeapImage {
     }
 
     /// Allows the runtime to be destroyed. No run may follow.
-    pub fn unprotect(&self) {
-        self.set_protection(WRITABLE);
+    pub fn unprotect(&mut self) {
+        // SAFETY: no page is restored any more. This makes room within the data limit.
+        unsafe { self.originals.truncate(0) };
+        set_protection(&self.memory, WRITABLE);
     }
 
     fn restore_pages(&self) {
@@ -126,18 +128,12 @@ impl HeapImage {
             }
         }
         if self.restored_page_count.fetch_add(dirty_count, Relaxed) > MAX_RESTORED_PAGE_COUNT {
-            self.set_protection(MprotectFlags::READ);
+            set_protection(&self.memory, MprotectFlags::READ);
             self.dirty_count.store(0, SeqCst);
             self.restored_page_count.store(0, Relaxed);
             // SAFETY: no page is dirty.
             unsafe { self.originals.discard_contents() };
         }
-    }
-
-    fn set_protection(&self, flags: MprotectFlags) {
-        // SAFETY: the range is the image, and writes to it happen only while faults are handled.
-        unsafe { mprotect(self.memory.start.cast(), self.memory.length, flags) }
-            .expect("the range is mapped");
     }
 
     /// Saves the page of `address` and makes it writable. Returns false if it is not in the image.
@@ -161,6 +157,11 @@ impl HeapImage {
             mprotect(page.cast(), self.page_bytes, WRITABLE).is_ok()
         }
     }
+}
+
+fn set_protection(image: &Region, flags: MprotectFlags) {
+    // SAFETY: writes to an image happen only while faults are handled.
+    unsafe { mprotect(image.start.cast(), image.length, flags) }.expect("the range is mapped");
 }
 
 extern "C" fn handle_fault(signal: c_int, information: *mut libc::siginfo_t, _: *mut c_void) {

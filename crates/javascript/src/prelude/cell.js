@@ -1,6 +1,7 @@
 // Builds the `Cell` of cell.d.ts, `console` and `Math.random` on the native functions.
 
-const EVENT_OPTIONS = { retain: "boolean", expiresInMs: "number" };
+const EVENT_OPTIONS = { retain: "boolean", expiresInMs: "number", fallback: "any" };
+const TEXT_EVENT_OPTIONS = { ...EVENT_OPTIONS, fallback: "string" };
 const SEND_OPTIONS = { onReply: "string", onError: "string", expiresInMs: "number" };
 const TIMER_OPTIONS = {
   delayMs: "number",
@@ -36,9 +37,10 @@ function roundMilliseconds(name, value) {
 
 /** @param {string} name @param {unknown} payload @param {boolean} isText @param {CellEventOptions} options */
 function emitEvent(name, payload, isText, options = {}) {
-  host.checkOptions(isText ? "emitText" : "emit", options, EVENT_OPTIONS);
+  if (isText) host.checkOptions("emitText", options, TEXT_EVENT_OPTIONS);
+  else host.checkOptions("emit", options, EVENT_OPTIONS);
   const expiresInMs = roundMilliseconds("expiresInMs", options.expiresInMs);
-  host.emitEvent(name, payload, isText, options.retain ?? true, expiresInMs);
+  host.emitEvent(name, payload, isText, options.retain ?? true, expiresInMs, options.fallback);
 }
 
 /** @type {Cell["send"]} */

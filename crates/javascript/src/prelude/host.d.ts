@@ -26,6 +26,7 @@ interface Host {
     isText: boolean,
     isRetained: boolean,
     expiresInMs: number | undefined,
+    fallback: unknown,
   ): void;
   sendMessage(
     destination: string,

@@ -2,8 +2,23 @@
 
 /* global testHost */
 
+/**
+ * A rejection of the returned promise fails the enclosing test, whether or not that awaits it.
+ * @param {string} name @param {() => unknown} body
+ */
+async function runNestedTest(name, body) {
+  try {
+    await body();
+  } catch (failure) {
+    const error = failure instanceof Error ? failure : new Error(testHost.formatValue(failure));
+    error.message = `${name}: ${error.message}`;
+    throw error;
+  }
+}
+
 /** @param {string} name @param {() => unknown} body */
 export function test(name, body) {
+  if (!testHost.tests) return runNestedTest(name, body);
   testHost.tests.push([name, body]);
 }
 
@@ -92,6 +107,15 @@ export class TestCell {
   /** @param {string} name */
   getTimerDelay(name) {
     return this.#applyOperation({ GetTimerDelay: name });
+  }
+
+  /** @param {string} name */
+  getCurrentValue(name) {
+    return this.#applyOperation({ GetCurrentValue: name });
+  }
+
+  deleteCell() {
+    this.#applyOperation({ DeleteCell: null });
   }
 
   /** @param {string} key */

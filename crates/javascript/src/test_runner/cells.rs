@@ -41,6 +41,8 @@ pub enum Operation {
         is_verified: Option<bool>,
     },
     GetTimerDelay(String),
+    GetCurrentValue(String),
+    DeleteCell,
     GetState(String),
     PutState(String, Value),
 }
@@ -185,6 +187,16 @@ impl TestCell {
             Operation::GetTimerDelay(name) => {
                 return Ok(self.clock.get_timer_delay_ms(&name).map(Value::from));
             }
+            Operation::GetCurrentValue(name) => {
+                return Ok(self
+                    .clock
+                    .get_current_value(&name)
+                    .map(|payload| decode_json_or_text(payload)));
+            }
+            Operation::DeleteCell => {
+                (self.state, self.state_deployment) = Default::default();
+                self.clock.apply_deletion();
+            }
             Operation::GetState(key) => {
                 return Ok(self.state.get(key.as_bytes()).and_then(decode_value));
             }
@@ -240,8 +252,13 @@ impl TestCell {
             let retain = (!event.is_retained).then_some(false);
             let fields =
                 json!({"name": event.name, "retain": retain, "expiresInMs": event.expires_in_ms});
-            create_record(fields, &event.payload)
+            let mut record = create_record(fields, &event.payload);
+            if let Some(fallback) = &event.fallback {
+                record["fallback"] = decode_json_or_text(fallback);
+            }
+            record
         }));
+        effects.events.into_iter().for_each(|event| self.clock.record_event(event));
         response.sends.extend(effects.sends.iter().map(|send| {
             let fields = json!({
                 "destination": send.destination,
@@ -264,9 +281,11 @@ fn create_record(mut fields: Value, payload: &[u8]) -> Value {
     fields
 }
 
-/// Returns text that is not JSON as a string, and `None` for no bytes.
+/// Returns `None` for no bytes.
 fn decode_value(bytes: &[u8]) -> Option<Value> {
-    let decode =
-        || serde_json::from_slice(bytes).unwrap_or_else(|_| String::from_utf8_lossy(bytes).into());
-    (!bytes.is_empty()).then(decode)
+    (!bytes.is_empty()).then(|| decode_json_or_text(bytes))
+}
+
+fn decode_json_or_text(bytes: &[u8]) -> Value {
+    serde_json::from_slice(bytes).unwrap_or_else(|_| String::from_utf8_lossy(bytes).into())
 }

@@ -41,7 +41,8 @@ pub fn run_test_file(path: &Path) -> Result<Vec<TestResult>> {
         let host = define_globals(&context, TestCells::new(path.with_file_name("")))?;
         let load_tests = || {
             evaluate_module(&context, &entry_point)?;
-            host.get::<_, Vec<List<(String, Function)>>>("tests")
+            let tests: Vec<List<(String, Function)>> = host.get("tests")?;
+            host.remove("tests").map(|()| tests)
         };
         let tests = fail_on_unhandled_rejection(&context, &code.line_map, load_tests)
             .map_err(|failure| anyhow::Error::msg(failure.error.message))?;

@@ -39,7 +39,12 @@ fn failed_runs_change_nothing_and_later_runs_succeed() {
         ("try { cell.state.put('a', 'x'.repeat(3e5)); } catch {}", StateTooLarge, "262144"),
         ("await new Promise(() => {})", HandlerError, "never settled"),
         ("(async () => { await 1; throw Error('not awaited'); })()", HandlerError, "not awaited"),
-        ("cell.emitText('a', 'é'.repeat(2e6))", HandlerError, "arguments of a cell call"),
+        ("cell.emitText('a', 'é'.repeat(2e6))", HandlerError, "4000000, above the limit of 8192"),
+        (
+            "cell.state.writeRange('a', 0, new Uint8Array(3e6))",
+            HandlerError,
+            "arguments of a cell call",
+        ),
         ("await import('os')", HandlerError, "os"),
         ("try { await Promise.reject(1); } catch {} throw 2", HandlerError, "2"),
         ("throw { code: 7 }", HandlerError, r#"{"code":7}"#),

@@ -8,6 +8,7 @@ mod limits;
 mod options;
 mod payload_types;
 mod scheduling;
+mod test_runner;
 mod time;
 mod values;
 

@@ -7,14 +7,20 @@ use crate::create_evaluator;
 
 #[test]
 fn options_reach_the_effects() {
-    let source = "cell.emit('pump', 1, { expiresInMs: 500 });
+    let source = "cell.emit('pump', 1, { expiresInMs: 500, fallback: null });
+        cell.emitText('light', 'ON', { fallback: 'OFF' });
         cell.emitText('feed', 'GO', { retain: false });
         cell.send('kv/a', 'get', 2, { onReply: 'run', onError: 'stop', expiresInMs: 7 });
         cell.setTimer('stop', { cron: '0 6 * * *' });
         cell.setTimer('end', { at: 1e12, method: 'stop', retry: 'always' });";
     let effects = create_evaluator().run_method("run", source).result.unwrap();
     let expected_events = [
-        EmittedEvent { expires_in_ms: Some(500), ..EmittedEvent::new("pump", "1".into()) },
+        EmittedEvent {
+            expires_in_ms: Some(500),
+            fallback: Some("null".into()),
+            ..EmittedEvent::new("pump", "1".into())
+        },
+        EmittedEvent { fallback: Some("OFF".into()), ..EmittedEvent::new("light", "ON".into()) },
         EmittedEvent { is_retained: false, ..EmittedEvent::new("feed", "GO".into()) },
     ];
     assert_eq!(effects.events, expected_events);
@@ -41,6 +47,10 @@ fn invalid_options_fail_the_run() {
         ("cell.emit('a', 1, { expiresInMS: 1 })", r#"emit has no option "expiresInMS""#),
         ("cell.emit('a', 1, 500)", "must be an object"),
         ("cell.emitText('a', '', { retain: 'false' })", "must be a boolean"),
+        ("cell.emit('a', 1, { retain: false, fallback: 0 })", "a fallback and retain: false"),
+        ("cell.emit('a', 1, { fallback: [NaN] })", "event a: fallback[0] is NaN"),
+        ("cell.emitText('a', '', { fallback: 0 })", "fallback of emitText must be a string"),
+        ("cell.emitText('a', '', { fallback: 'x'.repeat(8193) })", "8193"),
         ("cell.emitText('a', 1)", "string"),
         ("cell.emit('a', 1, { expiresInMs: NaN })", "got NaN"),
         ("cell.emit('a', 1, { expiresInMs: 1.8e12 })", "the expiry of event a"),

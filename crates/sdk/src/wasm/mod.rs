@@ -28,6 +28,13 @@ mod imports {
             is_retained: bool,
             expires_in_ms: i64,
         );
+        pub safe fn emit_event_with_fallback(
+            name: u64,
+            payload: u64,
+            is_retained: bool,
+            expires_in_ms: i64,
+            fallback: u64,
+        );
         pub safe fn send_message_with_options(
             destination: u64,
             method: u64,
@@ -168,13 +175,16 @@ pub fn delete_value(key: &[u8]) {
     imports::delete_value(pack_input(key));
 }
 
-pub fn emit_event(name: &str, payload: &[u8], options: EventOptions) {
-    imports::emit_event_with_options(
-        pack_input(name),
-        pack_input(payload),
-        options.is_retained,
-        pack_optional_number(options.expires_in_ms),
-    );
+pub fn emit_event(name: &str, payload: &[u8], fallback: Option<&[u8]>, options: EventOptions) {
+    let (name, payload) = (pack_input(name), pack_input(payload));
+    let (is_retained, expires_in_ms) =
+        (options.is_retained, pack_optional_number(options.expires_in_ms));
+    match fallback.map(pack_input) {
+        Some(fallback) => {
+            imports::emit_event_with_fallback(name, payload, is_retained, expires_in_ms, fallback)
+        }
+        None => imports::emit_event_with_options(name, payload, is_retained, expires_in_ms),
+    }
 }
 
 pub fn send_message(destination: &str, method: &str, payload: &[u8], options: SendOptions) {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 const DEFAULT_MAX_TEMPERATURE: f64 = 26.0;
 const HYSTERESIS: f64 = 1.0;
 const CHECK_PERIOD: Duration = Duration::from_secs(60);
-/// An "on" command expires after this time. Each check renews it.
+/// An "on" command falls back to "off" after this time. Each check renews it.
 const COMMAND_LIFETIME: Duration = Duration::from_secs(180);
 
 #[derive(Default, Serialize, Deserialize)]
@@ -77,7 +77,7 @@ fn emit_fan_command(cell: &mut Cell, on: bool) {
     }
     let options = EventOptions::default();
     let options = if on { options.with_expiry(COMMAND_LIFETIME) } else { options };
-    cell.emit_with_options("fan", &FanCommand { on }, options);
+    cell.emit_with_fallback("fan", &FanCommand { on }, &FanCommand { on: false }, options);
 }
 
 #[cfg(test)]

@@ -8,6 +8,9 @@ use cellswarm_sdk::{Cell, EventOptions, NoPayload, Result, Timer, bail, ensure, 
 use farm_messages::{Dose, MAX_DOSE_MS};
 use serde::Serialize;
 
+/// "On" expires this long after the timer is due, so that its fallback does not shorten a dose.
+const EXPIRY_MARGIN: Duration = Duration::from_secs(1);
+
 #[derive(Serialize)]
 struct RelayCommand {
     on: bool,
@@ -31,8 +34,9 @@ fn start_dose(cell: &mut Cell, dose: Dose) -> Result<Status> {
     cell.put("dose", &dose);
     // A late "on" would dose again, whereas a late "off" is always safe.
     let duration = Duration::from_millis(duration_ms);
-    let options = EventOptions::default().with_expiry(duration);
-    cell.emit_with_options("pump", &RelayCommand { on: true, dose_id }, options);
+    let options = EventOptions::default().with_expiry(duration + EXPIRY_MARGIN);
+    let [on, off] = [true, false].map(|on| RelayCommand { on, dose_id });
+    cell.emit_with_fallback("pump", &on, &off, options);
     cell.set_timer("stop_dose", Timer::from_delay(duration).with_retry_always());
     Ok(Status { on: true, dose_count })
 }
@@ -82,6 +86,14 @@ mod tests {
         pump.advance_time(Duration::from_millis(1)).unwrap();
         assert_eq!(pump.take_events(), [("pump".into(), json!({"on": false, "dose_id": 7}))]);
         assert_eq!(pump.take_sends()[0].payload, 7);
+    }
+
+    #[test]
+    fn stops_when_the_cell_is_deleted() {
+        let mut pump = TestCell::new(CELL_TYPE, "pump/a");
+        pump.call("start_dose", &json!({"dose_id": 1, "duration_ms": 500})).unwrap();
+        pump.delete_cell();
+        assert_eq!(pump.get_current_value("pump"), Some(json!({"on": false, "dose_id": 1})));
     }
 
     #[test]

@@ -1,0 +1,67 @@
+//! The runner of `*.test.ts` files, and the tests of the example.
+
+use std::fs;
+use std::path::Path;
+
+use cellswarm_engine::script::set_worker_program;
+use cellswarm_javascript::run_test_file;
+
+use crate::WORKER_PROGRAM;
+
+/// Returns the error of each test in `path`, which is empty if it passed.
+fn collect_errors(path: &Path) -> Vec<String> {
+    set_worker_program(WORKER_PROGRAM);
+    let results = run_test_file(path).unwrap().into_iter();
+    results.map(|result| result.error.unwrap_or_default()).collect()
+}
+
+/// The tests can load `cell.ts`, whose method `emit` passes its payload as the options of an event.
+fn run_tests(source: &str) -> Vec<String> {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, import) = (
+        directory.path().join("cell.test.ts"),
+        "import { TestCell, assert, test } from 'cellswarm:test';",
+    );
+    fs::write(&path, format!("{import}{source}")).unwrap();
+    let cell = "export default { emit: (cell, options) => cell.emitText('pump', 'ON', options) };";
+    fs::write(directory.path().join("cell.ts"), cell).unwrap();
+    collect_errors(&path)
+}
+
+#[test]
+fn failing_nested_test_fails_its_parent() {
+    let errors = run_tests(
+        "test('a', () => { let count = 0; test('inner', () => count++); assert.equal(count, 1); });
+        test('b', () => { test('inner', () => assert.equal(1, 2)); });
+        test('c', async () => { await 0; test('middle', () => { test('inner', async () => { await 0; throw null; }); }); });
+        test('d', () => { try { test('inner', () => assert.ok(false)); } catch {} });",
+    );
+    assert_eq!((errors.len(), errors[0].as_str()), (4, ""));
+    assert!(errors[1..].iter().all(|error| error.contains("inner: ")), "{errors:?}");
+}
+
+#[test]
+fn fallback_becomes_current_at_the_expiry() {
+    let errors = run_tests(
+        "test('a', () => {
+          const cell = new TestCell('cell.ts');
+          for (const fallback of ['OFF', '', undefined]) {
+            cell.call('emit', { expiresInMs: 500, fallback });
+            cell.advanceTime(499);
+            assert.equal(cell.getCurrentValue('pump'), 'ON');
+            cell.advanceTime(1);
+            assert.equal(cell.getCurrentValue('pump'), fallback);
+          }
+        });",
+    );
+    assert_eq!(errors, [""]);
+}
+
+#[test]
+fn tests_of_the_greenhouse_pass() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/greenhouse");
+    for name in ["alarms", "doser", "lights"] {
+        let errors = collect_errors(&directory.join(format!("{name}.test.ts")));
+        assert!(!errors.is_empty() && errors.concat().is_empty(), "{name}: {errors:?}");
+    }
+}
