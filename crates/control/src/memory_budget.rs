@@ -6,12 +6,10 @@
 //! senders or slow readers of a few tokens could deny service to every other token.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 
 use cellswarm_node::is_under_memory_pressure;
-use cellswarm_types::fits_share;
 use cellswarm_types::memory::{CLIENT_BUFFER_BYTES, reduce_ceiling};
+use cellswarm_types::{Charge, Quota, fits_share};
 
 /// The budgets of the node, or of one token on it.
 #[derive(Clone)]
@@ -42,7 +40,7 @@ pub struct MemoryBudget(Arc<BudgetState>);
 
 struct BudgetState {
     max_bytes: usize,
-    used_bytes: AtomicUsize,
+    quota: Quota,
     parent: Option<MemoryBudget>,
 }
 
@@ -52,38 +50,28 @@ impl MemoryBudget {
     }
 
     fn with_parent(max_bytes: usize, parent: Option<Self>) -> Self {
-        Self(Arc::new(BudgetState { max_bytes, used_bytes: 0.into(), parent }))
+        Self(Arc::new(BudgetState { max_bytes, quota: Quota::default(), parent }))
     }
 
     /// Returns an empty reservation. Its first `exempt_bytes` need none of the budget, so the
     /// caller must bound the number of such reservations.
     pub fn create_reservation(&self, exempt_bytes: usize) -> Reservation {
-        Reservation { budget: self.clone(), exempt_bytes, charged_bytes: 0 }
+        Reservation { budget: self.clone(), exempt_bytes, charges: Vec::new() }
     }
 
-    /// `held_bytes` is what the share that asks already holds of this budget.
-    fn try_charge(&self, byte_count: usize, held_bytes: usize) -> bool {
-        let BudgetState { max_bytes, used_bytes, parent } = &*self.0;
-        let ceiling = reduce_ceiling(*max_bytes, is_under_memory_pressure());
-        let Ok(previous_bytes) = used_bytes.try_update(Relaxed, Relaxed, |used| {
-            (used < ceiling && fits_share(held_bytes, byte_count, max_bytes - used))
-                .then(|| used + byte_count)
-        }) else {
-            return false;
-        };
-        let is_charged =
-            parent.as_ref().is_none_or(|parent| parent.try_charge(byte_count, previous_bytes));
-        if !is_charged {
-            used_bytes.fetch_sub(byte_count, Relaxed);
-        }
-        is_charged
+    /// Returns this budget and its ancestors.
+    fn list_levels(&self) -> impl Iterator<Item = &BudgetState> {
+        std::iter::successors(Some(&*self.0), |level| Some(&*level.parent.as_ref()?.0))
     }
 
-    fn release_bytes(&self, byte_count: usize) {
-        self.0.used_bytes.fetch_sub(byte_count, Relaxed);
-        if let Some(parent) = &self.0.parent {
-            parent.release_bytes(byte_count);
-        }
+    fn has_room_for(&self, byte_count: usize) -> bool {
+        let mut share_bytes = 0;
+        self.list_levels().all(|&BudgetState { max_bytes, ref quota, .. }| {
+            let used_bytes = quota.get_usage();
+            let held_bytes = std::mem::replace(&mut share_bytes, used_bytes);
+            used_bytes < reduce_ceiling(max_bytes, is_under_memory_pressure())
+                && fits_share(held_bytes, byte_count, max_bytes - used_bytes)
+        })
     }
 }
 
@@ -91,7 +79,8 @@ impl MemoryBudget {
 pub struct Reservation {
     budget: MemoryBudget,
     exempt_bytes: usize,
-    charged_bytes: usize,
+    /// Empty, or one for each level of `budget`.
+    charges: Vec<Charge>,
 }
 
 impl Reservation {
@@ -99,21 +88,20 @@ impl Reservation {
     /// budget is too low.
     pub fn try_resize(&mut self, byte_count: usize) -> bool {
         let required_bytes = byte_count.saturating_sub(self.exempt_bytes);
-        if required_bytes < self.charged_bytes {
-            self.budget.release_bytes(self.charged_bytes - required_bytes);
-        } else if required_bytes > self.charged_bytes
-            && !self.budget.try_charge(required_bytes - self.charged_bytes, 0)
+        let charged_bytes = self.charges.first().map_or(0, Charge::get_amount);
+        if required_bytes == charged_bytes {
+            return true;
+        }
+        if required_bytes > charged_bytes
+            && !self.budget.has_room_for(required_bytes - charged_bytes)
         {
             return false;
         }
-        self.charged_bytes = required_bytes;
-        true
-    }
-}
-
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        self.try_resize(0);
+        if self.charges.is_empty() {
+            self.charges
+                .extend(self.budget.list_levels().map(|level| level.quota.charge_amount(0)));
+        }
+        self.charges.iter_mut().all(|charge| charge.try_resize(required_bytes, usize::MAX))
     }
 }
 

@@ -6,9 +6,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellswarm_types::{Priority, Timestamp};
+use cellswarm_types::{Charge, Priority, Quota, Timestamp};
 
-use crate::quota::{Quota, Reservation};
+use crate::quota::reduce_limit;
 use crate::wire::{Frame, MAX_FRAMES_BYTES, MAX_MESSAGE_HEADER_BYTES};
 
 /// Callers have retransmitted or given up on a message of this age.
@@ -28,7 +28,7 @@ struct Batch {
     message_count: u64,
     first_queued_at: Timestamp,
     last_queued_at: Timestamp,
-    _reservation: Reservation,
+    _charge: Charge,
 }
 
 impl Batch {
@@ -63,7 +63,8 @@ impl MessageQueue {
                 self.batches.reserve_exact(1);
             }
             self.batches.push_back(Batch {
-                _reservation: pool.quotas[priority as usize].try_reserve(1, backlog, limit)?,
+                _charge: pool.quotas[priority as usize]
+                    .try_charge_amount(1, reduce_limit(limit, backlog))?,
                 frames: pool.buffers.pop().unwrap_or_else(|| Vec::with_capacity(MAX_FRAMES_BYTES)),
                 message_count: 0,
                 first_queued_at: now,

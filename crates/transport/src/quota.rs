@@ -1,42 +1,12 @@
-//! Limits on resources that all peers share. Dropping a reservation releases it.
+//! Limits on resources that all peers share.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
-use cellswarm_types::Priority;
 use cellswarm_types::memory::TRANSFER_BYTES;
+use cellswarm_types::{Charge, Priority, Quota};
 
-/// Used by one thread at a time; the counter is atomic only so that `Transport` is `Send`.
-#[derive(Default)]
-pub struct Quota(Arc<AtomicUsize>);
-
-pub struct Reservation {
-    usage: Arc<AtomicUsize>,
-    amount: usize,
-}
-
-impl Quota {
-    pub fn get_usage(&self) -> usize {
-        self.0.load(Relaxed)
-    }
-
-    pub fn reserve(&self, amount: usize) -> Reservation {
-        self.0.fetch_add(amount, Relaxed);
-        Reservation { usage: self.0.clone(), amount }
-    }
-
-    /// Returns `None` if the usage would exceed `limit`. A queue with a `backlog` gets a lower
-    /// limit, so that the long queues of unreachable peers leave capacity for all other peers.
-    pub fn try_reserve(&self, amount: usize, backlog: usize, limit: usize) -> Option<Reservation> {
-        let limit = if backlog == 0 { limit } else { (limit * 2 / 3).saturating_sub(backlog) };
-        (self.get_usage() + amount <= limit).then(|| self.reserve(amount))
-    }
-}
-
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        self.usage.fetch_sub(self.amount, Relaxed);
-    }
+/// Returns the part of `limit` that a queue with `backlog` may fill, so that the long queues of
+/// unreachable peers leave capacity for all other peers.
+pub fn reduce_limit(limit: usize, backlog: usize) -> usize {
+    if backlog == 0 { limit } else { (limit * 2 / 3).saturating_sub(backlog) }
 }
 
 /// The limit of shared memory by priority, so that a lower priority cannot exhaust it.
@@ -57,11 +27,12 @@ impl TransferMemory {
         message_bytes: usize,
         backlog_bytes: usize,
         priority: Priority,
-    ) -> Option<Reservation> {
+    ) -> Option<Charge> {
         if message_bytes >= MIN_OVERSIZED_BYTES && self.oversized.get_usage() == 0 {
-            return Some(self.oversized.reserve(message_bytes));
+            return Some(self.oversized.charge_amount(message_bytes));
         }
-        self.shared.try_reserve(message_bytes, backlog_bytes, SHARED_BYTE_LIMITS[priority as usize])
+        let limit = reduce_limit(SHARED_BYTE_LIMITS[priority as usize], backlog_bytes);
+        self.shared.try_charge_amount(message_bytes, limit)
     }
 
     pub fn get_usage(&self) -> usize {

@@ -11,9 +11,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cellswarm_types::{Priority, Timestamp};
+use cellswarm_types::{Charge, Priority, Quota, Timestamp};
 
-use crate::quota::{Quota, Reservation, TransferMemory};
+use crate::quota::TransferMemory;
 use crate::sequence_window::SequenceWindow;
 use crate::transfer::SILENCE_TIMEOUT;
 use crate::wire::{Ack, Deferral, FRAGMENT_BYTES, FragmentHeader, needs_admission};
@@ -58,7 +58,7 @@ impl ReassemblyResources {
         now: Timestamp,
         header: &FragmentHeader,
         ticket: Option<Ticket>,
-    ) -> Option<Reservation> {
+    ) -> Option<Charge> {
         let index = header.priority as usize;
         let (tickets, admitted) = (&mut self.tickets[index], &self.admitted_messages[index]);
         while tickets.first().is_some_and(|first| first.expires_at <= now) {
@@ -71,8 +71,8 @@ impl ReassemblyResources {
             tickets.len() * BYTES_PER_RETRY_INTERVAL / (header.message_bytes as usize).max(1);
         // The extra slot keeps shorter messages from always overtaking the first sender.
         let limit = MAX_ADMITTED_MESSAGES[index] + usize::from(ticket.is_some() && position == 0);
-        let admission =
-            admitted.try_reserve(1, 0, limit.saturating_sub(position.saturating_sub(tolerance)))?;
+        let admission = admitted
+            .try_charge_amount(1, limit.saturating_sub(position.saturating_sub(tolerance)))?;
         ticket.inspect(|ticket| _ = tickets.remove(ticket));
         Some(admission)
     }
@@ -89,8 +89,8 @@ struct PartialMessage {
     message: Vec<u8>,
     is_received: Vec<bool>,
     missing_count: usize,
-    _memory: Reservation,
-    admission: Option<Reservation>,
+    _memory: Charge,
+    admission: Option<Charge>,
 }
 
 #[derive(Default)]
@@ -104,7 +104,7 @@ pub struct Reassembler {
     /// Shared by all fragments that are deferred before this time.
     retry_at: Timestamp,
     ticket: Option<Ticket>,
-    sender_registration: Option<Reservation>,
+    sender_registration: Option<Charge>,
     pub pending_ack: Option<Ack>,
 }
 
@@ -125,7 +125,7 @@ impl Reassembler {
         self.partial_messages.retain(|partial| partial.transfer_id >= oldest_id);
         self.last_received_at = now;
         let sender_count = &resources.sender_counts[header.priority as usize];
-        self.sender_registration.get_or_insert_with(|| sender_count.reserve(1));
+        self.sender_registration.get_or_insert_with(|| sender_count.charge_amount(1));
         let sender_count = sender_count.get_usage() as u16;
 
         let result = self.store_fragment(now, header, data, resources);

@@ -8,11 +8,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellswarm_types::{Priority, Timestamp};
+use cellswarm_types::{Charge, Priority, Timestamp};
 
 use crate::Statistics;
 use crate::congestion::CongestionController;
-use crate::quota::{Reservation, TransferMemory};
+use crate::quota::TransferMemory;
 use crate::sequence_window::SequenceWindow;
 use crate::wire::{Ack, Deferral, FRAGMENT_BYTES, FragmentHeader, Frame, needs_admission};
 
@@ -39,7 +39,7 @@ struct Transfer {
     /// The receiver has acknowledged a fragment, and so has reserved memory.
     is_admitted: bool,
     deferred_until: Timestamp,
-    _reservation: Reservation,
+    _charge: Charge,
 }
 
 impl Transfer {
@@ -178,7 +178,7 @@ impl TransferSender {
         let lengths = lengths.chain([message.len()]);
         // The longest message is exempt, so that an oversized one does not exclude all others.
         let backlog_bytes = lengths.clone().sum::<usize>() - lengths.max()?;
-        let reservation = memory.try_reserve(message.len(), backlog_bytes, self.priority)?;
+        let charge = memory.try_reserve(message.len(), backlog_bytes, self.priority)?;
         if self.is_empty() {
             self.silent_since = now;
         }
@@ -195,7 +195,7 @@ impl TransferSender {
             lost_indexes: Vec::new(),
             is_admitted: false,
             deferred_until: now,
-            _reservation: reservation,
+            _charge: charge,
         };
         transfer
             .reset_progress(needs_admission(self.priority, message.len()) && !expects_admission);

@@ -129,7 +129,7 @@ impl Admission {
             let class = class.min(WorkClass::New);
             let usages =
                 [self.cell_usage.get_usage(cell.0), self.sender_usage.get_usage(request.sender)];
-            let usage = usages.map(|usage| u64::from(usage) + 1).iter().product();
+            let usage = usages.map(|usage| u64::from(usage + request.cost)).iter().product();
             entry.ready_key = Some((class, usage));
             self.ready_cells[class as usize].insert((usage, cell));
         } else if entry.flow.is_idle(now) {
@@ -178,7 +178,8 @@ impl Ingress {
         let (now, cell, admission) = (context.now, pending.cell, &mut self.admission);
         let has_capacity = admission.window.has_capacity() && !admission.has_ready_cells();
         let is_ordered = pending.get_policy() == OverloadPolicy::Wait;
-        let request = WaitingRequest { counter, sender: pending.sender, is_ordered };
+        let cost = get_request_cost(&pending.submission.request);
+        let request = WaitingRequest { counter, sender: pending.sender, cost, is_ordered };
         let since = pending.submission.request.message_id.and_then(|id| id.since);
         let flow = &mut admission.flows.entry(cell).or_default().flow;
         flow.detect_stall(now, context.scale_timeout(STALL_TIMEOUT));

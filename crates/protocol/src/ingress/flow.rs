@@ -41,7 +41,8 @@ enum FlowState {
 pub(super) struct WaitingRequest {
     pub counter: u64,
     pub sender: u64,
-
+    /// See [`crate::delivery::get_request_cost`].
+    pub cost: u32,
     /// True if it must not overtake an earlier request of `sender`. It never joins the backlog.
     pub is_ordered: bool,
 }

@@ -6,38 +6,50 @@ use cellswarm_types::memory::{COMMITTED_REQUEST_BYTES, NEW_REQUEST_BYTES, reduce
 use cellswarm_types::{CellId, WorkClass, fits_share};
 use rustc_hash::FxHashMap;
 
-/// The last amount taken may exceed the capacity, so a large request needs no more free space than
-/// a small one, and cannot starve.
+/// An amount needs this multiple of itself to be free. So any number of cells with large requests
+/// leave room for many small ones.
+const FREE_SPACE_PER_AMOUNT: usize = 4;
+
 pub struct SharedPool {
     capacity: usize,
     used: usize,
     held_by_cell: FxHashMap<CellId, usize>,
+    /// One amount that would not fit even a half-empty pool. It is held beside the capacity, so it
+    /// neither starves nor blocks the others.
+    oversized: Option<(CellId, usize)>,
 }
 
 impl SharedPool {
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, used: 0, held_by_cell: FxHashMap::default() }
+        Self { capacity, used: 0, held_by_cell: FxHashMap::default(), oversized: None }
     }
 
-    /// Returns false, with nothing changed, if `cell` already has its share.
+    /// Returns false, with nothing changed, if `amount` exceeds what is left of the share of `cell`.
     pub fn try_take_amount(
         &mut self,
         cell: CellId,
         amount: usize,
         is_under_pressure: bool,
     ) -> bool {
-        let capacity = reduce_ceiling(self.capacity, is_under_pressure).max(1);
+        let capacity = reduce_ceiling(self.capacity, is_under_pressure);
         let entry = self.held_by_cell.entry(cell);
         let held = if let Entry::Occupied(held) = &entry { *held.get() } else { 0 };
-        let is_allowed = fits_share(held, 1, capacity.saturating_sub(self.used));
-        if is_allowed {
+        let required = amount.saturating_mul(FREE_SPACE_PER_AMOUNT);
+        if fits_share(held, required, capacity.saturating_sub(self.used)) {
             *entry.or_default() += amount;
             self.used += amount;
+        } else if required > capacity / 2 && self.oversized.is_none() {
+            self.oversized = Some((cell, amount));
+        } else {
+            return false;
         }
-        is_allowed
+        true
     }
 
     pub fn release_amount(&mut self, cell: CellId, amount: usize) {
+        if self.oversized.take_if(|oversized| *oversized == (cell, amount)).is_some() {
+            return;
+        }
         let Entry::Occupied(mut held) = self.held_by_cell.entry(cell) else {
             unreachable!("cell {cell} releases {amount} units and holds none");
         };
@@ -65,5 +77,34 @@ impl Default for RequestMemory {
 impl RequestMemory {
     pub fn get_pool(&mut self, class: WorkClass) -> &mut SharedPool {
         if class <= WorkClass::Committed { &mut self.committed } else { &mut self.new }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_amounts_of_many_cells_leave_room_for_small_ones() {
+        for is_under_pressure in [false, true] {
+            for large_bytes in [8000, 60_512, 64 << 10, 513 << 10, 7 << 20] {
+                let mut pool = SharedPool::new(NEW_REQUEST_BYTES);
+                let mut take_amount =
+                    |index, amount| pool.try_take_amount(CellId(index), amount, is_under_pressure);
+                let large_count =
+                    (1..).take_while(|&index| take_amount(index, large_bytes)).count();
+                let small_count = (0..).take_while(|_| take_amount(0, 600)).count();
+                assert!(large_count > 0);
+                assert!(
+                    small_count * 600 >= large_bytes.min(64 << 10),
+                    "{large_bytes}: {small_count}"
+                );
+
+                (1..=large_count)
+                    .for_each(|index| pool.release_amount(CellId(index as u64), large_bytes));
+                pool.release_amount(CellId(0), small_count * 600);
+                assert_eq!((pool.used, pool.oversized), (0, None));
+            }
+        }
     }
 }
