@@ -200,7 +200,10 @@ impl Context<'_> {
     /// Pings `peer`, unless it has just answered or just been pinged.
     pub fn probe_peer(&mut self, peer: ReplicaId) {
         let had_failed = self.has_failed(peer);
-        if peer != self.local_replica() && self.node.peers.start_probe(peer, self.now) {
+        let is_unreachable = had_failed && self.is_unreachable(peer);
+        if peer != self.local_replica()
+            && self.node.peers.start_probe(peer, is_unreachable, self.now)
+        {
             self.send(peer, Message::Ping { sent_at_us: self.now.0 });
             if !had_failed && self.has_failed(peer) {
                 self.environment.report_unresponsive(peer);
@@ -255,6 +258,28 @@ impl Context<'_> {
     /// True if gossip or this node's own probes show that `peer` needs its cells taken over.
     pub fn is_down(&self, peer: ReplicaId) -> bool {
         !self.is_alive(peer) || self.node.peers.is_lost(peer)
+    }
+
+    /// Like `is_down`, but false as soon as `peer` answers, which gossip reports only later.
+    pub fn is_unreachable(&self, peer: ReplicaId) -> bool {
+        let peers = &self.node.peers;
+        peers.is_lost(peer) || !(self.is_alive(peer) || peers.has_answered_recently(peer, self.now))
+    }
+
+    pub fn can_reach_majority(&self, members: &[ReplicaId]) -> bool {
+        let mut reachable = members.iter().filter(|&&member| !self.is_unreachable(member));
+        members.is_empty() || reachable.nth(members.len() / 2).is_some()
+    }
+
+    /// Like `can_reach_majority`, and pings the unreachable `members` if the result is false.
+    pub fn probe_majority(&mut self, members: &[ReplicaId]) -> bool {
+        let has_majority = self.can_reach_majority(members);
+        for &member in members {
+            if !has_majority && self.is_unreachable(member) {
+                self.probe_peer(member);
+            }
+        }
+        has_majority
     }
 
     pub fn is_willing_to_host(&self, peer: ReplicaId) -> bool {

@@ -17,6 +17,8 @@ const TICKS_PER_PASS: usize = 5;
 const MAX_VISITS_PER_TICK: usize = 1000;
 const ACTIONS_PER_TICK: usize = 48;
 const DRAINING_ACTIONS_PER_TICK: usize = 256;
+/// Keeps the searches during a partition independent of the number of replicas.
+const SEARCHING_VISITS_PER_TICK: usize = 8;
 const MAX_CONCURRENT_REPAIRS: usize = 32;
 /// An overloaded node still makes slow progress, so that no load can prevent repair.
 const OVERLOADED_CONCURRENT_REPAIRS: usize = 2;
@@ -102,15 +104,14 @@ impl Maintenance {
         replicas: &mut ReplicaTable,
         subscriptions: &Subscriptions,
     ) {
-        let mut budget = MaintenanceBudget(if context.is_draining() {
-            DRAINING_ACTIONS_PER_TICK
-        } else {
-            ACTIONS_PER_TICK
-        });
+        let action_count =
+            if context.is_draining() { DRAINING_ACTIONS_PER_TICK } else { ACTIONS_PER_TICK };
         let visit_count =
             replicas.iter().len().div_ceil(TICKS_PER_PASS).clamp(1, MAX_VISITS_PER_TICK);
+        let search_interval = visit_count.div_ceil(SEARCHING_VISITS_PER_TICK) as u64;
+        let mut budget = MaintenanceBudget { action_count, search_interval };
         for _ in 0..visit_count {
-            let Some(cell) = self.unvisited.pop_if(|_| budget.0 > 0) else { return };
+            let Some(cell) = self.unvisited.pop_if(|_| budget.action_count > 0) else { return };
             let mut may_become_dormant = false;
             replicas.update(context, cell, |replica, context| {
                 if replica.needs_takeover(context) {

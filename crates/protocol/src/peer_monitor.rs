@@ -21,8 +21,12 @@ const LOSS_DELAY: Duration = Duration::from_millis(800);
 /// By then, gossip has reported a lost peer, unless other nodes reach it.
 const LOSS_LIFETIME: Duration = Duration::from_secs(5);
 const FAILED_PROBE_INTERVAL: Duration = Duration::from_millis(150);
-/// Limits the pings to failed peers to 300 per second when a partition hides many.
-const FAILED_PROBE_INTERVAL_PER_PEER: Duration = Duration::from_millis(3);
+/// Limits the pings to unreachable peers to 50 per second when a partition hides many.
+const UNREACHABLE_PROBE_INTERVAL_PER_PEER: Duration = Duration::from_millis(20);
+/// Below [`OBSERVATION_LIFETIME`], so that such a peer stays failed between two pings.
+const MAX_UNREACHABLE_PROBE_INTERVAL: Duration = Duration::from_millis(1200);
+/// Peers return together, so after one has returned, that limit is lifted for this long.
+const RECOVERY_PROBE_DURATION: Duration = Duration::from_millis(400);
 /// After a slow answer, the next probe waits for this multiple of its delay. Otherwise the pings of
 /// 300 nodes alone keep the link of a congested peer saturated.
 const PAUSE_PER_ANSWER_DELAY: u32 = 8;
@@ -56,6 +60,8 @@ pub(crate) struct PeerMonitor {
     peers: FxHashMap<ReplicaId, PeerState>,
     loss_times: FxHashMap<ReplicaId, Timestamp>,
     backoff_steps: u32,
+    /// When a peer last answered after it had been lost.
+    recovered_at: Option<Timestamp>,
 }
 
 fn is_within(time: Option<Timestamp>, now: Timestamp, duration: Duration) -> bool {
@@ -100,9 +106,15 @@ impl PeerMonitor {
     }
 
     /// Returns true if the caller must now send a ping to `peer`.
-    pub fn start_probe(&mut self, peer: ReplicaId, now: Timestamp) -> bool {
-        let failed_probe_interval = (FAILED_PROBE_INTERVAL_PER_PEER * self.peers.len() as u32)
-            .clamp(FAILED_PROBE_INTERVAL, MAX_PROBE_PAUSE);
+    pub fn start_probe(&mut self, peer: ReplicaId, is_unreachable: bool, now: Timestamp) -> bool {
+        let mut failed_probe_interval = FAILED_PROBE_INTERVAL;
+        if is_unreachable && !is_within(self.recovered_at, now, RECOVERY_PROBE_DURATION) {
+            let interval = UNREACHABLE_PROBE_INTERVAL_PER_PEER * self.peers.len() as u32;
+            // Unequal intervals spread the pings, so that one of them soon follows a heal.
+            let percent = 100 - (peer.0 % 32) as u32;
+            failed_probe_interval = failed_probe_interval
+                .max(interval.min(MAX_UNREACHABLE_PROBE_INTERVAL) * percent / 100);
+        }
         let failure_timeout = self.scale_peer_timeout(peer, FAILURE_TIMEOUT, now);
         let state = self.peers.entry(peer).or_default();
         state.unanswered = Some(match state.get_unanswered(now) {
@@ -133,11 +145,18 @@ impl PeerMonitor {
     }
 
     pub fn record_answer(&mut self, peer: ReplicaId, now: Timestamp) {
-        self.loss_times.remove(&peer);
+        let was_lost = self.loss_times.remove(&peer).is_some();
         let state = self.peers.entry(peer).or_default();
         let delay = state.get_unanswered(now).map_or(Duration::ZERO, |(first, _)| now - first);
-        let pause =
-            if delay < SUSPICION_TIMEOUT { PROBE_INTERVAL } else { delay * PAUSE_PER_ANSWER_DELAY };
+        let has_recovered = was_lost || delay > MAX_QUEUE_DELAY;
+        if has_recovered {
+            self.recovered_at = Some(now);
+        }
+        let pause = if delay < SUSPICION_TIMEOUT || has_recovered {
+            PROBE_INTERVAL
+        } else {
+            delay * PAUSE_PER_ANSWER_DELAY
+        };
         state.paused_until = state.paused_until.max(now + pause.min(MAX_PROBE_PAUSE));
         (state.answered_at, state.unanswered) = (Some(now), None);
     }

@@ -76,8 +76,12 @@ impl Admission {
         self.busy_duration >= MAX_BURST_DURATION
     }
 
-    pub fn get_next_timeout(&self, now: Timestamp) -> Option<Timestamp> {
-        let window_time = self.has_ready_cells().then(|| {
+    pub fn get_next_timeout(
+        &self,
+        now: Timestamp,
+        has_resumable_request: bool,
+    ) -> Option<Timestamp> {
+        let window_time = (has_resumable_request || self.has_ready_cells()).then(|| {
             if self.window.has_capacity() { now } else { self.window.get_adjustment_time() }
         });
         window_time.into_iter().chain(self.flow_schedule.get_next_time()).min()
@@ -87,6 +91,21 @@ impl Admission {
     pub fn expire_permit(&mut self, now: Timestamp, permit: &mut Permit) {
         if now - permit.released_at >= MAX_WINDOW_AGE {
             self.window.in_flight_cost -= std::mem::take(&mut permit.window_cost);
+        }
+    }
+
+    /// Handles the failure of the host that `request` was meant for. Unless the cell has answered
+    /// within `timeout`, the request leaves the window, and later ones wait for its answer.
+    pub fn stall_flow(&mut self, now: Timestamp, request: &mut PendingRequest, timeout: Duration) {
+        let (Some(permit), Some(entry)) = (&mut request.permit, self.flows.get_mut(&request.cell))
+        else {
+            return;
+        };
+        let flow = &mut entry.flow;
+        flow.detect_stall(now, if flow.has_answers() { timeout } else { Duration::ZERO });
+        if flow.is_stalled() {
+            self.window.in_flight_cost -= std::mem::take(&mut permit.window_cost);
+            self.update_flow(now, request.cell);
         }
     }
 
@@ -175,6 +194,7 @@ impl Ingress {
         counter: u64,
     ) {
         let Some(pending) = self.pending.get(&counter) else { return };
+        let has_room_for_backlog = self.has_room_for_backlog(context, pending);
         let (now, cell, admission) = (context.now, pending.cell, &mut self.admission);
         let has_capacity = admission.window.has_capacity() && !admission.has_ready_cells();
         let is_ordered = pending.get_policy() == OverloadPolicy::Wait;
@@ -187,6 +207,9 @@ impl Ingress {
         if has_capacity && flow.is_open_for(class) {
             flow.record_release(now, false);
             return self.release_request(context, replicas, counter, false);
+        }
+        if flow.is_stalled() && !has_room_for_backlog {
+            return self.refuse_request(context, replicas, counter);
         }
         // The successors of a repeated request wait for it, while they hold the flow's capacity.
         let get_sequence =
@@ -215,8 +238,10 @@ impl Ingress {
             let ready_cells = Vec::from_iter(admission.ready_cells.iter().flatten().copied());
             ready_cells.into_iter().for_each(|(_, cell)| admission.update_flow(now, cell));
         }
+        // The backlog of an outage and new requests take turns.
         while self.admission.window.has_capacity()
-            && self.release_next_request(context, replicas).is_some()
+            && (self.release_next_request(context, replicas).is_some()
+                | self.resume_next_request(context, replicas).is_some())
         {}
         let admission = &mut self.admission;
         admission.busy_since =
@@ -237,9 +262,8 @@ impl Ingress {
         let (now, deadline) = (context.now, pending.submission.deadline);
         let (flow, waited) = (&entry.flow, now - pending.started_at);
         let is_refusable = pending.get_policy() == OverloadPolicy::Refuse;
-        let waits_for_window = entry.ready_key.is_some() || !flow.is_stalled();
-        let has_no_capacity = flow.is_limited()
-            || (self.admission.is_shedding() && waits_for_window && !flow.is_next_request(counter));
+        let has_no_capacity =
+            flow.is_limited() || (self.admission.is_shedding() && !flow.is_next_request(counter));
         // A backlog ends as `unavailable`, because the cell and not the load is its cause.
         let is_in_backlog = flow.is_stalled() || flow.is_in_backlog(counter);
         let end_time = if is_in_backlog {
@@ -305,6 +329,23 @@ impl Ingress {
             }
         }
         self.admission.update_flow(now, cell);
+        Some(())
+    }
+
+    /// Returns `None` if no suspended request has a majority again.
+    fn resume_next_request(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+    ) -> Option<()> {
+        let counter = self.suspended.pop_resumable_request()?;
+        match self.pending.get(&counter)?.permit {
+            Some(permit) => {
+                self.admission.window.in_flight_cost -= permit.window_cost;
+                self.release_request(context, replicas, counter, permit.uses_credit)
+            }
+            None => self.route_request(context, replicas, counter),
+        }
         Some(())
     }
 

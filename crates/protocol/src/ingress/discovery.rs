@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellId, CellResult, Config, ErrorCode, Invocation, Operation, Request, Response, RunOutcome,
-    RunStatus,
+    CellId, CellResult, Config, ErrorCode, Invocation, Operation, ReplicaSet, Request, Response,
+    RunOutcome, RunStatus,
 };
 
 use super::routing::charge_retries;
@@ -29,23 +29,25 @@ const MAX_BROADCASTING_NODES: u64 = 20;
 
 impl Ingress {
     /// Asks the target and the directory for the cell of request `counter`, and last, every member.
+    /// Returns the number of nodes that it asked.
     pub(super) fn search_for_cell(
         &mut self,
         context: &mut Context,
         replicas: &ReplicaTable,
         counter: u64,
-    ) {
+    ) -> usize {
         let now = context.now;
         let Some(pending) = self.pending.get(&counter).filter(|pending| pending.search_at <= now)
         else {
-            return;
+            return 0;
         };
         let cell = pending.cell;
         // A cell that is known to exist needs no directory read per request, so they share a search.
-        if self.get_config(replicas, cell).is_some() {
+        let has_config = self.get_config(replicas, cell).is_some();
+        if has_config {
             let next_search_at = self.next_search_by_cell.entry(cell).or_default();
             if now < *next_search_at {
-                return;
+                return 0;
             }
             *next_search_at = now + SEARCH_INTERVAL;
         }
@@ -69,15 +71,27 @@ impl Ingress {
         if pending.is_slow(now) {
             charge_retries(&mut self.retry_budget, now, peers.len() as u32);
         }
-        for peer in peers.into_iter().filter(|peer| !pending.excluded.contains(peer)) {
+        for &peer in peers.iter().filter(|peer| !pending.excluded.contains(peer)) {
             context.send(peer, Message::Locate { cell });
         }
-
-        let Some(pending) = self.pending.get_mut(&counter) else { return };
-        pending.search_at = now + SEARCH_INTERVAL;
-        if is_directory || pending.stage != Stage::Routing {
-            return;
+        // A cell that is merely slow is found by the first search, which costs the directory nothing.
+        let may_not_exist = pending.is_record_missing || (!has_config && pending.has_searched());
+        let needs_directory = may_not_exist && !is_directory && pending.stage == Stage::Routing;
+        self.pending.entry(counter).and_modify(|pending| pending.search_at = now + SEARCH_INTERVAL);
+        if needs_directory {
+            self.query_directory(context, replicas, counter, target);
         }
+        peers.len()
+    }
+
+    fn query_directory(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        counter: u64,
+        target: ReplicaSet,
+    ) {
+        let Some(pending) = self.pending.get_mut(&counter) else { return };
         let Request { cell: name, operation, .. } = &pending.submission.request;
         let operation = if operation.creates_cell()
             && target.len() == context.settings.replica_count
@@ -186,7 +200,12 @@ impl Ingress {
         self.restart_routing(context, replicas, counter);
     }
 
-    fn restart_routing(&mut self, context: &mut Context, replicas: &ReplicaTable, counter: u64) {
+    pub(super) fn restart_routing(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        counter: u64,
+    ) {
         if let Some(pending) = self.pending.get_mut(&counter) {
             pending.excluded.clear();
             pending.destination = None;

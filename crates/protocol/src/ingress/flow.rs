@@ -90,6 +90,10 @@ impl Flow {
         }
     }
 
+    pub fn has_answers(&self) -> bool {
+        self.answer_count > 0
+    }
+
     /// Returns the class in which a request of `class` waits. `since` is from its message ID.
     pub fn classify_request(
         &self,

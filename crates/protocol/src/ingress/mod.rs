@@ -11,6 +11,7 @@ mod flow;
 mod ordering;
 mod route_cache;
 mod routing;
+mod suspension;
 mod window;
 
 use std::time::Duration;
@@ -24,6 +25,7 @@ use route_cache::RouteCache;
 use routing::LatencyEstimator;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use suspension::SuspendedRequests;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::context::{Context, Schedule};
@@ -108,6 +110,8 @@ struct PendingRequest {
     /// A request may exceed the retry budget once, to leave a failed node.
     has_exceeded_budget: bool,
     was_retried: bool,
+    /// True if a node that should be a replica has no record of the cell.
+    is_record_missing: bool,
     /// True if a node has no room for a replica of the cell, which must therefore not be created.
     is_target_full: bool,
     /// From the last reply.
@@ -123,7 +127,11 @@ impl PendingRequest {
         }
     }
 
-    /// Returns the time since the first attempt, which excludes a wait in flow control.
+    fn has_searched(&self) -> bool {
+        self.search_at > self.started_at
+    }
+
+    /// Returns the time since admission last released the request.
     fn get_age(&self, now: Timestamp) -> Duration {
         now - self.permit.map_or(self.started_at, |permit| permit.released_at)
     }
@@ -138,6 +146,7 @@ pub(crate) struct Ingress {
     /// The earliest time of the next search for each cell with pending requests and a known config.
     next_search_by_cell: FxHashMap<CellId, Timestamp>,
     admission: Admission,
+    suspended: SuspendedRequests,
     memory: RequestMemory,
     last_counter: u64,
     /// An assigned sequence is this plus the request's counter.
@@ -225,6 +234,7 @@ impl Ingress {
             open_copy_count: 0,
             has_exceeded_budget: false,
             was_retried: false,
+            is_record_missing: false,
             is_target_full: false,
             credit_delay: Duration::ZERO,
         };
@@ -238,6 +248,7 @@ impl Ingress {
 
     /// Retries and expires the requests that are due.
     pub fn handle_timeouts(&mut self, context: &mut Context, replicas: &ReplicaTable) {
+        self.check_suspended_requests(context, replicas);
         while let Some((time, counter)) = self.schedule.pop_due(context.now) {
             let Some(pending) =
                 self.pending.get_mut(&counter).filter(|pending| pending.wake_at == time)
@@ -268,7 +279,12 @@ impl Ingress {
     pub fn get_next_timeout(&mut self, now: Timestamp) -> Option<Timestamp> {
         // Most requests complete before their first timeout, which then need not wake the node.
         self.schedule.discard_leading(|counter| !self.pending.contains_key(counter));
-        self.schedule.get_next_time().into_iter().chain(self.admission.get_next_timeout(now)).min()
+        let timeouts = [
+            self.schedule.get_next_time(),
+            self.admission.get_next_timeout(now, self.suspended.has_resumable_request()),
+            self.suspended.get_next_timeout(),
+        ];
+        timeouts.into_iter().flatten().min()
     }
 
     pub fn get_window_size(&self) -> u32 {
@@ -294,6 +310,7 @@ impl Ingress {
         result: CellResult,
     ) {
         let Some(pending) = self.pending.remove(&counter) else { return };
+        self.suspended.remove_request(counter);
         if pending.memory_bytes > 0 {
             self.memory.get_pool(pending.class).release_amount(pending.cell, pending.memory_bytes);
         }

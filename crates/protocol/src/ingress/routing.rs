@@ -23,7 +23,8 @@ const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(400);
 const SEQUENCE_JUMP_SHIFT: u32 = 24;
 /// The pause after every replica has been tried.
 const EXHAUSTION_DELAY: Duration = Duration::from_millis(50);
-
+/// A cell whose host is silent may still answer through a relay. It is stalled after this long.
+const FAILOVER_STALL_TIMEOUT: Duration = Duration::from_millis(100);
 /// The pause before another copy goes to a host that has a backlog.
 const BUSY_HOST_DELAY: Duration = Duration::from_millis(300);
 /// From this age on, a request's retries and searches count against the retry budget.
@@ -80,46 +81,59 @@ impl Ingress {
         cached.into_iter().chain(replicas.get_config(cell)).max_by_key(|config| config.epoch)
     }
 
+    fn list_members(&self, context: &Context, replicas: &ReplicaTable, cell: CellId) -> ReplicaSet {
+        match self.get_config(replicas, cell) {
+            Some(config) => config.members.clone(),
+            None => context.environment.select_replicas(cell),
+        }
+    }
+
     /// Returns the last known host if it is responsive, and otherwise the best remaining replica.
+    /// The second result is true if the host does not answer.
     fn choose_destination(
         &self,
         context: &mut Context,
         replicas: &ReplicaTable,
         pending: &PendingRequest,
-    ) -> Option<ReplicaId> {
-        let replica = replicas.get(pending.cell);
-        if replica.is_some_and(|replica| replica.get_host().is_some()) {
-            return Some(context.local_replica());
+    ) -> (Option<ReplicaId>, bool) {
+        let (replica, local_replica) = (replicas.get(pending.cell), context.local_replica());
+        if let Some(replica) = replica.filter(|replica| replica.get_host().is_some())
+            && (!pending.excluded.contains(&local_replica)
+                || context.can_reach_majority(&replica.record.config().members))
+        {
+            return (Some(local_replica), false);
         }
         let promised = replica
             .map(|replica| replica.record.header().promised)
             .filter(|ballot| ballot.round > 0);
         let known_host =
             promised.map(|ballot| ballot.proposer).or_else(|| self.routes.get(pending.cell)?.host);
+        let is_host_silent = known_host.is_some_and(|host| context.is_suspected(host));
         // Staying with a responsive destination avoids starting a second campaign.
         for candidate in pending.destination.into_iter().chain(known_host) {
-            if context.is_suspected(candidate) {
+            if context.is_suspected(candidate) || context.is_unreachable(candidate) {
                 context.probe_peer(candidate);
-            } else if context.is_alive(candidate) && !pending.excluded.contains(&candidate) {
-                return Some(candidate);
+            } else if !pending.excluded.contains(&candidate) {
+                return (Some(candidate), is_host_silent);
             }
         }
-        let members: ReplicaSet = match self.get_config(replicas, pending.cell) {
-            Some(config) => config.members.clone(),
-            None => context.environment.select_replicas(pending.cell),
+        let members = self.list_members(context, replicas, pending.cell);
+        for &member in &members {
+            if context.is_suspected(member) || context.is_unreachable(member) {
+                context.probe_peer(member);
+            }
+        }
+        let is_usable = |member: &ReplicaId| {
+            !pending.excluded.contains(member) && !context.is_unreachable(*member)
         };
-        members.into_iter().filter(|member| !pending.excluded.contains(member)).min_by_key(
-            |&member| {
-                if context.is_suspected(member) {
-                    context.probe_peer(member);
-                }
-                (
-                    context.is_suspected(member),
-                    !context.is_alive(member),
-                    !context.is_willing_to_host(member),
-                )
-            },
-        )
+        let destination = members.into_iter().filter(is_usable).min_by_key(|&member| {
+            (
+                context.is_suspected(member),
+                !context.is_alive(member),
+                !context.is_willing_to_host(member),
+            )
+        });
+        (destination, is_host_silent)
     }
 
     /// Sends the request if its destination has changed or a retransmission is due.
@@ -133,16 +147,26 @@ impl Ingress {
         if matches!(pending.stage, Stage::Queued | Stage::AwaitingEngine | Stage::Running) {
             return;
         }
-        let (now, destination) = (context.now, self.choose_destination(context, replicas, pending));
+        let (destination, is_host_silent) = self.choose_destination(context, replicas, pending);
+        let (now, cell) = (context.now, pending.cell);
+        self.suspended.remove_request(counter);
         let Some(pending) = self.pending.get_mut(&counter) else { return };
+        if is_host_silent {
+            self.admission.stall_flow(now, pending, FAILOVER_STALL_TIMEOUT);
+        }
         if std::mem::replace(&mut pending.destination, destination) != destination {
             (pending.resend_at, pending.progress_deadline) =
                 (now, now + context.scale_timeout(PROGRESS_TIMEOUT));
         }
         let Some(destination) = destination else {
             pending.excluded.clear();
+            let members = self.list_members(context, replicas, cell);
+            if !context.can_reach_majority(&members) {
+                return self.suspend_request(context, replicas, counter, members);
+            }
             self.schedule_wake(counter, now + EXHAUSTION_DELAY);
-            return self.search_for_cell(context, replicas, counter);
+            self.search_for_cell(context, replicas, counter);
+            return;
         };
         if pending.resend_at <= now {
             let timeout = self.latency.get_timeout(pending.get_age(now));
@@ -185,7 +209,9 @@ impl Ingress {
         if !std::mem::replace(&mut pending.was_retried, true) {
             pending.progress_deadline = now + context.scale_timeout(PROGRESS_TIMEOUT);
         }
-        if pending.is_slow(now) {
+        if pending.is_slow(now)
+            && !pending.destination.is_some_and(|peer| context.is_unreachable(peer))
+        {
             let peers = &context.node.peers;
             if let Some(time) =
                 pending.destination.and_then(|peer| peers.get_congestion_end(peer, now))
@@ -216,7 +242,7 @@ impl Ingress {
             if pending.progress_deadline <= context.now || context.has_failed(destination) {
                 pending.excluded.push(destination);
             }
-            if pending.progress_deadline <= context.now || !context.is_alive(destination) {
+            if pending.progress_deadline <= context.now && !context.is_unreachable(destination) {
                 self.search_for_cell(context, replicas, counter);
             }
         }
@@ -263,12 +289,14 @@ impl Ingress {
             }
         };
         pending.excluded.push(from);
+        pending.is_record_missing |= config.is_some();
         self.routes.set_host(cell, None);
         match config {
             Some(Some(config)) => self.handle_location(context, replicas, cell, config),
             // The search asks all other members of the target at once.
             Some(None) if self.get_config(replicas, cell).is_none() => {
-                return self.search_for_cell(context, replicas, counter);
+                self.search_for_cell(context, replicas, counter);
+                return;
             }
             _ => {}
         }

@@ -346,7 +346,7 @@ fn poll_pre_vote(
             // One ping to a failed member replaces the pre-votes of all cells.
             let mut skipped = candidate.votes;
             for (rank, &member) in record.config().members.iter().enumerate() {
-                if context.has_failed(member) {
+                if context.has_failed(member) || context.is_unreachable(member) {
                     context.probe_peer(member);
                     skipped.insert(rank);
                 }

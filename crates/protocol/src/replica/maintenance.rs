@@ -21,8 +21,12 @@ const HOST_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_HANDOVER_RATE: MessageRate = 500;
 const MAX_HANDOVER_QUEUE_LENGTH: usize = 4;
 
-/// The number of campaigns, invitations and queries that may still start in one maintenance tick.
-pub(crate) struct MaintenanceBudget(pub usize);
+pub(crate) struct MaintenanceBudget {
+    /// The number of campaigns, invitations and queries that may still start in this tick.
+    pub action_count: usize,
+    /// One in this many replicas without a majority asks whether its cell has moved.
+    pub search_interval: u64,
+}
 
 #[derive(Default)]
 pub(super) struct MaintenanceState {
@@ -51,9 +55,9 @@ impl MaintenanceState {
 
     /// Returns true, and charges `budget`, if an action may start now.
     fn start_action(&mut self, now: Timestamp, budget: &mut MaintenanceBudget) -> bool {
-        let may_start = budget.0 > 0 && self.next_action_at <= now;
+        let may_start = budget.action_count > 0 && self.next_action_at <= now;
         if may_start {
-            budget.0 -= 1;
+            budget.action_count -= 1;
             self.next_action_at = now + ACTION_INTERVAL;
         }
         may_start
@@ -119,7 +123,7 @@ impl Replica {
                 if self.is_host_check_due(context)
                     && self.maintenance.start_action(context.now, budget)
                 {
-                    self.check_host(context);
+                    self.check_host(context, budget);
                 }
             }
         }
@@ -221,12 +225,16 @@ impl Replica {
         context.now - *self.maintenance.check_needed_since.get_or_insert(context.now) >= delay
     }
 
-    fn check_host(&mut self, context: &mut Context) {
+    fn check_host(&mut self, context: &mut Context, budget: &mut MaintenanceBudget) {
         let config = self.record.config();
         let live_count = config.members.iter().filter(|&&member| context.is_alive(member)).count();
         self.maintenance.check_needed_since = None;
         if live_count >= config.quorum_size() && !self.is_frozen() {
             return self.start_campaign(context, CampaignReason::HostCheck);
+        }
+        if !context.draw_random().is_multiple_of(budget.search_interval) && !self.is_frozen() {
+            budget.action_count += 1;
+            return;
         }
         // No campaign can succeed, but the cell may have moved on while this replica was away.
         let mut peers = context.environment.select_replicas(self.record.cell);

@@ -110,7 +110,11 @@ impl Replica {
     }
 
     pub fn handle_request(&mut self, context: &mut Context, delivery: Delivery) {
-        if self.declines_new_cell(context) {
+        // An idle host that runs nothing without a majority needs no election after a heal.
+        let lacks_majority = self.get_host().is_some_and(Host::is_idle)
+            && self.queue.is_empty()
+            && !context.probe_majority(&self.record.config().members);
+        if lacks_majority || self.declines_new_cell(context) {
             return delivery.reply(context, ReplyStatus::Refused);
         }
         let Some(delivery) = delivery.register(context) else { return };
@@ -233,7 +237,10 @@ impl Replica {
             Rejected { promised } => self.handle_rejection(context, promised),
             PreVote { is_invited } => self.handle_pre_vote(context, from, is_invited),
             PreVoteDeclined { host } => self.handle_pre_vote_declined(context, from, host),
-            QueryClaim => self.record.send(context, from, Claim { is_claimed: self.claims_cell() }),
+            QueryClaim => {
+                let is_claimed = self.check_claim(context);
+                self.record.send(context, from, Claim { is_claimed })
+            }
             Claim { is_claimed } => self.handle_claim(context, from, is_claimed),
             Invite { message_rate } => self.handle_invitation(context, rank, message_rate),
             ValueDamaged => self.handle_damaged_member(context, from),
@@ -306,7 +313,16 @@ impl Replica {
     /// Passes a follower's requests to the host if one is known, and otherwise campaigns. A draining
     /// node campaigns too, because the members that seem willing to host may be unable to.
     fn find_host(&mut self, context: &mut Context) {
-        if let Some(next_hop) = self.election.get_next_hop(context) {
+        let has_majority = context.probe_majority(&self.record.config().members);
+        let promised = self.record.header().promised;
+        // The last host may reach members that this node cannot.
+        let is_last_resort = !has_majority
+            && promised != Ballot::ZERO
+            && promised.proposer != context.local_replica()
+            && !context.is_unreachable(promised.proposer);
+        let next_hop =
+            self.election.get_next_hop(context).or(is_last_resort.then_some(promised.proposer));
+        if let Some(next_hop) = next_hop {
             context.probe_peer(next_hop);
             for delivery in std::mem::take(&mut self.queue) {
                 if delivery.has_visited(next_hop) {
@@ -316,7 +332,7 @@ impl Replica {
                 }
             }
         }
-        if !self.queue.is_empty() {
+        if has_majority && !self.queue.is_empty() {
             self.start_campaign(context, CampaignReason::Request);
         }
         if matches!(self.role, Role::Follower) {
@@ -346,6 +362,11 @@ impl Replica {
 
     fn claims_cell(&self) -> bool {
         self.get_own_ballot().is_some()
+    }
+
+    /// True if other members must not campaign. A claim without a majority would block them for ever.
+    fn check_claim(&self, context: &mut Context) -> bool {
+        self.claims_cell() && context.probe_majority(&self.record.config().members)
     }
 
     /// Becomes a follower. Unanswered requests return to the queue: deduplication makes it safe

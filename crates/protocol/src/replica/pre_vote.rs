@@ -105,7 +105,7 @@ impl Replica {
         let is_invited_holder = is_invited
             && matches!(&self.role, Role::Candidate(local)
                 if local.get_fetch().is_some_and(|(_, _, holder)| holder == candidate));
-        let is_claimed = if self.claims_cell() && !is_invited_holder {
+        let is_claimed = if self.check_claim(context) && !is_invited_holder {
             Some(true)
         } else if is_invited
             || promised == Ballot::ZERO

@@ -75,6 +75,10 @@ impl Default for RequestMemory {
 }
 
 impl RequestMemory {
+    pub fn count_new_bytes(&self) -> usize {
+        self.new.used
+    }
+
     pub fn get_pool(&mut self, class: WorkClass) -> &mut SharedPool {
         if class <= WorkClass::Committed { &mut self.committed } else { &mut self.new }
     }

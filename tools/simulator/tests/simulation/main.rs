@@ -11,6 +11,7 @@ mod load;
 mod membership;
 #[cfg(debug_assertions)]
 mod mutations;
+mod outages;
 mod overload;
 mod partitions;
 mod script;

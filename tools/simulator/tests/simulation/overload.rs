@@ -1,11 +1,12 @@
 //! Faults on nodes whose CPU is the bottleneck, with clients that never slow down.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use cellswarm_checker::{Command, NodeIndex, Operation, Outcome, Reply, Value};
 use cellswarm_simulator::{CpuCosts, Crash, LinkState, Parameters, Simulation};
-use cellswarm_types::{CellName, ErrorCode};
+use cellswarm_types::{CellName, ErrorCode, Timestamp};
 
 use crate::script::*;
 
@@ -55,13 +56,27 @@ fn measure_peak_goodput(simulation: &mut Simulation) -> usize {
     goodput
 }
 
-/// Requires 80% of `peak`, less the share of the CPU that reading and refusing the excess takes.
-fn assert_goodput(simulation: &mut Simulation, peak: usize, load_factor: u32) {
+/// Requires 80% of `peak` in each second of `interval`, less the share of the CPU that reading and
+/// refusing the excess takes.
+#[track_caller]
+fn assert_goodput(
+    simulation: &Simulation,
+    interval: Range<Timestamp>,
+    peak: usize,
+    load_factor: u32,
+) {
     let refusal_time = CpuCosts::BOARD.request * CAPACITY * (load_factor - 1) / NODE_COUNT as u32;
-    let (goodput, expected) =
-        (measure_goodput(simulation), 0.8 * peak as f64 * (1.0 - refusal_time.as_secs_f64()));
-    println!("{goodput} messages/s, of a peak of {peak}");
-    assert!(goodput as f64 >= expected, "expected at least {expected:.0} messages/s");
+    let expected = 0.8 * peak as f64 * (1.0 - refusal_time.as_secs_f64());
+    let seconds = 0..(interval.end - interval.start).as_secs() as u32;
+    let goodputs = Vec::from_iter(seconds.map(|second| {
+        let start_time = interval.start + second * SECOND;
+        count_acknowledgements(simulation, &(start_time..start_time + SECOND))
+    }));
+    println!("{goodputs:?} messages/s, of a peak of {peak}");
+    assert!(
+        goodputs.iter().all(|&goodput| goodput as f64 >= expected),
+        "expected at least {expected:.0} messages/s"
+    );
 }
 
 fn read_key(simulation: &mut Simulation, ingress: NodeIndex, key: &str) -> Option<Reply> {
@@ -124,14 +139,16 @@ fn lose_strip_during_overload(load_factor: u32) {
     let cell_count = simulation.sum_statistic(|statistics| statistics.hosted_cell_count);
     let peak = measure_peak_goodput(&mut simulation);
     simulation.set_message_interval(SECOND / (CAPACITY * load_factor));
-    simulation.run_for(2 * SECOND);
-    assert_goodput(&mut simulation, peak, load_factor);
+    let interval = run_interval(&mut simulation, 4 * SECOND);
+    assert_goodput(&simulation, interval, peak, load_factor);
 
     for node in [1, 6] {
         simulation.crash_node(node, Crash::PowerLoss);
     }
+    let fault_time = simulation.now();
     require_recovery(&mut simulation, &quiet_cells, cell_count);
-    assert_goodput(&mut simulation, peak * (NODE_COUNT - 2) / NODE_COUNT, load_factor);
+    let interval = fault_time..run_interval(&mut simulation, 2 * SECOND).end;
+    assert_goodput(&simulation, interval, peak * (NODE_COUNT - 2) / NODE_COUNT, load_factor);
     assert_timer_and_send_go_on(&mut simulation, 0);
     println!("{}", simulation.verify_run().report);
 }
@@ -147,8 +164,11 @@ fn heal_partition_during_overload(load_factor: u32) {
     simulation.run_for(6 * SECOND);
     simulation.heal_network();
 
+    let heal_time = simulation.now();
     require_recovery(&mut simulation, &quiet_cells, cell_count);
-    assert_goodput(&mut simulation, peak, load_factor);
+    // Elections come first, and use most of the CPU until then.
+    let interval = heal_time + 3 * SECOND..run_interval(&mut simulation, 2 * SECOND).end;
+    assert_goodput(&simulation, interval, peak, load_factor);
     assert_timer_and_send_go_on(&mut simulation, 0);
     println!("{}", simulation.verify_run().report);
 }

@@ -1,0 +1,153 @@
+//! Holds the requests whose cells have no reachable majority, until a replica returns.
+//!
+//! # Invariant
+//!
+//! A suspended request has no timer but its deadline, holds none of the window, and causes no
+//! message of its own. Otherwise a partition would use the CPU that its recovery needs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use cellswarm_types::memory::{NEW_REQUEST_BYTES, reduce_ceiling};
+use cellswarm_types::{ErrorCode, ReplicaId, ReplicaSet, Timestamp, WorkClass};
+
+use super::{Ingress, OverloadPolicy, PendingRequest};
+use crate::context::Context;
+use crate::delivery::create_overload_error;
+use crate::replica_table::ReplicaTable;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A cell may have moved, or may have a majority that this node cannot see. So the requests take
+/// turns at a further attempt, which together send 50 messages per second.
+const ATTEMPT_INTERVAL_PER_MESSAGE: Duration = Duration::from_millis(20);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct SuspendedRequests {
+    /// The replicas of each request's cell, by counter.
+    members: BTreeMap<u64, ReplicaSet>,
+    unreachable_peers: BTreeSet<ReplicaId>,
+    /// The requests whose cells have a majority again, and that wait for the window.
+    resumable: BTreeSet<u64>,
+    check_at: Timestamp,
+    attempt_at: Timestamp,
+    last_attempt_counter: u64,
+}
+
+impl SuspendedRequests {
+    pub fn remove_request(&mut self, counter: u64) {
+        self.members.remove(&counter);
+        self.resumable.remove(&counter);
+    }
+
+    pub fn has_resumable_request(&self) -> bool {
+        !self.resumable.is_empty()
+    }
+
+    pub fn pop_resumable_request(&mut self) -> Option<u64> {
+        self.resumable.pop_first()
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Timestamp> {
+        (!self.members.is_empty()).then_some(self.check_at)
+    }
+
+    fn record_unreachable_peers(&mut self, context: &Context, members: &[ReplicaId]) {
+        self.unreachable_peers.extend(members.iter().filter(|&&peer| context.is_unreachable(peer)));
+    }
+
+    /// Takes time linear in the number of requests only after a peer has returned.
+    fn find_resumable_requests(&mut self, context: &Context) {
+        if self.unreachable_peers.iter().all(|&peer| context.is_unreachable(peer)) {
+            return;
+        }
+        self.unreachable_peers.clear();
+        for (counter, members) in std::mem::take(&mut self.members) {
+            if context.can_reach_majority(&members) {
+                self.resumable.insert(counter);
+            } else {
+                self.record_unreachable_peers(context, &members);
+                self.members.insert(counter, members);
+            }
+        }
+    }
+
+    /// Returns the request whose turn it is for a further attempt.
+    fn select_next_attempt(&mut self) -> Option<u64> {
+        let later = self.members.range(self.last_attempt_counter + 1..);
+        self.last_attempt_counter = *later.chain(&self.members).next()?.0;
+        Some(self.last_attempt_counter)
+    }
+}
+
+impl Ingress {
+    /// True if `pending` may wait for a cell that does not answer. Such requests must leave memory
+    /// to other cells, and also half of the requests that a binary connection can have in flight.
+    pub(super) fn has_room_for_backlog(&self, context: &Context, pending: &PendingRequest) -> bool {
+        let divisor = if pending.get_policy() == OverloadPolicy::Refuse { 4 } else { 2 };
+        let max_bytes = reduce_ceiling(NEW_REQUEST_BYTES, context.node.memory.is_under_pressure);
+        pending.class != WorkClass::New
+            || self.memory.count_new_bytes() < max_bytes / divisor + pending.memory_bytes
+    }
+
+    /// Suspends request `counter`, which every reachable one of `members` has refused.
+    pub(super) fn suspend_request(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        counter: u64,
+        members: ReplicaSet,
+    ) {
+        let Some(pending) = self.pending.get(&counter) else { return };
+        if !self.has_room_for_backlog(context, pending) {
+            let error = match pending.open_copy_count {
+                0 => create_overload_error(RETRY_DELAY),
+                _ => ErrorCode::Unavailable.with_message(format!(
+                    "cell {} has no reachable majority, and too many requests wait for such cells; \
+                     the outcome is unknown, retry with the same message ID",
+                    pending.submission.request.cell
+                )),
+            };
+            return self.complete_request(context, replicas, counter, Err(error));
+        }
+        let (deadline, has_searched) = (pending.submission.deadline, pending.has_searched());
+        let may_have_moved = || {
+            let target = context.environment.select_replicas(pending.cell);
+            target.iter().any(|&peer| !members.contains(&peer) && context.is_alive(peer))
+        };
+        if !has_searched && self.get_config(replicas, pending.cell).is_some() && may_have_moved() {
+            self.search_for_cell(context, replicas, counter);
+        }
+        if let Some(pending) = self.pending.get_mut(&counter) {
+            self.admission.stall_flow(context.now, pending, Duration::ZERO);
+        }
+        if self.suspended.members.is_empty() {
+            self.suspended.unreachable_peers.clear();
+        }
+        self.suspended.record_unreachable_peers(context, &members);
+        self.suspended.members.insert(counter, members);
+        self.schedule_wake(counter, deadline);
+    }
+
+    pub(super) fn check_suspended_requests(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+    ) {
+        let (now, suspended) = (context.now, &mut self.suspended);
+        if suspended.get_next_timeout().is_none_or(|time| now < time) {
+            return;
+        }
+        suspended.check_at = now + CHECK_INTERVAL;
+        suspended.find_resumable_requests(context);
+        suspended.unreachable_peers.iter().for_each(|&peer| context.probe_peer(peer));
+        if suspended.attempt_at <= now
+            && let Some(counter) = suspended.select_next_attempt()
+        {
+            let message_count =
+                self.search_for_cell(context, replicas, counter) + context.settings.replica_count;
+            self.suspended.attempt_at = now + ATTEMPT_INTERVAL_PER_MESSAGE * message_count as u32;
+            self.restart_routing(context, replicas, counter);
+        }
+    }
+}
