@@ -32,9 +32,20 @@ pub struct CellInfo {
     pub sender_count: u64,
     pub sender_bytes: u64,
     pub outbox_count: u64,
+    pub current_values: Vec<CurrentValueInfo>,
     pub timers: Vec<TimerInfo>,
     /// The most recent first.
     pub errors: Vec<crate::ErrorInfo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CurrentValueInfo {
+    /// The event's name, followed by `;base64` if `payload` is in base64.
+    pub name: String,
+    pub token: String,
+    pub payload: String,
+    #[serde(flatten)]
+    pub expiry: crate::EventExpiry,
 }
 
 /// A voter. If it is no longer a member, `name` is its replica ID and its labels are empty.

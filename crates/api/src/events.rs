@@ -51,4 +51,24 @@ pub struct EventEnvelope {
     pub time: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub payload: Option<String>,
+    #[serde(flatten)]
+    pub expiry: EventExpiry,
+}
+
+/// When an event expires, and what replaces it. A stream of one cell has these as fields of the
+/// server-sent event.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EventExpiry {
+    /// The remaining lifetime.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expires_in_ms: Option<u64>,
+    /// The payload that becomes current at the expiry, or when the cell is deleted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fallback: Option<String>,
+    /// Replaces `fallback` if that is not UTF-8, or contains a line break.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fallback_base64: Option<String>,
+    /// True if the event is the fallback of an earlier one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_fallback: bool,
 }

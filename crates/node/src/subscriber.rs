@@ -8,8 +8,8 @@ use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
 use cellswarm_types::{
-    CellError, CellName, ClockReading, Event, Interest, SubscriberId, SubscriptionCommand,
-    SubscriptionId, Update,
+    CellError, ClockReading, Event, Interest, SubscriberId, SubscriptionCommand, SubscriptionId,
+    Update,
 };
 use tokio::sync::oneshot;
 
@@ -76,11 +76,6 @@ impl Subscriber {
             self.subscriptions.remove(index);
             self.send_command(SubscriptionCommand::Unsubscribe(id));
         }
-    }
-
-    /// See [`SubscriptionCommand::RefreshValues`].
-    pub fn refresh_values(&self, id: SubscriptionId, cell: CellName) {
-        self.send_command(SubscriptionCommand::RefreshValues(id, cell));
     }
 
     /// Fails once the node has stopped or retired its replica ID, which ends all subscriptions.

@@ -135,6 +135,11 @@ impl Event {
         })
     }
 
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let fallback_bytes = self.fallback.as_ref().map_or(0, Bytes::len);
+        size_of::<Self>() + self.name.len() + self.payload.len() + fallback_bytes
+    }
+
     /// Returns the event as an entry of a cell's value.
     pub fn encode_entry(&self) -> Bytes {
         encode(&(ENTRY_PREFIX, self)).into()
@@ -248,9 +253,6 @@ pub struct EventBatch {
     pub events: Vec<Event>,
     /// The current value of each name at `cursor`, in token order.
     pub current_values: Option<Vec<Event>>,
-    /// The retained events that `current_values` lacks, but a later read may include. They have no
-    /// payloads.
-    pub withheld_values: Vec<Event>,
     /// The last retained event of each name that has no current value. Without `current_values`,
     /// those that the reader has passed, or that are in `events`, may be omitted.
     pub ended_values: Vec<EndedValue>,
@@ -268,7 +270,6 @@ impl EventBatch {
             cell,
             events: Vec::new(),
             current_values: None,
-            withheld_values: Vec::new(),
             ended_values: Vec::new(),
             gap: None,
             cursor,

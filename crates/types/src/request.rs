@@ -1,12 +1,14 @@
 //! Requests to cells, as an ingress node accepts them, and their responses.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     BackupNumber, CellError, CellId, CellName, Config, CurrentValues, DeploymentNumber, ErrorCode,
-    ErrorRecord, EventPosition, EventStream, KeyState, MessageId, ReplicaId, SendAttempt,
+    ErrorRecord, Event, EventPosition, EventStream, KeyState, MessageId, ReplicaId, SendAttempt,
     SwarmTime, TimerDescription, Version, codec,
 };
 
@@ -152,6 +154,8 @@ pub struct CellDescription {
     pub sender_bytes: u64,
     pub outbox_count: u64,
     pub is_deleted: bool,
+    /// In token order, each after its [`Event::get_remaining_lifetime`].
+    pub current_values: Vec<(Option<Duration>, Event)>,
     pub timers: Vec<TimerDescription>,
     /// The most recent first.
     pub errors: Vec<ErrorRecord>,

@@ -79,9 +79,9 @@ impl FromStr for CellSelector {
     }
 }
 
-/// The calendar time at which a subscription began. Swarm time goes back by some seconds when all
-/// nodes restart, so it cannot tell the events from just before the restart from later ones.
-/// Calendar time also lags while the nodes that ran last are down, which `instant` covers.
+/// The calendar time at which a subscription began. Swarm time lags after a restart until the clock
+/// is ready, so it cannot tell the events from just before the restart from later ones. Calendar
+/// time also lags while the nodes that ran last are down, which `instant` covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CalendarStart {
     epoch: u64,
@@ -174,8 +174,6 @@ pub enum SubscriptionCommand {
     Subscribe(SubscriptionId, Box<Interest>),
     /// Updates that are already queued are still delivered.
     Unsubscribe(SubscriptionId),
-    /// Asks for an [`UpdateKind::CurrentValues`] of the cell, if the subscription covers it.
-    RefreshValues(SubscriptionId, CellName),
     /// Asks for one delivery of updates, as soon as there is an update.
     RequestUpdates(SubscriberId),
     /// Ends the subscriptions of a subscriber, and discards its updates.
@@ -195,9 +193,6 @@ pub enum UpdateKind {
     /// The subscription continues: a batch follows once `cell` is available. Without a cell, the
     /// node reaches too few nodes to serve a pattern, and a checkpoint follows once it does.
     Unavailable { cell: Option<CellName> },
-    /// A batch with only the cell's values at the subscription's cursor. It follows when one of
-    /// [`EventBatch::withheld_values`] has become current, and on request.
-    CurrentValues(EventBatch),
     /// For a pattern: a subscription from [`EventPosition::Since`] this time would repeat every event
     /// that has not been delivered. The first one follows the registration at all live nodes.
     Checkpoint { resume_time: SwarmTime },

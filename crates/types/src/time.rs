@@ -29,6 +29,7 @@ impl Sub for Timestamp {
 }
 
 /// Milliseconds on the swarm's shared clock. It starts at the Unix time of `init`, advances with
-/// the nodes' monotonic clocks, and stops while every node is off. Nodes adopt the highest value,
-/// so it can step forward: it ages and orders records, and must not measure a delay.
+/// the nodes' monotonic clocks, and stops while every node is off. A restart continues above every
+/// earlier reading, and nodes adopt the highest value. So it can step forward: it ages and orders
+/// records, and must not measure a delay.
 pub type SwarmTime = u64;

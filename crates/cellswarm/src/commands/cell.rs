@@ -2,7 +2,8 @@
 
 use anyhow::{Result, ensure};
 use cellswarm_api::{
-    CellInfo, CellListQuery, CellVersion, ErrorInfo, StateEntry, StateQuery, TimerInfo, TimerStatus,
+    CellInfo, CellListQuery, CellVersion, CurrentValueInfo, ErrorInfo, StateEntry, StateQuery,
+    TimerInfo, TimerStatus,
 };
 use cellswarm_client::{CellName, Client, ClientError, ErrorCode};
 use futures_util::{StreamExt, stream};
@@ -178,6 +179,10 @@ fn format_cell(info: &CellInfo) -> String {
         format_table(["REPLICA", "POWER", "RACK"], replicas)
     );
     let mut paragraphs = vec![summary];
+    if !info.current_values.is_empty() {
+        let rows = info.current_values.iter().cloned().map(format_current_value);
+        paragraphs.push(format_table(["EVENT", "CURRENT VALUE", "EXPIRES IN", "FALLBACK"], rows));
+    }
     if !info.timers.is_empty() {
         let rows = info.timers.iter().cloned().map(format_timer);
         paragraphs.push(format_table(["TIMER", "METHOD", "DUE IN", "SCHEDULE", "STATUS"], rows));
@@ -186,6 +191,15 @@ fn format_cell(info: &CellInfo) -> String {
         paragraphs.push(format_error_table(info.errors.iter().map(|error| (cell, error))));
     }
     paragraphs.join("\n\n")
+}
+
+fn format_current_value(value: CurrentValueInfo) -> [String; 4] {
+    let CurrentValueInfo { name, payload, expiry, .. } = value;
+    let suffix = if expiry.is_fallback { " (fallback)" } else { "" };
+    let expires_in = expiry.expires_in_ms.map(|lifetime_ms| format!("{lifetime_ms} ms"));
+    let fallback = expiry.fallback.or(expiry.fallback_base64.map(|text| format!("base64:{text}")));
+    let fallback = format!("{:.80}", fallback.unwrap_or_default());
+    [name, format!("{payload:.80}{suffix}"), expires_in.unwrap_or_default(), fallback]
 }
 
 fn format_timer(timer: TimerInfo) -> [String; 5] {

@@ -175,13 +175,12 @@ pub struct Backlog {
 
 impl Backlog {
     pub fn new(subscription: SubscriptionId, batch: EventBatch, is_refresh: bool) -> Self {
-        let EventBatch { cell, mut events, current_values, withheld_values, gap, cursor, .. } =
-            batch;
-        let withheld_tokens = withheld_values.iter().map(|value| value.token).collect();
+        let EventBatch { cell, mut events, current_values, gap, cursor, .. } = batch;
+        let withheld_tokens = Vec::new();
         let is_snapshot = current_values.is_some();
         if let Some(current_values) = current_values {
             events.retain(|event| !event.is_retained);
-            events.extend(current_values.into_iter().chain(withheld_values));
+            events.extend(current_values);
             events.sort_by_key(|event| event.token);
         }
         Self {

@@ -165,7 +165,6 @@ impl Outbound {
                 QoS::ExactlyOnce,
                 is_new,
             );
-            self.subscriptions.refresh_values(&cell);
         }
         let backlog_bytes = self.backlog.as_ref().map_or(0, |backlog| backlog.count_bytes());
         if !self.reservation.try_resize(
@@ -253,11 +252,6 @@ impl Outbound {
                 if feed.is_pattern {
                     return Ok(());
                 }
-            }
-            UpdateKind::CurrentValues(batch) => {
-                self.pending_values.remove_obsolete(&mut link.record, &batch, feed.event_name_hash);
-                self.backlog = Some(Backlog::new(subscription, batch, true).into());
-                return Ok(());
             }
             UpdateKind::Checkpoint { resume_time } => {
                 self.handle_checkpoint(link, feed_index, resume_time)

@@ -93,10 +93,7 @@ impl PendingValues {
         self.remove_if(record, batch.cell.id(), |_, value| {
             value.token <= batch.cursor
                 && name_hash.is_none_or(|hash| hash == value.name_hash)
-                && current_values
-                    .iter()
-                    .chain(&batch.withheld_values)
-                    .all(|event| event.token != value.token)
+                && current_values.iter().all(|event| event.token != value.token)
         });
     }
 

@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use cellswarm_node::Subscriber;
-use cellswarm_types::{
-    CalendarStart, CellId, CellName, CellSelector, EventPosition, SubscriptionId,
-};
+use cellswarm_types::{CalendarStart, CellId, CellSelector, EventPosition, SubscriptionId};
 use rmqtt_codec::types::QoS;
 use rmqtt_codec::v5::{
     Packet, RetainHandling, Subscribe, SubscribeAck, SubscribeAckReason, SubscriptionOptions,
@@ -201,15 +199,6 @@ impl Subscriptions {
             });
         }
         (self.filters, self.has_changes) = (FilterList::encode(&filters), true);
-    }
-
-    /// Makes the feeds that cover `cell` read its current values again.
-    pub fn refresh_values(&self, cell: &CellName) {
-        for feed in &self.feeds {
-            if feed.is_pattern || feed.subscription.selector_id() == cell.id() {
-                self.subscriber.refresh_values(feed.subscription, cell.clone());
-            }
-        }
     }
 
     pub fn load_position(&mut self, key: EntryKey, position: EventPosition) {

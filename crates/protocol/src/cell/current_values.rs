@@ -1,98 +1,125 @@
-//! The current value of each event name: the command that a device receives when it subscribes.
+//! The current value of each event name: the state that a device receives when it subscribes.
 //!
 //! # Invariant
 //!
-//! A retained event is removed only by a newer event of its name, by its expiry, or with its cell.
-//! It is not replayed while a one-shot timer of its run may be overdue. Otherwise a relay would be
-//! switched on again after an outage that outlasted its `stop` timer.
+//! A retained event stays current until a newer event of its name, its expiry, or the deletion of
+//! its cell. An expiry is committed before a reader sees it. Otherwise an outage that later proves
+//! short, or a host with other clock bounds, would make "on" current again after its fallback.
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
-use cellswarm_types::codec::decode;
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{CellError, ClockInstant, EmittedEvent, ErrorCode, Event, Expiry, Section};
+use cellswarm_types::{
+    CellError, EmittedEvent, EndedValue, ErrorCode, Event, FencingToken, Section,
+};
 
-use super::Transaction;
+use super::event_buffer::EVENTS;
 use super::events::decode_event;
-use super::timers::{Delay, Timer, TimerKind, decode_timer, list_timers};
+use super::{MetadataKey, Transaction, decode_entry};
 
 const MAX_RETAINED_NAMES: usize = 256;
 /// A run that adds a name must stay within this total of payloads. Other runs may reach twice as
 /// much, so that a full cell can still replace a command with a longer one.
 const MAX_RETAINED_BYTES: usize = 256 << 10;
+const MAX_ENDED_VALUES: usize = 2 * MAX_RETAINED_NAMES;
+const ENDED_VALUE_PREFIX: [u8; 1] = [MetadataKey::EndedValue as u8];
+
+fn build_ended_value_key(name: &str) -> Vec<u8> {
+    [&ENDED_VALUE_PREFIX, name.as_bytes()].concat()
+}
 
 impl Transaction<'_> {
-    /// Fails if the retained events would exceed their limits after `events`, even without the
-    /// expired ones, which it then removes.
+    /// Fails if the current values would exceed their limits after `events`, even without the
+    /// expired ones.
     pub(super) fn reserve_event_capacity(
         &mut self,
         events: &[EmittedEvent],
     ) -> Result<(), CellError> {
         self.check_event_capacity(events).or_else(|_| {
-            for event in self.list_retained_events() {
-                if self.has_event_expired(&event) {
-                    self.set(Section::LatestEvents, event.name.as_bytes(), None);
-                }
-            }
+            self.expire_current_values();
             self.check_event_capacity(events)
         })
     }
 
     pub(super) fn supersede_current_value(&mut self, event: &Event) {
-        let key = event.name.as_bytes();
         if event.is_retained || is_mutation_active("retain_one_shot_event") {
-            self.put_encoded(Section::LatestEvents, key, &(0u8, event, self.clock.get_instant()));
+            let name = event.name.as_bytes();
+            if self.value[Section::LatestEvents].get(name).is_none() {
+                self.set(Section::Metadata, &build_ended_value_key(&event.name), None);
+            }
+            self.set(Section::LatestEvents, name, Some(event.encode_entry()));
         } else if !is_mutation_active("keep_superseded_event") {
-            self.set(Section::LatestEvents, key, None);
+            self.end_current_value(&event.name);
         }
     }
 
-    /// An event with a pending timer expires when that is due, in case it waits in a queue.
-    pub(super) fn list_current_values(&self) -> Vec<Event> {
-        let mut events = self.list_retained_events();
-        for (_, timer) in list_timers(self.value) {
-            for event in events.iter_mut().filter(|event| event.token.version == timer.version) {
-                let own_lifetime = event.get_remaining_lifetime(&self.clock);
-                if let Some(lifetime_ms) = self.get_min_remaining_ms(&timer, event)
-                    && own_lifetime.is_none_or(|own| u128::from(lifetime_ms) < own.as_millis())
-                    && !is_mutation_active("replay_despite_late_timer")
-                {
-                    event.expiry =
-                        Some(Box::new(Expiry { start: self.clock.get_instant(), lifetime_ms }));
-                }
+    /// Must precede each read of the events or current values. Fails if that would end a value while
+    /// this node is still measuring the outage before its start.
+    pub(super) fn update_current_values(&mut self) -> Result<(), CellError> {
+        let is_clock_starting =
+            !self.clock.timelines.is_complete && !self.clock.calendar.is_verified;
+        let may_end =
+            |entry| Event::is_legacy_entry(entry) || self.has_event_expired(&decode_event(entry));
+        if is_clock_starting
+            && self.value[Section::LatestEvents].iter().any(|(_, entry)| may_end(entry))
+        {
+            return Err(ErrorCode::Unavailable.with_message(format!(
+                "the host of cell {} is synchronizing its clock after a restart; retry",
+                self.name
+            )));
+        }
+        self.migrate_current_values();
+        self.expire_current_values();
+        Ok(())
+    }
+
+    /// Replaces each expired value with its fallback, if it has one.
+    fn expire_current_values(&mut self) {
+        for event in self.list_current_values() {
+            if !self.has_event_expired(&event) {
+                continue;
+            }
+            let fallback = event.create_fallback().filter(|_| !is_mutation_active("skip_fallback"));
+            self.replace_expired_event(&event, fallback.as_ref());
+            match fallback {
+                Some(fallback) => self.supersede_current_value(&fallback),
+                None => self.end_current_value(&event.name),
             }
         }
-        events.retain(|event| !self.has_event_expired(event));
+    }
+
+    /// Leaves `name` without a current value, and records the token of the one that it had.
+    pub(super) fn end_current_value(&mut self, name: &str) {
+        let Some(entry) = self.value[Section::LatestEvents].get(name.as_bytes()) else { return };
+        let token = decode_event(entry).token;
+        self.set(Section::LatestEvents, name.as_bytes(), None);
+        self.put_encoded(Section::Metadata, &build_ended_value_key(name), &token);
+        if self.scan_ended_values().count() > MAX_ENDED_VALUES
+            && let Some(oldest) = self.list_ended_values().min_by_key(|value| value.token)
+        {
+            self.set(Section::Metadata, &build_ended_value_key(&oldest.name), None);
+            // No reader could tell any more whether it has cancelled them.
+            self.drop_events_before(&EVENTS, oldest.token);
+        }
+    }
+
+    /// In token order.
+    pub(super) fn list_current_values(&self) -> Vec<Event> {
+        let entries = self.value[Section::LatestEvents].iter();
+        let mut events: Vec<_> = entries.map(|(_, entry)| decode_event(entry)).collect();
         events.sort_by_key(|event| event.token);
         events
     }
 
-    /// Lists the retained events that `current_values` lacks and that have not certainly expired.
-    pub(super) fn list_withheld_values(&self, current_values: &[Event]) -> Vec<Event> {
-        let is_withheld = |event: &Event| {
-            current_values.binary_search_by_key(&event.token, |value| value.token).is_err()
-                && event.expiry.as_ref().is_none_or(|expiry| {
-                    event.token > self.get_generation_token()
-                        && self.clock.get_remaining_ms(expiry.start, expiry.lifetime_ms) > 0
-                })
-        };
-        self.list_retained_events()
-            .into_iter()
-            .filter(is_withheld)
-            .map(|event| Event { payload: Bytes::new(), ..event })
-            .collect()
+    pub(super) fn list_ended_values(&self) -> impl Iterator<Item = EndedValue> {
+        self.scan_ended_values().map(|(key, entry)| EndedValue {
+            name: String::from_utf8_lossy(&key[ENDED_VALUE_PREFIX.len()..]).into_owned(),
+            token: decode_entry::<FencingToken>(entry),
+        })
     }
 
-    /// True if the timer `name` keeps an event of its run from being a current value.
-    pub(super) fn is_withholding_timer(&self, name: &[u8]) -> bool {
-        let Some(Ok((timer, _))) = self.value[Section::Timers].get(name).map(decode_timer) else {
-            return false;
-        };
-        self.value[Section::LatestEvents].iter().any(|(_, entry)| {
-            decode_event(entry).token.version == timer.version
-                && self.get_min_remaining_ms(&timer, &decode_event(entry)) == Some(0)
-        })
+    fn scan_ended_values(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        self.value[Section::Metadata].scan_prefix(&ENDED_VALUE_PREFIX)
     }
 
     /// A restore or a recovery counts as an outage of unknown length.
@@ -102,35 +129,6 @@ impl Transaction<'_> {
         event
             .get_remaining_lifetime(&self.clock)
             .is_some_and(|lifetime| lifetime.is_zero() || is_restored)
-    }
-
-    /// Returns the lower bound of the time until `timer` is due, or `None` unless it is a one-shot
-    /// timer that a handler set. `event` is a retained event of the same run.
-    fn get_min_remaining_ms(&self, timer: &Timer, event: &Event) -> Option<u64> {
-        Some(match timer.kind {
-            TimerKind::Period { .. } | TimerKind::Cron(_) | TimerKind::Callback(_) => return None,
-            _ if timer.failure.is_some() => 0,
-            TimerKind::Delay(Delay { start, duration_ms, .. }) => {
-                duration_ms.saturating_sub(self.clock.get_max_elapsed_ms(start).unwrap_or(u64::MAX))
-            }
-            // Verified calendar time measures every outage.
-            TimerKind::At(_)
-                if !self.clock.calendar.is_verified && self.has_unknown_outage_since(event) =>
-            {
-                0
-            }
-            TimerKind::At(unix_ms) => unix_ms.saturating_sub(self.clock.calendar.unix_ms),
-        })
-    }
-
-    fn has_unknown_outage_since(&self, event: &Event) -> bool {
-        let entry = self.value[Section::LatestEvents].get(event.name.as_bytes());
-        let stored = entry.and_then(|entry| decode::<(u8, Event, ClockInstant)>(entry).ok());
-        stored.is_none_or(|(_, _, instant)| self.clock.has_unknown_outage_since(instant))
-    }
-
-    fn list_retained_events(&self) -> Vec<Event> {
-        self.value[Section::LatestEvents].iter().map(|(_, entry)| decode_event(entry)).collect()
     }
 
     fn check_event_capacity(&self, events: &[EmittedEvent]) -> Result<(), CellError> {
@@ -145,6 +143,7 @@ impl Transaction<'_> {
             if event.is_retained {
                 name_count += 1;
                 byte_count += name.len() + event.payload.len();
+                byte_count += event.fallback.as_ref().map_or(0, |fallback| fallback.len());
             }
         }
         let is_within_limits = if name_count > retained.len() {

@@ -1,46 +1,22 @@
-//! The stored events and log lines of a cell. Both are bounded, and a reader learns of any gap.
+//! Publishes and reads the events and log lines of a cell.
+//!
+//! # Invariant
+//!
+//! Within a generation, swarm times never decrease in token order. A pattern resumes from a time,
+//! and would otherwise skip or repeat events.
 
 use std::ops::Bound;
 
+use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CurrentValues, EmittedEvent, Event, EventBatch, EventPosition, EventStream, Expiry,
-    FencingToken, Section, SwarmTime, Version, get_generation, get_generation_start,
+    CellError, ClockInstant, CurrentValues, EmittedEvent, Event, EventBatch, EventPosition,
+    EventStream, Expiry, FencingToken, LocatedBatch, SwarmTime, Version, get_generation,
+    get_generation_start,
 };
 
-use super::{MetadataKey, Transaction};
+use super::Transaction;
+use super::event_buffer::{EVENTS, EventBuffer, LOGS, build_token_key};
 use crate::subscription::Segment;
-
-/// A section that keeps the most recent events, keyed by token.
-struct EventBuffer {
-    stream: EventStream,
-    section: Section,
-    last_dropped_key: MetadataKey,
-    /// Holds the swarm time of the last dropped event.
-    drop_time_key: MetadataKey,
-    max_count: usize,
-    max_bytes: usize,
-}
-
-const EVENTS: EventBuffer = EventBuffer {
-    stream: EventStream::Events,
-    section: Section::Events,
-    last_dropped_key: MetadataKey::LastDroppedEvent,
-    drop_time_key: MetadataKey::DroppedEventTime,
-    max_count: 256,
-    max_bytes: 64 << 10,
-};
-const LOGS: EventBuffer = EventBuffer {
-    stream: EventStream::Logs,
-    section: Section::Logs,
-    last_dropped_key: MetadataKey::LastDroppedLog,
-    drop_time_key: MetadataKey::DroppedLogTime,
-    max_count: 64,
-    max_bytes: 16 << 10,
-};
-
-pub(super) fn get_key(token: FencingToken) -> Vec<u8> {
-    [&token.version.to_be_bytes()[..], &token.index.to_be_bytes()].concat()
-}
 
 pub(super) fn decode_event(entry: &[u8]) -> Event {
     Event::decode_entry(entry).expect("events are written or validated by this module")
@@ -64,11 +40,34 @@ impl Transaction<'_> {
         self.publish_event(EmittedEvent::new(event_name, details.to_string().into()));
     }
 
+    /// Drops all events and log lines. Only fallbacks remain as current values.
     pub(super) fn clear_events(&mut self) {
         for buffer in [EVENTS, LOGS] {
-            self.drop_excess_events(&EventBuffer { max_count: 0, ..buffer });
+            self.drop_events_before(&buffer, FencingToken::at_end_of(self.base_version));
         }
-        self.clear_section(Section::LatestEvents);
+        for Event { name, payload, fallback, is_fallback, .. } in self.list_current_values() {
+            let Some(payload) = fallback.or(is_fallback.then_some(payload)) else {
+                self.end_current_value(&name);
+                continue;
+            };
+            // A new token carries the fallback past the cursors of the connected subscribers.
+            let event = self.create_event(&EVENTS, EmittedEvent::new(name, payload));
+            let event = Event { is_fallback: true, ..event };
+            self.supersede_current_value(&event);
+            self.append_event(&EVENTS, event);
+        }
+    }
+
+    /// Makes the stored copy of the retained `event` expired on every clock, or replaces it with
+    /// `fallback`. The subscribers that have received `event` apply its expiry themselves.
+    pub(super) fn replace_expired_event(&mut self, event: &Event, fallback: Option<&Event>) {
+        let key = build_token_key(event.token);
+        if self.value[EVENTS.section].get(&key).is_some() {
+            self.set(EVENTS.section, &key, None);
+            let expiry = Expiry { start: ClockInstant::from_elapsed_ms(0), lifetime_ms: 0 };
+            let expired = Event { expiry: Some(expiry.into()), ..event.clone() };
+            self.store_event(&EVENTS, fallback.unwrap_or(&expired));
+        }
     }
 
     /// Returns what the transaction has for subscribers, once it is committed.
@@ -79,19 +78,16 @@ impl Transaction<'_> {
                 .map(|stream| self.create_segment(stream, self.version()))
                 .into();
         }
-        if std::mem::take(&mut self.may_release_value) {
-            // An empty segment makes the subscribers that lack the value read it.
-            self.segments.push(self.create_segment(EVENTS.stream, self.get_last_version(&EVENTS)));
-        }
         std::mem::take(&mut self.segments)
     }
 
     pub(super) fn read_events(
-        &self,
+        &mut self,
         stream: EventStream,
         start: EventPosition,
         current_values: CurrentValues,
-    ) -> EventBatch {
+    ) -> Result<LocatedBatch, CellError> {
+        self.update_current_values()?;
         let buffer = if stream == EventStream::Logs { LOGS } else { EVENTS };
         let (mut events, gap) = match start {
             EventPosition::Now => (Vec::new(), None),
@@ -108,18 +104,23 @@ impl Transaction<'_> {
             CurrentValues::AfterGap => gap.is_some(),
             CurrentValues::Always => true,
         };
-        let current_values = includes_current_values.then(|| self.list_current_values());
-        let withheld_values =
-            current_values.as_deref().map(|values| self.list_withheld_values(values));
-        EventBatch {
-            cell: self.name.clone(),
-            events,
-            current_values,
-            withheld_values: withheld_values.unwrap_or_default(),
-            ended_values: Vec::new(),
-            gap,
-            cursor: start.get_cursor_at(self.base_version),
-        }
+        let ended_values = self.list_ended_values().filter(|value| match start {
+            _ if current_values == CurrentValues::Never => false,
+            EventPosition::After(token) => includes_current_values || value.token > token,
+            EventPosition::Now | EventPosition::Since(_) => true,
+        });
+        Ok(LocatedBatch {
+            event_ages: events.iter().map(|event| event.get_age(&self.clock)).collect(),
+            replicas: self.header.config.members.clone(),
+            batch: EventBatch {
+                cell: self.name.clone(),
+                events,
+                current_values: includes_current_values.then(|| self.list_current_values()),
+                ended_values: ended_values.collect(),
+                gap,
+                cursor: start.get_cursor_at(self.base_version),
+            },
+        })
     }
 
     /// Returns the highest token that an event from before the last restore or recovery can have.
@@ -133,14 +134,18 @@ impl Transaction<'_> {
         buffer: &EventBuffer,
         token: FencingToken,
     ) -> (Vec<Event>, Option<FencingToken>) {
-        let entries = self.value[buffer.section].iter_from(Bound::Excluded(&get_key(token)));
+        let entries =
+            self.value[buffer.section].iter_from(Bound::Excluded(&build_token_key(token)));
         let mut last_lost: FencingToken = self.get_metadata(buffer.last_dropped_key);
         if token.version > 0 {
             // A new generation may have discarded events that followed the reader's token.
             last_lost = last_lost.max(self.get_generation_token());
         }
         (
-            entries.map(|(_, entry)| decode_event(entry)).collect(),
+            entries
+                .map(|(_, entry)| decode_event(entry))
+                .filter(|event| event.token > token)
+                .collect(),
             (token < last_lost).then_some(last_lost),
         )
     }
@@ -165,20 +170,21 @@ impl Transaction<'_> {
         Segment { cell: self.name.clone(), stream, base_version, events: Vec::new() }
     }
 
-    /// Returns the version of the newest event of `buffer`, even if that has been dropped.
-    fn get_last_version(&self, buffer: &EventBuffer) -> Version {
-        let last_token: FencingToken = match self.value[buffer.section].iter().next_back() {
-            Some((_, entry)) => decode_event(entry).token,
-            None => self.get_metadata(buffer.last_dropped_key),
-        };
-        last_token.version
+    /// Returns the token and time of the newest event of `buffer`, even if that has been dropped.
+    fn get_last_position(&self, buffer: &EventBuffer) -> (FencingToken, SwarmTime) {
+        let last_entry = self.value[buffer.section].iter().next_back();
+        let last_event = last_entry.map(|(_, entry)| decode_event(entry));
+        let dropped =
+            (self.get_metadata(buffer.last_dropped_key), self.get_metadata(buffer.drop_time_key));
+        last_event.map_or(dropped, |event| dropped.max((event.token, event.swarm_time)))
     }
 
     /// Returns the segment that holds this transaction's events of `buffer`.
     fn open_segment(&mut self, buffer: &EventBuffer) -> &mut Segment {
         let index = self.segments.iter().position(|segment| segment.stream == buffer.stream);
         let index = index.unwrap_or_else(|| {
-            self.segments.push(self.create_segment(buffer.stream, self.get_last_version(buffer)));
+            let (last_token, _) = self.get_last_position(buffer);
+            self.segments.push(self.create_segment(buffer.stream, last_token.version));
             self.segments.len() - 1
         });
         &mut self.segments[index]
@@ -190,13 +196,17 @@ impl Transaction<'_> {
         let previous = self.open_segment(buffer).events.last();
         let index =
             previous.map_or(0, |event| event.token.index + 1 + u16::from(event.fallback.is_some()));
+        // The events of an earlier generation can have the times of another swarm.
+        let (last_token, last_time) = self.get_last_position(buffer);
+        let is_ordered =
+            last_token > self.get_generation_token() && !is_mutation_active("event_time_decreases");
         let create_expiry = |lifetime_ms| Expiry { start: self.clock.get_instant(), lifetime_ms };
         Event {
             token: FencingToken { version: self.new_version, index },
             time: self.clock.calendar.unix_ms,
             name,
             payload,
-            swarm_time: self.clock.swarm_time,
+            swarm_time: self.clock.swarm_time.max(if is_ordered { last_time } else { 0 }),
             is_retained,
             expiry: expires_in_ms.map(create_expiry).map(Box::new),
             emitted_at: (!is_retained).then(|| self.clock.get_instant().into()),
@@ -206,21 +216,7 @@ impl Transaction<'_> {
     }
 
     fn append_event(&mut self, buffer: &EventBuffer, event: Event) {
-        self.set(buffer.section, &get_key(event.token), Some(event.encode_entry()));
-        self.drop_excess_events(buffer);
+        self.store_event(buffer, &event);
         self.open_segment(buffer).events.push(event);
-    }
-
-    fn drop_excess_events(&mut self, buffer: &EventBuffer) {
-        loop {
-            let table = &self.value[buffer.section];
-            let is_over_limit =
-                table.len() > buffer.max_count || table.byte_count() > buffer.max_bytes;
-            let Some((_, entry)) = table.iter().next().filter(|_| is_over_limit) else { return };
-            let oldest = decode_event(entry);
-            self.set(buffer.section, &get_key(oldest.token), None);
-            self.set_metadata(buffer.last_dropped_key, oldest.token);
-            self.set_metadata(buffer.drop_time_key, oldest.swarm_time);
-        }
     }
 }

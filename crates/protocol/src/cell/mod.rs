@@ -10,6 +10,7 @@ mod deduplication;
 pub(crate) mod deletion;
 pub(crate) mod directory;
 pub(crate) mod error_log;
+mod event_buffer;
 mod events;
 mod handler;
 pub(crate) mod inbox;
@@ -22,6 +23,7 @@ mod sender_entry;
 mod session_quota;
 pub(crate) mod timers;
 mod validation;
+mod value_migration;
 
 use backup_snapshot::SnapshotState;
 use bytes::Bytes;
@@ -57,6 +59,8 @@ enum MetadataKey {
     CalendarFloor = 9,
     DroppedEventTime = 24,
     DroppedLogTime = 25,
+    /// The first byte of the key of an ended value's token. The event's name follows.
+    EndedValue = 26,
     /// The first byte of the key of each error record.
     Errors = 16,
     TransientSenderCount = 32,
@@ -122,8 +126,6 @@ pub(crate) struct Transaction<'a> {
     is_changed: bool,
     /// The events and log lines that the transaction has added.
     segments: Vec<Segment>,
-    /// True if the transaction has changed a timer that withheld a current value.
-    may_release_value: bool,
 }
 
 impl<'a> Transaction<'a> {
@@ -152,7 +154,6 @@ impl<'a> Transaction<'a> {
             error_counts: Default::default(),
             is_changed: false,
             segments: Vec::new(),
-            may_release_value: false,
         };
         transaction.time = time.max(transaction.get_metadata(MetadataKey::Time));
         transaction.apply_calendar_floor();
@@ -173,7 +174,6 @@ impl<'a> Transaction<'a> {
         if self.snapshot_state == SnapshotState::Logging {
             self.log_change(section, key, entry.as_deref());
         }
-        self.may_release_value |= section == Section::Timers && self.is_withholding_timer(key);
         self.changes.set(self.value, section, key, entry);
         self.is_changed = true;
     }

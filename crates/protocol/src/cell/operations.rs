@@ -5,8 +5,8 @@ use std::ops::Bound;
 use bytes::Bytes;
 use cellswarm_types::codec::encode;
 use cellswarm_types::{
-    CellDescription, CellError, CellResult, ErrorCode, ErrorSource, Invocation, KeyState,
-    LocatedBatch, Operation, ReplicaId, Request, Response, RunOutcome, Section, StatePage, Version,
+    CellDescription, CellError, CellResult, ErrorCode, ErrorSource, Event, Invocation, KeyState,
+    Operation, ReplicaId, Request, Response, RunOutcome, Section, StatePage, Version,
     get_generation_start,
 };
 use serde::Serialize;
@@ -78,16 +78,7 @@ impl Transaction<'_> {
                 ));
             }
             Operation::ReadEvents { stream, start, current_values } => {
-                let batch = self.read_events(*stream, *start, *current_values);
-                Ok(encode_body(LocatedBatch {
-                    event_ages: batch
-                        .events
-                        .iter()
-                        .map(|event| event.get_age(&self.clock))
-                        .collect(),
-                    batch,
-                    replicas: self.header.config.members.clone(),
-                }))
+                self.read_events(*stream, *start, *current_values).map(encode_body)
             }
             Operation::GetVersion => Ok(Bytes::new()),
             Operation::Inspect => Ok(encode_body(self.describe_cell())),
@@ -154,7 +145,10 @@ impl Transaction<'_> {
         Answer { version: self.version(), is_duplicate: false, result }
     }
 
-    fn describe_cell(&self) -> CellDescription {
+    fn describe_cell(&mut self) -> CellDescription {
+        // An inspection does not wait for the clock. It then shows a remaining lifetime of zero.
+        let _ = self.update_current_values();
+        let add_lifetime = |event: Event| (event.get_remaining_lifetime(&self.clock), event);
         let (state, senders) = (&self.value[Section::State], &self.value[Section::Senders]);
         CellDescription {
             config: self.header.config.clone(),
@@ -166,6 +160,7 @@ impl Transaction<'_> {
             sender_bytes: senders.byte_count() as u64,
             outbox_count: self.value[Section::Outbox].len() as u64,
             is_deleted: is_deleted(self.value),
+            current_values: self.list_current_values().into_iter().map(add_lifetime).collect(),
             timers: self.describe_timers(),
             errors: list_errors(self.value),
         }

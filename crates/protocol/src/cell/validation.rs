@@ -39,7 +39,10 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
         {
             decode::<u32>(entry).is_ok()
         }
-        Section::Metadata if is_any_of(&[LastDroppedEvent, LastDroppedLog]) => {
+        Section::Metadata
+            if is_any_of(&[LastDroppedEvent, LastDroppedLog])
+                || key.starts_with(&[EndedValue as u8]) =>
+        {
             decode::<FencingToken>(entry).is_ok()
         }
         Section::Metadata if is_any_of(&[CalendarFloor]) => {
@@ -62,7 +65,7 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
                     && if section == Section::LatestEvents {
                         key == event.name.as_bytes()
                     } else {
-                        key == super::events::get_key(event.token)
+                        key.starts_with(&super::event_buffer::build_token_key(event.token))
                     }
             }),
     }

@@ -74,10 +74,6 @@ impl CatchUps {
         self.entries.contains_key(&key)
     }
 
-    pub fn is_running(&self, key: CatchUpKey) -> bool {
-        self.entries.get(&key).is_some_and(CatchUp::is_running)
-    }
-
     pub fn get_max_age(&self, now: Timestamp, id: SubscriptionId) -> Duration {
         let entries = self.entries.range(get_key_range(id));
         entries.map(|(_, catch_up)| now - catch_up.created_at).max().unwrap_or_default()

@@ -46,12 +46,9 @@ impl Subscriptions {
     ) {
         let Some(filter) = self.registry.get_filter(id) else { return };
         let EventBatch { cell, events, cursor: end, .. } = &batch.value;
-        // The segments of a busy cell would otherwise overtake every read of its current values.
-        let is_deferred = self.withheld_values.is_refresh_due((id, cell.id()))
-            && self.catch_ups.is_running((id, cell.id()));
         match self.registry.get_cursor(id, cell.id()) {
             Some(cursor) if end.version <= cursor => {}
-            Some(cursor) if !is_deferred && is_continuation(cursor, base_version, end.version) => {
+            Some(cursor) if is_continuation(cursor, base_version, end.version) => {
                 self.registry.set_cursor(id, cell.id(), Some(end.version));
                 if events.iter().any(|event| filter.matches_name(&event.name)) {
                     self.queues.push_batch(QueuedBatch {
@@ -60,7 +57,6 @@ impl Subscriptions {
                         previous: PreviousPosition::Cursor(cursor),
                         batch: batch.clone(),
                         queued_at: now,
-                        is_refresh: false,
                     });
                 }
             }
@@ -90,8 +86,6 @@ impl Subscriptions {
             };
             if !filter.includes_current_values {
                 current_values = CurrentValues::Never;
-            } else if self.withheld_values.contains(key) {
-                current_values = CurrentValues::Always;
             }
             let operation = Operation::ReadEvents { stream: filter.stream, start, current_values };
             context.node.submissions.push_back(Submission {
@@ -156,16 +150,11 @@ impl Subscriptions {
         while self.queues.is_over_budget()
             && let Some(batches) = self.queues.evict_batches()
         {
-            for QueuedBatch { subscription: id, previous, batch, is_refresh, .. } in
-                batches.into_iter().rev()
-            {
+            for QueuedBatch { subscription: id, previous, batch, .. } in batches.into_iter().rev() {
                 if self.registry.get_filter(id).is_none() {
                     continue;
                 }
                 let cell = &batch.value.cell;
-                if is_refresh {
-                    self.withheld_values.request_refresh(now, id, cell);
-                }
                 let catch_up = self.catch_ups.request_read(now, id, cell);
                 let cursor = match previous {
                     PreviousPosition::Start(start) => {
@@ -193,7 +182,6 @@ impl Subscriptions {
         let Some(filter) = self.registry.get_filter(id) else { return };
         // Segments may have advanced the cursor during the read.
         let cursor = self.registry.get_cursor(id, cell);
-        let is_outdated = cursor > Some(batch.cursor.version);
         if let Some(cursor) = cursor {
             batch.cursor = batch.cursor.max(FencingToken::at_end_of(cursor));
             batch.events.retain(|event| event.token.version > cursor);
@@ -205,16 +193,15 @@ impl Subscriptions {
                 }
             }
         }
-        let refresh = self
-            .withheld_values
-            .record_read(now, key, filter, &batch, is_outdated)
-            .then(|| EventBatch { events: Vec::new(), gap: None, ..batch.clone() });
         if cursor.is_some() && batch.gap.is_none() {
-            (batch.current_values, batch.withheld_values) = (None, Vec::new());
+            batch.current_values = None;
+            batch.ended_values.retain(|value| Some(value.token.version) > cursor);
         }
         self.registry.set_cursor(id, cell, Some(batch.cursor.version));
         batch.events.retain(|event| filter.matches_name(&event.name));
-        let is_empty = batch.events.is_empty() && batch.gap.is_none();
+        batch.ended_values.retain(|value| filter.matches_name(&value.name));
+        let is_empty =
+            batch.events.is_empty() && batch.ended_values.is_empty() && batch.gap.is_none();
         if !is_empty || cursor.is_none() || catch_up.is_reported_unavailable {
             batch.events.shrink_to_fit();
             self.queues.push_batch(QueuedBatch {
@@ -224,17 +211,6 @@ impl Subscriptions {
                     .map_or(PreviousPosition::Start(catch_up.start), PreviousPosition::Cursor),
                 batch: self.queues.share_batch(batch),
                 queued_at: now,
-                is_refresh: false,
-            });
-        }
-        if let Some(batch) = refresh {
-            self.queues.push_batch(QueuedBatch {
-                subscription: id,
-                filter,
-                previous: PreviousPosition::Cursor(batch.cursor.version),
-                batch: self.queues.share_batch(batch),
-                queued_at: now,
-                is_refresh: true,
             });
         }
         for (base_version, batch) in &catch_up.segments {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cellswarm_types::{
-    CellId, CellName, CellPattern, Event, EventStream, Priority, SubscriptionId, Version,
+    CellId, CellName, CellPattern, Event, EventStream, Priority, SubscriptionId, SwarmTime, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -73,6 +73,8 @@ pub(super) enum InterestChange {
         id: SubscriptionId,
         pattern: CellPattern,
         stream: EventStream,
+        /// The subscribing node's time. The receiver adopts it, so no later event precedes the start.
+        swarm_time: SwarmTime,
     },
     RemovePattern {
         id: SubscriptionId,

@@ -23,12 +23,10 @@ mod patterns;
 mod publisher;
 mod queues;
 mod registry;
-mod withheld_values;
 
 use std::time::Duration;
 
 use catch_ups::CatchUps;
-use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     CellId, CellSelector, EventBatch, FencingToken, Interest, ReplicaId, SubscriberId,
     SubscriptionCommand, SubscriptionId, Timestamp, Update,
@@ -39,7 +37,6 @@ pub(crate) use message::{Notice, Segment};
 use publisher::Publisher;
 use queues::Queues;
 use registry::{CellSubscription, Filter, Registry};
-use withheld_values::WithheldValues;
 
 use crate::context::Context;
 use crate::message::Message;
@@ -63,7 +60,6 @@ pub(crate) struct Subscriptions {
     registry: Registry,
     catch_ups: CatchUps,
     queues: Queues,
-    withheld_values: WithheldValues,
     /// The answers to [`SubscriptionCommand::RequestUpdates`], for the driver to take.
     pub deliveries: Vec<(SubscriberId, Vec<Update>)>,
     next_tick_at: Timestamp,
@@ -86,18 +82,6 @@ impl Subscriptions {
         match command {
             SubscriptionCommand::Subscribe(id, interest) => self.subscribe(context, id, &interest),
             SubscriptionCommand::Unsubscribe(id) => self.unsubscribe(id),
-            SubscriptionCommand::RefreshValues(id, cell) => {
-                let covers_cell = id.selector_id() == cell.id()
-                    || self.registry.list_matching_patterns(&cell, None).contains(&id);
-                if covers_cell
-                    && self
-                        .registry
-                        .get_filter(id)
-                        .is_some_and(|filter| filter.includes_current_values)
-                {
-                    self.withheld_values.request_refresh(context.now, id, &cell);
-                }
-            }
             SubscriptionCommand::RequestUpdates(subscriber) => {
                 self.queues.request_updates(subscriber)
             }
@@ -174,7 +158,6 @@ impl Subscriptions {
     fn unsubscribe(&mut self, id: SubscriptionId) {
         self.registry.remove_subscription(id);
         self.catch_ups.remove_subscription(id);
-        self.withheld_values.remove_subscription(id);
     }
 
     fn deliver_updates(&mut self) {
@@ -242,9 +225,6 @@ impl Subscriptions {
             }
         }
         for id in ids {
-            if batch.value.events.is_empty() {
-                self.withheld_values.handle_empty_segment(context.now, (id, cell.id()));
-            }
             self.offer_segment(context.now, id, base_version, &batch);
         }
     }
@@ -274,8 +254,6 @@ impl Subscriptions {
         }
         self.catch_ups.release_memory();
         self.follow_placement(context);
-        self.withheld_values.handle_clock_reading(context.now, &context.environment.read_clock());
-        self.read_withheld_values(context);
         if self.registry.links.iter().any(|(_, link)| link.is_unresponsive()) {
             self.read_unreachable_cells(context);
         }
@@ -285,20 +263,6 @@ impl Subscriptions {
                 context,
                 self.tick_count.is_multiple_of(TICKS_PER_CHECKPOINT),
             );
-        }
-    }
-
-    fn read_withheld_values(&mut self, context: &Context) {
-        let due_reads = self.withheld_values.list_due_reads(context.now);
-        let due_reads: Vec<_> = due_reads.map(|(key, name)| (key, name.clone())).collect();
-        for (key @ (id, _), name) in due_reads {
-            // A pattern's first read of a cell must begin at the pattern's start position.
-            if !is_mutation_active("refresh_without_discovery") {
-                self.discover_cell(context, id, &name, None);
-            }
-            if !self.catch_ups.contains(key) {
-                self.catch_ups.request_read(context.now, id, &name);
-            }
         }
     }
 

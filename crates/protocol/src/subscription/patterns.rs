@@ -26,7 +26,12 @@ const PARTITION_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl PatternSubscription {
     pub fn create_interest_change(&self, id: SubscriptionId) -> InterestChange {
-        InterestChange::AddPattern { id, pattern: self.pattern.clone(), stream: self.filter.stream }
+        InterestChange::AddPattern {
+            id,
+            pattern: self.pattern.clone(),
+            stream: self.filter.stream,
+            swarm_time: self.creation_time,
+        }
     }
 }
 
@@ -46,6 +51,7 @@ impl Subscriptions {
             pattern: pattern.clone(),
             filter: Filter::new(interest),
             start: interest.start,
+            creation_time: clock.swarm_time,
             start_time: match interest.start {
                 EventPosition::Now => clock.swarm_time,
                 EventPosition::After(_) => 0,

@@ -150,7 +150,7 @@ impl Publisher {
 
     fn apply_change(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         replicas: &ReplicaTable,
         peer: ReplicaId,
         change: InterestChange,
@@ -167,7 +167,8 @@ impl Publisher {
             InterestChange::RemoveCell { cell, stream } => {
                 self.cells.remove(&build_interest_key(cell, stream, peer));
             }
-            InterestChange::AddPattern { id, pattern, stream } => {
+            InterestChange::AddPattern { id, pattern, stream, swarm_time } => {
+                context.environment.raise_swarm_time(swarm_time);
                 for replica in replicas.iter() {
                     let header = replica.record.header();
                     if !pattern.matches_cell(&header.name) {

@@ -34,8 +34,6 @@ pub(super) struct QueuedBatch {
     pub previous: PreviousPosition,
     pub batch: SharedBatch,
     pub queued_at: Timestamp,
-    /// True for an [`UpdateKind::CurrentValues`].
-    pub is_refresh: bool,
 }
 
 enum Entry {
@@ -61,17 +59,15 @@ pub(super) struct Queues {
 }
 
 fn count_batch_bytes(batch: &EventBatch) -> usize {
-    let events = batch
-        .events
-        .iter()
-        .chain(batch.current_values.iter().flatten())
-        .chain(&batch.withheld_values);
-    events.map(|event| size_of::<Event>() + event.name.len() + event.payload.len()).sum()
+    let events = batch.events.iter().chain(batch.current_values.iter().flatten());
+    let ended_values = batch.ended_values.iter();
+    let ended_bytes = ended_values.map(|value| size_of_val(value) + value.name.len());
+    events.map(Event::estimate_memory_bytes).chain(ended_bytes).sum()
 }
 
 impl QueuedBatch {
     fn into_update(self) -> Update {
-        let EventBatch { cell, events, current_values, withheld_values, ended_values, gap, cursor } =
+        let EventBatch { cell, events, current_values, ended_values, gap, cursor } =
             &self.batch.value;
         let select_events = |events: &[Event]| -> Vec<Event> {
             events.iter().filter(|event| self.filter.matches_name(&event.name)).cloned().collect()
@@ -86,17 +82,11 @@ impl QueuedBatch {
             cell: cell.clone(),
             events: select_events(&events[first_index..]),
             current_values: current_values.as_deref().map(select_events),
-            withheld_values: select_events(withheld_values),
             ended_values: ended_values.clone(),
             gap: *gap,
             cursor: *cursor,
         };
-        let kind = if self.is_refresh {
-            UpdateKind::CurrentValues(batch)
-        } else {
-            UpdateKind::Batch(batch)
-        };
-        Update { subscription: self.subscription, kind }
+        Update { subscription: self.subscription, kind: UpdateKind::Batch(batch) }
     }
 }
 

@@ -77,6 +77,7 @@ pub(super) struct PatternSubscription {
     pub pattern: CellPattern,
     pub filter: Filter,
     pub start: EventPosition,
+    pub creation_time: SwarmTime,
     pub start_time: SwarmTime,
     pub calendar_start: Option<CalendarStart>,
     pub start_tokens: FxHashMap<CellId, FencingToken>,

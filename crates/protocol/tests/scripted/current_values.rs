@@ -26,16 +26,6 @@ fn create_expiring_event(lifetime_ms: u64) -> EmittedEvent {
     EmittedEvent { expires_in_ms: Some(lifetime_ms), ..create_event("pump", "on") }
 }
 
-/// Emits "on" without an expiry, and sets a timer that calls `method`.
-fn start_dose(cluster: &mut ScriptedCluster, method: &str, schedule: TimerSchedule) {
-    let effects = Effects {
-        events: vec![create_event("pump", "on")],
-        timers: vec![("stop".to_owned(), Some(TimerSetting::new(method, "".into(), schedule)))],
-        ..Effects::default()
-    };
-    cluster.execute_request(0, create_effects_call(CELL, &effects)).unwrap();
-}
-
 fn import_value(cluster: &mut ScriptedCluster, value: bytes::Bytes) {
     let settings = Box::new(ImportSettings { generation: 1, ..ImportSettings::default() });
     let request = create_request(CELL, Operation::Import { value, settings });
@@ -75,103 +65,171 @@ fn expiry_brings_nothing_back() {
     assert_eq!(read_history(&mut cluster), ["earlier"]);
 }
 
+fn create_dose_event(lifetime_ms: u64) -> EmittedEvent {
+    EmittedEvent { fallback: Some("off".into()), ..create_expiring_event(lifetime_ms) }
+}
+
+fn create_command(name: &str, payload: impl ToString) -> EmittedEvent {
+    EmittedEvent { is_retained: false, ..create_event(name, payload) }
+}
+
 #[test]
-fn unknown_outage_or_restore_ends_only_the_commands_that_have_a_limit() {
-    let commands: [fn(&mut ScriptedCluster); 3] = [
-        |cluster| drop(emit(cluster, create_expiring_event(60_000))),
-        |cluster| start_dose(cluster, "append", TimerSchedule::Delay { delay_ms: 60_000 }),
-        |cluster| start_dose(cluster, "append", TimerSchedule::At { unix_ms: 60_000 }),
+fn fallback_becomes_current_with_the_next_token() {
+    let mut cluster = ScriptedCluster::new();
+    let events = [create_dose_event(1000), create_event("light", "dim")];
+    cluster.execute_request(0, create_emit_call(CELL, events)).unwrap();
+    let before = read_batch(&mut cluster, EventPosition::Now).current_values.unwrap();
+    assert_eq!(list_texts(&before), ["on", "dim"]);
+    cluster.run_for(1000);
+    let after = read_batch(&mut cluster, EventPosition::After(before[0].token));
+    assert_eq!(list_texts(&after.events), ["off", "dim"]);
+    assert_eq!(Some(&after.events), after.current_values.as_ref());
+    let fallback = &after.events[0];
+    assert!(fallback.is_fallback && fallback.is_retained && fallback.expiry.is_none());
+    assert_eq!([&before[0], fallback, &before[1]].map(|event| event.token.index), [0, 1, 2]);
+    assert_eq!(read_history(&mut cluster), ["off", "dim"]);
+}
+
+#[test]
+fn newer_event_discards_the_fallback() {
+    let mut cluster = ScriptedCluster::new();
+    emit(&mut cluster, create_dose_event(1000)).unwrap();
+    emit(&mut cluster, create_event("pump", "manual")).unwrap();
+    cluster.run_for(1000);
+    assert_eq!(read_current_values(&mut cluster), ["manual"]);
+    assert_eq!(read_history(&mut cluster), ["manual"]);
+}
+
+#[test]
+fn unknown_outage_restore_and_recovery_end_only_the_events_that_expire() {
+    let outages: [fn(&mut ScriptedCluster); 3] = [
+        restart_after_unknown_outage,
+        |cluster| {
+            let value = export_value(cluster);
+            *cluster = ScriptedCluster::new();
+            import_value(cluster, value);
+        },
+        |cluster| {
+            let request = create_request(CELL, Operation::RaiseGeneration { generation: 1 });
+            cluster.execute_request(0, request).unwrap();
+        },
     ];
-    let outages: [fn(&mut ScriptedCluster); 2] = [restart_after_unknown_outage, |cluster| {
-        let value = export_value(cluster);
-        *cluster = ScriptedCluster::new();
-        import_value(cluster, value);
-    }];
-    for (send_command, cause_outage) in
-        commands.iter().flat_map(|command| outages.map(|outage| (command, outage)))
-    {
+    for cause_outage in outages {
         let mut cluster = ScriptedCluster::new();
         emit(&mut cluster, create_event("light", "dim")).unwrap();
-        send_command(&mut cluster);
-        assert_eq!(read_current_values(&mut cluster), ["dim", "on"]);
+        emit(&mut cluster, create_dose_event(60_000)).unwrap();
+        emit(&mut cluster, EmittedEvent { name: "fan".into(), ..create_expiring_event(60_000) })
+            .unwrap();
+        assert_eq!(read_current_values(&mut cluster), ["dim", "on", "on"]);
         cause_outage(&mut cluster);
-        for _ in 0..2 {
-            assert_eq!(read_current_values(&mut cluster), ["dim"]);
-            cluster.run_for(5000);
+        assert_eq!(read_current_values(&mut cluster), ["dim", "off"]);
+
+        // The outage proves short.
+        cluster.nodes.iter_mut().for_each(|node| node.environment.unknown_outage_count = 0);
+        assert_eq!(read_current_values(&mut cluster), ["dim", "off"]);
+        assert_eq!(read_history(&mut cluster), ["dim", "off"]);
+    }
+}
+
+#[test]
+fn timer_has_no_effect_on_the_current_value() {
+    for (method, delay_ms) in [("fail", 0), ("append", 60_000)] {
+        let mut cluster = ScriptedCluster::new();
+        let setting = TimerSetting::new(method, "".into(), TimerSchedule::Delay { delay_ms });
+        let effects = Effects {
+            events: vec![create_event("pump", "off")],
+            timers: vec![("cycle".to_owned(), Some(setting))],
+            ..Effects::default()
+        };
+        cluster.execute_request(0, create_effects_call(CELL, &effects)).unwrap();
+        cluster.run_for(100);
+        restart_after_unknown_outage(&mut cluster);
+        assert_eq!(read_current_values(&mut cluster)[0], "off");
+    }
+}
+
+#[test]
+fn deletion_pushes_the_fallbacks_and_keeps_them_through_dormancy() {
+    for cells in [CELL, "test/*"] {
+        let mut cluster = ScriptedCluster::new();
+        emit(&mut cluster, create_event("fan", "fast")).unwrap();
+        emit(&mut cluster, create_dose_event(600_000)).unwrap();
+        let light = EmittedEvent { fallback: Some("dark".into()), ..create_event("light", "dim") };
+        emit(&mut cluster, light).unwrap();
+        let mut subscriber = TestSubscriber::subscribe(&mut cluster, 8, 0, create_interest(cells));
+        let deletion = create_request(CELL, Operation::Delete { is_forced: false });
+        cluster.execute_request(0, deletion.clone()).unwrap();
+        subscriber.read_for(&mut cluster, 100);
+        assert_eq!(subscriber.list_payloads(), ["off", "dark"], "{cells}");
+
+        send_command(&mut cluster, 8, SubscriptionCommand::Unsubscribe(subscriber.id));
+        cluster.execute_request(0, deletion).unwrap();
+        cluster.run_for(120_000);
+        assert_eq!(cluster.get_record(2).unwrap().0.status, ValueStatus::Dormant);
+        restart_after_unknown_outage(&mut cluster);
+        assert_eq!(read_current_values(&mut cluster), ["off", "dark"]);
+    }
+}
+
+#[test]
+fn retained_event_stays_known_after_it_has_ended_and_is_evicted() {
+    for is_expiring in [false, true] {
+        let mut cluster = ScriptedCluster::new();
+        emit(&mut cluster, create_command("pump", "500 ml")).unwrap();
+        let stop = EmittedEvent {
+            expires_in_ms: is_expiring.then_some(1),
+            ..create_event("pump", "stop")
+        };
+        let version = emit(&mut cluster, stop).unwrap().version;
+        if !is_expiring {
+            emit(&mut cluster, create_command("pump", "5 ml")).unwrap();
         }
+        let readings = (0..256).map(|index| create_event("reading", index));
+        cluster.execute_request(0, create_emit_call(CELL, readings)).unwrap();
+        let batch = read_batch(&mut cluster, EventPosition::After(FencingToken::default()));
+        assert_eq!(batch.events[0].payload, "500 ml");
+        let expected =
+            EndedValue { name: "pump".into(), token: FencingToken { version, index: 0 } };
+        assert_eq!(batch.ended_values, [expected]);
     }
 }
 
 #[test]
-fn event_is_withheld_while_its_one_shot_timer_is_overdue() {
+fn command_is_not_evicted_by_events_of_other_names() {
+    for payload_bytes in [1, 1000] {
+        let mut cluster = ScriptedCluster::new();
+        let commands = (0..100).map(|index| create_command("valve", index));
+        cluster.execute_request(0, create_emit_call(CELL, commands)).unwrap();
+        for run_index in 0..20 {
+            let (name, payload) = (format!("other-{}", run_index % 5), "x".repeat(payload_bytes));
+            let event =
+                EmittedEvent { is_retained: run_index % 5 == 0, ..create_event(&name, payload) };
+            cluster.execute_request(0, create_emit_call(CELL, vec![event; 100])).unwrap();
+        }
+        let batch = read_batch(&mut cluster, EventPosition::After(FencingToken::default()));
+        assert_eq!(batch.events.iter().filter(|event| event.name == "valve").count(), 100);
+        assert!(batch.gap.is_some());
+        let stored = &cluster.get_record(0).unwrap().1[Section::Events];
+        assert!(stored.len() <= 768 && stored.byte_count() <= 192 << 10);
+    }
+}
+
+#[test]
+fn event_times_do_not_decrease_on_a_host_that_lags() {
     let mut cluster = ScriptedCluster::new();
-    start_dose(&mut cluster, "fail", TimerSchedule::Delay { delay_ms: 1000 });
-    assert_eq!(read_current_values(&mut cluster), ["on"]);
-    cluster.run_for(1500);
-    assert!(!read_current_values(&mut cluster).contains(&"on".to_owned()));
-
-    start_dose(&mut cluster, "fail", TimerSchedule::Period { delay_ms: 1000, period_ms: 1000 });
-    cluster.run_for(1500);
-    assert!(read_current_values(&mut cluster).contains(&"on".to_owned()));
-}
-
-/// Checks that "on" is withheld for a minute, and arrives within a second of `release_value`.
-fn check_release(
-    mut cluster: ScriptedCluster,
-    cells: &str,
-    release_value: fn(&mut ScriptedCluster),
-) {
-    let list_released = |subscriber: &TestSubscriber| -> Vec<String> {
-        let values = subscriber.updates.iter().filter_map(|update| match update {
-            UpdateKind::CurrentValues(batch) => batch.current_values.as_deref(),
-            _ => None,
-        });
-        values.flat_map(list_texts).collect()
-    };
-    restart_after_unknown_outage(&mut cluster);
-    assert!(read_current_values(&mut cluster).is_empty());
-    let interest = Interest { includes_current_values: true, ..create_interest(cells) };
-    let mut subscriber = TestSubscriber::subscribe(&mut cluster, 8, 0, interest);
-    subscriber.read_for(&mut cluster, 60_000);
-    assert_eq!(
-        subscriber.list_batches().map(|batch| batch.withheld_values.len()).collect::<Vec<_>>(),
-        [1]
-    );
-    assert!(list_released(&subscriber).is_empty());
-
-    release_value(&mut cluster);
-    subscriber.read_for(&mut cluster, 1000);
-    assert_eq!(list_released(&subscriber), ["on"], "{cells}");
-}
-
-#[test]
-fn subscriber_is_told_when_an_outage_proves_short() {
-    for cells in [CELL, "test/*"] {
-        let mut cluster = ScriptedCluster::new();
-        emit(&mut cluster, create_expiring_event(600_000)).unwrap();
-        check_release(cluster, cells, |cluster| {
-            cluster.nodes.iter_mut().for_each(|node| node.environment.unknown_outage_count = 0);
-        });
-    }
-}
-
-#[test]
-fn subscriber_is_told_when_a_withholding_timer_ends() {
-    for cells in [CELL, "test/*"] {
-        let mut cluster = ScriptedCluster::new();
-        start_dose(&mut cluster, "append", TimerSchedule::Delay { delay_ms: 600_000 });
-        check_release(cluster, cells, |cluster| {
-            let effects = Effects { timers: vec![("stop".to_owned(), None)], ..Effects::default() };
-            cluster.execute_request(0, create_effects_call(CELL, &effects)).unwrap();
-        });
-    }
+    cluster.nodes[0].environment.swarm_time_offset = 60_000;
+    emit(&mut cluster, create_command("valve", 1)).unwrap();
+    cluster.nodes[0].is_running = false;
+    cluster.execute_request(7, create_emit_call(CELL, [create_command("valve", 2)])).unwrap();
+    let events = read_batch(&mut cluster, EventPosition::Since(0)).events;
+    assert!(events[0].swarm_time <= events[1].swarm_time);
 }
 
 #[test]
 fn restore_replays_no_history_to_a_waiting_subscriber() {
     let mut source = ScriptedCluster::new();
     emit(&mut source, create_event("light", "dim")).unwrap();
-    start_dose(&mut source, "append", TimerSchedule::Delay { delay_ms: 60_000 });
+    emit(&mut source, create_expiring_event(60_000)).unwrap();
     for cells in [CELL, "test/*"] {
         let mut cluster = ScriptedCluster::new();
         let interest = Interest { includes_current_values: true, ..create_interest(cells) };
@@ -219,16 +277,15 @@ fn events_of_disk_format_2_stay_readable() {
 
 #[test]
 fn scenarios_catch_mutations() {
-    let outage_scenario = unknown_outage_or_restore_ends_only_the_commands_that_have_a_limit;
-    let cases: [(&str, fn()); 9] = [
-        ("poll_withheld_value_slowly", subscriber_is_told_when_a_withholding_timer_ends),
-        ("forget_withheld_value", subscriber_is_told_when_an_outage_proves_short),
+    let outage_scenario = unknown_outage_restore_and_recovery_end_only_the_events_that_expire;
+    let cases: [(&str, fn()); 8] = [
+        ("skip_fallback", fallback_becomes_current_with_the_next_token),
+        ("store_events_in_one_share", command_is_not_evicted_by_events_of_other_names),
+        ("event_time_decreases", event_times_do_not_decrease_on_a_host_that_lags),
         ("retain_one_shot_event", one_shot_event_supersedes_the_retained_one),
         ("keep_superseded_event", one_shot_event_supersedes_the_retained_one),
         ("expire_by_lower_bound", outage_scenario),
         ("expiry_survives_restore", outage_scenario),
-        ("replay_despite_late_timer", outage_scenario),
-        ("replay_despite_late_timer", event_is_withheld_while_its_one_shot_timer_is_overdue),
         ("retain_without_limit", run_fails_instead_of_evicting_a_retained_event),
     ];
     for (mutation, scenario) in cases {

@@ -355,26 +355,6 @@ fn new_pattern_gets_a_one_shot_on_a_timeline_that_only_the_host_knows() {
     assert_eq!(subscriber.list_payloads(), ["after"]);
 }
 
-#[test]
-fn refresh_of_an_undiscovered_cell_keeps_the_resume_position() {
-    let mut cluster = ScriptedCluster::with_active_host();
-    emit_one_shot(&mut cluster, "queued");
-    drop_pushes_of_first_node(&mut cluster);
-    let interest = Interest {
-        start: EventPosition::Since(0),
-        includes_current_values: true,
-        ..create_interest("test/*")
-    };
-    let mut subscriber = TestSubscriber::subscribe(&mut cluster, 8, 0, interest);
-    assert_eq!(subscriber.list_batches().count(), 0);
-    let command = SubscriptionCommand::RefreshValues(subscriber.id, CELL.parse().unwrap());
-    send_command(&mut cluster, 8, command);
-    subscriber.read_for(&mut cluster, 1000);
-    cluster.isolate_nodes(&[]);
-    subscriber.read_for(&mut cluster, 5000);
-    assert_eq!(subscriber.list_payloads(), ["queued"]);
-}
-
 /// Node 8 subscribes to `cell_count` cells, and then unsubscribes if `is_unsubscribed`.
 fn create_idle_cluster(cell_count: usize, is_unsubscribed: bool) -> ScriptedCluster {
     let mut cluster = ScriptedCluster::new();
@@ -432,8 +412,7 @@ fn idle_subscriptions_take_no_request_and_little_memory_or_traffic() {
 
 #[test]
 fn scenarios_catch_mutations() {
-    let cases: [(&str, fn()); 11] = [
-        ("refresh_without_discovery", refresh_of_an_undiscovered_cell_keeps_the_resume_position),
+    let cases: [(&str, fn()); 10] = [
         (
             "start_pattern_without_timelines",
             new_pattern_gets_a_gap_for_a_one_shot_from_before_an_unmeasured_outage,

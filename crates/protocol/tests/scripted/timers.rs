@@ -153,6 +153,19 @@ fn outage_that_is_measured_later_counts_toward_a_resumed_delay() {
 }
 
 #[test]
+fn cron_timer_parks_a_calendar_timer_but_no_delay() {
+    assert_text("cx", "cron_parks_delay", |cluster| {
+        set_failing_timers(cluster, &["x", "y"]);
+        set_delay(cluster, "x", 0);
+        set_timer(cluster, "y", TimerSchedule::At { unix_ms: 0 });
+        set_cron(cluster, "c", "0 1 * * *");
+        assert_eq!(step_to_hour(cluster, 1), "c");
+        deploy_working_code(cluster);
+        read_text_after(cluster, 5000)
+    });
+}
+
+#[test]
 fn periodic_timer_parks_no_other() {
     let cluster = &mut ScriptedCluster::with_active_host();
     set_failing_timers(cluster, &["x"]);

@@ -78,6 +78,15 @@ impl CalendarState {
     pub(super) fn from_estimate(time: UnixTime) -> Self {
         Self { estimate_us: convert_to_us(time), ..Self::default() }
     }
+
+    /// Returns the upper bound of the time for which a node ran after it had stored this state.
+    pub(super) fn get_max_unstored_ms(&self, table: &TimelineTable) -> u64 {
+        self.lease.map_or(0, |Lease { duration_us, start: (timeline, start_us), .. }| {
+            let max_us = table.get_bounds(timeline).and_then(|bounds| bounds.max_us);
+            let elapsed_us = max_us.map_or(i64::MAX, |max_us| max_us.saturating_sub(start_us));
+            (elapsed_us.min(duration_us).max(0) as u64).div_ceil(1000)
+        })
+    }
 }
 
 pub(super) struct Calendar {

@@ -99,6 +99,8 @@ enum Durability {
 
 pub(crate) struct NodeClock {
     pub swarm_time: SwarmClock,
+    /// The swarm time and the calendar of the last write before this start, until the clock is ready.
+    stored_times: Option<(SwarmTime, CalendarState)>,
     timelines: TimelineTable,
     snapshot: Arc<TimelineSnapshot>,
     calendar: Calendar,
@@ -141,6 +143,7 @@ impl NodeClock {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut clock = Self {
             swarm_time: SwarmClock::new(now, swarm_time),
+            stored_times: Some((swarm_time, calendar)),
             timelines: TimelineTable::new(now, draw_timeline_id(&mut rng), timelines),
             snapshot: ClockReading::from_timestamp(now).timelines,
             calendar: Calendar::new(now, calendar),
@@ -364,6 +367,12 @@ impl NodeClock {
         self.is_ready |= is_complete || self.calendar.can_resume_exactly(&self.timelines);
         if self.is_ready && self.calendar.apply_lease(&self.timelines) && !was_ready {
             (self.resumed_estimate, self.needs_write) = (Durability::Unwritten, true);
+        }
+        // A pattern resumes from a swarm time, so no new event may precede one from before the restart.
+        if let Some((swarm_time, calendar)) = self.stored_times.take_if(|_| self.is_ready) {
+            let unstored_ms = calendar.get_max_unstored_ms(&self.timelines);
+            self.swarm_time.raise_time(now, swarm_time.saturating_add(unstored_ms));
+            self.needs_write = true;
         }
         let bounds = self.timelines.list_bounds();
         self.snapshot = Arc::new(TimelineSnapshot { timestamp: now, bounds, is_complete });

@@ -21,6 +21,7 @@ use cellswarm_types::{
 use utoipa_axum::routes;
 
 use super::ApiRouter;
+use super::event_format::describe_event;
 use super::openapi::MessageIdHeaders;
 use super::timers::describe_timer;
 use crate::http::{
@@ -106,6 +107,11 @@ async fn inspect_cell(
         sender_count: description.sender_count,
         sender_bytes: description.sender_bytes,
         outbox_count: description.outbox_count,
+        current_values: description
+            .current_values
+            .iter()
+            .map(|(lifetime, event)| describe_event(event, *lifetime))
+            .collect(),
         timers: description.timers.into_iter().map(describe_timer).collect(),
         errors: description.errors.into_iter().map(describe_error).collect(),
     }))

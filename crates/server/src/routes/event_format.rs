@@ -1,11 +1,12 @@
 //! The text of server-sent events.
 
-use std::borrow::Cow;
 use std::fmt::Display;
+use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use cellswarm_api::{
-    BASE64_EVENT_SUFFIX, ERROR_EVENT, ErrorBody, EventEnvelope, GAP_EVENT, UNAVAILABLE_EVENT,
+    BASE64_EVENT_SUFFIX, CurrentValueInfo, ERROR_EVENT, ErrorBody, EventEnvelope, EventExpiry,
+    GAP_EVENT, UNAVAILABLE_EVENT,
 };
 use cellswarm_types::{CellError, CellName, Event, FencingToken};
 use jiff::Timestamp;
@@ -21,27 +22,63 @@ pub enum StreamFormat {
     ManyCells,
 }
 
+/// `lifetime` is the time until `event` expires.
+pub fn describe_event(event: &Event, lifetime: Option<Duration>) -> CurrentValueInfo {
+    let (name, payload) = match str::from_utf8(&event.payload) {
+        Ok(text) if !text.contains('\r') => (event.name.clone(), text.to_owned()),
+        _ => {
+            (format!("{}{BASE64_EVENT_SUFFIX}", event.name), BASE64_STANDARD.encode(&event.payload))
+        }
+    };
+    let fallback = event.fallback.as_deref();
+    let fallback_text = fallback
+        .and_then(|bytes| str::from_utf8(bytes).ok())
+        .filter(|text| !text.contains(['\r', '\n']));
+    let expiry = EventExpiry {
+        expires_in_ms: lifetime.map(|lifetime| lifetime.as_millis() as u64),
+        fallback: fallback_text.map(String::from),
+        fallback_base64: fallback
+            .filter(|_| fallback_text.is_none())
+            .map(|bytes| BASE64_STANDARD.encode(bytes)),
+        is_fallback: event.is_fallback,
+    };
+    CurrentValueInfo { name, token: event.token.to_string(), payload, expiry }
+}
+
 impl StreamFormat {
-    pub fn format_event(self, cell: &CellName, event: &Event) -> String {
-        let (name, payload): (Cow<str>, Cow<str>) = match str::from_utf8(&event.payload) {
-            Ok(text) if !text.contains('\r') => ((&event.name).into(), text.into()),
-            _ => (
-                format!("{}{BASE64_EVENT_SUFFIX}", event.name).into(),
-                BASE64_STANDARD.encode(&event.payload).into(),
-            ),
-        };
+    pub fn format_event(
+        self,
+        cell: &CellName,
+        event: &Event,
+        lifetime: Option<Duration>,
+    ) -> String {
+        let CurrentValueInfo { name, token, payload, expiry } = describe_event(event, lifetime);
         let time = Timestamp::from_millisecond(event.time as i64).unwrap_or_default();
-        let (token, time) = (event.token.to_string(), format!("{time:.3}"));
+        let (token, time) = (Some(token), Some(format!("{time:.3}")));
         match self {
             Self::OneCell => {
-                format!("time: {time}\nid: {token}\n{}", format_message(&name, &payload))
+                let fields = [
+                    ("time", time),
+                    ("id", token),
+                    (
+                        "expires_in_ms",
+                        expiry.expires_in_ms.map(|lifetime_ms| lifetime_ms.to_string()),
+                    ),
+                    ("fallback", expiry.fallback),
+                    ("fallback_base64", expiry.fallback_base64),
+                    ("is_fallback", expiry.is_fallback.then(|| "true".to_owned())),
+                ];
+                let format_field =
+                    |(field, text): (_, Option<_>)| Some(format!("{field}: {}\n", text?));
+                fields
+                    .into_iter()
+                    .filter_map(format_field)
+                    .chain([format_message(&name, &payload)])
+                    .collect()
             }
             Self::ManyCells => {
-                let (token, time, payload) = (Some(token), Some(time), Some(payload.into_owned()));
-                format_json_message(
-                    &name,
-                    &EventEnvelope { cell: cell.to_string(), token, time, payload },
-                )
+                let (cell, payload) = (cell.to_string(), Some(payload));
+                format_json_message(&name, &EventEnvelope { cell, token, time, payload, expiry })
             }
         }
     }
@@ -101,8 +138,24 @@ mod tests {
                 payload.into(),
             );
             assert_eq!(
-                StreamFormat::OneCell.format_event(&"a/b".parse().unwrap(), &event),
+                StreamFormat::OneCell.format_event(&"a/b".parse().unwrap(), &event, None),
                 format!("time: 1970-01-01T00:00:01.500Z\nid: 0-5-1\n{expected}")
+            );
+        }
+    }
+
+    #[test]
+    fn keeps_any_fallback_inside_its_field() {
+        for (fallback, expected) in [("OFF", "fallback: OFF"), ("a\nb", "fallback_base64: YQpi")] {
+            let mut event = Event::new(FencingToken::default(), 0, "pump".into(), "ON".into());
+            event.fallback = Some(fallback.into());
+            let (cell, lifetime) = ("a/b".parse().unwrap(), Some(Duration::from_secs(2)));
+            let text = StreamFormat::OneCell.format_event(&cell, &event, lifetime);
+            assert!(
+                text.ends_with(&format!(
+                    "\nexpires_in_ms: 2000\n{expected}\nevent: pump\ndata: ON\n\n"
+                )),
+                "{text}"
             );
         }
     }

@@ -126,7 +126,7 @@ async fn open_pattern_stream(
 
 enum Message {
     Text(String),
-    /// Formatted only when the connection takes it, unless it has expired by then.
+    /// Formatted only when the connection takes it. If it has expired by then, its fallback is sent.
     Event {
         cell: CellName,
         event: Event,
@@ -217,9 +217,14 @@ impl Subscription {
         while let Some(message) = self.messages.pop_front_if(|_| chunk.len() < CHUNK_BYTES) {
             match message {
                 Message::Text(text) => chunk += &text,
-                Message::Event { expires_at: Some(time), .. } if time <= Instant::now() => {}
-                Message::Event { cell, event, .. } => {
-                    chunk += &self.format.format_event(&cell, &event)
+                Message::Event { cell, event, expires_at } => {
+                    let lifetime =
+                        expires_at.map(|time| time.saturating_duration_since(Instant::now()));
+                    if lifetime != Some(Duration::ZERO) {
+                        chunk += &self.format.format_event(&cell, &event, lifetime);
+                    } else if let Some(fallback) = event.create_fallback() {
+                        chunk += &self.format.format_event(&cell, &fallback, None);
+                    }
                 }
             }
         }
@@ -244,21 +249,23 @@ impl Subscription {
                 format_unavailable_cell(&cell)
             }
             UpdateKind::Unavailable { cell } => return Err(create_unavailable_error(cell)),
-            UpdateKind::CurrentValues(_) => return Ok(()),
             UpdateKind::Checkpoint { resume_time } => format_position(resume_time),
         };
         self.messages.push_back(Message::Text(text));
         Ok(())
     }
 
-    fn queue_batch(&mut self, EventBatch { cell, events, gap, cursor, .. }: EventBatch) {
-        self.messages.extend(gap.map(|token| Message::Text(self.format.format_gap(&cell, token))));
-        if events.is_empty() && self.format == StreamFormat::OneCell {
-            self.messages.push_back(Message::Text(format_position(cursor)));
-        }
+    fn queue_batch(&mut self, EventBatch { cell, events, mut gap, cursor, .. }: EventBatch) {
+        let position =
+            (events.is_empty() && self.format == StreamFormat::OneCell).then_some(cursor);
+        let format_gap = |token| Message::Text(self.format.format_gap(&cell, token));
         for event in events {
+            // A client drops the events that follow a gap with a higher token.
+            self.messages.extend(gap.take_if(|token| *token < event.token).map(format_gap));
             let expires_at = self.subscriber.get_expiry_time(&event);
             self.messages.push_back(Message::Event { cell: cell.clone(), event, expires_at });
         }
+        self.messages.extend(gap.map(format_gap));
+        self.messages.extend(position.map(|cursor| Message::Text(format_position(cursor))));
     }
 }

@@ -2,8 +2,9 @@
 //!
 //! # Invariant
 //!
-//! A failed firing stays stored. It is not retried after a one-shot or calendar timer that was due
-//! later has succeeded, unless it retries always. Otherwise a late `start` could follow its `stop`.
+//! A failed firing stays stored. Unless it retries always, it is not retried after a one-shot timer
+//! that was due later has succeeded. Otherwise a late `start` could follow its `stop`. A cron timer
+//! has that effect only on calendar timers.
 
 use std::cmp::Reverse;
 
@@ -69,6 +70,7 @@ impl Transaction<'_> {
 
     pub fn finish_timer(&mut self, firing: Firing, outcome: RunOutcome) {
         let Firing { name, mut timer, method, payload, order, min_deployment } = firing;
+        self.migrate_values_of_timer(&name);
         let call = TimerCall { method: &method, payload: &payload };
         let previous_attempt_count =
             timer.failure.take().map_or(0, |failure| failure.attempt_count);
@@ -87,9 +89,7 @@ impl Transaction<'_> {
         }
         let deployment = outcome.deployment.max(min_deployment);
         let Err(error) = self.apply_outcome(outcome, RunKind::Timer, false) else {
-            if !matches!(timer.kind, TimerKind::Period { .. } | TimerKind::Callback(_)) {
-                self.park_earlier_failures(first_attempt);
-            }
+            self.park_earlier_failures(&timer.kind, first_attempt);
             return;
         };
         let attempt_count = previous_attempt_count.saturating_add(1);
@@ -136,10 +136,19 @@ impl Transaction<'_> {
         is_due.then_some(FiringOrder::Retry { first_attempt: failure.first_attempt })
     }
 
-    fn park_earlier_failures(&mut self, first_attempt: Version) {
+    fn park_earlier_failures(&mut self, succeeded: &TimerKind, first_attempt: Version) {
+        let may_park: fn(&TimerKind) -> bool = match succeeded {
+            TimerKind::Period { .. } | TimerKind::Callback(_) => return,
+            // A delay is independent of the calendar, so it has no order with a cron timer.
+            TimerKind::Cron(_) if !is_mutation_active("cron_parks_delay") => {
+                |kind| matches!(kind, TimerKind::At(_) | TimerKind::Cron(_))
+            }
+            _ => |_| true,
+        };
         let mut parked_names = Vec::new();
         self.update_timers(|name, timer| {
             if let Some(failure) = &mut timer.failure
+                && may_park(&timer.kind)
                 && (failure.first_attempt < first_attempt || is_mutation_active("park_later_timer"))
                 && (!timer.retries_always || is_mutation_active("park_despite_retry_always"))
                 && !is_mutation_active("skip_parking")

@@ -67,6 +67,7 @@ impl Transaction<'_> {
     }
 
     pub(super) fn set_timer(&mut self, name: &str, setting: Option<TimerSetting>) {
+        self.migrate_values_of_timer(name);
         let Some(TimerSetting { method, payload, schedule, retries_always }) = setting else {
             return self.set(Section::Timers, name.as_bytes(), None);
         };

@@ -1,0 +1,113 @@
+//! Bounds the stored events and log lines of a cell, and records what it drops.
+//!
+//! Each *share* of a buffer has the buffer's limits to itself. The one-shot commands of each name
+//! have a share, and all other events have one together, so a frequent event evicts no command.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{Event, EventStream, FencingToken, Section, SwarmTime};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::events::decode_event;
+use super::{MetadataKey, Transaction};
+
+/// A buffer holds as much as this many full shares. Beyond that, its largest share loses events.
+const MAX_FULL_SHARES: usize = 3;
+const TOKEN_KEY_BYTES: usize = 10;
+
+/// A section that keeps the most recent events. A key is a token, followed by the ID of a share.
+pub(super) struct EventBuffer {
+    pub stream: EventStream,
+    pub section: Section,
+    /// Holds the highest token of a dropped event.
+    pub last_dropped_key: MetadataKey,
+    /// Holds the swarm time of that event.
+    pub drop_time_key: MetadataKey,
+    max_count: usize,
+    max_bytes: usize,
+}
+
+pub(super) const EVENTS: EventBuffer = EventBuffer {
+    stream: EventStream::Events,
+    section: Section::Events,
+    last_dropped_key: MetadataKey::LastDroppedEvent,
+    drop_time_key: MetadataKey::DroppedEventTime,
+    max_count: 256,
+    max_bytes: 64 << 10,
+};
+pub(super) const LOGS: EventBuffer = EventBuffer {
+    stream: EventStream::Logs,
+    section: Section::Logs,
+    last_dropped_key: MetadataKey::LastDroppedLog,
+    drop_time_key: MetadataKey::DroppedLogTime,
+    max_count: 64,
+    max_bytes: 16 << 10,
+};
+
+pub(super) fn build_token_key(token: FencingToken) -> Vec<u8> {
+    [&token.version.to_be_bytes()[..], &token.index.to_be_bytes()].concat()
+}
+
+impl Transaction<'_> {
+    pub(super) fn store_event(&mut self, buffer: &EventBuffer, event: &Event) {
+        let mut key = build_token_key(event.token);
+        if !event.is_retained && !is_mutation_active("store_events_in_one_share") {
+            key.extend((xxh3_64(event.name.as_bytes()) as u32).to_be_bytes());
+        }
+        self.set(buffer.section, &key, Some(event.encode_entry()));
+        for excess_key in self.list_excess_keys(buffer, &key[TOKEN_KEY_BYTES..]) {
+            self.drop_event(buffer, &excess_key);
+        }
+        while let Some(excess_key) = self.find_key_above_total_limit(buffer) {
+            self.drop_event(buffer, &excess_key);
+        }
+    }
+
+    pub(super) fn drop_events_before(&mut self, buffer: &EventBuffer, token: FencingToken) {
+        let (table, end_key) = (self.value[buffer.section].clone(), build_token_key(token));
+        for (key, _) in table.iter().take_while(|(key, _)| **key < *end_key) {
+            self.drop_event(buffer, key);
+        }
+    }
+
+    /// Lists the keys of the oldest events of `share` that exceed its limits.
+    fn list_excess_keys(&self, buffer: &EventBuffer, share: &[u8]) -> Vec<Vec<u8>> {
+        let table = &self.value[buffer.section];
+        if table.len() <= buffer.max_count && table.byte_count() <= buffer.max_bytes {
+            return Vec::new();
+        }
+        let (mut count, mut byte_count) = (0, 0);
+        let entries = table.iter().rev().filter(|(key, _)| key[TOKEN_KEY_BYTES..] == *share);
+        let excess_entries = entries.skip_while(|(key, entry)| {
+            (count, byte_count) = (count + 1, byte_count + key.len() + entry.len());
+            count <= buffer.max_count && byte_count <= buffer.max_bytes
+        });
+        excess_entries.map(|(key, _)| key.to_vec()).collect()
+    }
+
+    /// Returns the oldest key of the largest share, if all shares together are too large.
+    fn find_key_above_total_limit(&self, buffer: &EventBuffer) -> Option<Vec<u8>> {
+        let table = &self.value[buffer.section];
+        let has_excess_bytes = table.byte_count() > MAX_FULL_SHARES * buffer.max_bytes;
+        if !has_excess_bytes && table.len() <= MAX_FULL_SHARES * buffer.max_count {
+            return None;
+        }
+        let mut shares = BTreeMap::new();
+        for (key, entry) in table.iter() {
+            let (size, _) = shares.entry(&key[TOKEN_KEY_BYTES..]).or_insert((0, Reverse(key)));
+            *size += if has_excess_bytes { entry.len() } else { 1 };
+        }
+        shares.into_values().max().map(|(_, Reverse(oldest_key))| oldest_key.to_vec())
+    }
+
+    fn drop_event(&mut self, buffer: &EventBuffer, key: &[u8]) {
+        let Some(event) = self.value[buffer.section].get(key).map(decode_event) else { return };
+        self.set(buffer.section, key, None);
+        if event.token > self.get_metadata(buffer.last_dropped_key) {
+            self.set_metadata(buffer.last_dropped_key, event.token);
+            self.set_metadata::<SwarmTime>(buffer.drop_time_key, event.swarm_time);
+        }
+    }
+}
