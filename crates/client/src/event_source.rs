@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use cellswarm_api::{ERROR_EVENT, EVENT_HEARTBEAT_MS, ErrorBody};
+use cellswarm_api::{ERROR_EVENT, EVENT_HEARTBEAT_MS, ErrorBody, EventExpiry};
 use futures_util::StreamExt;
 use futures_util::stream::BoxStream;
 use http_body_util::BodyExt;
@@ -21,22 +21,27 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 /// A node ends lines with a line feed alone.
 const MESSAGE_TERMINATOR: &[u8] = b"\n\n";
 
-/// The fields of one message. General parsers of server-sent events discard `time`.
+/// The fields of one message. General parsers of server-sent events discard `time` and `expiry`.
 #[derive(Default)]
 pub(crate) struct ServerMessage {
     pub event: Option<String>,
     pub id: Option<String>,
     pub time: String,
+    pub expiry: EventExpiry,
     pub data: String,
 }
 
-fn parse_message(text: &str) -> ServerMessage {
+pub(crate) fn parse_message(text: &str) -> ServerMessage {
     let (mut message, mut data_lines) = (ServerMessage::default(), Vec::new());
     for (field, value) in text.split('\n').filter_map(|line| line.split_once(": ")) {
         match field {
             "event" => message.event = Some(value.to_owned()),
             "id" => message.id = Some(value.to_owned()),
             "time" => message.time = value.to_owned(),
+            "expires_in_ms" => message.expiry.expires_in_ms = value.parse().ok(),
+            "fallback" => message.expiry.fallback = Some(value.to_owned()),
+            "fallback_base64" => message.expiry.fallback_base64 = Some(value.to_owned()),
+            "is_fallback" => message.expiry.is_fallback = value == "true",
             "data" => data_lines.push(value),
             _ => {}
         }

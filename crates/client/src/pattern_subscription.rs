@@ -88,7 +88,7 @@ impl PatternSubscription {
             self.cursor = Some(parse_json(id.as_bytes())?);
         }
         let Some(name) = event else { return Ok(None) };
-        let EventEnvelope { cell, token, time, payload } = parse_json(data.as_bytes())?;
+        let EventEnvelope { cell, token, time, payload, expiry } = parse_json(data.as_bytes())?;
         let cell: CellName = cell.parse()?;
         if name == UNAVAILABLE_EVENT {
             return Ok(Some(PatternNotification::Unavailable(cell)));
@@ -100,8 +100,13 @@ impl PatternSubscription {
         if name == GAP_EVENT {
             return Ok(Some(PatternNotification::Gap(cell)));
         }
-        let event =
-            decode_event(token, &time.unwrap_or_default(), &name, payload.unwrap_or_default())?;
+        let event = decode_event(
+            token,
+            &time.unwrap_or_default(),
+            &name,
+            payload.unwrap_or_default(),
+            expiry,
+        )?;
         self.tokens.insert(cell.clone(), token);
         Ok(Some(PatternNotification::Event(cell, event)))
     }

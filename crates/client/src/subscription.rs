@@ -5,9 +5,11 @@
 //! The tokens of the delivered events strictly increase, across reconnections. Otherwise a stale
 //! node could deliver "pump on" after a newer "pump off".
 
+use std::time::Duration;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use cellswarm_api::{BASE64_EVENT_SUFFIX, GAP_EVENT, paths};
+use cellswarm_api::{BASE64_EVENT_SUFFIX, EventExpiry, GAP_EVENT, paths};
 use cellswarm_types::{CellName, FencingToken};
 use jiff::Timestamp;
 
@@ -22,6 +24,12 @@ pub struct CellEvent {
     pub time: Timestamp,
     pub name: String,
     pub payload: Bytes,
+    /// The remaining lifetime, when the node sent the event.
+    pub expires_in: Option<Duration>,
+    /// The payload to apply after `expires_in`, unless a newer event of this name has arrived.
+    pub fallback: Option<Bytes>,
+    /// True if this is the fallback of an event that expired, or whose cell was deleted.
+    pub is_fallback: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -90,7 +98,8 @@ impl Fence {
         let notification = match (message.event.as_deref(), token) {
             (Some(GAP_EVENT), _) => Some(Notification::Gap),
             (Some(name), Some(token)) if Some(token) > self.cursor => {
-                Some(Notification::Event(decode_event(token, &message.time, name, message.data)?))
+                let event = decode_event(token, &message.time, name, message.data, message.expiry)?;
+                Some(Notification::Event(event))
             }
             _ => None,
         };
@@ -104,26 +113,39 @@ pub(crate) fn decode_event(
     time: &str,
     name: &str,
     data: String,
+    expiry: EventExpiry,
 ) -> Result<CellEvent, ClientError> {
-    let (name, payload) = match name.strip_suffix(BASE64_EVENT_SUFFIX) {
-        Some(name) => (name, BASE64_STANDARD.decode(data)),
-        None => (name, Ok(data.into_bytes())),
+    let decode_base64 = |text| {
+        BASE64_STANDARD.decode(text).map_err(|error| ClientError::InvalidReply(error.to_string()))
     };
-    let payload = payload.map_err(|error| ClientError::InvalidReply(error.to_string()))?;
-    let time =
-        time.parse().map_err(|error| ClientError::InvalidReply(format!("event time: {error}")))?;
-    Ok(CellEvent { token, time, name: name.to_owned(), payload: payload.into() })
+    let (name, payload) = match name.strip_suffix(BASE64_EVENT_SUFFIX) {
+        Some(name) => (name, decode_base64(data)?),
+        None => (name, data.into_bytes()),
+    };
+    let binary_fallback = expiry.fallback_base64.map(decode_base64).transpose()?;
+    Ok(CellEvent {
+        token,
+        time: time
+            .parse()
+            .map_err(|error| ClientError::InvalidReply(format!("event time: {error}")))?,
+        name: name.to_owned(),
+        payload: payload.into(),
+        expires_in: expiry.expires_in_ms.map(Duration::from_millis),
+        fallback: binary_fallback.or(expiry.fallback.map(String::into_bytes)).map(Bytes::from),
+        is_fallback: expiry.is_fallback,
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::event_source::parse_message;
 
     const TIME: &str = "2027-01-08T06:00:00.000Z";
 
     fn create_message(event_name: Option<&str>, id: &str) -> ServerMessage {
         let (event, id) = (event_name.map(str::to_owned), Some(id.to_owned()));
-        ServerMessage { event, id, time: TIME.to_owned(), data: String::new() }
+        ServerMessage { event, id, time: TIME.to_owned(), ..ServerMessage::default() }
     }
 
     #[test]
@@ -143,9 +165,32 @@ mod tests {
     }
 
     #[test]
+    fn decodes_the_expiry_fields() {
+        let decode_fields = |fields: &str| {
+            let message = parse_message(&format!("time: {TIME}\nid: 0-1-0\n{fields}\nevent: a"));
+            let Ok(Some(Notification::Event(event))) =
+                Fence { cursor: None }.handle_message(message)
+            else {
+                panic!("no event for {fields}");
+            };
+            (event.expires_in, event.fallback, event.is_fallback)
+        };
+        let expected = (Some(Duration::from_secs(2)), Some("OFF".into()), false);
+        assert_eq!(decode_fields("expires_in_ms: 2000\nfallback: OFF"), expected);
+        assert_eq!(decode_fields("fallback_base64: YQpi"), (None, Some("a\nb".into()), false));
+        assert_eq!(decode_fields("is_fallback: true"), (None, None, true));
+    }
+
+    #[test]
     fn decodes_a_binary_payload() {
-        let event =
-            decode_event(FencingToken::default(), TIME, "raw;base64", "/w0=".into()).unwrap();
+        let event = decode_event(
+            FencingToken::default(),
+            TIME,
+            "raw;base64",
+            "/w0=".into(),
+            EventExpiry::default(),
+        )
+        .unwrap();
         assert_eq!((event.name.as_str(), &event.payload[..]), ("raw", &b"\xff\r"[..]));
     }
 }

@@ -15,6 +15,7 @@ use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
 use cellswarm_types::RunOutcome;
+use cellswarm_types::memory::VALUE_CACHE_BYTES;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::read_log::divert_read_only_lines;
@@ -23,10 +24,13 @@ use crate::run::{Budget, Run};
 use crate::run_queue::RunQueue;
 use crate::script::{LONG_RUN_PROCESS, ScriptProcess};
 
-/// Limits the memory of pending runs. Their states are shared with the protocol's value cache.
+/// Limits the memory of pending runs.
 pub(crate) const MAX_PENDING_BYTES: usize = 2 << 20;
 /// The memory of a pending run besides its payload.
 const RUN_OVERHEAD_BYTES: usize = 512;
+/// The value cache cannot evict the state of a pending run. States count at this fraction of their
+/// size, so that together they fit into that cache.
+const STATE_DIVISOR: usize = VALUE_CACHE_BYTES / MAX_PENDING_BYTES;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -145,7 +149,8 @@ impl Workers {
 }
 
 fn count_pending_bytes(run: &Run) -> usize {
-    run.invocation.payload.len() + RUN_OVERHEAD_BYTES
+    let state_bytes = run.invocation.state.estimate_memory_bytes();
+    run.invocation.payload.len() + state_bytes / STATE_DIVISOR + RUN_OVERHEAD_BYTES
 }
 
 /// Starts a thread that executes `stage` of each run, and passes unfinished runs to `next_queue`.

@@ -89,6 +89,30 @@ pub struct RunOutcome {
     pub log_lines: Vec<String>,
 }
 
+impl RunOutcome {
+    pub fn estimate_memory_bytes(&self) -> usize {
+        /// The structure, names and allocator overhead of a write, event, send, timer or log line.
+        const ITEM_BYTES: usize = 160;
+        let effect_bytes = self.result.as_ref().map_or(0, |effects| {
+            let get_length = |bytes: &Option<Bytes>| bytes.as_ref().map_or(0, Bytes::len);
+            let settings = effects.timers.iter().map(|(_, setting)| setting.as_ref());
+            let lengths = (effects.writes.iter().map(|(key, value)| key.len() + get_length(value)))
+                .chain(
+                    effects
+                        .events
+                        .iter()
+                        .map(|event| event.payload.len() + get_length(&event.fallback)),
+                )
+                .chain(effects.sends.iter().map(|send| send.payload.len()))
+                .chain(settings.map(|setting| setting.map_or(0, |setting| setting.payload.len())));
+            lengths.fold(effects.reply.len(), |sum, length| sum + ITEM_BYTES + length)
+        });
+        self.log_lines
+            .iter()
+            .fold(size_of::<Self>() + effect_bytes, |sum, line| sum + ITEM_BYTES + line.len())
+    }
+}
+
 /// Everything that a successful run asks to commit.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Effects {

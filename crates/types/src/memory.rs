@@ -53,7 +53,8 @@ pub const WITHHELD_REPLY_BYTES: usize = 2 * MIB;
 /// Values that queued requests wait for may exceed the cache by this much. Beyond it they are
 /// evicted and loaded again, because a backlog can cover thousands of cells.
 pub const BACKLOG_VALUE_BYTES: usize = 2 * MIB;
-/// The load thread waits while this much of its output is queued for the event loop.
+/// The load thread and the engine's workers wait while this much of their output is queued for the
+/// event loop.
 pub const LOADED_VALUE_BYTES: usize = MIB;
 /// Events that a host has not sent, and again those that subscribers have not taken.
 pub const QUEUED_EVENT_BYTES: usize = 4 * MIB;

@@ -60,6 +60,12 @@ enum Content {
         name: String,
         #[serde(flatten)]
         payload: Payload,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        expires_in_ms: Option<u64>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        fallback: Option<Payload>,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        is_fallback: bool,
     },
     Log {
         id: String,
@@ -174,10 +180,19 @@ async fn retry_transient_errors<T>(
     }
 }
 
-fn convert_event(stream: Stream, CellEvent { token, time, name, payload }: CellEvent) -> Content {
+fn convert_event(stream: Stream, event: CellEvent) -> Content {
+    let CellEvent { token, time, name, payload, expires_in, fallback, is_fallback } = event;
     let (id, time) = (token.to_string(), format!("{time:.3}"));
     match stream {
-        Stream::Events => Content::Event { id, time, name, payload: Payload::from_bytes(&payload) },
+        Stream::Events => Content::Event {
+            id,
+            time,
+            name,
+            payload: Payload::from_bytes(&payload),
+            expires_in_ms: expires_in.map(|lifetime| lifetime.as_millis() as u64),
+            fallback: fallback.as_deref().map(Payload::from_bytes),
+            is_fallback,
+        },
         Stream::Logs => {
             Content::Log { id, time, text: String::from_utf8_lossy(&payload).into_owned() }
         }
@@ -187,8 +202,14 @@ fn convert_event(stream: Stream, CellEvent { token, time, name, payload }: CellE
 /// `prefix` names the cell, if there are many.
 fn format_content(content: &Content, prefix: &str) -> String {
     match content {
-        Content::Event { id, time, name, payload } => {
-            format!("{time}  {prefix}{id}  event  {name}  {payload}")
+        Content::Event { id, time, name, payload, expires_in_ms, fallback, is_fallback } => {
+            let mut text = format!("{time}  {prefix}{id}  event  {name}  {payload}");
+            text.extend(
+                expires_in_ms.map(|lifetime_ms| format!("  (expires in {lifetime_ms} ms)")),
+            );
+            text.extend(fallback.iter().map(|fallback| format!("  (falls back to {fallback})")));
+            text.extend(is_fallback.then_some("  (fallback)"));
+            text
         }
         Content::Log { id, time, text } => {
             format!("{time}  {prefix}{id}  log    {}", escape_control_characters(text))

@@ -3,6 +3,7 @@
 use std::sync::mpsc::channel;
 
 use cellswarm_engine::testing::{EngineDriver, assert_error};
+use cellswarm_types::memory::VALUE_CACHE_BYTES;
 use cellswarm_types::{Engine, ErrorCode, Invocation, RunStatus};
 
 use crate::load_example;
@@ -60,6 +61,17 @@ fn infinite_loops_do_not_delay_another_type() {
     assert!(matches!(driver.engine.run_handler(get.clone()), RunStatus::Deferred));
     let earlier_count = (0..).take_while(|_| driver.wait_for_outcome().0 != get.run_id).count();
     assert!(earlier_count < deferred_count / 2, "{earlier_count} loops finished first");
+}
+
+#[test]
+fn states_of_pending_runs_fit_into_the_value_cache() {
+    const STATE_BYTES: usize = 250_000;
+    let mut driver = create_compiled_driver();
+    driver.state.set(b"large", Some(vec![0; STATE_BYTES].into()));
+    let spin = driver.create_invocation("spin", "");
+    let statuses = (0..100).map(|_| driver.engine.run_handler(spin.clone()));
+    let deferred_count = statuses.filter(|status| matches!(status, RunStatus::Deferred)).count();
+    assert!((1..=VALUE_CACHE_BYTES / STATE_BYTES).contains(&deferred_count), "{deferred_count}");
 }
 
 #[test]

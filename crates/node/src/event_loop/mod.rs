@@ -79,11 +79,16 @@ impl EventLoop {
         let (completion_sender, completions) = mpsc::unbounded_channel();
         let sender = completion_sender.clone();
         let registry = shared.type_registry.clone();
+        let reserve_memory = create_completion_budget();
+        let send_event = create_storage_callback(sender.clone(), reserve_memory.clone());
         let engine = CellEngine::new(registry, config.engine_limits, move |run_id, outcome| {
-            send_job(&sender, move |runtime| runtime.handle_run_outcome(run_id, outcome));
+            let permit = reserve_memory(outcome.estimate_memory_bytes());
+            send_job(&sender, move |runtime| {
+                runtime.handle_run_outcome(run_id, outcome);
+                drop(permit);
+            });
         });
         let options = DriverOptions { wear_budget: config.wear_budget, ..DriverOptions::default() };
-        let send_event = create_storage_callback(completion_sender.clone());
         let storage = Driver::start(store, options, send_event).map_err(NodeError::SpawnThread)?;
 
         let replica = stored.recovered.replica;
@@ -266,13 +271,23 @@ impl EventLoop {
     }
 }
 
-fn create_storage_callback(sender: mpsc::UnboundedSender<Completion>) -> impl Fn(StorageEvent) {
+/// Returns a function that blocks until the completion queue has room for a number of bytes.
+fn create_completion_budget() -> impl Fn(usize) -> Option<OwnedSemaphorePermit> + Clone {
     let (budget, executor) = (Arc::new(Semaphore::new(LOADED_VALUE_BYTES)), Handle::current());
+    move |byte_count| {
+        let byte_count = byte_count.min(LOADED_VALUE_BYTES) as u32;
+        executor.block_on(budget.clone().acquire_many_owned(byte_count)).ok()
+    }
+}
+
+fn create_storage_callback(
+    sender: mpsc::UnboundedSender<Completion>,
+    reserve_memory: impl Fn(usize) -> Option<OwnedSemaphorePermit>,
+) -> impl Fn(StorageEvent) {
     move |event| {
         let mut permit = None;
         if let StorageEvent::Loaded { value: Ok(value), .. } = &event {
-            let byte_count = value.estimate_memory_bytes().min(LOADED_VALUE_BYTES) as u32;
-            permit = executor.block_on(budget.clone().acquire_many_owned(byte_count)).ok();
+            permit = reserve_memory(value.estimate_memory_bytes());
         }
         let _ = sender.send(Completion::Storage(Box::new(event), permit));
     }

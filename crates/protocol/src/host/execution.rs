@@ -48,14 +48,27 @@ impl Host {
         record: &mut Record,
         queue: &mut VecDeque<Delivery>,
     ) -> Option<Timestamp> {
-        if self.replication.count_uncommitted_bytes() > MAX_UNCOMMITTED_BYTES {
-            return None;
-        }
-        let continue_at = self.run_steps(context, record, queue);
+        let has_room = self.replication.count_uncommitted_bytes() <= MAX_UNCOMMITTED_BYTES;
+        let continue_at = if has_room { self.run_steps(context, record, queue) } else { None };
+        self.discard_blocked_outcome(queue);
         if !self.senders.is_empty() {
             self.transact(context, record, |transaction| transaction.store_sender_entries());
         }
         continue_at
+    }
+
+    /// No budget covers an outcome that cannot be applied at once, so its job runs again later.
+    fn discard_blocked_outcome(&mut self, queue: &mut VecDeque<Delivery>) {
+        let Some(deferred) = self.deferred_job.take_if(|deferred| deferred.outcome.is_some())
+        else {
+            return;
+        };
+        if let Some(RunOutcome { result: Ok(effects), .. }) = &deferred.outcome {
+            self.peak_answer_bytes = self.peak_answer_bytes.max(effects.reply.len() as u32);
+        }
+        if let Job::Request(delivery) = deferred.job {
+            queue.push_front(delivery);
+        }
     }
 
     fn run_steps(

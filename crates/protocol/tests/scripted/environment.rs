@@ -20,6 +20,8 @@ pub struct TestEnvironment {
     pub evicted_count: usize,
     pub has_disk_failure: bool,
     pub is_engine_busy: bool,
+    /// The IDs of the runs of the method `defer`. The test supplies their outcomes.
+    pub deferred_run_ids: Vec<u64>,
     /// A run with one of these payloads fails.
     pub failing_payloads: &'static [&'static str],
     /// The number of deployments after the first.
@@ -89,6 +91,10 @@ impl Engine for TestEnvironment {
     fn run_handler(&mut self, invocation: Invocation) -> RunStatus {
         if self.is_engine_busy {
             return RunStatus::NotReady;
+        }
+        if invocation.method == "defer" {
+            self.deferred_run_ids.push(invocation.run_id);
+            return RunStatus::Deferred;
         }
         if let Some(effects) = crate::sends::run_sending_method(&invocation) {
             return RunStatus::Finished(RunOutcome {

@@ -1,6 +1,9 @@
 //! The limits on the replies that a host withholds.
 
+use bytes::Bytes;
 use cellswarm_protocol::Message;
+use cellswarm_types::memory::WITHHELD_REPLY_BYTES;
+use cellswarm_types::{Effects, MAX_PAYLOAD_BYTES, RunOutcome};
 
 use crate::cluster::*;
 
@@ -50,4 +53,39 @@ fn unconfirmed_large_replies_do_not_delay_a_cell_with_small_ones() {
     let (ingress, write) = cluster.submit_request(0, create_call(CELL, "append", "b"));
     cluster.run_for(10);
     assert!(cluster.nodes[ingress].environment.results[&write].is_ok());
+}
+
+#[test]
+fn outcomes_of_deferred_runs_are_not_held_beyond_the_budget() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let cells = Vec::from_iter((0..30).map(|index| format!("test/{index}")));
+    for cell in &cells {
+        cluster.execute_request(0, create_call(cell, "append", "a")).unwrap();
+    }
+    let handles = Vec::from_iter(
+        cells.iter().map(|cell| cluster.submit_request(0, create_call(cell, "defer", ""))),
+    );
+    let finish_runs = |cluster: &mut ScriptedCluster| {
+        cluster.run_for(5);
+        let node = &mut cluster.nodes[0];
+        Vec::from_iter(std::mem::take(&mut node.environment.deferred_run_ids).into_iter().map(
+            |run_id| {
+                let reply = Bytes::from(vec![0; 400_000]);
+                let result = Ok(Effects { reply: reply.clone(), ..Effects::default() });
+                let outcome = RunOutcome { deployment: 1, result, log_lines: Vec::new() };
+                node.protocol.handle_run_outcome(&mut node.environment, run_id, outcome);
+                reply
+            },
+        ))
+    };
+    cluster.isolate_nodes(&[0]);
+    let replies = finish_runs(&mut cluster);
+    assert_eq!(replies.len(), cells.len());
+    cluster.run_for(5);
+    let held_bytes: usize = replies.iter().filter(|reply| !reply.is_unique()).map(Bytes::len).sum();
+    assert!(held_bytes <= WITHHELD_REPLY_BYTES + MAX_PAYLOAD_BYTES, "{held_bytes} bytes");
+
+    cluster.isolate_nodes(&[]);
+    (0..400).for_each(|_| drop(finish_runs(&mut cluster)));
+    handles.into_iter().for_each(|handle| drop(cluster.wait_for_result(handle).unwrap()));
 }
