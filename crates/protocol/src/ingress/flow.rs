@@ -41,7 +41,8 @@ enum FlowState {
 pub(super) struct WaitingRequest {
     pub counter: u64,
     pub sender: u64,
-
+    /// See [`crate::delivery::get_request_cost`].
+    pub cost: u32,
     /// True if it must not overtake an earlier request of `sender`. It never joins the backlog.
     pub is_ordered: bool,
 }
@@ -87,6 +88,10 @@ impl Flow {
             new.retain(|request| request.is_ordered);
             backlog.make_contiguous().sort_unstable_by_key(|request| request.counter);
         }
+    }
+
+    pub fn has_answers(&self) -> bool {
+        self.answer_count > 0
     }
 
     /// Returns the class in which a request of `class` waits. `since` is from its message ID.
