@@ -3,11 +3,12 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use cellswarm_api::DeploymentInfo;
 pub(crate) use cellswarm_javascript::read_module;
 
 use super::deployment::format_deployments;
 use crate::connection::ConnectionArguments;
-use crate::output::OutputArguments;
+use crate::output::{OutputArguments, escape_control_characters};
 
 #[derive(clap::Args)]
 #[command(mut_arg("timeout", |timeout| timeout.default_value("60")))]
@@ -36,5 +37,18 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         client.deploy_type(&arguments.type_name, module).await
     };
     let deployment = deployment.with_context(describe_failure)?;
+    print_payload_warnings(&deployment);
     arguments.output.print_result(&deployment, |deployment| format_deployments([deployment]))
+}
+
+/// Names each method whose payload the node cannot check completely.
+pub(super) fn print_payload_warnings(DeploymentInfo { type_name, methods, .. }: &DeploymentInfo) {
+    for method in methods {
+        if let Some(reason) = method.payload_warning.as_deref().map(escape_control_characters) {
+            eprintln!(
+                "warning: the payload of {type_name}.{} is not fully checked: {reason}",
+                method.name
+            );
+        }
+    }
 }

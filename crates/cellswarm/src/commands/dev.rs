@@ -150,7 +150,10 @@ async fn deploy_on_change(client: Client, WatchedModule { type_name, path }: Wat
             None => continue,
         };
         match client.force_deploy_type(&type_name, module).await {
-            Ok(info) => eprintln!("Deployed {type_name} (deployment {})", info.deployment),
+            Ok(info) => {
+                super::deploy::print_payload_warnings(&info);
+                eprintln!("Deployed {type_name} (deployment {})", info.deployment);
+            }
             Err(error) => {
                 eprintln!("error: cannot deploy {}: {error}", path.display());
                 if error.is_transient() {

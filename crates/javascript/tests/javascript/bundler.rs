@@ -52,6 +52,27 @@ fn bundle_project(directory: &TempDir) -> anyhow::Result<String> {
     Ok(String::from_utf8(read_module(&directory.path().join("cell.ts"))?)?)
 }
 
+/// Bundles `cell.ts`. `listing` starts with its source, and `--- PATH` starts each other file.
+pub fn bundle_listing(listing: &str) -> Result<String, String> {
+    let listing = format!("cell.ts {listing}");
+    let files = listing.split("--- ").map(|file| file.split_once(char::is_whitespace).unwrap());
+    bundle_project(&create_project(&Vec::from_iter(files))).map_err(|error| format!("{error:#}"))
+}
+
+/// Returns the JSON of the variable `result` of `cell.ts`.
+#[track_caller]
+pub fn evaluate_listing(listing: &str) -> String {
+    let bundle = bundle_listing(&format!("export default {{ run: () => result }}; {listing}"));
+    create_driver(&bundle.unwrap()).call_method("run", "").unwrap()
+}
+
+#[track_caller]
+pub fn assert_deploy_error(listing: &str, expected_text: &str) {
+    let inspect_bundle = |bundle| crate::inspect_script(bundle).map_err(|error| error.message);
+    let message = bundle_listing(listing).and_then(inspect_bundle).unwrap_err();
+    assert!(message.contains(expected_text), "{message}");
+}
+
 #[test]
 fn bundle_keeps_the_behaviour_types_and_lines_of_its_files() {
     let bundle = bundle_project(&create_project(FILES)).unwrap();

@@ -17,10 +17,16 @@ fn lists_methods_with_read_only_flags() {
         is_read_only: true,
         has_text_payload: true,
         payload_type: None,
+        payload_warning: None,
     };
     let methods = [
         get,
-        Method { name: "put".into(), payload_type: Some("Unit".into()), ..Method::default() },
+        Method {
+            name: "put".into(),
+            payload_type: Some("Unit".into()),
+            payload_warning: Some("any value is accepted for `Unit`".into()),
+            ..Method::default()
+        },
     ];
     let expected = ModuleDescription {
         language: Language::JavaScript,

@@ -2,11 +2,14 @@
 
 mod api;
 mod bundler;
+mod compilation;
 mod deploy;
 mod isolation;
 mod limits;
 mod options;
+mod payload_sources;
 mod payload_types;
+mod resolution;
 mod scheduling;
 mod test_runner;
 mod time;
