@@ -13,7 +13,7 @@ from raw_client import (
     encode_connect,
     encode_packet,
 )
-from support import run_swarm
+from support import run_swarm, wait_until
 
 DEVICE_COUNT = 2000
 GROUP_SIZE = 100
@@ -113,3 +113,23 @@ def test_long_backlogs_share_a_budget_and_short_ones_need_none(swarm, connect_ra
         client.send_acknowledgement(PUBACK, publish.packet_id)
     client.receive_payloads_until(f'"{payloads[-1]}"')
     assert connect_slow_reader()
+
+
+def test_holds_2000_subscribers_that_stop_reading_within_64_mib(swarm, connect_raw):
+    token = swarm.run_command("token create readers --scope read")["token"]
+    swarm.emit_events("site", *[(f"recipe-{index}", f"{index:01000}") for index in range(30)])
+    for _ in range(DEVICE_COUNT):
+        client = connect_raw("", token=token, is_clean=True)
+        client.add_subscription("cells/recorder/site/events/#", 1)
+    assert read_memory_kib(swarm.nodes[0], "VmHWM") <= 64 * 1024
+
+    def receive_all_values():
+        client = connect_raw("", token=token, is_clean=True)
+        client.add_subscription("cells/recorder/site/events/#", 1)
+        for _ in range(30):
+            if not (packet := client.receive_packet()):
+                return False
+            client.send_acknowledgement(PUBACK, decode_publish(*packet).packet_id)
+        return True
+
+    wait_until(receive_all_values)

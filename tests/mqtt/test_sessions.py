@@ -121,41 +121,6 @@ def test_delivers_a_command_that_a_current_value_follows_at_once(swarm, connect_
     assert client.receive_payloads_until("OFF") == ["PULSE", "OFF"]
 
 
-@pytest.mark.parametrize("qos", [1, 2])
-@pytest.mark.parametrize("is_cross_cell", [False, True], ids=["one_cell", "cross_cell"])
-@pytest.mark.parametrize("is_connected", [False, True], ids=["absent", "connected"])
-def test_delivers_a_withheld_value_once_it_is_current(
-    swarm, connect_raw, name, qos, is_cross_cell, is_connected
-):
-    token = swarm.run_command(f"token create {name} --scope call --cell recorder/{name}")["token"]
-
-    def disconnect_client():
-        client.close_socket()
-        wait_until(lambda: swarm.read_metric("connections") == 0)
-
-    def list_payloads_before(marker):
-        swarm.emit_events(name, ("marker", marker, ONE_SHOT))
-        return client.receive_payloads_until(str(marker))[:-1]
-
-    client = connect_raw(name, token=token)
-    client.add_subscription(f"cells/recorder/{'+' if is_cross_cell else name}/events/marker", qos)
-    client.add_subscription(f"valve/{'+' if is_cross_cell else name}", qos)
-    disconnect_client()
-    swarm.emit_events(name, ("open", "ON"))
-    swarm.call_method(f"recorder/{name}", "closeWithFailingTimer", 0)
-    client = connect_raw(name, token=token)
-    assert list_payloads_before(1) == []
-    if not is_connected:
-        disconnect_client()
-    swarm.call_method(f"recorder/{name}", "cancelTimer")
-    if not is_connected:
-        client = connect_raw(name, token=token)
-    assert client.receive_payloads_until("OFF") == ["OFF"]
-    disconnect_client()
-    client = connect_raw(name, token=token)
-    assert list_payloads_before(2) == ([] if qos == 2 else ["OFF"])
-
-
 @pytest.mark.parametrize(("missed_count", "expected_gap_count"), [(1, 0), (300, 1)])
 def test_reports_a_gap_across_cells_only_if_events_are_lost(
     swarm, connect_raw, name, missed_count, expected_gap_count
@@ -178,17 +143,18 @@ def test_reports_a_gap_across_cells_only_if_events_are_lost(
 
 
 def test_never_reuses_the_packet_id_of_an_unreleased_exchange(swarm, connect_raw, name):
-    client, held_ids = connect_raw(name), []
+    client, held_ids = connect_raw(name), set()
     client.add_subscription(f"valve/{name}", 2)
     for round_index in range(6):
-        swarm.emit_events(name, *[("open", value) for value in range(40)])
-        held_ids += [client.receive_publish().packet_id for _ in range(40)]
+        swarm.emit_events(name, *[("open", value, ONE_SHOT) for value in range(4)])
+        for publish in [client.receive_publish() for _ in range(4)]:
+            assert publish.packet_id not in held_ids
+            held_ids |= {publish.packet_id} if publish.qos == 2 else set()
         client.close_socket()
         wait_until(lambda: swarm.read_metric("connections") == 0)
         swarm.emit_events(name, ("close", round_index))
-        client = connect_raw(name)
-        assert client.receive_payloads_until(str(round_index)) == [str(round_index)]
-        client.close_socket()
-        wait_until(lambda: swarm.read_metric("connections") == 0)
-        client = connect_raw(name)
-    assert len(set(held_ids)) == len(held_ids)
+        # The second connection finds no delivery in the record, so its packet IDs start again.
+        for _ in range(2):
+            client = connect_raw(name)
+            assert client.receive_payloads_until(str(round_index)) == [str(round_index)]
+    assert len(held_ids) == 16

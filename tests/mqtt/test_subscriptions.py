@@ -1,4 +1,5 @@
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from paho.mqtt.packettypes import PacketTypes
@@ -7,14 +8,16 @@ from support import ONE_SHOT, build_properties, wait_until
 
 
 @pytest.mark.parametrize("qos", [0, 1, 2])
-def test_delivers_events_in_order(swarm, connect_device, name, protocol, qos):
+@pytest.mark.parametrize("is_retained", [False, True], ids=["commands", "values"])
+def test_delivers_events_in_order(swarm, connect_device, name, protocol, qos, is_retained):
     device = connect_device(protocol=protocol)
     assert device.add_subscription(f"cells/recorder/{name}/events/+", qos).value == qos
-    swarm.emit_events(name, *[(f"event-{value % 2}", value) for value in range(200)])
+    options, expected_qos = {"retain": is_retained}, min(qos, 1) if is_retained else qos
+    swarm.emit_events(name, *[(f"event-{value % 2}", value, options) for value in range(200)])
     for value in range(200):
         message = device.receive_message()
         assert message.topic == f"cells/recorder/{name}/events/event-{value % 2}"
-        assert (int(message.payload), message.qos, message.retain) == (value, qos, False)
+        assert (int(message.payload), message.qos, message.retain) == (value, expected_qos, False)
 
 
 @pytest.mark.parametrize("version", ["311", "5"])
@@ -164,3 +167,36 @@ def test_checks_the_expiry_when_the_receive_window_opens(swarm, connect_device, 
     time.sleep(1)
     device.client.ack(first.mid, first.qos)
     assert device.receive_payloads(1) == ["3"]
+
+
+@pytest.mark.parametrize("is_cross_cell", [False, True], ids=["one_cell", "cross_cell"])
+def test_loses_no_event_of_a_filter_when_another_is_added(
+    swarm, connect_device, name, is_cross_cell
+):
+    prefix = f"cells/recorder/{'+' if is_cross_cell else name}/events"
+    token = swarm.run_command(f"token create {name} --scope read --cell recorder/{name}")["token"]
+    device = connect_device(token=token)
+    device.add_subscription(f"{prefix}/reading", 0)
+    with ThreadPoolExecutor(1) as executor:
+        calls = [
+            executor.submit(swarm.emit_events, name, ("reading", value), ("reading", value + 1))
+            for value in range(0, 200, 2)
+        ]
+        for index, call in enumerate(calls):
+            call.result()
+            device.client.subscribe(f"{prefix}/other-{index}", 0)
+    values = []
+    while 199 not in values:
+        values.append(int(device.receive_message().payload))
+    assert values == sorted(values)
+    assert set(values) == set(range(200))
+
+
+def test_gives_an_added_filter_no_earlier_command(swarm, connect_device, name):
+    device = connect_device()
+    device.add_subscription(f"cells/recorder/+/events/{name}")
+    swarm.emit_events(name, (f"{name}-dose", 500, ONE_SHOT))
+    time.sleep(0.5)
+    device.add_subscription(f"cells/recorder/+/events/{name}-dose")
+    swarm.emit_events(name, (f"{name}-dose", 5, ONE_SHOT))
+    assert device.receive_payloads(1) == ["5"]

@@ -18,6 +18,7 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::inbound::PublishQueue;
 use crate::outbound::Outbound;
+use crate::output_memory::OutputMemory;
 use crate::retry::compute_retry_delay;
 use crate::session::{Session, Signal};
 use crate::session_store::{EntryKey, RecordEvent, RecordWriter, StoredFilters, decode_value};
@@ -100,6 +101,7 @@ pub struct Connection {
     publishes: PublishQueue,
     /// `None` until the client has a subscription.
     outbound: Option<Box<Outbound>>,
+    output_memory: OutputMemory,
     termination: Termination,
     /// Zero disables the timeout.
     keep_alive: Duration,
@@ -126,7 +128,7 @@ impl Connection {
         link.session.server.metrics.connections.inc();
         let outbound = provisional_filters.map(|filters| {
             let mut outbound = Box::new(Outbound::new(&link));
-            outbound.subscriptions.set_provisional_filters(filters);
+            outbound.subscriptions.load_filters(filters, true);
             outbound
         });
         let has_unknown_filters =
@@ -135,6 +137,7 @@ impl Connection {
             first_use_deadline: has_unknown_filters.then(|| link.now + FIRST_USE_TIMEOUT),
             last_read_time: link.now,
             last_ping_response_time: link.now,
+            output_memory: OutputMemory::new(&link),
             link,
             publishes,
             outbound,
@@ -180,16 +183,22 @@ impl Connection {
         {
             context.waker().wake_by_ref();
         }
+        self.output_memory.charge_output(&mut self.link, self.outbound.as_deref())?;
         self.link.finish_poll(context);
         Poll::Pending
     }
 
     pub async fn close_connection(self: Box<Self>, result: Result<(), CloseReason>) {
-        let Self { mut link, mut publishes, outbound, termination, .. } = *self;
+        let Self { mut link, mut publishes, outbound, output_memory, termination, .. } = *self;
         publishes.receipts.restore_uncompleted(&mut link.record);
-        if let Some(outbound) = outbound {
+        if let Some(mut outbound) = outbound {
+            // The client may reach no other node before its values expire.
+            if result == Err(CloseReason::new_isolation()) {
+                outbound.deliveries.send_fallbacks(&mut link, true);
+            }
             outbound.store_positions(&mut link);
         }
+        drop(output_memory);
         termination.close_connection(&mut link, publishes, result.err()).await;
         link.session.server.metrics.connections.dec();
     }
@@ -224,7 +233,14 @@ impl Connection {
                 {
                     return Err(CloseReason::new_isolation());
                 }
-                Signal::Isolated => {}
+                Signal::CutOff
+                    if self.outbound.as_ref().is_some_and(|outbound| {
+                        outbound.deliveries.topics.get_next_fallback().is_some()
+                    }) =>
+                {
+                    return Err(CloseReason::new_isolation());
+                }
+                Signal::Isolated | Signal::CutOff => {}
             }
         }
         Ok(())
@@ -341,9 +357,7 @@ impl Connection {
                 link.session.relies_on_stored_session.store(false, Ordering::Relaxed);
                 outbound.subscriptions.handle_subscribe(link, subscribe)
             }
-            Packet::Unsubscribe(unsubscribe) => {
-                outbound.subscriptions.handle_unsubscribe(link, unsubscribe)
-            }
+            Packet::Unsubscribe(unsubscribe) => outbound.handle_unsubscribe(link, unsubscribe),
             _ => {
                 return Err(CloseReason::new_protocol_error(
                     "the packet type is not valid in this state",

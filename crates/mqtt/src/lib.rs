@@ -14,6 +14,7 @@ mod handshake;
 mod inbound;
 mod metrics;
 mod outbound;
+mod output_memory;
 mod pattern;
 mod payload;
 mod peers;

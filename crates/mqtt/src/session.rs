@@ -22,6 +22,8 @@ pub enum Signal {
     Shutdown = 4,
     /// The node sees no majority of the members.
     Isolated = 8,
+    /// The node has lost its floating addresses, and resets their connections next.
+    CutOff = 16,
 }
 
 #[derive(Default)]
@@ -110,8 +112,13 @@ impl Session {
     pub fn take_signals(&self, context: &Context) -> impl Iterator<Item = Signal> + use<> {
         self.signals.waker.register(context.waker());
         let pending = self.signals.pending.swap(0, Ordering::AcqRel);
-        let signals =
-            [Signal::Shutdown, Signal::CatalogChanged, Signal::VerifyOwnership, Signal::Isolated];
+        let signals = [
+            Signal::Shutdown,
+            Signal::CatalogChanged,
+            Signal::VerifyOwnership,
+            Signal::Isolated,
+            Signal::CutOff,
+        ];
         signals.into_iter().filter(move |&signal| pending & signal as u8 != 0)
     }
 

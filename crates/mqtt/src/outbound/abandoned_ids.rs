@@ -11,8 +11,6 @@ use std::num::NonZeroU16;
 use crate::session_store::{EntryKey, RecordWriter};
 
 const IDS_PER_PAGE: u16 = u128::BITS as u16;
-/// Leaves enough of the 32,767 IDs of either kind for the open deliveries.
-const MAX_ID_COUNT: u32 = 32_000;
 
 /// The pages of a bitmap, by index. This format is stored.
 #[derive(Default)]
@@ -39,8 +37,7 @@ impl AbandonedIds {
         record.put_entry(EntryKey::AbandonedIds(page_index), page);
     }
 
-    /// True if the session must start no further QoS 2 exchange.
-    pub fn is_full(&self) -> bool {
-        self.0.values().map(|page| page.count_ones()).sum::<u32>() >= MAX_ID_COUNT
+    pub fn count_ids(&self) -> usize {
+        self.0.values().map(|page| page.count_ones() as usize).sum()
     }
 }

@@ -1,95 +1,149 @@
-//! The last delivered event of each cell and topic, for connections that have a cross-cell filter.
+//! The commands of each cell that a connection with a cross-cell filter has already queued.
 //!
-//! Such a feed resumes from a time, not from a token, and can overlap other feeds. So an event can
-//! arrive twice, or after a newer one of its topic; the cursors recognize both. The same holds for
-//! any feed that restarts because the record was unavailable.
+//! Such a feed resumes from a time, not from a token, and can overlap other feeds. So it can read a
+//! command again. A cursor is removed once every such feed has passed its time.
 
 use std::collections::BTreeMap;
 
-use cellswarm_types::{CellId, CellName, Event, FencingToken, SwarmTime};
+use cellswarm_types::{CellError, CellId, Event, FencingToken, SwarmTime};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::session_store::{EntryKey, RecordWriter};
+use super::feed::{Feed, hash_event_name};
+use super::topics::TopicKey;
+use crate::session_store::{EntryKey, RecordWriter, decode_value};
 
-/// This format is stored.
+/// Bounds the size of a session's record.
+const MAX_STORED_COUNT: usize = 8192;
+/// The limit while the record's cell refuses writes because it is full.
+const MAX_STORED_COUNT_OVER_QUOTA: usize = 256;
+
+/// The commands of one cell that one feed has passed. This format is stored.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Cursor {
-    token: FencingToken,
+struct Cursor {
+    last: FencingToken,
     time: SwarmTime,
-    /// The source of a feed that has skipped no event of the cell up to `token`.
-    complete_source: Option<CellId>,
+    /// Limits the cursor to the event name, or to the topic, with this hash.
+    scope: Option<u64>,
+    first: FencingToken,
 }
 
-/// The flag of each cursor is true if the record has an entry for it.
 #[derive(Default)]
-pub struct Cursors(BTreeMap<(CellId, u64), (Cursor, bool)>);
-
-pub fn build_key(cell: &CellName, topic: &str) -> (CellId, u64) {
-    (cell.id(), xxh3_64(topic.as_bytes()))
+pub struct Cursors {
+    /// By cell and hash of the feed's source. The flag is true if the record has the cursor.
+    entries: BTreeMap<(CellId, u64), (Cursor, bool)>,
+    stored_count: usize,
+    /// The latest time of a cursor that did not fit into the record.
+    overflow_time: Option<SwarmTime>,
+    /// The `overflow_time` of earlier connections: they may have delivered any command up to it.
+    pub uncertain_time: Option<SwarmTime>,
 }
 
 impl Cursors {
-    pub fn get_token(&self, cell: &CellName, topic: &str) -> Option<FencingToken> {
-        self.0.get(&build_key(cell, topic)).map(|(cursor, _)| cursor.token)
+    pub fn load_cursor(&mut self, key: (CellId, u64), value: &[u8]) -> Result<(), CellError> {
+        // A cursor of disk format 3 covers all earlier commands of the topic in its key.
+        let convert_format_3 = |(last, time, _): (_, _, Option<CellId>)| Cursor {
+            last,
+            time,
+            scope: Some(key.1),
+            first: FencingToken::default(),
+        };
+        let cursor = decode_value(value).or_else(|_| decode_value(value).map(convert_format_3))?;
+        self.entries.insert(key, (cursor, true));
+        self.stored_count += 1;
+        Ok(())
     }
 
-    /// True if the feed of `source` has delivered the events of `cell` up to `token`.
-    pub fn has_delivered(&self, source: CellId, cell: CellId, token: FencingToken) -> bool {
-        let mut cursors = self.0.range((cell, 0)..=(cell, u64::MAX));
-        cursors
-            .any(|(_, (cursor, _))| cursor.complete_source == Some(source) && cursor.token >= token)
+    pub fn load_overflow_time(&mut self, time: SwarmTime) {
+        (self.overflow_time, self.uncertain_time) = (Some(time), Some(time));
     }
 
-    pub fn load_cursor(&mut self, cell: CellId, topic_hash: u64, cursor: Cursor) {
-        self.raise_cursor((cell, topic_hash), cursor, true);
+    fn list_cursors(&self, cell: CellId) -> impl Iterator<Item = &Cursor> {
+        self.entries.range((cell, 0)..=(cell, u64::MAX)).map(|(_, (cursor, _))| cursor)
+    }
+
+    pub fn contains_command(&self, (cell, topic_hash): TopicKey, command: &Event) -> bool {
+        let scopes = [None, Some(hash_event_name(&command.name).get().into()), Some(topic_hash)];
+        self.list_cursors(cell).any(|cursor| {
+            scopes.contains(&cursor.scope) && (cursor.first..=cursor.last).contains(&command.token)
+        })
+    }
+
+    /// True if `feed` has passed a command of `cell` with `token` or a higher one.
+    pub fn has_reached(&self, feed: &Feed, cell: CellId, token: FencingToken) -> bool {
+        let cursor = self.entries.get(&(cell, feed.hash_source()));
+        cursor.is_some_and(|(cursor, _)| cursor.last >= token)
     }
 
     /// With a `record`, also stores the cursor.
     pub fn advance_cursor(
         &mut self,
-        cell: &CellName,
-        topic: &str,
-        event: &Event,
-        complete_source: Option<CellId>,
+        feed: &Feed,
+        cell: CellId,
+        command: &Event,
         record: Option<&mut RecordWriter>,
     ) {
-        let (key, cursor) = (
-            build_key(cell, topic),
-            Cursor { token: event.token, time: event.swarm_time, complete_source },
-        );
-        self.raise_cursor(key, cursor, record.is_some());
-        if let Some(record) = record {
-            record.put_entry(EntryKey::Cursor(key.0, key.1), &cursor);
+        let (source_hash, token) = (feed.hash_source(), command.token);
+        let scope = feed.event_name_hash.map(|hash| hash.get().into());
+        let initial = (Cursor { last: token, time: 0, scope, first: token }, false);
+        let (cursor, is_stored) = self.entries.entry((cell, source_hash)).or_insert(initial);
+        if token <= cursor.last && *is_stored {
+            return;
+        }
+        (cursor.last, cursor.time) = (cursor.last.max(token), cursor.time.max(command.swarm_time));
+        let Some(record) = record else { return };
+        if *is_stored || self.stored_count < MAX_STORED_COUNT {
+            self.stored_count += usize::from(!std::mem::replace(is_stored, true));
+            record.put_entry(EntryKey::Cursor(cell, source_hash), cursor);
+        } else {
+            raise_overflow_time(&mut self.overflow_time, cursor.time, record);
         }
     }
 
-    fn raise_cursor(&mut self, key: (CellId, u64), cursor: Cursor, is_stored: bool) {
-        let entry = self.0.entry(key).or_insert((cursor, is_stored));
-        *entry =
-            (if cursor.token > entry.0.token { cursor } else { entry.0 }, is_stored || entry.1);
+    /// Otherwise the cursors could block the commands whose delivery makes them obsolete.
+    pub fn shrink_record(&mut self, record: &mut RecordWriter) {
+        if !record.is_over_quota() || self.stored_count <= MAX_STORED_COUNT_OVER_QUOTA {
+            return;
+        }
+        self.stored_count = 0;
+        for (&(cell, source_hash), (cursor, is_stored)) in &mut self.entries {
+            if std::mem::take(is_stored) {
+                record.delete_entry(EntryKey::Cursor(cell, source_hash));
+                raise_overflow_time(&mut self.overflow_time, cursor.time, record);
+            }
+        }
     }
 
-    /// Removes the cursors before `time`, which no feed delivers again, except those of `kept_cells`.
-    pub fn remove_before(
+    /// `min_time` is the earliest position of a cross-cell feed. Returns true if `record` changed.
+    pub fn remove_cursors(
         &mut self,
-        time: SwarmTime,
-        kept_cells: &[CellId],
+        min_time: SwarmTime,
+        is_obsolete: impl Fn(CellId, SwarmTime) -> bool,
         record: &mut RecordWriter,
-    ) {
-        let removed = self.0.extract_if(.., |(cell, _), (cursor, _)| {
-            cursor.time < time && !kept_cells.contains(cell)
-        });
-        for ((cell, topic_hash), _) in removed.filter(|(_, (_, is_stored))| *is_stored) {
-            record.delete_entry(EntryKey::Cursor(cell, topic_hash));
+    ) -> bool {
+        let previous = (self.stored_count, self.overflow_time);
+        let removed =
+            self.entries.extract_if(.., |(cell, _), (cursor, _)| is_obsolete(*cell, cursor.time));
+        for ((cell, source_hash), _) in removed.filter(|(_, (_, is_stored))| *is_stored) {
+            record.delete_entry(EntryKey::Cursor(cell, source_hash));
+            self.stored_count -= 1;
         }
-    }
-
-    pub fn has_stored_cursors(&self) -> bool {
-        self.0.values().any(|(_, is_stored)| *is_stored)
+        if self.overflow_time.take_if(|time| *time < min_time).is_some() {
+            record.delete_entry(EntryKey::CursorOverflow);
+        }
+        previous != (self.stored_count, self.overflow_time)
     }
 
     pub fn count_bytes(&self) -> usize {
-        self.0.len() * size_of::<((CellId, u64), (Cursor, bool))>()
+        self.entries.len() * size_of::<((CellId, u64), (Cursor, bool))>()
+    }
+}
+
+fn raise_overflow_time(
+    current: &mut Option<SwarmTime>,
+    time: SwarmTime,
+    record: &mut RecordWriter,
+) {
+    if *current < Some(time) {
+        record.put_entry(EntryKey::CursorOverflow, current.insert(time));
     }
 }

@@ -1,12 +1,11 @@
 //! One connection's subscription to one cell, or to all cells of a pattern.
 
-use std::collections::VecDeque;
 use std::num::NonZeroU32;
 
 use cellswarm_node::Subscriber;
 use cellswarm_types::{
-    CalendarStart, CellId, CellName, CellSelector, Event, EventBatch, EventPosition, FencingToken,
-    Interest, SubscriptionId, SwarmTime,
+    CalendarStart, CellId, CellSelector, Event, EventPosition, FencingToken, Interest,
+    SubscriptionId, SwarmTime,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -19,6 +18,8 @@ pub enum FeedState {
     New,
     /// It starts at its position.
     Resuming,
+    /// The same, for a SUBSCRIBE that changed a running feed.
+    Restarting,
     Running,
     Unavailable,
 }
@@ -40,8 +41,10 @@ pub struct Feed {
     position_index: Option<u16>,
     /// Filters with at least this `replay_number` get current values that precede the position.
     pub min_replay_number: u32,
-    /// True if it has skipped events while the record was unavailable. The position then stays, and
-    /// the feed restarts when the record is available.
+    /// True while it reads events that waited for the client or for the record.
+    pub is_catching_up: bool,
+    /// True if it has skipped commands, because they were stalled and values must pass them. The
+    /// position then stays, and the feed restarts once commands can continue.
     pub is_behind: bool,
 }
 
@@ -83,6 +86,7 @@ impl Feed {
             position_number: time,
             position_index: None,
             min_replay_number,
+            is_catching_up: stored_position.is_some(),
             is_behind: false,
         };
         feed.set_position(start);
@@ -111,6 +115,10 @@ impl Feed {
         get_position_key(self.subscription.selector_id())
     }
 
+    pub fn hash_source(&self) -> u64 {
+        self.subscription.selector_id().0 ^ self.event_name_hash.map_or(0, |hash| hash.get().into())
+    }
+
     pub fn restart_subscription(
         &mut self,
         subscriber: &mut Subscriber,
@@ -119,12 +127,13 @@ impl Feed {
     ) {
         self.event_name_hash = source.event_name.as_deref().map(hash_event_name);
         subscriber.unsubscribe(self.subscription);
-        let start = match self.state {
-            FeedState::New => EventPosition::Now,
-            _ => {
-                self.state = FeedState::Resuming;
-                self.get_position()
-            }
+        self.is_catching_up |= self.is_behind;
+        let start;
+        (self.state, start) = match self.state {
+            FeedState::New if !self.is_behind => (FeedState::New, EventPosition::Now),
+            FeedState::Running if !self.is_behind => (FeedState::Restarting, self.get_position()),
+            FeedState::Restarting => (FeedState::Restarting, self.get_position()),
+            _ => (FeedState::Resuming, self.get_position()),
         };
         (self.subscription, self.is_behind) =
             (subscribe_source(subscriber, source, start, calendar_start), false);
@@ -147,56 +156,19 @@ impl Feed {
         }
     }
 
+    /// Records that all events up to `cursor`, the end of a batch, are converted.
+    pub fn finish_batch(&mut self, cursor: FencingToken) {
+        self.advance_position(cursor);
+        if !self.is_pattern {
+            (self.min_replay_number, self.is_catching_up) = (u32::MAX, false);
+        }
+    }
+
     /// Does nothing before the record is loaded, because that may hold an earlier position.
     pub fn store_position(&self, record: &mut RecordWriter) -> Revision {
         match record.is_persistent() && record.is_loaded() {
             true => record.put_entry(self.get_position_key(), &self.get_position()),
             false => Revision::default(),
         }
-    }
-}
-
-/// The events of one batch that have yet to become deliveries.
-pub struct Backlog {
-    pub subscription: SubscriptionId,
-    pub cell: CellName,
-    /// In token order.
-    pub events: VecDeque<Event>,
-    /// True if the retained members of `events` are current values, and not a complete history.
-    pub is_snapshot: bool,
-    /// True if it serves only the client's pending values.
-    pub is_refresh: bool,
-    /// The members of `events` that must not be delivered now.
-    pub withheld_tokens: Vec<FencingToken>,
-    /// True until the client has been told that events are lost.
-    pub has_gap: bool,
-    pub cursor: FencingToken,
-}
-
-impl Backlog {
-    pub fn new(subscription: SubscriptionId, batch: EventBatch, is_refresh: bool) -> Self {
-        let EventBatch { cell, mut events, current_values, withheld_values, gap, cursor, .. } =
-            batch;
-        let withheld_tokens = withheld_values.iter().map(|value| value.token).collect();
-        let is_snapshot = current_values.is_some();
-        if let Some(current_values) = current_values {
-            events.retain(|event| !event.is_retained);
-            events.extend(current_values.into_iter().chain(withheld_values));
-            events.sort_by_key(|event| event.token);
-        }
-        Self {
-            subscription,
-            cell,
-            events: events.into(),
-            is_snapshot,
-            is_refresh,
-            withheld_tokens,
-            has_gap: gap.is_some(),
-            cursor,
-        }
-    }
-
-    pub fn count_bytes(&self) -> usize {
-        self.events.iter().map(|event| size_of::<Event>() + event.payload.len()).sum()
     }
 }

@@ -1,7 +1,7 @@
 //! A topic filter: which cells it selects through the routes, and which topics an event has under it.
 
 use cellswarm_control::Credential;
-use cellswarm_types::{CellName, CellPattern, CellSelector};
+use cellswarm_types::{CellName, CellPattern, CellSelector, SwarmTime};
 use rmqtt_codec::types::QoS;
 use rmqtt_codec::v5::SubscribeAckReason;
 use serde::{Deserialize, Serialize};
@@ -11,10 +11,11 @@ use crate::route::CompiledRoute;
 use crate::route_table::{RouteTable, may_serve};
 
 /// This format is stored.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct FilterOptions {
     pub qos: QoS,
     pub retains_as_published: bool,
+    /// False if its SUBSCRIBE asked for none. A resumed session gets them regardless.
     pub receives_current_values: bool,
 }
 
@@ -23,6 +24,8 @@ pub struct Filter {
     pub options: FilterOptions,
     /// The number of the last change of filters at which it asked for current values, or 0.
     pub replay_number: u32,
+    /// It gets no earlier event from a cell's history, although its feed may have an earlier position.
+    pub start_time: SwarmTime,
     /// True if it comes from one replica of a record that is not loaded yet.
     pub is_provisional: bool,
 }
@@ -46,6 +49,10 @@ pub fn resolve_sources(
             Ok(source) => sources.push(source),
             Err(reason) => refusal = Some(reason),
         }
+    }
+    if sources.iter().any(|source| source.event_name != sources[0].event_name) {
+        // The routes may share a topic, and only one feed keeps their events in order.
+        sources.iter_mut().for_each(|source| source.event_name = None);
     }
     refusal.filter(|_| sources.is_empty()).map_or(Ok(sources), Err)
 }
@@ -90,6 +97,7 @@ pub struct TopicMatch<'a> {
     pub qos: QoS,
     pub retains_as_published: bool,
     pub replay_number: u32,
+    pub start_time: SwarmTime,
 }
 
 pub fn match_event<'a>(
@@ -106,7 +114,7 @@ pub fn match_event<'a>(
         else {
             continue;
         };
-        for Filter { text, options, replay_number, .. } in filters {
+        for &Filter { ref text, options, replay_number, start_time, .. } in filters {
             let topic = route
                 .topic
                 .match_filter(text, captures.clone())
@@ -116,8 +124,7 @@ pub fn match_event<'a>(
             else {
                 continue;
             };
-            let (FilterOptions { qos, retains_as_published, .. }, replay_number) =
-                (*options, *replay_number);
+            let FilterOptions { qos, retains_as_published, .. } = options;
             match matches.iter_mut().find(|other| other.topic == topic) {
                 None => matches.push(TopicMatch {
                     route,
@@ -125,11 +132,13 @@ pub fn match_event<'a>(
                     qos,
                     retains_as_published,
                     replay_number,
+                    start_time,
                 }),
                 Some(other) => {
                     other.qos = other.qos.max(qos);
                     other.retains_as_published |= retains_as_published;
                     other.replay_number = other.replay_number.max(replay_number);
+                    other.start_time = other.start_time.min(start_time);
                 }
             }
         }

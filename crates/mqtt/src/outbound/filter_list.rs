@@ -25,7 +25,13 @@ impl FilterList {
             let difference =
                 (prefix_bytes, &text[prefix_bytes..text.len() - suffix_bytes], suffix_bytes);
             codec::encode_into(
-                &(difference, filter.options, filter.replay_number, filter.is_provisional),
+                &(
+                    difference,
+                    filter.options,
+                    filter.replay_number,
+                    filter.start_time,
+                    filter.is_provisional,
+                ),
                 &mut output,
             );
             previous = text;
@@ -36,7 +42,7 @@ impl FilterList {
     pub fn decode(&self) -> Vec<Filter> {
         let (mut input, mut filters) = (&*self.0, Vec::<Filter>::new());
         while !input.is_empty() {
-            let (difference, options, replay_number, is_provisional) =
+            let (difference, options, replay_number, start_time, is_provisional) =
                 codec::decode_next(&mut input).expect("`encode` has written the list");
             let (prefix_bytes, infix, suffix_bytes): (usize, &[u8], usize) = difference;
             let previous = filters.last().map_or(&[][..], |filter| filter.text.as_bytes());
@@ -44,7 +50,7 @@ impl FilterList {
                 [&previous[..prefix_bytes], infix, &previous[previous.len() - suffix_bytes..]]
                     .concat();
             let text = String::from_utf8(text).expect("the parts form the original text").into();
-            filters.push(Filter { text, options, replay_number, is_provisional });
+            filters.push(Filter { text, options, replay_number, start_time, is_provisional });
         }
         filters
     }

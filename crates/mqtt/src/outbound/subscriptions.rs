@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use cellswarm_node::Subscriber;
+use cellswarm_node::{Subscriber, is_under_memory_pressure};
 use cellswarm_types::{
-    CalendarStart, CellId, CellName, CellSelector, EventPosition, SubscriptionId,
+    CalendarStart, CellId, CellSelector, EventPosition, SubscriptionId, SwarmTime,
 };
 use rmqtt_codec::types::QoS;
 use rmqtt_codec::v5::{
@@ -24,6 +24,8 @@ use crate::session::Session;
 use crate::session_store::{EntryKey, Revision};
 
 const MAX_FILTER_COUNT: usize = 128;
+/// The limit for new filters while the node is short of memory.
+const MAX_FILTER_COUNT_UNDER_PRESSURE: usize = 4;
 const MAX_PENDING_ACKNOWLEDGEMENTS: usize = 2 * MAX_FILTER_COUNT;
 
 /// After a change of filters or routes, [`Self::update_feeds`] must precede the next event.
@@ -34,6 +36,8 @@ pub struct Subscriptions {
     pub feeds: Vec<Feed>,
     /// Of the cross-cell feeds, by hash of the source.
     pub calendar_starts: BTreeMap<CellId, CalendarStart>,
+    /// No feed of this connection started earlier.
+    pub start_time: SwarmTime,
     /// Counts the calls of `update_feeds`, from 1.
     change_number: u32,
     has_changes: bool,
@@ -52,6 +56,7 @@ impl Subscriptions {
             filters: FilterList::default(),
             feeds: Vec::new(),
             calendar_starts: BTreeMap::new(),
+            start_time: session.server.get_swarm_time(),
             change_number: 1,
             has_changes: false,
             stored_positions: BTreeMap::new(),
@@ -117,32 +122,49 @@ impl Subscriptions {
         requested: SubscriptionOptions,
     ) -> Result<SubscribeAckReason, SubscribeAckReason> {
         let index = filters.iter().position(|filter| &*filter.text == text);
+        let max_count = if is_under_memory_pressure() {
+            MAX_FILTER_COUNT_UNDER_PRESSURE
+        } else {
+            MAX_FILTER_COUNT
+        };
         if !is_valid_filter(text) {
             return Err(SubscribeAckReason::TopicFilterInvalid);
         } else if text.starts_with("$share/") {
             return Err(SubscribeAckReason::SharedSubscriptionNotSupported);
-        } else if index.is_none() && filters.len() >= MAX_FILTER_COUNT {
+        } else if index.is_none() && filters.len() >= max_count {
             return Err(SubscribeAckReason::QuotaExceeded);
         }
-        resolve_sources(&self.routes, &link.session.credential, text)?;
+        let sources = resolve_sources(&self.routes, &link.session.credential, text)?;
         let options = FilterOptions {
             qos: requested.qos,
             // Otherwise the bridged broker would keep the first value as its retained message.
             retains_as_published: requested.retain_as_published || link.packets.is_bridge(),
             receives_current_values: requested.retain_handling != RetainHandling::NoAtSubscribe,
         };
-        let replay_number = match (requested.retain_handling, index) {
+        let previous = index.map(|index| filters.remove(index));
+        let replay_number = match (requested.retain_handling, &previous) {
             (RetainHandling::AtSubscribe, _) | (RetainHandling::AtSubscribeNew, None) => {
                 self.change_number
             }
-            _ => 0,
+            _ => previous.as_ref().map_or(0, |filter| filter.replay_number),
         };
-        let filter = Filter { text: text.into(), options, replay_number, is_provisional: false };
-        match index {
-            Some(index) => filters[index] = filter,
-            None => filters.push(filter),
+        let has_position = |source: &Source| {
+            let key = get_position_key(source.cells.compute_id());
+            self.stored_positions.contains_key(&key)
+                || self.feeds.iter().any(|feed| feed.get_position_key() == key)
+        };
+        let start_time = match &previous {
+            Some(filter) => filter.start_time,
+            None if !link.record.is_loaded() => self.get_resumed_start_time(options),
+            None if sources.iter().any(has_position) => link.session.server.get_swarm_time(),
+            None => 0,
+        };
+        if previous.is_none_or(|filter| filter.is_provisional || filter.options != options) {
+            self.revision = link.record.put_entry(EntryKey::Filter(text.into()), &options);
         }
-        self.revision = link.record.put_entry(EntryKey::Filter(text.into()), &options);
+        let filter =
+            Filter { text: text.into(), options, replay_number, start_time, is_provisional: false };
+        filters.insert(index.unwrap_or(filters.len()), filter);
         self.has_changes = true;
         Ok(match options.qos {
             QoS::AtMostOnce => SubscribeAckReason::GrantedQos0,
@@ -169,47 +191,27 @@ impl Subscriptions {
         }
     }
 
-    /// Serves the current values of `stored` until the record is loaded. There must be no filters.
-    pub fn set_provisional_filters(&mut self, stored: Vec<(String, FilterOptions)>) {
-        let create_filter = |(text, options): (String, FilterOptions)| Filter {
-            text: text.into(),
-            options,
-            replay_number: if options.receives_current_values { self.change_number } else { 0 },
-            is_provisional: true,
-        };
-        self.filters = FilterList::encode(&Vec::from_iter(stored.into_iter().map(create_filter)));
-        self.has_changes = true;
+    /// A session queues no commands at QoS 0.
+    fn get_resumed_start_time(&self, options: FilterOptions) -> SwarmTime {
+        if options.qos == QoS::AtMostOnce { self.start_time } else { 0 }
     }
 
-    /// Replaces the provisional filters with those of the record.
-    pub fn load_filters(&mut self, stored: Vec<(String, FilterOptions)>) {
+    /// Replaces the provisional filters with `stored`. A resumed session gets all current values,
+    /// because the record does not tell which of them the client has.
+    pub fn load_filters(&mut self, stored: Vec<(String, FilterOptions)>, is_provisional: bool) {
         let (provisional, mut filters): (Vec<_>, Vec<_>) =
             self.filters.decode().into_iter().partition(|filter| filter.is_provisional);
         for (text, options) in stored {
-            // Only at QoS 2 does the record tell which current values the client has.
-            let is_replayed = options.receives_current_values && options.qos != QoS::ExactlyOnce;
-            let replay_number = match provisional.iter().find(|filter| *filter.text == text) {
-                Some(filter) => filter.replay_number,
-                None if is_replayed => self.change_number,
-                None => 0,
-            };
+            let previous = provisional.iter().find(|filter| *filter.text == text);
             filters.push(Filter {
                 text: text.into(),
                 options,
-                replay_number,
-                is_provisional: false,
+                replay_number: previous.map_or(self.change_number, |filter| filter.replay_number),
+                start_time: self.get_resumed_start_time(options),
+                is_provisional,
             });
         }
         (self.filters, self.has_changes) = (FilterList::encode(&filters), true);
-    }
-
-    /// Makes the feeds that cover `cell` read its current values again.
-    pub fn refresh_values(&self, cell: &CellName) {
-        for feed in &self.feeds {
-            if feed.is_pattern || feed.subscription.selector_id() == cell.id() {
-                self.subscriber.refresh_values(feed.subscription, cell.clone());
-            }
-        }
     }
 
     pub fn load_position(&mut self, key: EntryKey, position: EventPosition) {
@@ -243,9 +245,8 @@ impl Subscriptions {
     }
 
     /// Starts, restarts and stops feeds to match the filters.
-    pub fn update_feeds(&mut self, link: &mut Link) {
-        let is_record_available = !link.record.is_unavailable(link.now);
-        let may_catch_up = |feed: &Feed| feed.is_behind && is_record_available;
+    pub fn update_feeds(&mut self, link: &mut Link, accepts_commands: bool) {
+        let may_catch_up = |feed: &Feed| feed.is_behind && accepts_commands;
         if !std::mem::take(&mut self.has_changes) && !self.feeds.iter().any(may_catch_up) {
             return;
         }
@@ -335,7 +336,10 @@ impl Subscriptions {
     /// only for the record, which is brief, so that events can follow it.
     pub fn send_acknowledgements(&mut self, link: &mut Link) -> bool {
         if self.acknowledgements.is_empty()
-            || self.feeds.iter().any(|feed| feed.state == FeedState::New)
+            || self
+                .feeds
+                .iter()
+                .any(|feed| matches!(feed.state, FeedState::New | FeedState::Restarting))
         {
             return false;
         } else if !link.record.is_committed(self.revision) && !link.record.is_unavailable(link.now)

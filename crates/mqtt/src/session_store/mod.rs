@@ -73,18 +73,22 @@ pub enum EntryKey {
     Filter(String),
     /// A QoS 2 publish from the client that it has not released.
     Receipt(NonZeroU16),
-    /// A publish to the client that it has not acknowledged.
+    /// A command that the client has not acknowledged.
     Delivery(NonZeroU16),
     /// The position up to which a feed's events have become deliveries, by hash of its source.
     Position(u64),
-    /// The last event of a cell that was delivered on a topic, by hash of the topic.
+    /// The commands of a cell that a feed has passed, by hash of its source.
     Cursor(CellId, u64),
-    /// A retained event of a cell that the client gets if it becomes current, by hash of the topic.
+    /// Only disk format 3 has it. It is deleted when the session resumes.
     PendingValue(CellId, u64),
     /// When a cross-cell feed began, by hash of its source.
     CalendarStart(CellId),
     /// One page of the packet IDs that the session must not use again.
     AbandonedIds(u16),
+    /// The latest time of a cursor that did not fit into the record.
+    CursorOverflow,
+    /// Present until the client has been told that events are lost.
+    Gap,
 }
 
 /// The latest connection of a client.

@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! One batch is in flight, and it is repeated until it commits. So changes commit in order, and an
-//! unavailable record delays only the packets that wait for a [`Revision`].
+//! unavailable or full record delays only the packets that wait for a [`Revision`].
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -11,11 +11,11 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellswarm_types::CellError;
+use cellswarm_types::{CellError, ErrorCode};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use serde::Serialize;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{Claim, EntryKey, Owner, Record, encode_value};
 use crate::retry::retry_transient;
@@ -23,6 +23,9 @@ use crate::retry::retry_transient;
 /// After a batch has been in flight for this long, current values no longer wait for the record.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_BATCH_LENGTH: usize = 512;
+const QUOTA_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+type Batch = BTreeMap<EntryKey, Option<Bytes>>;
 
 /// Numbers the batches of one connection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +35,8 @@ pub enum RecordEvent {
     /// The stored entries, without those that this connection has changed in the meantime.
     Loaded(Vec<(EntryKey, Bytes)>),
     Committed,
+    /// See [`RecordWriter::is_over_quota`].
+    Refused,
 }
 
 enum State {
@@ -39,7 +44,8 @@ enum State {
     Anonymous,
     Claiming(BoxFuture<'static, Result<Claim, CellError>>),
     Idle(Owner),
-    Writing(Owner, BoxFuture<'static, Result<(), CellError>>),
+    /// The future returns its batch if the record is too full for it.
+    Writing(Owner, BoxFuture<'static, Result<Option<Batch>, CellError>>),
     Failed(CellError),
 }
 
@@ -48,10 +54,11 @@ pub struct RecordWriter {
     state: State,
     is_persistent: bool,
     /// The changes of the next batch. An empty batch verifies the ownership.
-    next_batch: Option<BTreeMap<EntryKey, Option<Bytes>>>,
+    next_batch: Option<Batch>,
     started: Revision,
     committed: Revision,
     stall_time: Option<Instant>,
+    is_over_quota: bool,
 }
 
 impl RecordWriter {
@@ -71,6 +78,7 @@ impl RecordWriter {
             started,
             committed,
             stall_time: None,
+            is_over_quota: false,
         }
     }
 
@@ -90,6 +98,20 @@ impl RecordWriter {
 
     pub fn is_unavailable(&self, now: Instant) -> bool {
         !self.is_loaded() || self.stall_time.is_some_and(|time| time <= now)
+    }
+
+    /// True if the last batch did not fit into the record's cell. It is repeated with later changes.
+    pub fn is_over_quota(&self) -> bool {
+        self.is_over_quota
+    }
+
+    /// Returns the memory of the changes that wait for the batch in flight.
+    pub fn count_bytes(&self) -> usize {
+        let count_change_bytes = |(key, value): (&EntryKey, &Option<Bytes>)| {
+            let key_bytes = if let EntryKey::Filter(text) = key { text.len() } else { 0 };
+            size_of::<(EntryKey, Bytes)>() + key_bytes + value.as_ref().map_or(0, Bytes::len)
+        };
+        self.next_batch.iter().flatten().map(count_change_bytes).sum()
     }
 
     /// True if the connection must accept no further change of filters now.
@@ -145,7 +167,7 @@ impl RecordWriter {
             && let Some(batch) = self.next_batch.take()
         {
             self.started.0 += 1;
-            self.stall_time = Some(Instant::now() + STALL_TIMEOUT);
+            self.stall_time.get_or_insert_with(|| Instant::now() + STALL_TIMEOUT);
             self.state =
                 State::Writing(owner, write_batch(self.record.clone(), owner, batch).boxed());
         }
@@ -161,7 +183,13 @@ impl RecordWriter {
                 Ok(RecordEvent::Loaded(entries)).into()
             }
             State::Writing(owner, write) => {
-                ready!(write.poll_unpin(context))?;
+                let refused = ready!(write.poll_unpin(context))?;
+                self.is_over_quota = refused.is_some();
+                if let Some(mut batch) = refused {
+                    batch.extend(self.next_batch.take().into_iter().flatten());
+                    (self.state, self.next_batch) = (State::Idle(*owner), Some(batch));
+                    return Ok(RecordEvent::Refused).into();
+                }
                 (self.state, self.committed) = (State::Idle(*owner), self.started);
                 self.stall_time = None;
                 Ok(RecordEvent::Committed).into()
@@ -169,27 +197,42 @@ impl RecordWriter {
         }
     }
 
-    /// Commits all changes, and returns the owner unless the client is anonymous.
+    /// Commits all changes, and returns the owner unless the client is anonymous. Changes that do
+    /// not fit are discarded, as if the node had failed.
     pub async fn flush_changes(&mut self) -> Result<Option<Owner>, CellError> {
         loop {
             match self.state {
                 State::Anonymous => return Ok(None),
-                State::Idle(owner) if self.next_batch.is_none() => return Ok(Some(owner)),
+                State::Idle(owner) if self.next_batch.is_none() || self.is_over_quota => {
+                    return Ok(Some(owner));
+                }
                 _ => poll_fn(|context| self.poll_event(context)).await?,
             };
         }
     }
 }
 
+/// Returns `batch` if it must be repeated once the record's cell has room. A filter that does not
+/// fit is an error instead, because the client would rely on it after its SUBACK.
 async fn write_batch(
     record: Record,
     owner: Owner,
-    batch: BTreeMap<EntryKey, Option<Bytes>>,
-) -> Result<(), CellError> {
+    batch: Batch,
+) -> Result<Option<Batch>, CellError> {
     if batch.is_empty() {
-        return retry_transient(|| record.verify_owner(&owner)).await;
+        return retry_transient(|| record.verify_owner(&owner)).await.map(|()| None);
     }
-    let build_write = |(key, value)| (record.build_entry_key(owner.session_id, &key), value);
-    let writes: Vec<_> = batch.into_iter().map(build_write).collect();
-    retry_transient(|| record.write_values(Some(&owner), writes.clone())).await
+    let build_write = |(key, value): (&EntryKey, &Option<Bytes>)| {
+        (record.build_entry_key(owner.session_id, key), value.clone())
+    };
+    let write_values =
+        || record.write_values(Some(&owner), batch.iter().map(build_write).collect());
+    let has_filter = batch.iter().any(|change| matches!(change, (EntryKey::Filter(_), Some(_))));
+    match retry_transient(write_values).await {
+        Err(error) if error.code == ErrorCode::StateTooLarge && !has_filter => {
+            Box::pin(sleep(QUOTA_RETRY_DELAY)).await;
+            Ok(Some(batch))
+        }
+        result => result.map(|()| None),
+    }
 }

@@ -4,7 +4,7 @@ use cellswarm_types::{CellError, ErrorCode};
 use rmqtt_codec::error::DecodeError;
 use rmqtt_codec::v5::DisconnectReasonCode;
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub struct CloseReason {
     pub code: DisconnectReasonCode,
     pub message: String,

@@ -223,6 +223,10 @@ impl PacketStream {
         }
     }
 
+    pub fn count_unsent_bytes(&self) -> usize {
+        self.unsent.len()
+    }
+
     /// False if the caller must queue no further publish until [`Self::poll_flush`] advances.
     pub fn has_write_capacity(&self) -> bool {
         self.unsent.len() < MAX_UNSENT_BYTES

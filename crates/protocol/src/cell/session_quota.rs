@@ -2,9 +2,10 @@
 //!
 //! # Invariant
 //!
-//! A token holds no more of such a cell than remains free, so it cannot deny sessions to the others.
+//! A token adds sessions and filters only while it holds no more of such a cell than remains free, so
+//! it cannot deny sessions to the others. The exchanges of its sessions have room beyond that.
 
-use cellswarm_types::{CellError, ErrorCode, KeyState, Section, Table, fits_share};
+use cellswarm_types::{CellError, ErrorCode, KeyState, Section, Table, codec, fits_share};
 
 use super::Transaction;
 use super::operations::MAX_SYSTEM_STATE_BYTES;
@@ -13,6 +14,17 @@ const SESSION_TYPE: &str = "$session";
 /// A key of a record starts with one of this many kinds, followed by the hash of its token.
 const KEY_KIND_COUNT: u8 = 3;
 const TOKEN_HASH_BYTES: usize = 8;
+/// With the entries of exchanges, a token may hold this multiple of what remains free.
+const EXCHANGE_SHARE_FACTOR: usize = 3;
+
+/// True for the key of a will (kind 1), or of an entry (kind 2) other than a filter (variant 0).
+fn is_exchange_key(mut key: &[u8]) -> bool {
+    match codec::decode_next::<(u8, [u8; 2 * TOKEN_HASH_BYTES])>(&mut key) {
+        Ok((1, _)) => true,
+        Ok((2, _)) => matches!(codec::decode_next::<(u64, u8)>(&mut key), Ok((_, 1..))),
+        _ => false,
+    }
+}
 
 impl Transaction<'_> {
     /// `state` is the result of `writes`, which belong to one token. It must fit into the cell.
@@ -33,7 +45,12 @@ impl Transaction<'_> {
             state.scan_prefix(&prefix).map(|(key, entry)| key.len() + entry.len()).sum()
         };
         let held_bytes = (0..KEY_KIND_COUNT).map(count_bytes).sum();
-        if fits_share(held_bytes, 0, free_bytes) {
+        let is_new = |(key, value): &&KeyState| {
+            value.is_some() && self.value[Section::State].get(key).is_none()
+        };
+        let adds_only_exchanges = writes.iter().filter(is_new).all(|(key, _)| is_exchange_key(key));
+        let factor = if adds_only_exchanges { EXCHANGE_SHARE_FACTOR } else { 1 };
+        if fits_share(held_bytes, 0, factor * free_bytes) {
             return Ok(());
         }
         Err(ErrorCode::StateTooLarge.with_message(format!(

@@ -1,0 +1,148 @@
+"""One-shot commands are entries of a queue: cancelled, expired and lost ones are reported."""
+
+import os
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import paho.mqtt.client as mqtt
+import pytest
+from paho.mqtt.packettypes import PacketTypes
+from raw_client import PUBREC
+from support import ONE_SHOT, Device, build_properties, stop_process, wait_until
+from test_tools import find_free_port
+
+
+@pytest.mark.parametrize("qos", [1, 2])
+@pytest.mark.parametrize("was_sent", [False, True], ids=["in_the_cell", "in_the_record"])
+@pytest.mark.parametrize(
+    "stop", [("open", "stop"), ("close", "stop", {"expiresInMs": 1})], ids=["replaced", "expired"]
+)
+def test_cancels_a_command_by_a_value_that_is_no_longer_current(
+    swarm, connect_raw, name, qos, was_sent, stop
+):
+    client = connect_raw(name)
+    client.add_subscription(f"valve/{name}", qos)
+    if was_sent:
+        swarm.emit_events(name, ("open", "500 ml", ONE_SHOT))
+        assert client.receive_publish().payload == "500 ml"
+    client.close_socket()
+    wait_until(lambda: swarm.read_metric("connections") == 0)
+    swarm.emit_events(name, ("open", "400 ml", ONE_SHOT), stop, ("open", "5 ml", ONE_SHOT))
+    assert connect_raw(name, 1).receive_payloads_until("5 ml") == ["5 ml"]
+    assert swarm.count_drops(name)["superseded"] == 1 + was_sent
+
+
+def test_cancels_the_commands_that_wait_for_a_connected_client(swarm, connect_device, name):
+    device = connect_device(properties=build_properties(PacketTypes.CONNECT, ReceiveMaximum=1))
+    device.client.manual_ack_set(True)
+    device.add_subscription(f"valve/{name}")
+    swarm.emit_events(name, *[("open", value, ONE_SHOT) for value in range(100)])
+    first = device.receive_message()
+    swarm.emit_events(name, ("close", "stop"))
+    device.client.ack(first.mid, first.qos)
+    assert device.receive_payloads(1) == ["stop"]
+    assert swarm.count_drops(name)["superseded"] == 99
+
+
+def test_sends_a_value_past_an_exchange_that_the_client_does_not_answer(swarm, connect_raw, name):
+    client = connect_raw(name)
+    client.add_subscription(f"valve/{name}", 2)
+    swarm.emit_events(name, ("open", "PULSE", ONE_SHOT))
+    command = client.receive_publish()
+    swarm.emit_events(name, ("close", "stop"))
+    assert client.receive_publish().payload == "stop"
+    client.send_acknowledgement(PUBREC, command.packet_id)
+    swarm.emit_events(name, ("close", "end"))
+    assert client.receive_publish().payload == "end"
+
+
+def test_reports_a_command_that_had_its_only_attempt(swarm, connect_raw, name):
+    client = connect_raw(name)
+    client.add_subscription(f"valve/{name}", 2)
+    swarm.emit_events(name, *[("open", 0, {**ONE_SHOT, "expiresInMs": 3000})] * 8)
+    swarm.emit_events(name, ("open", 1, {**ONE_SHOT, "expiresInMs": 60_000}))
+    assert [client.receive_publish().qos for _ in range(9)] == [2] * 8 + [1]
+    client.close_socket()
+    swarm.emit_events(name, ("open", 2, ONE_SHOT))
+    publish = connect_raw(name, 1).receive_publish()
+    assert (publish.payload, publish.qos) == ("2", 2)
+    assert swarm.count_drops(name) == {"expired": 8, "unconfirmed": 1}
+
+
+def test_reaches_a_mosquitto_bridge_after_commands_expire_in_flight(swarm, name, tmp_path):
+    port, log_path = find_free_port(), tmp_path / "mosquitto.log"
+    (tmp_path / "mosquitto.conf").write_text(
+        f"listener {port} 127.0.0.1\nallow_anonymous true\nconnection {name}\n"
+        f"address 127.0.0.1:{swarm.get_port(0)}\nremote_username bridge\n"
+        f"remote_password {swarm.token}\ntopic valve/{name} in 2\n"
+    )
+    command = ["mosquitto", "-v", "-c", tmp_path / "mosquitto.conf"]
+    with log_path.open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as bridge:
+        try:
+            wait_until(lambda: "Received SUBACK" in log_path.read_text())
+            device = Device(port, "", protocol=mqtt.MQTTv311)
+            device.add_subscription(f"valve/{name}", 2)
+            stop_process(bridge.pid)
+            swarm.emit_events(name, *[("open", "old", {**ONE_SHOT, "expiresInMs": 2000})] * 25)
+            wait_until(lambda: swarm.count_drops(name)["expired"] == 25)
+            os.kill(bridge.pid, signal.SIGCONT)
+            expiring = {**ONE_SHOT, "expiresInMs": 60_000}
+            swarm.emit_events(name, ("open", "first", ONE_SHOT), ("open", "second", expiring))
+            assert device.receive_payloads(2) == ["first", "second"]
+            device.close_connection()
+        finally:
+            bridge.kill()
+
+
+def test_marks_the_next_delivery_after_a_gap_without_events(swarm, connect_device, name):
+    properties = build_properties(PacketTypes.CONNECT, SessionExpiryInterval=60)
+    options = {"client_id": name, "clean_start": False, "properties": properties}
+    device = connect_device(**options)
+    device.add_subscription(f"cells/recorder/{name}/events/alarm")
+    device.close_connection()
+    wait_until(lambda: swarm.read_metric("connections") == 0)
+    swarm.emit_events(name, ("alarm", 1, ONE_SHOT))
+    for _ in range(3):
+        swarm.emit_events(name, *[("alarm", 0, {**ONE_SHOT, "expiresInMs": 1})] * 100)
+    device = connect_device(**options)
+    wait_until(lambda: swarm.count_drops(name)["event_gap"] == 1)
+    device.close_connection()
+    wait_until(lambda: swarm.read_metric("connections") == 0)
+    device = connect_device(**options)
+    swarm.emit_events(name, ("alarm", 2, ONE_SHOT), ("alarm", 3, ONE_SHOT))
+    messages = [device.receive_message() for _ in range(2)]
+    assert [
+        (message.payload, "cell-event-gap" in dict(message.properties.UserProperty))
+        for message in messages
+    ] == [(b"2", True), (b"3", False)]
+
+
+def test_delivers_commands_to_a_session_whose_record_is_full(swarm, connect_raw, name):
+    token = swarm.run_command(f"token create {name} --scope read")["token"]
+    filters = [f"{index:0500}" for index in range(127)]
+
+    def store_filters(client_id):
+        """Returns False if the record's cell has no room for them."""
+        client = connect_raw(client_id, token=token)
+        client.add_subscription(f"valve/{name}", 2)
+        client.send_subscribe(filters, 0)
+        is_stored = client.receive_packet() is not None
+        client.close_socket()
+        return is_stored
+
+    with ThreadPoolExecutor(8) as executor:
+        results = executor.map(store_filters, map(str, range(2000)))
+        client_id = str(next(index for index, is_stored in enumerate(results) if not is_stored))
+        executor.shutdown(cancel_futures=True)
+    client = connect_raw(client_id, token=token)
+    payloads = [f"{value:08000}" for value in range(20)]
+    for topic_filter in filters:
+        client.send_subscribe([topic_filter], 0)
+        if client.receive_packet() is None:
+            break
+    client = connect_raw(client_id, token=token)
+    for payload in payloads:
+        swarm.emit_events(name, ("open", payload, ONE_SHOT))
+        assert client.receive_payloads_until(payload) == [payload]
