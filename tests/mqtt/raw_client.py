@@ -102,7 +102,8 @@ class RawClient:
     def receive_payloads_until(self, *expected_payloads, unreleased_ids=()):
         """Acts as a conforming receiver that already holds the QoS 2 packets `unreleased_ids`."""
         payloads, unreleased_ids = [], set(unreleased_ids)
-        while not set(expected_payloads).issubset(payloads) or unreleased_ids:
+        missing_payloads = set(expected_payloads)
+        while missing_payloads or unreleased_ids:
             first_byte, body = self.receive_packet()
             if first_byte == PUBREL:
                 unreleased_ids.discard(int.from_bytes(body, "big"))
@@ -111,6 +112,7 @@ class RawClient:
             publish = decode_publish(first_byte, body)
             if publish.packet_id not in unreleased_ids:
                 payloads.append(publish.payload)
+                missing_payloads.discard(publish.payload)
             if publish.qos == 2:
                 unreleased_ids.add(publish.packet_id)
             if publish.qos:

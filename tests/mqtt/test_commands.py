@@ -1,5 +1,6 @@
 """One-shot commands are entries of a queue: cancelled, expired and lost ones are reported."""
 
+import itertools
 import os
 import signal
 import subprocess
@@ -10,8 +11,14 @@ import paho.mqtt.client as mqtt
 import pytest
 from paho.mqtt.packettypes import PacketTypes
 from raw_client import PUBREC
-from support import ONE_SHOT, Device, build_properties, stop_process, wait_until
+from support import ONE_SHOT, Device, build_properties, run_swarm, stop_process, wait_until
 from test_tools import find_free_port
+
+
+@pytest.fixture(scope="module")
+def swarm(tmp_path_factory):
+    with run_swarm(tmp_path_factory.mktemp("cluster")) as swarm:
+        yield swarm
 
 
 @pytest.mark.parametrize("qos", [1, 2])
@@ -83,7 +90,7 @@ def test_reaches_a_mosquitto_bridge_after_commands_expire_in_flight(swarm, name,
         try:
             wait_until(lambda: "Received SUBACK" in log_path.read_text())
             device = Device(port, "", protocol=mqtt.MQTTv311)
-            device.add_subscription(f"valve/{name}", 2)
+            device.add_subscription(f"valve/{name}", 1)
             stop_process(bridge.pid)
             swarm.emit_events(name, *[("open", "old", {**ONE_SHOT, "expiresInMs": 2000})] * 25)
             wait_until(lambda: swarm.count_drops(name)["expired"] == 25)
@@ -123,26 +130,30 @@ def test_delivers_commands_to_a_session_whose_record_is_full(swarm, connect_raw,
     token = swarm.run_command(f"token create {name} --scope read")["token"]
     filters = [f"{index:0500}" for index in range(127)]
 
-    def store_filters(client_id):
-        """Returns False if the record's cell has no room for them."""
-        client = connect_raw(client_id, token=token)
-        client.add_subscription(f"valve/{name}", 2)
-        client.send_subscribe(filters, 0)
+    def store_filters(client_id, topic_filters):
+        """Returns False if the record's cell has no room for `topic_filters`."""
+        client = connect_raw(str(client_id), token=token)
+        client.send_subscribe(topic_filters, 2)
         is_stored = client.receive_packet() is not None
         client.close_socket()
         return is_stored
 
-    with ThreadPoolExecutor(8) as executor:
-        results = executor.map(store_filters, map(str, range(2000)))
-        client_id = str(next(index for index, is_stored in enumerate(results) if not is_stored))
-        executor.shutdown(cancel_futures=True)
-    client = connect_raw(client_id, token=token)
-    payloads = [f"{value:08000}" for value in range(20)]
-    for topic_filter in filters:
-        client.send_subscribe([topic_filter], 0)
-        if client.receive_packet() is None:
-            break
-    client = connect_raw(client_id, token=token)
-    for payload in payloads:
+    client_id = next(index for index in itertools.count() if not store_filters(index, filters))
+    assert store_filters(client_id, [f"valve/{name}"])
+    assert not all(store_filters(client_id, [topic_filter]) for topic_filter in filters)
+    client = connect_raw(str(client_id), token=token)
+    for payload in [f"{value:08000}" for value in range(20)]:
         swarm.emit_events(name, ("open", payload, ONE_SHOT))
         assert client.receive_payloads_until(payload) == [payload]
+
+
+def test_resumes_a_wildcard_session_with_commands_of_9000_cells(swarm, connect_raw, name):
+    client, expected = connect_raw(name), [str(index) for index in range(9000)]
+    client.add_subscription(f"cells/recorder/+/events/{name}", 2)
+    client.close_socket()
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(lambda cell: swarm.emit_events(cell, (name, int(cell), ONE_SHOT)), expected))
+    assert sorted(connect_raw(name, 1).receive_payloads_until(*expected), key=int) == expected
+    client = connect_raw(name, 2)
+    swarm.emit_events(expected[-1], (name, -1, ONE_SHOT))
+    assert client.receive_payloads_until("-1") == ["-1"]

@@ -151,10 +151,10 @@ impl Outbound {
             let is_current = backlog.last_values.get(&key) == Some(&event.token);
             let is_replay = is_current && matched.replay_number >= feed.min_replay_number;
             let is_due = match (last_token, origin) {
+                // An earlier connection may have sent a newer value.
+                _ if feed.is_catching_up && origin != Origin::Stream && !is_current => false,
                 (Some(token), _) => token < event.token || (token == event.token && is_replay),
                 (None, Origin::Stream) => true,
-                // An earlier connection may have sent a newer value.
-                (None, _) if feed.is_catching_up && !is_current => false,
                 (None, _) => {
                     is_replay
                         || (feed.is_after_position(event) && event.swarm_time >= matched.start_time)
@@ -247,7 +247,7 @@ impl Outbound {
         let Some(payload) = convert_payload(&input.event.payload) else { return };
         let fallback = input.event.fallback.as_ref().and_then(convert_payload);
         let delivery = Delivery {
-            cell: input.cell.clone(),
+            cell: input.backlog.cell.clone(),
             topic: matched.topic.clone(),
             event: Event { payload, fallback, ..input.event.clone() },
             qos: matched.qos,
