@@ -100,6 +100,32 @@ async fn fault_24_renaming_stop_needs_force_and_a_rollback_stops_the_pump() {
 }
 
 #[tokio::test]
+async fn fault_24_cron_timer_does_not_park_a_failed_stop() {
+    let create_script = |stop_body: &str| {
+        format!(
+            "export default {{
+                dose(cell) {{
+                    cell.setTimer('stop', {{ delayMs: 0 }});
+                    cell.setTimer('sample', {{ cron: '* * * * *' }});
+                }},
+                sample(cell) {{ cell.cancelTimer('sample'); }},
+                stop(cell) {{ {stop_body} }},
+            }};"
+        )
+    };
+    let swarm = Swarm::start(3).await;
+    swarm.deploy_script("doser", &create_script("cell.emit('pump', { on: false });"));
+    swarm.deploy_script("doser", &create_script("throw Error('bad');"));
+    swarm.run_command("call doser/a dose").unwrap();
+    wait_until(|| list_timers(&swarm).to_string().contains("bad"));
+    let next_minute = jiff::Timestamp::now() + Duration::from_secs(65);
+    swarm.run_command(&format!("time set {next_minute:.0}")).unwrap();
+    wait_until(|| list_timers(&swarm)[0]["name"] == "stop");
+    swarm.run_command("deployment rollback --type doser").unwrap();
+    assert_eq!(read_command(&mut connect_relay(&swarm, 0)), OFF);
+}
+
+#[tokio::test]
 async fn fault_24_delete_during_a_dose_is_refused() {
     let swarm = Swarm::start(3).await;
     let mut relay = start_dose(&swarm, 4000);

@@ -2,6 +2,7 @@
 //!
 //! If this fails, an upgrade would lose a site's data. Never regenerate a released fixture.
 
+use std::path::Path;
 use std::process::Command;
 
 use cellswarm_types::FencingToken;
@@ -54,19 +55,24 @@ async fn verify_pending_work(fixture_name: &str) {
     wait_until(|| count_ended_sends("valve/a/finish") + count_ended_sends("valve/b/finish") == 20);
 }
 
-async fn verify_fixture(name: &str, cell_count: usize) -> Swarm {
+pub fn extract_fixture(name: &str, directory: &Path) {
     let archive_path = format!("{FIXTURE_DIRECTORY}/{name}.tar.xz");
-    let swarm = Swarm::start_with_options(3, |options| {
-        check_output(
-            Command::new("tar").args(["-xf", &archive_path, "-C"]).arg(&options.directory),
-        )
-        .unwrap();
+    check_output(Command::new("tar").args(["-xf", &archive_path, "-C"]).arg(directory)).unwrap();
+}
+
+pub async fn start_fixture(name: &str) -> Swarm {
+    Swarm::start_with_options(3, |options| {
+        extract_fixture(name, &options.directory);
         options.types.clear();
         for node in &mut options.nodes {
             node.extra_arguments.push("--copied-data=current".into());
         }
     })
-    .await;
+    .await
+}
+
+async fn verify_fixture(name: &str, cell_count: usize) -> Swarm {
+    let swarm = start_fixture(name).await;
     let read_file = |name| std::fs::read_to_string(swarm.directory.path().join(name)).unwrap();
     // A node that failed to read a record would have retired its replica ID.
     let expected_members = serde_json::from_str(&read_file("members.json")).unwrap();

@@ -13,22 +13,30 @@ pub(super) struct PendingWork {
     pub has_sends: bool,
     last_error_time: Option<UnixTime>,
     is_deleted: bool,
+    /// A pattern finds only hosted cells, so a deleted cell with a fallback keeps its host.
+    may_become_dormant: bool,
 }
 
 impl PendingWork {
     pub fn from_value(value: &Value) -> Self {
+        let is_deleted = is_deleted(value);
         Self {
             timers: TimerQueue::from_value(value),
             has_sends: !value[Section::Outbox].is_empty(),
             last_error_time: get_last_error_time(value),
-            is_deleted: is_deleted(value),
+            is_deleted,
+            may_become_dormant: is_deleted && value[Section::LatestEvents].is_empty(),
         }
     }
 
     /// Returns `None` if only the value can tell.
     pub fn from_status(status: &ValueStatus) -> Option<Self> {
-        matches!(status, ValueStatus::Idle | ValueStatus::Deleted | ValueStatus::Dormant)
-            .then(|| Self { is_deleted: status.is_deleted(), ..Self::default() })
+        let is_deleted = *status == ValueStatus::Dormant;
+        (is_deleted || *status == ValueStatus::Idle).then(|| Self {
+            is_deleted,
+            may_become_dormant: is_deleted,
+            ..Self::default()
+        })
     }
 
     /// True if `stored` remains a valid status while the value is unchanged.
@@ -54,6 +62,10 @@ impl PendingWork {
 }
 
 impl Host {
+    pub fn may_become_dormant(&self) -> bool {
+        self.pending_work.as_ref().is_some_and(|work| work.may_become_dormant)
+    }
+
     /// Returns `None` until the adopted value has been examined.
     pub fn summarize_failures(&self) -> Option<FailureSummary> {
         let PendingWork { timers, last_error_time, .. } = self.pending_work.as_ref()?;

@@ -149,6 +149,7 @@ impl Replica {
             Role::Follower => header.is_dormant(),
             Role::Host(host) if host.is_idle() && !host.is_using_value() => {
                 if header.status == ValueStatus::Deleted
+                    && host.may_become_dormant()
                     && host.replication.is_acknowledged_by_all()
                 {
                     host.propose_status(context, &mut self.record, ValueStatus::Dormant);

@@ -149,7 +149,7 @@ fn timer_has_no_effect_on_the_current_value() {
 }
 
 #[test]
-fn deletion_pushes_the_fallbacks_and_keeps_them_through_dormancy() {
+fn deletion_pushes_the_fallbacks_and_keeps_them_for_later_subscribers() {
     for cells in [CELL, "test/*"] {
         let mut cluster = ScriptedCluster::new();
         emit(&mut cluster, create_event("fan", "fast")).unwrap();
@@ -164,10 +164,14 @@ fn deletion_pushes_the_fallbacks_and_keeps_them_through_dormancy() {
 
         send_command(&mut cluster, 8, SubscriptionCommand::Unsubscribe(subscriber.id));
         cluster.execute_request(0, deletion).unwrap();
-        cluster.run_for(120_000);
-        assert_eq!(cluster.get_record(2).unwrap().0.status, ValueStatus::Dormant);
+        cluster.run_for(20_000);
+        assert!(cluster.get_record(2).unwrap().0.status.is_deleted());
         restart_after_unknown_outage(&mut cluster);
-        assert_eq!(read_current_values(&mut cluster), ["off", "dark"]);
+        let interest = Interest { includes_current_values: true, ..create_interest(cells) };
+        let mut subscriber = TestSubscriber::subscribe(&mut cluster, 8, 0, interest);
+        subscriber.read_for(&mut cluster, 5000);
+        let current_values = &subscriber.list_batches().next().unwrap().current_values;
+        assert_eq!(list_texts(current_values.as_ref().unwrap()), ["off", "dark"], "{cells}");
     }
 }
 
