@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use cellswarm_types::{
     CellError, ClockReading, Event, Interest, SubscriberId, SubscriptionCommand, SubscriptionId,
-    Update,
+    Update, UpdateResult,
 };
 use tokio::sync::oneshot;
 
@@ -19,7 +19,7 @@ use crate::shared::create_stopped_error;
 static NEXT_SUBSCRIBER_ID: AtomicU32 = AtomicU32::new(0);
 
 pub(crate) struct Delivery {
-    pub updates: Vec<Update>,
+    pub updates: UpdateResult,
     /// The swarm's clocks, and when they were read.
     pub clock: (ClockReading, Instant),
 }
@@ -78,7 +78,8 @@ impl Subscriber {
         }
     }
 
-    /// Fails once the node has stopped or retired its replica ID, which ends all subscriptions.
+    /// Fails once the node has stopped, has retired its replica ID, or lacks the memory for a pattern.
+    /// That ends all subscriptions.
     pub fn poll_update(&mut self, context: &mut Context<'_>) -> Poll<Result<Update, CellError>> {
         loop {
             if let Some(update) = self.take_received_update() {
@@ -95,7 +96,7 @@ impl Subscriber {
             let result = ready!(Pin::new(receiver).poll(context));
             self.pending_delivery = None;
             let Delivery { updates, clock } = result.map_err(|_| create_stopped_error())?;
-            (self.updates, self.clock) = (updates.into(), Some(clock));
+            (self.updates, self.clock) = (updates?.into(), Some(clock));
         }
     }
 

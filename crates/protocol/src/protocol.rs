@@ -6,7 +6,7 @@ use cellswarm_types::codec::decode;
 use cellswarm_types::memory::MemoryState;
 use cellswarm_types::{
     CellId, CellName, Config, LoadedValue, LogPosition, RecordHeader, ReplicaId, Request,
-    RunOutcome, StoredCell, SubscriberId, SubscriptionCommand, Timestamp, Update, Value,
+    RunOutcome, StoredCell, SubscriberId, SubscriptionCommand, Timestamp, UpdateResult, Value,
 };
 
 use crate::context::{Context, NodeState, RunOwner};
@@ -90,7 +90,7 @@ impl Protocol {
     }
 
     /// Returns the answers to [`SubscriptionCommand::RequestUpdates`]. Call it after `advance`.
-    pub fn take_deliveries(&mut self) -> Vec<(SubscriberId, Vec<Update>)> {
+    pub fn take_deliveries(&mut self) -> Vec<(SubscriberId, UpdateResult)> {
         std::mem::take(&mut self.components.subscriptions.deliveries)
     }
 

@@ -57,6 +57,8 @@ pub const BACKLOG_VALUE_BYTES: usize = 2 * MIB;
 pub const LOADED_VALUE_BYTES: usize = MIB;
 /// Events that a host has not sent, and again those that subscribers have not taken.
 pub const QUEUED_EVENT_BYTES: usize = 4 * MIB;
+/// The position of each pattern subscription in each of its cells, and the names of those cells.
+pub const PATTERN_BYTES: usize = 12 * MIB;
 /// With more log records waiting for a sync, the disk counts as stalled.
 pub const UNSYNCED_LOG_BYTES: usize = 8 * MIB;
 /// Multi-packet messages in one direction.

@@ -180,6 +180,9 @@ pub enum SubscriptionCommand {
     Close(SubscriberId),
 }
 
+/// An error means that the node has ended all subscriptions of the subscriber.
+pub type UpdateResult = Result<Vec<Update>, CellError>;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Update {
     pub subscription: SubscriptionId,

@@ -65,13 +65,26 @@ pub(super) struct CatchUps {
     last_read_id: u64,
 }
 
-pub(super) fn get_key_range(id: SubscriptionId) -> RangeInclusive<CatchUpKey> {
+fn get_key_range(id: SubscriptionId) -> RangeInclusive<CatchUpKey> {
     (id, CellId(0))..=(id, CellId(u64::MAX))
 }
 
 impl CatchUps {
     pub fn contains(&self, key: CatchUpKey) -> bool {
         self.entries.contains_key(&key)
+    }
+
+    pub fn has_queued_reads(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    pub fn count_entries(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Also discards the result of any running read.
+    pub fn remove_entry(&mut self, key: CatchUpKey) -> Option<CatchUp> {
+        self.entries.remove(&key)
     }
 
     pub fn get_max_age(&self, now: Timestamp, id: SubscriptionId) -> Duration {

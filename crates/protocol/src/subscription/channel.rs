@@ -13,7 +13,7 @@ use super::message::{Frame, LinkId};
 use crate::context::Context;
 
 /// A frame takes items until it has this length.
-const FRAME_BYTES: usize = 32 << 10;
+pub(super) const FRAME_BYTES: usize = 32 << 10;
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(40);
 /// The timeout doubles this many times, which takes 600 ms. The peer is then unresponsive.
 const MAX_BACKOFF_STEPS: u32 = 4;

@@ -28,6 +28,8 @@ const GAP_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SEGMENTS_PER_READ: usize = 256;
 /// The reads of a subscriber with more queued updates wait until it has taken them.
 const MAX_UPDATES_FOR_READ: usize = 4096;
+/// With more catch-ups, a failed read of a pattern returns to its unread cells.
+const MAX_RETRYING_CATCH_UPS: usize = 4096;
 
 /// A recovery can discard committed events, so only a read crosses into a new generation.
 fn is_continuation(cursor: Version, base_version: Version, end_version: Version) -> bool {
@@ -60,6 +62,7 @@ impl Subscriptions {
                     });
                 }
             }
+            _ if self.defer_pattern_read((id, cell.id()), EventPosition::Now) => {}
             _ => {
                 let catch_up = self.catch_ups.request_read(now, id, cell);
                 catch_up.committed_version = catch_up.committed_version.max(end.version);
@@ -70,8 +73,15 @@ impl Subscriptions {
         }
     }
 
+    fn poll_read(&mut self, now: Timestamp) -> Option<CatchUpKey> {
+        if !self.catch_ups.has_queued_reads() {
+            self.queue_unread_cells(now);
+        }
+        self.catch_ups.poll_read(now)
+    }
+
     pub(super) fn start_reads(&mut self, context: &mut Context) {
-        while let Some(key @ (id, cell)) = self.catch_ups.poll_read(context.now) {
+        while let Some(key @ (id, cell)) = self.poll_read(context.now) {
             let Some(filter) = self.registry.get_filter(id) else { continue };
             if self.queues.count_updates(id) > MAX_UPDATES_FOR_READ {
                 self.pause_reads(key);
@@ -123,12 +133,17 @@ impl Subscriptions {
                     let cell = Some(catch_up.name.clone());
                     self.queues.push_status(id, UpdateKind::Unavailable { cell });
                 }
-                return self.catch_ups.schedule_retry(context.now, key, catch_up);
+                if self.catch_ups.count_entries() < MAX_RETRYING_CATCH_UPS
+                    || !self.defer_pattern_read(key, catch_up.start)
+                {
+                    self.catch_ups.schedule_retry(context.now, key, catch_up);
+                }
+                return;
             }
         };
         self.registry.register_cell(context, id, &page.replicas, host);
         if let Some(host) = host.filter(|_| self.registry.patterns.contains_key(&id)) {
-            self.registry.pattern_hosts.insert(catch_up.name.clone(), host);
+            self.registry.pattern_hosts.insert(cell, (catch_up.name.clone(), Some(host)));
         }
         catch_up.failing_since = None;
         if let Some(start) =
@@ -223,7 +238,13 @@ impl Subscriptions {
     }
 
     fn pause_reads(&mut self, key: CatchUpKey) {
-        self.catch_ups.pause_reads(key);
-        self.queues.record_paused_read(key);
+        if self.registry.patterns.contains_key(&key.0)
+            && let Some(catch_up) = self.catch_ups.remove_entry(key)
+        {
+            self.defer_pattern_read(key, catch_up.start);
+        } else {
+            self.catch_ups.pause_reads(key);
+            self.queues.record_paused_read(key);
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cellswarm_types::codec::{decode, encode};
-use cellswarm_types::{PeerStatus, ReplicaId, Timestamp};
+use cellswarm_types::{PeerStatus, ReplicaId, SubscriptionId, Timestamp};
 
 use super::channel::Channel;
 use super::message::{
@@ -31,6 +31,8 @@ pub(super) struct Link {
     pub replica_use_count: usize,
     /// The number of subscriptions to one cell of which the peer is the host.
     pub host_use_count: usize,
+    /// The pattern whose listing the peer is sending.
+    pub listed_pattern: Option<SubscriptionId>,
     channel: Channel,
     received_at: Timestamp,
     /// The length of the changes that removed an interest since the last answer.
@@ -93,6 +95,7 @@ impl Links {
             peer,
             replica_use_count: 0,
             host_use_count: 0,
+            listed_pattern: None,
             channel: create_channel(context),
             received_at: context.now,
             removal_bytes: 0,
@@ -132,7 +135,7 @@ impl Links {
         let link = self.get_mut(index);
         let id = &mut link.channel.id;
         if id.subscriber_nonce == frame.link.subscriber_nonce && id.publisher_nonce.is_none() {
-            *id = frame.link;
+            (*id, link.listed_pattern) = (frame.link, None);
         }
         if *id != frame.link {
             self.handle_reset(context, index, frame.link);

@@ -68,7 +68,7 @@ pub(super) enum InterestChange {
         cell: CellId,
         stream: EventStream,
     },
-    /// The answer is an empty segment for each matching hosted cell, and then `Listed`.
+    /// The answer is `Listing`, an empty segment for each matching hosted cell, and `Listed`.
     AddPattern {
         id: SubscriptionId,
         pattern: CellPattern,
@@ -88,7 +88,9 @@ pub(crate) enum Notice {
     Released(CellId),
     /// The sender is a replica of the cell, whose host or majority is down.
     Unhosted(CellName),
-    Listed(SubscriptionId),
+    /// The notices up to `Listed` concern only this pattern.
+    Listing(SubscriptionId),
+    Listed,
 }
 
 /// Consecutive committed events of one stream. It is a fact about the cell's history, so it is

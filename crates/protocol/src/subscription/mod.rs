@@ -29,9 +29,9 @@ use std::time::Duration;
 use catch_ups::CatchUps;
 use cellswarm_types::{
     CellId, CellSelector, EventBatch, FencingToken, Interest, ReplicaId, SubscriberId,
-    SubscriptionCommand, SubscriptionId, Timestamp, Update,
+    SubscriptionCommand, SubscriptionId, Timestamp, UpdateResult,
 };
-use links::LinkIndex;
+use links::{Link, LinkIndex};
 pub use message::SubscriptionMessage;
 pub(crate) use message::{Notice, Segment};
 use publisher::Publisher;
@@ -61,7 +61,7 @@ pub(crate) struct Subscriptions {
     catch_ups: CatchUps,
     queues: Queues,
     /// The answers to [`SubscriptionCommand::RequestUpdates`], for the driver to take.
-    pub deliveries: Vec<(SubscriberId, Vec<Update>)>,
+    pub deliveries: Vec<(SubscriberId, UpdateResult)>,
     next_tick_at: Timestamp,
     tick_count: u64,
     /// The placement for which the subscriptions to absent cells are registered.
@@ -86,9 +86,7 @@ impl Subscriptions {
                 self.queues.request_updates(subscriber)
             }
             SubscriptionCommand::Close(subscriber) => {
-                for id in self.registry.list_subscriptions(subscriber) {
-                    self.unsubscribe(id);
-                }
+                self.end_subscriptions(subscriber);
                 self.queues.remove_subscriber(subscriber);
             }
         }
@@ -129,6 +127,7 @@ impl Subscriptions {
             self.next_tick_at = context.now + TICK_INTERVAL;
             self.run_tick(context, replicas);
         }
+        self.publisher.queue_listings(context, replicas);
         self.exchange_frames(context, replicas);
         if std::mem::take(&mut self.registry.links.has_new_failure) {
             self.read_unreachable_cells(context);
@@ -137,7 +136,7 @@ impl Subscriptions {
         self.enforce_budget(context.now);
         self.start_reads(context);
         let timeouts = [
-            self.publisher.get_next_timeout(),
+            self.publisher.get_next_timeout(context.now),
             self.registry.links.get_next_timeout(),
             (self.count_subscriptions() > 0).then_some(self.next_tick_at),
         ];
@@ -158,6 +157,12 @@ impl Subscriptions {
     fn unsubscribe(&mut self, id: SubscriptionId) {
         self.registry.remove_subscription(id);
         self.catch_ups.remove_subscription(id);
+    }
+
+    fn end_subscriptions(&mut self, subscriber: SubscriberId) {
+        for id in self.registry.list_subscriptions(subscriber) {
+            self.unsubscribe(id);
+        }
     }
 
     fn deliver_updates(&mut self) {
@@ -190,9 +195,17 @@ impl Subscriptions {
         match notice {
             Notice::Segment(segment) => self.handle_segment(context, link, segment),
             Notice::Released(cell) => self.handle_release(context.now, link, cell),
-            Notice::Unhosted(cell) => self.read_unhosted_cell(context, &cell),
-            Notice::Listed(id) => {
-                if let Some(subscription) = self.registry.patterns.get_mut(&id)
+            Notice::Unhosted(cell) => {
+                let id = self.registry.links.get(link).listed_pattern;
+                self.read_unhosted_cell(
+                    self.registry.list_matching_patterns(&cell, None, id),
+                    &cell,
+                );
+            }
+            Notice::Listing(id) => self.registry.links.get_mut(link).listed_pattern = Some(id),
+            Notice::Listed => {
+                if let Some(id) = self.registry.links.get_mut(link).listed_pattern.take()
+                    && let Some(subscription) = self.registry.patterns.get_mut(&id)
                     && subscription.unlisted_peers.remove(&self.registry.links.get(link).peer)
                     && subscription.unlisted_peers.is_empty()
                 {
@@ -207,14 +220,10 @@ impl Subscriptions {
         let Segment { cell, stream, base_version, events } = segment;
         let batch =
             self.queues.share_batch(EventBatch { events, ..EventBatch::new(cell.clone(), cursor) });
-        let mut ids = self.registry.list_matching_patterns(&cell, Some(stream));
-        let host = self.registry.links.get(link).peer;
-        if !ids.is_empty() {
-            self.registry.pattern_hosts.insert(cell.clone(), host);
-        }
-        for &id in &ids {
-            self.discover_cell(context, id, &cell, Some((host, base_version)));
-        }
+        let &Link { peer: host, listed_pattern, .. } = self.registry.links.get(link);
+        let mut ids = self.registry.list_matching_patterns(&cell, Some(stream), listed_pattern);
+        self.reserve_positions(&ids, &cell, Some(host));
+        ids.iter().for_each(|&id| self.discover_cell(id, cell.id(), host, base_version));
         for (id, subscription) in self.registry.list_cell_subscriptions(cell.id()) {
             if subscription.filter.stream == stream {
                 ids.push(id);

@@ -4,16 +4,18 @@
 
 use std::time::Duration;
 
+use cellswarm_types::memory::PATTERN_BYTES;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CalendarStart, CellName, CellPattern, EventPosition, FencingToken, Interest, ReplicaId,
-    SubscriptionId, UpdateKind, Version,
+    CalendarStart, CellId, CellName, CellPattern, EventPosition, FencingToken, Interest, ReplicaId,
+    SubscriptionId, Timestamp, UpdateKind, Version,
 };
-use rustc_hash::FxHashMap;
 
 use super::Subscriptions;
+use super::catch_ups::CatchUpKey;
+use super::dense_map::DenseMap;
 use super::message::InterestChange;
-use super::registry::{Filter, PatternSubscription};
+use super::registry::{Filter, PatternSubscription, Registry};
 use crate::context::Context;
 
 /// A checkpoint stays this far behind the clock, which covers the takeover of a cell whose host
@@ -23,8 +25,37 @@ const CHECKPOINT_LAG: Duration = Duration::from_secs(20);
 const MAX_CATCH_UP_AGE: Duration = Duration::from_secs(5);
 /// Patterns are unavailable after this node has not reached a live member for this long.
 const PARTITION_TIMEOUT: Duration = Duration::from_secs(10);
+/// An entry of `cursors` or `unread_cells`, with its spare capacity.
+const BYTES_PER_POSITION: usize = 25;
+/// An entry of `pattern_hosts`, with its name.
+const BYTES_PER_CELL: usize = 96;
+/// A pattern with at most this much memory is refused only if no larger one is left.
+const SMALL_PATTERN_BYTES: usize = 8 << 10;
+/// The patterns take turns to start this many reads.
+const READS_PER_TURN: usize = 16;
+/// A pattern starts no read while its subscriber has more queued updates.
+const MAX_UPDATES_FOR_READ: usize = 64;
 
 impl PatternSubscription {
+    fn count_bytes(&self) -> usize {
+        (self.cursors.len() + self.unread_cells.len()) * BYTES_PER_POSITION
+    }
+
+    /// Removes the next unread cell. Returns it with the start of a first read.
+    fn take_unread_cell(&mut self) -> Option<(CellId, EventPosition)> {
+        let find_from = |first| self.unread_cells.range(first..=CellId(u64::MAX)).next();
+        let (cell, &version) = find_from(self.next_read_cell).or_else(|| find_from(CellId(0)))?;
+        self.unread_cells.remove(&cell);
+        self.next_read_cell = CellId(cell.0.wrapping_add(1));
+        let start =
+            match self.start_tokens.get(&cell).copied().map_or(self.start, EventPosition::After) {
+                start @ EventPosition::After(_) => start,
+                _ if version > 0 => EventPosition::After(FencingToken::at_end_of(version)),
+                _ => EventPosition::Since(self.start_time),
+            };
+        Some((cell, start))
+    }
+
     pub fn create_interest_change(&self, id: SubscriptionId) -> InterestChange {
         InterestChange::AddPattern {
             id,
@@ -58,7 +89,9 @@ impl Subscriptions {
                 EventPosition::Since(time) => time,
             },
             start_tokens: interest.cursors.iter().copied().collect(),
-            cursors: FxHashMap::default(),
+            cursors: DenseMap::default(),
+            unread_cells: DenseMap::default(),
+            next_read_cell: CellId(0),
             unlisted_peers: self.registry.open_member_links(context),
             resume_time: None,
             is_unavailable: false,
@@ -68,50 +101,104 @@ impl Subscriptions {
         self.registry.patterns.insert(id, subscription);
     }
 
-    /// Starts to follow `cell` for the pattern `id`, unless it already does. `announcement` is the
-    /// sender and base version of the segment that named the cell.
-    pub(super) fn discover_cell(
+    /// Records `cell` for the patterns `ids`. Refuses the subscribers of the newest large patterns
+    /// until each of `ids` has memory for one more position.
+    pub(super) fn reserve_positions(
         &mut self,
-        context: &Context,
-        id: SubscriptionId,
+        ids: &[SubscriptionId],
         cell: &CellName,
-        announcement: Option<(ReplicaId, Version)>,
+        host: Option<ReplicaId>,
     ) {
-        let Some(subscription) = self.registry.patterns.get_mut(&id) else { return };
-        let key = (id, cell.id());
-        if subscription.cursors.contains_key(&key.1) {
+        if ids.is_empty() {
             return;
         }
-        let start_token = subscription.start_tokens.get(&key.1).copied();
-        let start =
-            match (start_token.map_or(subscription.start, EventPosition::After), announcement) {
-                (start @ EventPosition::After(_), _) => start,
-                // The cell has no earlier events, so it has nothing to read.
-                (_, Some((_, 0))) => return self.registry.set_cursor(id, key.1, Some(0)),
-                _ if self.catch_ups.contains(key) => return,
-                (EventPosition::Now, Some((host, version)))
-                    if subscription.unlisted_peers.contains(&host) =>
-                {
-                    if !subscription.filter.includes_current_values {
-                        return self.registry.set_cursor(id, key.1, Some(version));
-                    }
-                    EventPosition::After(FencingToken::at_end_of(version))
-                }
-                _ => EventPosition::Since(subscription.start_time),
-            };
-        if !self.catch_ups.contains(key) {
-            self.catch_ups.request_read(context.now, id, cell).start = start;
+        self.registry.pattern_hosts.insert(cell.id(), (cell.clone(), host));
+        loop {
+            let Registry { patterns, pattern_hosts, .. } = &self.registry;
+            let byte_count = patterns.values().map(PatternSubscription::count_bytes).sum::<usize>()
+                + pattern_hosts.len() * BYTES_PER_CELL;
+            if byte_count + ids.len() * BYTES_PER_POSITION <= PATTERN_BYTES {
+                return;
+            }
+            let newest = patterns.iter().max_by_key(|(_, pattern)| {
+                (pattern.count_bytes() > SMALL_PATTERN_BYTES, pattern.creation_time)
+            });
+            let Some(subscriber) = newest.map(|(id, _)| id.subscriber()) else { return };
+            self.end_subscriptions(subscriber);
+            self.queues.refuse_subscriber(subscriber);
         }
     }
 
-    /// Reads `cell` for each pattern that matches it. That starts a takeover, or reports the cell.
-    pub(super) fn read_unhosted_cell(&mut self, context: &Context, cell: &CellName) {
-        for id in self.registry.list_matching_patterns(cell, None) {
-            self.discover_cell(context, id, cell, None);
-            if !self.catch_ups.contains((id, cell.id())) {
-                self.catch_ups.request_read(context.now, id, cell);
+    /// Starts to follow `cell` for the pattern `id`, unless it already does. `host` has sent a segment
+    /// of the cell with `base_version`.
+    pub(super) fn discover_cell(
+        &mut self,
+        id: SubscriptionId,
+        cell: CellId,
+        host: ReplicaId,
+        base_version: Version,
+    ) {
+        let Some(subscription) = self.registry.patterns.get_mut(&id) else { return };
+        let PatternSubscription { start, cursors, unread_cells, .. } = subscription;
+        if cursors.get(&cell).or_else(|| unread_cells.get(&cell)).is_some()
+            || self.catch_ups.contains((id, cell))
+        {
+            return;
+        }
+        let has_token = matches!(start, EventPosition::After(_))
+            || subscription.start_tokens.contains_key(&cell);
+        let starts_here =
+            *start == EventPosition::Now && subscription.unlisted_peers.contains(&host);
+        let needs_history = !starts_here || subscription.filter.includes_current_values;
+        if has_token || (needs_history && base_version > 0) {
+            unread_cells.insert(cell, if starts_here { base_version } else { 0 });
+        } else {
+            cursors.insert(cell, base_version);
+        }
+    }
+
+    /// Gives catch-ups to some unread cells of each pattern.
+    pub(super) fn queue_unread_cells(&mut self, now: Timestamp) {
+        for (&id, subscription) in &mut self.registry.patterns {
+            if subscription.unread_cells.len() == 0
+                || self.queues.count_updates(id) > MAX_UPDATES_FOR_READ
+            {
+                continue;
+            }
+            for (cell, start) in
+                std::iter::from_fn(|| subscription.take_unread_cell()).take(READS_PER_TURN)
+            {
+                let (name, _) = &self.registry.pattern_hosts[&cell];
+                self.catch_ups.request_read(now, id, name).start = start;
             }
         }
+    }
+
+    /// Reads `cell` for each of the patterns `ids`. That starts a takeover, or reports the cell.
+    pub(super) fn read_unhosted_cell(&mut self, ids: Vec<SubscriptionId>, cell: &CellName) {
+        self.reserve_positions(&ids, cell, None);
+        for id in ids {
+            self.defer_pattern_read((id, cell.id()), EventPosition::Now);
+        }
+    }
+
+    /// Marks a cell of a pattern as unread, which takes a tenth of the memory of a catch-up. Returns
+    /// false if the subscription is no pattern, or has a catch-up for the cell.
+    pub(super) fn defer_pattern_read(
+        &mut self,
+        key @ (id, cell): CatchUpKey,
+        start: EventPosition,
+    ) -> bool {
+        let subscription = self.registry.patterns.get_mut(&id);
+        let Some(subscription) = subscription.filter(|_| !self.catch_ups.contains(key)) else {
+            return false;
+        };
+        match start {
+            EventPosition::After(token) => subscription.unread_cells.insert(cell, token.version),
+            _ if subscription.unread_cells.get(&cell).is_some() => {}
+            _ => subscription.unread_cells.insert(cell, 0),
+        }
+        true
     }
 
     /// Covers the known cells that have no replica left to report them as unhosted.
@@ -122,9 +209,11 @@ impl Subscriptions {
         {
             return;
         }
-        let failed: Vec<_> = hosts.extract_if(|_, host| !context.is_alive(*host)).collect();
-        for (cell, _) in failed {
-            self.read_unhosted_cell(context, &cell);
+        let take_failed = |(cell, host): &mut (CellName, Option<ReplicaId>)| {
+            host.take_if(|host| !context.is_alive(*host)).map(|_| cell.clone())
+        };
+        for cell in Vec::from_iter(hosts.values_mut().filter_map(take_failed)) {
+            self.read_unhosted_cell(self.registry.list_matching_patterns(&cell, None, None), &cell);
         }
     }
 
@@ -166,7 +255,8 @@ impl Subscriptions {
                         time
                     }
                     Some(time)
-                        if self.catch_ups.get_max_age(context.now, id) > MAX_CATCH_UP_AGE =>
+                        if self.catch_ups.get_max_age(context.now, id) > MAX_CATCH_UP_AGE
+                            || subscription.unread_cells.len() > 0 =>
                     {
                         time
                     }

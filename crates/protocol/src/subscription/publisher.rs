@@ -16,7 +16,7 @@ use cellswarm_types::{
     CellId, CellPattern, EventStream, RecordHeader, ReplicaId, SubscriptionId, Timestamp,
 };
 
-use super::channel::Channel;
+use super::channel::{Channel, FRAME_BYTES};
 use super::dense_map::DenseMap;
 use super::memory::MemoryCounter;
 use super::message::{
@@ -28,6 +28,8 @@ use crate::replica_table::ReplicaTable;
 
 /// A link whose subscribing node is silent for this long is closed.
 pub(super) const LINK_TIMEOUT: Duration = Duration::from_secs(15);
+/// Each listing scans all replicas, which must not stall the event loop.
+const MAX_LISTINGS_PER_BATCH: usize = 4;
 
 /// A cell, a stream and a peer. Byte arrays need no padding.
 type InterestKey = ([u8; 8], EventStream, [u8; 8]);
@@ -48,6 +50,8 @@ pub(super) struct Publisher {
     active_peers: BTreeSet<ReplicaId>,
     cells: DenseMap<InterestKey, ()>,
     patterns: BTreeMap<(ReplicaId, SubscriptionId), (CellPattern, EventStream)>,
+    /// The members of `patterns` whose cells have yet to be listed, oldest first.
+    pending_listings: Vec<(ReplicaId, SubscriptionId)>,
     memory: MemoryCounter,
 }
 
@@ -143,7 +147,37 @@ impl Publisher {
         });
     }
 
-    pub fn get_next_timeout(&self) -> Option<Timestamp> {
+    /// Lists the cells of new patterns, as far as their links have sent the earlier notices.
+    pub fn queue_listings(&mut self, context: &Context, replicas: &ReplicaTable) {
+        for _ in 0..MAX_LISTINGS_PER_BATCH {
+            let Some(index) = self.find_due_listing() else { return };
+            let (peer, id) = self.pending_listings.remove(index);
+            let (pattern, stream) = self.patterns[&(peer, id)].clone();
+            self.queue_notice(&[peer], &Notice::Listing(id));
+            for replica in replicas.iter() {
+                let name = &replica.record.header().name;
+                if pattern.matches_cell(name) {
+                    let failure =
+                        is_unhosted(context, replica).then(|| Notice::Unhosted(name.clone()));
+                    let notices = announce_host(replica, stream).into_iter().chain(failure);
+                    notices.for_each(|notice| self.queue_notice(&[peer], &notice));
+                }
+            }
+            self.queue_notice(&[peer], &Notice::Listed);
+        }
+    }
+
+    fn find_due_listing(&self) -> Option<usize> {
+        self.pending_listings.iter().position(|(peer, _)| {
+            self.memory.get_byte_count() < QUEUED_EVENT_BYTES / 2
+                && self.links[peer].channel.queued_bytes() < FRAME_BYTES
+        })
+    }
+
+    pub fn get_next_timeout(&self, now: Timestamp) -> Option<Timestamp> {
+        if self.find_due_listing().is_some() {
+            return Some(now);
+        }
         let links = self.active_peers.iter().filter_map(|peer| self.links.get(peer));
         links.filter_map(|link| link.channel.get_resend_time()).min()
     }
@@ -169,23 +203,12 @@ impl Publisher {
             }
             InterestChange::AddPattern { id, pattern, stream, swarm_time } => {
                 context.environment.raise_swarm_time(swarm_time);
-                for replica in replicas.iter() {
-                    let header = replica.record.header();
-                    if !pattern.matches_cell(&header.name) {
-                        continue;
-                    }
-                    if let Some(notice) = announce_host(replica, stream) {
-                        self.queue_notice(&[peer], &notice);
-                    }
-                    if is_unhosted(context, replica) {
-                        self.queue_notice(&[peer], &Notice::Unhosted(header.name.clone()));
-                    }
-                }
-                self.queue_notice(&[peer], &Notice::Listed(id));
+                self.pending_listings.push((peer, id));
                 self.patterns.insert((peer, id), (pattern, stream));
             }
             InterestChange::RemovePattern { id } => {
                 self.patterns.remove(&(peer, id));
+                self.pending_listings.retain(|&key| key != (peer, id));
             }
         }
     }
@@ -223,7 +246,7 @@ impl Publisher {
                     self.patterns.iter().filter(|(_, (pattern, _))| pattern.matches_cell(cell));
                 patterns.map(|(&(peer, _), _)| peer).collect()
             }
-            Notice::Listed(_) => Vec::new(),
+            Notice::Listing(_) | Notice::Listed => Vec::new(),
         };
         peers.sort_unstable();
         peers.dedup();
@@ -246,6 +269,7 @@ impl Publisher {
         let Some(link) = self.links.remove(&peer) else { return };
         self.cells.retain(|&(_, _, other)| other != peer.0.to_be_bytes());
         self.patterns.retain(|&(other, _), _| other != peer);
+        self.pending_listings.retain(|&(other, _)| other != peer);
         context.send(peer, SubscriptionMessage::Reset(link.channel.id).into());
     }
 }

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use cellswarm_types::memory::QUEUED_EVENT_BYTES;
 use cellswarm_types::{
-    Event, EventBatch, EventPosition, SubscriberId, SubscriptionId, Timestamp, Update, UpdateKind,
-    Version,
+    ErrorCode, Event, EventBatch, EventPosition, SubscriberId, SubscriptionId, Timestamp, Update,
+    UpdateKind, UpdateResult, Version,
 };
 
 use super::catch_ups::CatchUpKey;
@@ -18,6 +18,8 @@ use super::registry::Filter;
 
 /// One delivery takes updates until it has this size.
 const DELIVERY_BYTES: usize = 16 << 10;
+const REFUSAL_MESSAGE: &str = "this node's memory for pattern subscriptions is in use; subscribe \
+     through another node, or to fewer cells";
 
 pub(super) type SharedBatch = Arc<Tracked<EventBatch>>;
 
@@ -45,6 +47,9 @@ enum Entry {
 struct Queue {
     entries: VecDeque<Entry>,
     paused_reads: BTreeSet<CatchUpKey>,
+    /// True if batches have been evicted since the queue was last empty.
+    has_overflowed: bool,
+    is_refused: bool,
 }
 
 #[derive(Default)]
@@ -114,9 +119,16 @@ impl Queues {
         self.push_entry(subscription.subscriber(), Entry::Status(update));
     }
 
-    /// Counts the queued updates of the subscriber that owns `subscription`.
+    /// Counts the queued updates of the subscriber that owns `subscription`. An overflow counts as
+    /// `usize::MAX`.
     pub fn count_updates(&self, subscription: SubscriptionId) -> usize {
-        self.queues.get(&subscription.subscriber()).map_or(0, |queue| queue.entries.len())
+        let queue = self.queues.get(&subscription.subscriber());
+        queue.map_or(0, |queue| if queue.has_overflowed { usize::MAX } else { queue.entries.len() })
+    }
+
+    pub fn refuse_subscriber(&mut self, subscriber: SubscriberId) {
+        let refusal = Queue { is_refused: true, ..Queue::default() };
+        self.entry_count -= std::mem::replace(self.open_queue(subscriber), refusal).entries.len();
     }
 
     pub fn record_paused_read(&mut self, key: CatchUpKey) {
@@ -136,12 +148,12 @@ impl Queues {
     /// Adds the updates of waiting subscribers to `deliveries`. Returns the reads to resume.
     pub fn deliver_updates(
         &mut self,
-        deliveries: &mut Vec<(SubscriberId, Vec<Update>)>,
+        deliveries: &mut Vec<(SubscriberId, UpdateResult)>,
     ) -> Vec<CatchUpKey> {
         let mut resumed_reads = Vec::new();
         while let Some(subscriber) = self.ready_subscribers.pop_first() {
             let Some(queue) = self.queues.get_mut(&subscriber) else { continue };
-            let (mut updates, mut byte_count) = (Vec::new(), 0);
+            let (mut updates, mut byte_count, is_refused) = (Vec::new(), 0, queue.is_refused);
             while let Some(entry) = queue.entries.pop_front_if(|_| byte_count < DELIVERY_BYTES) {
                 byte_count += size_of::<Update>();
                 updates.push(match entry {
@@ -156,10 +168,12 @@ impl Queues {
                 resumed_reads.extend(&queue.paused_reads);
                 self.queues.remove(&subscriber);
             }
-            if !updates.is_empty() {
+            if !updates.is_empty() || is_refused {
                 self.entry_count -= updates.len();
                 self.waiting_subscribers.remove(&subscriber);
-                deliveries.push((subscriber, updates));
+                let refusal =
+                    is_refused.then(|| ErrorCode::Overloaded.with_message(REFUSAL_MESSAGE));
+                deliveries.push((subscriber, refusal.map_or(Ok(updates), Err)));
             }
         }
         resumed_reads
@@ -175,6 +189,7 @@ impl Queues {
         let queues = queues.filter_map(|queue| Some((queue.get_oldest_batch_time()?, queue)));
         let (_, queue) = queues.min_by_key(|(time, _)| *time)?;
         let mut batches = Vec::new();
+        queue.has_overflowed = true;
         for entry in std::mem::take(&mut queue.entries) {
             match entry {
                 Entry::Batch(batch) => batches.push(batch),

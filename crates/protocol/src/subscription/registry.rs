@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
+use std::ops::Bound;
 
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::{
@@ -81,7 +82,12 @@ pub(super) struct PatternSubscription {
     pub start_time: SwarmTime,
     pub calendar_start: Option<CalendarStart>,
     pub start_tokens: FxHashMap<CellId, FencingToken>,
-    pub cursors: FxHashMap<CellId, Version>,
+    pub cursors: DenseMap<CellId, Version>,
+    /// The cells that need a read, and have no catch-up yet. A version other than 0 replaces
+    /// `start_time` for the first read.
+    pub unread_cells: DenseMap<CellId, Version>,
+    /// Reads start in cyclic order of cell ID, from this one on.
+    pub next_read_cell: CellId,
     /// The peers whose listing the first checkpoint waits for.
     pub unlisted_peers: BTreeSet<ReplicaId>,
     /// Of the last checkpoint.
@@ -95,7 +101,7 @@ pub(super) struct Registry {
     pub cells: DenseMap<SubscriptionId, CellSubscription>,
     pub patterns: BTreeMap<SubscriptionId, PatternSubscription>,
     /// The cells of all patterns, each with its last known host.
-    pub pattern_hosts: FxHashMap<CellName, ReplicaId>,
+    pub pattern_hosts: FxHashMap<CellId, (CellName, Option<ReplicaId>)>,
     pub links: Links,
 }
 
@@ -112,17 +118,23 @@ impl Registry {
         ids.filter(|id| id.subscriber() == subscriber).collect()
     }
 
-    /// Lists the patterns that match `cell`, and `stream` if it is given.
+    /// Lists the patterns that match `cell`, and `stream` and `id` if they are given.
     pub fn list_matching_patterns(
         &self,
         cell: &CellName,
         stream: Option<EventStream>,
+        id: Option<SubscriptionId>,
     ) -> Vec<SubscriptionId> {
         let matches = |subscription: &PatternSubscription| {
             stream.is_none_or(|stream| stream == subscription.filter.stream)
                 && subscription.pattern.matches_cell(cell)
         };
-        self.patterns.iter().filter(|(_, entry)| matches(entry)).map(|(&id, _)| id).collect()
+        let bound = id.map_or(Bound::Unbounded, Bound::Included);
+        self.patterns
+            .range((bound, bound))
+            .filter(|(_, entry)| matches(entry))
+            .map(|(&id, _)| id)
+            .collect()
     }
 
     pub fn get_filter(&self, id: SubscriptionId) -> Option<Filter> {
@@ -148,17 +160,18 @@ impl Registry {
             match cursor {
                 Some(version) => subscription.cursors.insert(cell, version),
                 None => subscription.cursors.remove(&cell),
-            };
+            }
         }
     }
 
     pub fn remove_subscription(&mut self, id: SubscriptionId) {
         self.set_location(id, Location::default());
         self.cells.remove(&id);
-        if self.patterns.remove(&id).is_some() {
+        if let Some(removed) = self.patterns.remove(&id) {
             self.links.broadcast_change(&InterestChange::RemovePattern { id });
-            self.pattern_hosts.retain(|cell, _| {
-                self.patterns.values().any(|other| other.pattern.matches_cell(cell))
+            self.pattern_hosts.retain(|_, (cell, _)| {
+                !removed.pattern.matches_cell(cell)
+                    || self.patterns.values().any(|other| other.pattern.matches_cell(cell))
             });
             self.pattern_hosts.shrink_to_fit();
         }

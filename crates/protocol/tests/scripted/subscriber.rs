@@ -81,7 +81,7 @@ impl TestSubscriber {
             cluster.run_for(1);
             for (subscriber, updates) in cluster.nodes[self.node_index].protocol.take_deliveries() {
                 assert_eq!(subscriber, self.id.subscriber());
-                self.updates.extend(updates.into_iter().map(|update| update.kind));
+                self.updates.extend(updates.unwrap().into_iter().map(|update| update.kind));
             }
         }
     }

@@ -1,5 +1,6 @@
 //! Pushed subscriptions through faults, and their bounds on traffic and memory.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cellswarm_protocol::{Message, RegisterMessage};
@@ -378,6 +379,20 @@ fn measure_protocol_bytes(mut cluster: ScriptedCluster) -> usize {
     -allocation_counter::measure(|| drop(protocol)).bytes_current as usize
 }
 
+/// Measures node 8 after it has read the cells of `create_idle_cluster`, and subscribed to one.
+fn measure_bytes_after_reads(cell_count: usize) -> usize {
+    let mut cluster = create_idle_cluster(1, true);
+    for index in 1..cell_count {
+        let cell = format!("test/relay-{index:05}");
+        if index % 10 == 0 {
+            cluster.execute_request(0, create_call(&cell, "emit", "off")).unwrap();
+        }
+        _ = cluster.execute_request(8, create_request(&cell, Operation::Inspect));
+    }
+    cluster.run_for(6000);
+    measure_protocol_bytes(cluster)
+}
+
 #[test]
 fn idle_subscriptions_take_no_request_and_little_memory_or_traffic() {
     const CELL_COUNT: usize = 3000;
@@ -401,13 +416,62 @@ fn idle_subscriptions_take_no_request_and_little_memory_or_traffic() {
     // The baseline is the route cache, which any request to the cells also fills.
     let baseline_bytes = measure_protocol_bytes(create_idle_cluster(CELL_COUNT, true));
     let freed_bytes = measure_protocol_bytes(cluster) - baseline_bytes;
-    assert!(baseline_bytes / CELL_COUNT < 50, "{baseline_bytes} bytes remain");
+    let leaked_bytes = baseline_bytes.saturating_sub(measure_bytes_after_reads(CELL_COUNT));
+    assert!(leaked_bytes < CELL_COUNT, "{leaked_bytes} bytes remain");
     println!(
         "{} bytes per subscription; {idle_bytes} bytes sent in 10 s",
         freed_bytes / CELL_COUNT
     );
 
     assert!(freed_bytes / CELL_COUNT < 170);
+}
+
+#[test]
+fn patterns_beyond_the_memory_budget_are_refused_and_others_are_served() {
+    const CELL_COUNT: usize = 2000;
+    const STALLED_COUNT: u32 = 400;
+    let mut cluster = ScriptedCluster::new();
+    for index in 0..CELL_COUNT {
+        cluster.execute_request(0, create_call(&format!("test/{index}"), "emit", "off")).unwrap();
+    }
+    let with_values = |cells| Interest { includes_current_values: true, ..create_interest(cells) };
+    let mut oldest = TestSubscriber::subscribe(&mut cluster, 8, 0, with_values("test/*"));
+    for number in 1..=STALLED_COUNT {
+        let interest = Box::new(with_values("test/*"));
+        let id = SubscriptionId::new(SubscriberId(number), 0, &interest.cells);
+        send_command(&mut cluster, 8, SubscriptionCommand::Subscribe(id, interest));
+    }
+    oldest.read_for(&mut cluster, 3000);
+    assert_eq!(oldest.list_batches().count(), CELL_COUNT);
+    let mut small = TestSubscriber::subscribe(&mut cluster, 8, 1000, with_values("test/199*"));
+    small.read_for(&mut cluster, 100);
+    assert_eq!(small.list_batches().count(), 11);
+
+    send_command(&mut cluster, 8, SubscriptionCommand::RequestUpdates(SubscriberId(STALLED_COUNT)));
+    cluster.run_for(1);
+    let deliveries = BTreeMap::from_iter(cluster.nodes[8].protocol.take_deliveries());
+    let error = deliveries[&SubscriberId(STALLED_COUNT)].as_ref().unwrap_err();
+    assert_eq!(error.code, ErrorCode::Overloaded);
+    let byte_count = measure_protocol_bytes(cluster);
+    assert!(
+        byte_count < memory::PATTERN_BYTES + 2 * memory::QUEUED_EVENT_BYTES,
+        "{byte_count} bytes"
+    );
+}
+
+#[test]
+fn ended_subscriptions_leave_no_memory() {
+    let measure_after_rounds = |round_count: u32| {
+        let mut cluster = ScriptedCluster::with_active_host();
+        for number in 0..round_count {
+            let interest = create_interest(SELECTORS[number as usize % 2]);
+            TestSubscriber::subscribe(&mut cluster, 8, number, interest);
+            send_command(&mut cluster, 8, SubscriptionCommand::Close(SubscriberId(number)));
+        }
+        cluster.run_for(20_000);
+        measure_protocol_bytes(cluster)
+    };
+    assert_eq!(measure_after_rounds(1000), measure_after_rounds(100));
 }
 
 #[test]

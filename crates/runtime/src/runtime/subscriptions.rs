@@ -1,7 +1,7 @@
 //! Passes subscribers' commands to the protocol, and their updates back.
 
 use cellswarm_protocol::Protocol;
-use cellswarm_types::{Engine, SubscriberId, SubscriptionCommand, Update};
+use cellswarm_types::{Engine, SubscriberId, SubscriptionCommand, UpdateResult};
 
 use super::Runtime;
 
@@ -18,7 +18,7 @@ impl<E: Engine> Runtime<E> {
     }
 
     /// Returns the answers to [`SubscriptionCommand::RequestUpdates`]. Call it after each batch.
-    pub fn take_deliveries(&mut self) -> Vec<(SubscriberId, Vec<Update>)> {
+    pub fn take_deliveries(&mut self) -> Vec<(SubscriberId, UpdateResult)> {
         self.protocol.as_mut().map(Protocol::take_deliveries).unwrap_or_default()
     }
 }
