@@ -28,6 +28,8 @@ const GAP_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SEGMENTS_PER_READ: usize = 256;
 /// The reads of a subscriber with more queued updates wait until it has taken them.
 const MAX_UPDATES_FOR_READ: usize = 4096;
+/// With more catch-ups, a failed read of a pattern returns to its unread cells.
+const MAX_RETRYING_CATCH_UPS: usize = 4096;
 
 /// A recovery can discard committed events, so only a read crosses into a new generation.
 fn is_continuation(cursor: Version, base_version: Version, end_version: Version) -> bool {
@@ -46,12 +48,9 @@ impl Subscriptions {
     ) {
         let Some(filter) = self.registry.get_filter(id) else { return };
         let EventBatch { cell, events, cursor: end, .. } = &batch.value;
-        // The segments of a busy cell would otherwise overtake every read of its current values.
-        let is_deferred = self.withheld_values.is_refresh_due((id, cell.id()))
-            && self.catch_ups.is_running((id, cell.id()));
         match self.registry.get_cursor(id, cell.id()) {
             Some(cursor) if end.version <= cursor => {}
-            Some(cursor) if !is_deferred && is_continuation(cursor, base_version, end.version) => {
+            Some(cursor) if is_continuation(cursor, base_version, end.version) => {
                 self.registry.set_cursor(id, cell.id(), Some(end.version));
                 if events.iter().any(|event| filter.matches_name(&event.name)) {
                     self.queues.push_batch(QueuedBatch {
@@ -60,10 +59,10 @@ impl Subscriptions {
                         previous: PreviousPosition::Cursor(cursor),
                         batch: batch.clone(),
                         queued_at: now,
-                        is_refresh: false,
                     });
                 }
             }
+            _ if self.defer_pattern_read((id, cell.id()), EventPosition::Now) => {}
             _ => {
                 let catch_up = self.catch_ups.request_read(now, id, cell);
                 catch_up.committed_version = catch_up.committed_version.max(end.version);
@@ -74,8 +73,15 @@ impl Subscriptions {
         }
     }
 
+    fn poll_read(&mut self, now: Timestamp) -> Option<CatchUpKey> {
+        if !self.catch_ups.has_queued_reads() {
+            self.queue_unread_cells(now);
+        }
+        self.catch_ups.poll_read(now)
+    }
+
     pub(super) fn start_reads(&mut self, context: &mut Context) {
-        while let Some(key @ (id, cell)) = self.catch_ups.poll_read(context.now) {
+        while let Some(key @ (id, cell)) = self.poll_read(context.now) {
             let Some(filter) = self.registry.get_filter(id) else { continue };
             if self.queues.count_updates(id) > MAX_UPDATES_FOR_READ {
                 self.pause_reads(key);
@@ -90,8 +96,6 @@ impl Subscriptions {
             };
             if !filter.includes_current_values {
                 current_values = CurrentValues::Never;
-            } else if self.withheld_values.contains(key) {
-                current_values = CurrentValues::Always;
             }
             let operation = Operation::ReadEvents { stream: filter.stream, start, current_values };
             context.node.submissions.push_back(Submission {
@@ -129,12 +133,17 @@ impl Subscriptions {
                     let cell = Some(catch_up.name.clone());
                     self.queues.push_status(id, UpdateKind::Unavailable { cell });
                 }
-                return self.catch_ups.schedule_retry(context.now, key, catch_up);
+                if self.catch_ups.count_entries() < MAX_RETRYING_CATCH_UPS
+                    || !self.defer_pattern_read(key, catch_up.start)
+                {
+                    self.catch_ups.schedule_retry(context.now, key, catch_up);
+                }
+                return;
             }
         };
         self.registry.register_cell(context, id, &page.replicas, host);
         if let Some(host) = host.filter(|_| self.registry.patterns.contains_key(&id)) {
-            self.registry.pattern_hosts.insert(catch_up.name.clone(), host);
+            self.registry.pattern_hosts.insert(cell, (catch_up.name.clone(), Some(host)));
         }
         catch_up.failing_since = None;
         if let Some(start) =
@@ -156,16 +165,11 @@ impl Subscriptions {
         while self.queues.is_over_budget()
             && let Some(batches) = self.queues.evict_batches()
         {
-            for QueuedBatch { subscription: id, previous, batch, is_refresh, .. } in
-                batches.into_iter().rev()
-            {
+            for QueuedBatch { subscription: id, previous, batch, .. } in batches.into_iter().rev() {
                 if self.registry.get_filter(id).is_none() {
                     continue;
                 }
                 let cell = &batch.value.cell;
-                if is_refresh {
-                    self.withheld_values.request_refresh(now, id, cell);
-                }
                 let catch_up = self.catch_ups.request_read(now, id, cell);
                 let cursor = match previous {
                     PreviousPosition::Start(start) => {
@@ -193,7 +197,6 @@ impl Subscriptions {
         let Some(filter) = self.registry.get_filter(id) else { return };
         // Segments may have advanced the cursor during the read.
         let cursor = self.registry.get_cursor(id, cell);
-        let is_outdated = cursor > Some(batch.cursor.version);
         if let Some(cursor) = cursor {
             batch.cursor = batch.cursor.max(FencingToken::at_end_of(cursor));
             batch.events.retain(|event| event.token.version > cursor);
@@ -205,16 +208,15 @@ impl Subscriptions {
                 }
             }
         }
-        let refresh = self
-            .withheld_values
-            .record_read(now, key, filter, &batch, is_outdated)
-            .then(|| EventBatch { events: Vec::new(), gap: None, ..batch.clone() });
         if cursor.is_some() && batch.gap.is_none() {
-            (batch.current_values, batch.withheld_values) = (None, Vec::new());
+            batch.current_values = None;
+            batch.ended_values.retain(|value| Some(value.token.version) > cursor);
         }
         self.registry.set_cursor(id, cell, Some(batch.cursor.version));
         batch.events.retain(|event| filter.matches_name(&event.name));
-        let is_empty = batch.events.is_empty() && batch.gap.is_none();
+        batch.ended_values.retain(|value| filter.matches_name(&value.name));
+        let is_empty =
+            batch.events.is_empty() && batch.ended_values.is_empty() && batch.gap.is_none();
         if !is_empty || cursor.is_none() || catch_up.is_reported_unavailable {
             batch.events.shrink_to_fit();
             self.queues.push_batch(QueuedBatch {
@@ -224,17 +226,6 @@ impl Subscriptions {
                     .map_or(PreviousPosition::Start(catch_up.start), PreviousPosition::Cursor),
                 batch: self.queues.share_batch(batch),
                 queued_at: now,
-                is_refresh: false,
-            });
-        }
-        if let Some(batch) = refresh {
-            self.queues.push_batch(QueuedBatch {
-                subscription: id,
-                filter,
-                previous: PreviousPosition::Cursor(batch.cursor.version),
-                batch: self.queues.share_batch(batch),
-                queued_at: now,
-                is_refresh: true,
             });
         }
         for (base_version, batch) in &catch_up.segments {
@@ -247,7 +238,13 @@ impl Subscriptions {
     }
 
     fn pause_reads(&mut self, key: CatchUpKey) {
-        self.catch_ups.pause_reads(key);
-        self.queues.record_paused_read(key);
+        if self.registry.patterns.contains_key(&key.0)
+            && let Some(catch_up) = self.catch_ups.remove_entry(key)
+        {
+            self.defer_pattern_read(key, catch_up.start);
+        } else {
+            self.catch_ups.pause_reads(key);
+            self.queues.record_paused_read(key);
+        }
     }
 }
