@@ -88,7 +88,7 @@ impl PatternSubscription {
             self.cursor = Some(parse_json(id.as_bytes())?);
         }
         let Some(name) = event else { return Ok(None) };
-        let EventEnvelope { cell, token, time, payload } = parse_json(data.as_bytes())?;
+        let EventEnvelope { cell, token, time, payload, .. } = parse_json(data.as_bytes())?;
         let cell: CellName = cell.parse()?;
         if name == UNAVAILABLE_EVENT {
             return Ok(Some(PatternNotification::Unavailable(cell)));
