@@ -18,7 +18,7 @@ impl Transaction<'_> {
                     && self.get_min_remaining_ms(&timer, emitted_at).unwrap_or(0) == 0
             });
             if has_late_timer {
-                self.end_format_3_value(&event);
+                self.end_current_value(&event.name);
             } else {
                 self.supersede_current_value(&event);
             }
@@ -32,14 +32,9 @@ impl Transaction<'_> {
                 && timer.version == event.token.version
                 && self.get_min_remaining_ms(&timer, emitted_at).is_none()
             {
-                self.end_format_3_value(&event);
+                self.end_current_value(&event.name);
             }
         }
-    }
-
-    fn end_format_3_value(&mut self, event: &Event) {
-        self.replace_expired_event(event, None);
-        self.end_current_value(&event.name);
     }
 
     /// Returns each value with the instant of its run.
