@@ -37,7 +37,7 @@ const TABLE_RESERVATION: &str =
     "void Array.from({ length: 128 }, (_, index) => ({ ['$' + index]: 0 }))";
 
 /// Omits `performance` and `WeakRef`, which expose the node's clock and the garbage collector.
-type Intrinsics = (
+pub type Intrinsics = (
     intrinsic::Date,
     intrinsic::Eval,
     intrinsic::RegExp,

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use cellswarm_api::DeploymentInfo;
+use cellswarm_api::MethodInfo;
 pub(crate) use cellswarm_javascript::read_module;
 
 use super::deployment::format_deployments;
@@ -37,12 +37,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         client.deploy_type(&arguments.type_name, module).await
     };
     let deployment = deployment.with_context(describe_failure)?;
-    print_payload_warnings(&deployment);
+    print_payload_warnings(&deployment.type_name, &deployment.methods);
     arguments.output.print_result(&deployment, |deployment| format_deployments([deployment]))
 }
 
 /// Names each method whose payload the node cannot check completely.
-pub(super) fn print_payload_warnings(DeploymentInfo { type_name, methods, .. }: &DeploymentInfo) {
+pub(super) fn print_payload_warnings(type_name: &str, methods: &[MethodInfo]) {
     for method in methods {
         if let Some(reason) = method.payload_warning.as_deref().map(escape_control_characters) {
             eprintln!(

@@ -151,7 +151,7 @@ async fn deploy_on_change(client: Client, WatchedModule { type_name, path }: Wat
         };
         match client.force_deploy_type(&type_name, module).await {
             Ok(info) => {
-                super::deploy::print_payload_warnings(&info);
+                super::deploy::print_payload_warnings(&type_name, &info.methods);
                 eprintln!("Deployed {type_name} (deployment {})", info.deployment);
             }
             Err(error) => {

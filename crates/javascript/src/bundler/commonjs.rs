@@ -12,7 +12,7 @@ use crate::bundle::SourceFile;
 use crate::compile::{compile_files_from, compile_prelude};
 use crate::modules::{evaluate_module, install_files};
 use crate::promises::fail_on_unhandled_rejection;
-use crate::sandbox::{create_runtime, install_globals};
+use crate::sandbox::{Intrinsics, create_runtime, install_globals};
 
 /// The specifier by which an adapter imports its CommonJS file.
 pub const ADAPTED_SPECIFIER: &str = "commonjs";
@@ -116,7 +116,7 @@ pub fn list_export_names(files: &mut [SourceFile], index: usize) -> Result<Vec<S
     runtime.set_interrupt_handler(Some(Box::new(move || Instant::now() > deadline)));
     let bytecode = std::mem::take(&mut code.files[index].bytecode);
     install_files(&runtime, code.files);
-    let names = Context::full(&runtime)?.with(|context| {
+    let names = Context::custom::<Intrinsics>(&runtime)?.with(|context| {
         fail_on_unhandled_rejection(&context, &code.line_map, || {
             install_globals(&context, &prelude)?;
             evaluate_module(&context, &bytecode)?.get("default")
