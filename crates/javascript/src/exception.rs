@@ -64,12 +64,12 @@ fn format_exception(exception: &Value) -> Option<String> {
 }
 
 /// Appends the source line of the innermost frame in the user's own files. If they have several
-/// frames in `stack`, also appends one line for each. If they have none, names the innermost dependency.
+/// frames in `stack`, also appends one line for each. If they have none, names the innermost file.
 pub fn append_stack(mut error: CellError, stack: &str, line_map: &[u8]) -> CellError {
     let line_map = codec::decode(line_map).unwrap_or_default();
-    let parse_frames = |is_dependency| {
+    let parse_frames = |omits_line| {
         let line_map = &line_map;
-        stack.lines().filter_map(move |frame| parse_frame(frame, line_map, is_dependency))
+        stack.lines().filter_map(move |frame| parse_frame(frame, line_map, omits_line))
     };
     let mut frames: Vec<_> = parse_frames(false).take(MAX_FRAME_COUNT).collect();
     if frames.is_empty() {
@@ -88,17 +88,13 @@ pub fn append_stack(mut error: CellError, stack: &str, line_map: &[u8]) -> CellE
 }
 
 /// Returns the function name and source position of `at NAME (MODULE:LINE:COLUMN)`. With
-/// `is_dependency`, the position is only a path.
-fn parse_frame<'a>(
-    frame: &'a str,
-    map: &SourceMap,
-    is_dependency: bool,
-) -> Option<(&'a str, String)> {
+/// `omits_line`, the position is only a path.
+fn parse_frame<'a>(frame: &'a str, map: &SourceMap, omits_line: bool) -> Option<(&'a str, String)> {
     let (name, position) = frame.trim_start().strip_prefix("at ")?.rsplit_once(" (")?;
     let mut fields = position.strip_suffix(')')?.split(':');
     let (path, line_map) = map.get(&parse_module_name(fields.next()?)?)?;
-    if is_dependency {
-        return line_map.is_none().then(|| (name, path.clone()));
+    if omits_line {
+        return (!path.is_empty()).then(|| (name, path.clone()));
     }
     let (line, column) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
     let line = line_map.as_ref()?.find_source_line(line, column)?;

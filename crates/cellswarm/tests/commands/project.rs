@@ -71,7 +71,7 @@ impl Project {
         BackgroundCommand { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child }
     }
 
-    fn build_command(&self, command_line: &str) -> Command {
+    pub fn build_command(&self, command_line: &str) -> Command {
         let mut command = Command::new(BINARY);
         command.args(command_line.split(' ')).current_dir(&self.directory).kill_on_drop(true);
         command.env_clear().env("XDG_CONFIG_HOME", self.get_path("config"));

@@ -44,3 +44,20 @@ async fn test_cells_run_migrations_and_callbacks() {
     fs::write(project.get_path("kv.wasm"), cellswarm_examples::KV).unwrap();
     assert_eq!(project.run_json_command("test").await["passed_count"], 1);
 }
+
+#[tokio::test]
+async fn deployment_names_each_method_with_an_unchecked_payload() {
+    let project = Project::new();
+    let _cluster = project.start_cluster().await;
+    let source =
+        "export default { dose(_: Cell, dose: Dose) {}, mix(_: Cell, seconds: number) {} };";
+    fs::write(project.get_path("pump.ts"), source).unwrap();
+    let command_line = "deploy pump.ts --type a --json";
+    let output = project.build_command(command_line).output().await.unwrap();
+    assert_eq!(
+        String::from_utf8_lossy(&output.stderr),
+        "warning: the payload of a.dose is not fully checked: any value is accepted for `Dose`\n"
+    );
+    let deployment: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(deployment["methods"][0]["payload_warning"], "any value is accepted for `Dose`");
+}

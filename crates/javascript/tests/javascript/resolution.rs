@@ -122,7 +122,7 @@ fn load_errors_name_the_file() {
         ("export default { run: () => import('./a') };", "cell.ts: import() is not bundled"),
         ("export default { run: () => require('./a') };", "cell.ts: require() is not bundled"),
         ("import a = require('./a');", "cell.ts: require() is not bundled"),
-        ("import './a'; --- a.ts export = 1;", "(a.ts:1)"),
+        ("import './a'; --- a.ts export = 1;", "module is not defined (a.ts)"),
         ("import './a'; --- a.ts @Object class A {}", "a.ts: SyntaxError"),
     ] {
         assert_deploy_error(listing, expected_text);
