@@ -91,6 +91,8 @@ pub struct Verification {
     pub acknowledged_write_count: u64,
     /// Writes whose outcome stayed unknown. Each may or may not be included in its cell's counter.
     pub unresolved_write_count: u64,
+    /// The unresolved writes that are absent from the final counters.
+    pub unapplied_write_count: u64,
     /// Cells whose final counter could not be read.
     pub unreadable_cell_count: u64,
     pub violation_count: u64,
@@ -115,6 +117,8 @@ impl Verification {
         self.cell_count += 1;
         self.acknowledged_write_count += ledger.acknowledged_count;
         self.unresolved_write_count += ledger.possible_count - ledger.acknowledged_count;
+        self.unapplied_write_count +=
+            (ledger.initial_value + ledger.possible_count).saturating_sub(ledger.get_lower_bound());
     }
 
     pub(crate) fn add_problem(&mut self, description: String) {
@@ -127,6 +131,7 @@ impl Verification {
         self.cell_count += other.cell_count;
         self.acknowledged_write_count += other.acknowledged_write_count;
         self.unresolved_write_count += other.unresolved_write_count;
+        self.unapplied_write_count += other.unapplied_write_count;
         self.unreadable_cell_count += other.unreadable_cell_count;
         self.violation_count += other.violation_count;
         other.problems.into_iter().for_each(|description| self.add_problem(description));

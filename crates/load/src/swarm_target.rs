@@ -66,7 +66,7 @@ impl CounterMethods for BlobMethods {
 
 /// Addresses the cells `TYPE/PREFIX-NUMBER`.
 pub struct SwarmTarget<M> {
-    methods: M,
+    pub(crate) methods: M,
     name_prefix: String,
     /// One client per sender. They share their connections.
     senders: Vec<Client>,

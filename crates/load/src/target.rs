@@ -23,6 +23,11 @@ pub trait Target: 'static {
         write: &mut Self::Write,
     ) -> impl Future<Output = Result<Option<u64>, Failure>>;
 
+    /// If false, a successful `send_write` leaves the outcome unknown until the final read.
+    fn acknowledges_writes(&self) -> bool {
+        true
+    }
+
     /// Returns cumulative counters, such as retries. The report has their change in each phase.
     fn list_statistics(&self) -> Vec<(&'static str, u64)> {
         Vec::new()

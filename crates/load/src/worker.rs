@@ -204,6 +204,7 @@ impl<T: Target> Worker<T> {
             }
         }
         let value = match result {
+            Ok(_) if !self.target.acknowledges_writes() => return,
             Ok(value) => value,
             Err(_) if is_outcome_unknown(&result) => return,
             Err(_) => return self.borrow_ledger(cell_index).cancel_write(),

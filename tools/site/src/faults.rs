@@ -12,18 +12,66 @@ use cellswarm_client::api::DEFAULT_REPLICA_COUNT;
 use cellswarm_membership::Placement;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 use rustix::process::Signal;
 
 use crate::boards::Boards;
 use crate::results::Recovery;
 use crate::scenario::{BoardSet, Fault, FaultAction, Scenario};
 use crate::sweep::CellSweeper;
+use crate::verdicts::FAILOVER_LIMIT_SECONDS;
 
 #[derive(Debug)]
 pub struct ResolvedFault {
     fault: Fault,
+    /// In the order in which they start again.
     stopped_boards: Vec<usize>,
+    boot_interval_seconds: f64,
     blocked_paths: Vec<BlockedPath>,
+}
+
+impl ResolvedFault {
+    /// Returns each stopped board with the time at which it starts again, which may be infinite.
+    fn list_boots(&self) -> impl Iterator<Item = (usize, f64)> {
+        let end_seconds = self.fault.end_seconds.unwrap_or(f64::INFINITY);
+        let times =
+            (0..).map(move |rank| end_seconds + f64::from(rank) * self.boot_interval_seconds);
+        self.stopped_boards.iter().copied().zip(times)
+    }
+}
+
+/// The boards and paths that the faults disable at one time.
+pub struct Connectivity {
+    pub down_boards: Vec<usize>,
+    blocked_paths: Vec<BlockedPath>,
+}
+
+impl Connectivity {
+    fn new(faults: &[ResolvedFault], seconds: f64) -> Self {
+        let active_faults = faults.iter().filter(|resolved| resolved.fault.is_active(seconds));
+        Self {
+            down_boards: list_down_boards(faults, seconds),
+            blocked_paths: active_faults
+                .flat_map(|resolved| resolved.blocked_paths.clone())
+                .collect(),
+        }
+    }
+
+    /// Returns whether one of `boards` can exchange packets with a majority of them.
+    pub fn has_majority(&self, boards: &[usize]) -> bool {
+        let is_blocked = |source, destination| {
+            let mut paths = self.blocked_paths.iter();
+            paths.any(|path| {
+                path.sources.contains(source) && path.destinations.contains(destination)
+            })
+        };
+        let live_boards = boards.iter().filter(|board| !self.down_boards.contains(board));
+        live_boards.clone().any(|host| {
+            let is_connected =
+                |&peer: &_| peer == host || !(is_blocked(host, peer) || is_blocked(peer, host));
+            live_boards.clone().filter(is_connected).count() > boards.len() / 2
+        })
+    }
 }
 
 impl Fault {
@@ -75,7 +123,7 @@ struct Resolver<'a> {
 
 impl Resolver<'_> {
     fn resolve_fault(&mut self, fault: &Fault) -> Result<ResolvedFault> {
-        let (stopped_boards, blocked_paths) = match &fault.action {
+        let (mut stopped_boards, blocked_paths) = match &fault.action {
             FaultAction::PowerLoss(set) | FaultAction::Shutdown(set) => {
                 (self.list_boards(set)?, Vec::new())
             }
@@ -85,7 +133,18 @@ impl Resolver<'_> {
                 (Vec::new(), vec![BlockedPath { sources, destinations }])
             }
         };
-        Ok(ResolvedFault { fault: fault.clone(), stopped_boards, blocked_paths })
+        let mut boot_interval_seconds = 0.0;
+        if fault.is_site_outage() {
+            stopped_boards.shuffle(&mut self.rng);
+            boot_interval_seconds =
+                self.scenario.boot_period_seconds / (stopped_boards.len() - 1) as f64;
+        }
+        Ok(ResolvedFault {
+            fault: fault.clone(),
+            stopped_boards,
+            boot_interval_seconds,
+            blocked_paths,
+        })
     }
 
     fn resolve_partition(&mut self, sets: &[BoardSet]) -> Result<Vec<BlockedPath>> {
@@ -138,8 +197,10 @@ pub fn list_down_boards<'a>(
     faults: impl IntoIterator<Item = &'a ResolvedFault>,
     seconds: f64,
 ) -> Vec<usize> {
-    let active_faults = faults.into_iter().filter(|resolved| resolved.fault.is_active(seconds));
-    active_faults.flat_map(|resolved| resolved.stopped_boards.clone()).collect()
+    let started_faults =
+        faults.into_iter().filter(|resolved| resolved.fault.start_seconds <= seconds);
+    let boots = started_faults.flat_map(ResolvedFault::list_boots);
+    boots.filter(|&(_, boot_seconds)| seconds < boot_seconds).map(|(board, _)| board).collect()
 }
 
 pub async fn sleep_until(time: SystemTime) {
@@ -148,6 +209,7 @@ pub async fn sleep_until(time: SystemTime) {
 
 /// Injects every fault, and returns the recovery from each one, in order.
 pub async fn inject_faults(
+    scenario: &Scenario,
     faults: &[ResolvedFault],
     start_time: SystemTime,
     network: &Network,
@@ -155,33 +217,48 @@ pub async fn inject_faults(
     sweeper: &Arc<CellSweeper>,
 ) -> Result<Vec<Recovery>> {
     let mut sweeps = Vec::new();
+    let mut current = Arc::new(Connectivity::new(&[], 0.0));
     for seconds in list_event_times(faults) {
         sleep_until(start_time + Duration::from_secs_f64(seconds)).await;
         let event_time = Instant::now();
         apply_network_faults(faults, seconds, network)?;
-        let down_boards = list_down_boards(faults, seconds);
-        for (index, ResolvedFault { fault, stopped_boards, .. }) in faults.iter().enumerate() {
-            if fault.start_seconds == seconds && fault.stops_nodes() {
+        let previous = std::mem::replace(&mut current, Connectivity::new(faults, seconds).into());
+        for &board in
+            previous.down_boards.iter().filter(|board| !current.down_boards.contains(board))
+        {
+            boards.start_node(board)?;
+        }
+        for (index, resolved) in faults.iter().enumerate() {
+            let (ResolvedFault { fault, stopped_boards, .. }, sweeper) =
+                (resolved, sweeper.clone());
+            let is_ending = fault.end_seconds == Some(seconds)
+                || resolved.list_boots().any(|(_, boot_seconds)| boot_seconds == seconds);
+            let sweep = if fault.start_seconds == seconds && fault.stops_nodes() {
                 let signal = if fault.is_power_loss() { Signal::KILL } else { Signal::TERM };
                 stopped_boards.iter().try_for_each(|&board| boards.stop_node(board, signal))?;
-                let sweep = sweeper.clone().measure_failover(
+                // During another fault, any replica may be the host.
+                let includes_followers = !previous.down_boards.is_empty();
+                tokio::spawn(sweeper.measure_failover(
                     event_time,
                     stopped_boards.clone(),
-                    down_boards.clone(),
-                );
-                sweeps.extend((!fault.is_site_outage()).then(|| (index, tokio::spawn(sweep))));
-            } else if fault.end_seconds == Some(seconds) {
-                let mut returning_boards =
-                    stopped_boards.iter().filter(|board| !down_boards.contains(board));
-                returning_boards.try_for_each(|&board| boards.start_node(board))?;
-                let sweep = sweeper.clone().measure_restart(Instant::now());
-                sweeps.extend(fault.is_site_outage().then(|| (index, tokio::spawn(sweep))));
-            }
+                    includes_followers,
+                    current.clone(),
+                ))
+            } else if is_ending && scenario.checks_regained_majorities {
+                let at_limit = Connectivity::new(faults, seconds + FAILOVER_LIMIT_SECONDS);
+                let states = [previous.clone(), current.clone(), at_limit.into()];
+                tokio::spawn(sweeper.measure_regained_majorities(event_time, states))
+            } else if fault.end_seconds == Some(seconds) && fault.is_site_outage() {
+                tokio::spawn(sweeper.measure_restart(Instant::now()))
+            } else {
+                continue;
+            };
+            sweeps.push((index, sweep));
         }
     }
     let mut recoveries = vec![Recovery::default(); faults.len()];
     for (index, sweep) in sweeps {
-        recoveries[index] = sweep.await?;
+        recoveries[index].add_cells(sweep.await?);
     }
     Ok(recoveries)
 }
@@ -190,7 +267,9 @@ fn list_event_times(faults: &[ResolvedFault]) -> Vec<f64> {
     let times = faults
         .iter()
         .flat_map(|resolved| [Some(resolved.fault.start_seconds), resolved.fault.end_seconds]);
-    let mut times: Vec<_> = times.flatten().collect();
+    let boot_times = faults.iter().flat_map(ResolvedFault::list_boots).map(|(_, seconds)| seconds);
+    let mut times: Vec<_> =
+        times.flatten().chain(boot_times.filter(|seconds| seconds.is_finite())).collect();
     times.sort_by(f64::total_cmp);
     times.dedup();
     times
@@ -198,7 +277,6 @@ fn list_event_times(faults: &[ResolvedFault]) -> Vec<f64> {
 
 fn apply_network_faults(faults: &[ResolvedFault], seconds: f64, network: &Network) -> Result<()> {
     let power_losses = faults.iter().filter(|resolved| resolved.fault.is_power_loss());
-    let active_faults = faults.iter().filter(|resolved| resolved.fault.is_active(seconds));
-    let paths: Vec<_> = active_faults.flat_map(|resolved| resolved.blocked_paths.clone()).collect();
+    let paths = Connectivity::new(faults, seconds).blocked_paths;
     network.set_faults(&list_down_boards(power_losses, seconds), &paths)
 }

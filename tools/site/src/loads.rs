@@ -75,7 +75,12 @@ impl Load {
         let addresses: Vec<_> =
             boards.map(|index| (get_board_address(index), MQTT_PORT).into()).collect();
         let devices = 0..self.devices_per_board * addresses.len();
-        DeviceSettings { addresses, devices, token: config.token.clone() }
+        DeviceSettings {
+            use_qos_0: self.use_qos_0,
+            use_message_ids: self.use_message_ids,
+            http_sender_count: self.http_sender_count,
+            ..DeviceSettings::new(addresses, devices, config.token.clone())
+        }
     }
 
     fn get_state_size(&self) -> Result<StateSize> {

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::scenario::Scenario;
 
 pub const INTERVAL_SECONDS: f64 = 0.25;
+/// The statistic of a load that counts its unacknowledged writes that had no effect.
+pub const UNAPPLIED_WRITES: &str = "unapplied_writes";
 
 /// Names that start with `max_` hold a maximum, and all others a sum.
 pub type Metrics = BTreeMap<String, f64>;
@@ -83,6 +85,14 @@ pub struct Recovery {
     pub answer_times_ms: Vec<u32>,
     /// The cells that lost their majority. They are not part of `cell_count`.
     pub minority_cell_count: usize,
+}
+
+impl Recovery {
+    pub fn add_cells(&mut self, other: Self) {
+        self.cell_count += other.cell_count;
+        self.minority_cell_count += other.minority_cell_count;
+        self.answer_times_ms.extend(other.answer_times_ms);
+    }
 }
 
 impl std::ops::Add for Interval {
@@ -176,9 +186,7 @@ impl Results {
             merge_metrics(&mut load.statistics, other.statistics);
         }
         for (recovery, other) in self.recoveries.iter_mut().zip(other.recoveries) {
-            recovery.cell_count += other.cell_count;
-            recovery.minority_cell_count += other.minority_cell_count;
-            recovery.answer_times_ms.extend(other.answer_times_ms);
+            recovery.add_cells(other);
         }
         let mut other_samples = other.samples;
         self.samples.retain(|time, metrics| {

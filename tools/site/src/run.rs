@@ -16,7 +16,7 @@ use crate::commands::time_commands;
 use crate::faults::{ResolvedFault, inject_faults, list_down_boards, resolve_faults, sleep_until};
 use crate::loads::{LoadRunner, WARM_UP};
 use crate::monitor::{Monitor, to_unix_seconds};
-use crate::results::{LoadResult, Results};
+use crate::results::{LoadResult, Results, UNAPPLIED_WRITES};
 use crate::scenario::Scenario;
 use crate::swarm::initialize_swarm;
 use crate::sweep::CellSweeper;
@@ -183,7 +183,7 @@ impl Site<'_> {
         let commands = if network.layout.machine_index == 0 { &scenario.commands[..] } else { &[] };
         let (load_results, recoveries, command_seconds) = tokio::try_join!(
             try_join_all(clients.runners.iter().map(|runner| runner.send_traffic(start_time))),
-            inject_faults(faults, start_time, network, boards, &clients.sweeper),
+            inject_faults(scenario, faults, start_time, network, boards, &clients.sweeper),
             time_commands(commands, &clients.config, start_time),
         )?;
         sleep_until(start_time + Duration::from_secs_f64(scenario.duration_seconds)).await;
@@ -202,8 +202,11 @@ impl Site<'_> {
         };
         for (runner, result) in clients.runners.iter().zip(load_results) {
             results.loads[runner.load_index] = result;
-            results.verification =
-                results.verification.merge(runner.generator.verify_counters().await?);
+            let verification = runner.generator.verify_counters().await?;
+            let statistics = &mut results.loads[runner.load_index].statistics;
+            statistics
+                .insert(UNAPPLIED_WRITES.to_owned(), verification.unapplied_write_count as f64);
+            results.verification = results.verification.merge(verification);
         }
         if get_repair_start_seconds(scenario).is_some() {
             let lost_boards = list_down_boards(faults, scenario.duration_seconds);

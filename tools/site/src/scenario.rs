@@ -25,6 +25,13 @@ pub struct Scenario {
     pub checks_latency: bool,
     /// Multiplies the rate of every load.
     pub rate_factor: f64,
+    /// Multiplies the boards of the site and of each strip and rack, and the cells and rate of
+    /// each load that has more than one cell. [`Scenario::load`] applies it.
+    pub scale_factor: f64,
+    /// Requests every cell as soon as it regains its majority, and checks the time of its answer.
+    pub checks_regained_majorities: bool,
+    /// After a site outage, the boards start in a random order during this time.
+    pub boot_period_seconds: f64,
     pub board_count: usize,
     /// The CPU quota of a node with its child processes.
     pub cores_per_board: f64,
@@ -53,6 +60,9 @@ impl Default for Scenario {
             seed: 0,
             checks_latency: true,
             rate_factor: 1.0,
+            scale_factor: 1.0,
+            checks_regained_majorities: false,
+            boot_period_seconds: 0.0,
             board_count: 300,
             cores_per_board: 0.2,
             strip_size: 25,
@@ -94,6 +104,9 @@ pub struct Load {
     pub use_direct_routing: bool,
     /// Above 0, the load takes the device path, with this many MQTT connections per board.
     pub devices_per_board: usize,
+    pub use_qos_0: bool,
+    pub use_message_ids: bool,
+    pub http_sender_count: usize,
 }
 
 impl Default for Load {
@@ -116,6 +129,9 @@ impl Default for Load {
             burst_factor: 1.0,
             use_direct_routing: true,
             devices_per_board: 0,
+            use_qos_0: false,
+            use_message_ids: false,
+            http_sender_count: 0,
         }
     }
 }
@@ -178,9 +194,22 @@ impl Scenario {
             let parsed_line = line.parse::<toml::Table>();
             table.extend(parsed_line.with_context(|| format!("invalid --set {line}"))?);
         }
-        let scenario: Self = table.try_into().context("invalid scenario")?;
+        let mut scenario: Self = table.try_into().context("invalid scenario")?;
+        scenario.apply_scale_factor();
         scenario.validate().context("invalid scenario")?;
         Ok(scenario)
+    }
+
+    fn apply_scale_factor(&mut self) {
+        let factor = std::mem::replace(&mut self.scale_factor, 1.0);
+        let sizes = [&mut self.board_count, &mut self.strip_size, &mut self.rack_size];
+        for size in sizes.into_iter().chain(&mut self.first_strip_sizes) {
+            *size = (*size as f64 * factor).round() as usize;
+        }
+        for load in self.loads.iter_mut().filter(|load| load.cell_count > 1) {
+            load.cell_count = (load.cell_count as f64 * factor).round() as u64;
+            load.rate *= factor;
+        }
     }
 
     /// Returns the board's labels. The replica ID is the board index: placement hashes only names.
@@ -210,8 +239,11 @@ impl Scenario {
         load.start_seconds..load.end_seconds.unwrap_or(self.duration_seconds)
     }
 
+    /// The period of a site outage ends when its last board starts.
     pub fn get_fault_period(&self, fault: &Fault) -> Range<f64> {
-        fault.start_seconds..fault.end_seconds.unwrap_or(self.duration_seconds)
+        let boot_seconds = if fault.is_site_outage() { self.boot_period_seconds } else { 0.0 };
+        fault.start_seconds
+            ..fault.end_seconds.map_or(self.duration_seconds, |end| end + boot_seconds)
     }
 
     fn validate(&self) -> Result<()> {

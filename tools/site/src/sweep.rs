@@ -11,7 +11,7 @@ use cellswarm_client::{CellName, Client, ClientConfig, ClientError};
 use cellswarm_load::{BlobMethods, CounterMethods};
 use futures_util::{StreamExt, stream};
 
-use crate::faults::{build_placement, list_replica_boards};
+use crate::faults::{Connectivity, build_placement, list_replica_boards};
 use crate::results::{Recovery, StripTolerance};
 use crate::scenario::{Scenario, parse_board_name};
 
@@ -40,6 +40,8 @@ impl PlacedCell {
 
 pub struct CellSweeper {
     client: Client,
+    /// By board index. Each connects only to its board.
+    board_clients: Vec<Client>,
     local_board_count: usize,
     cells: Vec<PlacedCell>,
 }
@@ -64,7 +66,15 @@ impl CellSweeper {
             .filter_map(|member| Some((member.replica_id, parse_board_name(&member.name)?)))
             .collect();
         let local_board_count = layout.board_count.div_ceil(layout.count_machines());
-        let mut sweeper = Self { client, local_board_count, cells: Vec::new() };
+        let board_clients = config.urls.iter().map(|url| {
+            Client::new(ClientConfig {
+                urls: vec![url.clone()],
+                use_direct_routing: false,
+                ..config.clone()
+            })
+        });
+        let board_clients = board_clients.collect::<Result<_, _>>()?;
+        let mut sweeper = Self { client, board_clients, local_board_count, cells: Vec::new() };
         let hosts =
             sweeper.visit_cells(names, INSPECTION_REQUESTS_PER_BOARD, |client, name| async move {
                 let mut message =
@@ -85,21 +95,22 @@ impl CellSweeper {
     }
 
     /// Times the first answer of each cell that was hosted on one of `lost_boards` and has a
-    /// majority outside `down_boards`.
+    /// majority. With `includes_followers`, any replica on those boards counts as the host.
     pub async fn measure_failover(
         self: Arc<Self>,
         start_time: Instant,
         lost_boards: Vec<usize>,
-        down_boards: Vec<usize>,
+        includes_followers: bool,
+        connectivity: Arc<Connectivity>,
     ) -> Recovery {
-        let has_majority = |cell: &&PlacedCell| {
-            let down_count =
-                cell.replica_boards.iter().filter(|board| down_boards.contains(board)).count();
-            down_count <= MAX_LOST_REPLICAS
-        };
-        let cells = self.cells.iter().filter(|cell| lost_boards.contains(&cell.host_board));
+        let has_majority = |cell: &&PlacedCell| connectivity.has_majority(&cell.replica_boards);
+        let cells = self.cells.iter().filter(|cell| {
+            lost_boards.contains(&cell.host_board)
+                || includes_followers
+                    && cell.replica_boards.iter().any(|board| lost_boards.contains(board))
+        });
         let names = cells.filter(has_majority).map(|cell| cell.name.clone()).collect();
-        let recovery = self.time_answers(start_time, names).await;
+        let recovery = self.time_answers(start_time, names, &[&self.client]).await;
         let minority_cell_count = self.cells.len() - self.cells.iter().filter(has_majority).count();
         Recovery { minority_cell_count, ..recovery }
     }
@@ -117,7 +128,28 @@ impl CellSweeper {
     /// Times the first answer of every cell.
     pub async fn measure_restart(self: Arc<Self>, start_time: Instant) -> Recovery {
         let names = self.cells.iter().map(|cell| cell.name.clone()).collect();
-        self.time_answers(start_time, names).await
+        self.time_answers(start_time, names, &[&self.client]).await
+    }
+
+    /// Times the first answer of each cell that has a majority now and at the failover limit, but
+    /// had none before. Each request goes through a random board that runs at both times.
+    pub async fn measure_regained_majorities(
+        self: Arc<Self>,
+        start_time: Instant,
+        [before, now, at_limit]: [Arc<Connectivity>; 3],
+    ) -> Recovery {
+        let cells = self.cells.iter().filter(|PlacedCell { replica_boards: boards, .. }| {
+            !before.has_majority(boards)
+                && now.has_majority(boards)
+                && at_limit.has_majority(boards)
+        });
+        let is_running = |board: &usize| {
+            !now.down_boards.contains(board) && !at_limit.down_boards.contains(board)
+        };
+        let boards = (0..self.board_clients.len()).filter(is_running);
+        let clients: Vec<_> = boards.map(|board| &self.board_clients[board]).collect();
+        let names = cells.map(|cell| cell.name.clone()).collect();
+        self.time_answers(start_time, names, &clients).await
     }
 
     /// Counts the cells whose committed config lacks a full set of voters outside `lost_boards`.
@@ -137,10 +169,16 @@ impl CellSweeper {
     }
 
     /// A read is sufficient: a new host answers it only after it has committed under its ballot.
-    async fn time_answers(&self, start_time: Instant, names: Vec<CellName>) -> Recovery {
+    async fn time_answers(
+        &self,
+        start_time: Instant,
+        names: Vec<CellName>,
+        clients: &[&Client],
+    ) -> Recovery {
         let cell_count = names.len();
-        let times =
-            self.visit_cells(names, RECOVERY_REQUESTS_PER_BOARD, move |client, name| async move {
+        let times = self.visit_cells(names, RECOVERY_REQUESTS_PER_BOARD, |_, name| {
+            let client = clients[rand::random_range(0..clients.len())].clone();
+            async move {
                 while start_time.elapsed() < SWEEP_TIMEOUT {
                     match client
                         .get_version(&name)
@@ -154,7 +192,8 @@ impl CellSweeper {
                     }
                 }
                 None
-            });
+            }
+        });
         let answer_times_ms = times.await.into_iter().flatten().collect();
         Recovery { cell_count, answer_times_ms, minority_cell_count: 0 }
     }

@@ -7,11 +7,13 @@ use cellswarm_load::{COMMANDS_EXPECTED, COMMANDS_ON_TIME, COMMANDS_RECEIVED};
 use serde::Serialize;
 
 use crate::boards::MEMORY_LIMIT_BYTES;
-use crate::results::{INTERVAL_SECONDS, Interval, Recovery, Results, StripTolerance};
+use crate::results::{
+    INTERVAL_SECONDS, Interval, Recovery, Results, StripTolerance, UNAPPLIED_WRITES,
+};
 use crate::scenario::{Fault, LoadRole, Scenario};
 use crate::summary::MEBIBYTE;
 
-const FAILOVER_LIMIT_SECONDS: f64 = 5.0;
+pub const FAILOVER_LIMIT_SECONDS: f64 = 5.0;
 const RESTART_LIMIT_SECONDS: f64 = 30.0;
 const COMMAND_LIMIT_SECONDS: f64 = 30.0;
 const REPAIR_LIMIT_SECONDS: f64 = 300.0;
@@ -43,7 +45,8 @@ pub fn list_verdicts(results: &Results) -> Vec<Verdict> {
     verdicts.push(check_status(results.strip_tolerance));
     verdicts.extend((0..scenario.commands.len()).map(|index| check_command(results, index)));
     for (fault, recovery) in scenario.faults.iter().zip(&results.recoveries) {
-        verdicts.extend(fault.stops_nodes().then(|| check_recovery(fault, recovery)));
+        let is_timed = fault.stops_nodes() || scenario.checks_regained_majorities;
+        verdicts.extend(is_timed.then(|| check_recovery(scenario, fault, recovery)));
     }
     for (index, load) in scenario.loads.iter().enumerate() {
         if load.role == LoadRole::Held && load.rate > 0.0 {
@@ -52,7 +55,11 @@ pub fn list_verdicts(results: &Results) -> Vec<Verdict> {
                 list_disruptions(scenario).filter(|other| period.contains(&other.end));
             verdicts.extend(disruptions.map(|other| check_full_rate(results, index, other.end)));
             let periods = subtract_periods(period, list_exempt_periods(scenario));
-            verdicts.extend(periods.iter().map(|period| check_latency(results, index, period)));
+            if load.use_qos_0 {
+                verdicts.push(check_counts(results, index));
+            } else {
+                verdicts.extend(periods.iter().map(|period| check_latency(results, index, period)));
+            }
             // After a fault, a relay that reconnects gets only its current command.
             let checks_commands =
                 load.devices_per_board > 0 && list_exempt_periods(scenario).is_empty();
@@ -89,7 +96,7 @@ fn list_exempt_periods(scenario: &Scenario) -> Vec<Range<f64>> {
     let outages = scenario.faults.iter().filter(|fault| fault.stops_nodes()).map(|fault| {
         let Range { start, end } = scenario.get_fault_period(fault);
         start..if fault.is_site_outage() {
-            end + RESTART_LIMIT_SECONDS
+            end + get_recovery_limit(scenario, fault).1
         } else {
             start + FAILOVER_LIMIT_SECONDS
         }
@@ -201,11 +208,16 @@ fn check_repair(results: &Results, start_seconds: f64) -> Verdict {
     }
 }
 
-fn check_recovery(fault: &Fault, recovery: &Recovery) -> Verdict {
-    let (check, limit_seconds) = match fault.is_site_outage() {
+/// Returns the name of the check and its limit in seconds.
+fn get_recovery_limit(scenario: &Scenario, fault: &Fault) -> (&'static str, f64) {
+    match fault.is_site_outage() && !scenario.checks_regained_majorities {
         true => ("site restart", RESTART_LIMIT_SECONDS),
         false => ("failover", FAILOVER_LIMIT_SECONDS),
-    };
+    }
+}
+
+fn check_recovery(scenario: &Scenario, fault: &Fault, recovery: &Recovery) -> Verdict {
+    let (check, limit_seconds) = get_recovery_limit(scenario, fault);
     let mut times_ms = recovery.answer_times_ms.clone();
     times_ms.sort_unstable();
     let [median, p99, worst] = [50, 99, 100].map(|percent| {
@@ -308,6 +320,23 @@ fn check_relays(results: &Results, load_index: usize) -> Verdict {
         has_passed: received_count >= expected_count && is_on_time,
         details,
     }
+}
+
+/// A publish at QoS 0 has no answer, so only the final counters show its effect.
+fn check_counts(results: &Results, load_index: usize) -> Verdict {
+    let scenario = &results.scenario;
+    let total = results.sum_intervals(load_index, &(0.0..scenario.duration_seconds));
+    let exempt_count: u64 = list_exempt_periods(scenario)
+        .iter()
+        .map(|period| results.sum_intervals(load_index, period).message_count)
+        .sum();
+    let unapplied_count = results.loads[load_index].statistics.get(UNAPPLIED_WRITES);
+    let lost_count = unapplied_count.unwrap_or(&f64::NAN) + total.error_count as f64;
+    let details = format!(
+        "{}: {lost_count} of {} publishes at QoS 0 had no effect; {exempt_count} were sent during faults",
+        scenario.loads[load_index].name, total.message_count
+    );
+    Verdict { check: "readings counted", has_passed: lost_count <= exempt_count as f64, details }
 }
 
 fn check_latency(results: &Results, load_index: usize, period: &Range<f64>) -> Verdict {

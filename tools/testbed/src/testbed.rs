@@ -121,15 +121,12 @@ impl Testbed {
         );
         tokio::time::sleep(Duration::from_secs(1)).await;
         self.print_step("the scenario starts");
-        let result = async {
-            scenario(self).await?;
-            self.end_all_faults().await
-        }
-        .await;
+        // A failed scenario also gets its final reads, so that the verdict on durability is true.
+        let result = scenario(self).await.and(self.end_all_faults().await);
         load.stop_sending().await;
-        self.check_processes().and(result)?;
+        let result = self.check_processes().and(result);
         let final_reads = Workload::list_final_reads(&self.clients.lock_history().messages);
-        self.deliver_commands(final_reads).await
+        result.and(self.deliver_commands(final_reads).await)
     }
 
     async fn start_cluster(&mut self) -> Result<()> {

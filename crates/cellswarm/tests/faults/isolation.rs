@@ -54,7 +54,7 @@ async fn create_generator(testbed: &mut Testbed, flood: Flood) -> Result<LoadGen
             let addresses =
                 Vec::from_iter(nodes.map(|node| testbed.get_process(node).mqtt_address()));
             let (devices, token) = (0..10 * addresses.len(), config.token.clone());
-            let settings = DeviceSettings { addresses, devices, token };
+            let settings = DeviceSettings::new(addresses, devices, token);
             start_device_generator(settings, &config, &workload, "flood", SensorMethods(methods))
         }
     }?;

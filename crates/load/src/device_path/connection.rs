@@ -39,14 +39,14 @@ pub async fn open_mqtt_stream(
     Ok(stream)
 }
 
-/// Returns a publish with QoS 1.
-pub fn build_publish(topic: String, payload: String, packet_id: NonZeroU16) -> Packet {
+/// Returns a publish with QoS 1, or with QoS 0 if `packet_id` is `None`.
+pub fn build_publish(topic: String, payload: String, packet_id: Option<NonZeroU16>) -> Packet {
     Packet::from(Publish {
         dup: false,
         retain: false,
-        qos: QoS::AtLeastOnce,
+        qos: packet_id.map_or(QoS::AtMostOnce, |_| QoS::AtLeastOnce),
         topic: topic.into(),
-        packet_id: Some(packet_id),
+        packet_id,
         payload: payload.into(),
         properties: None,
     })

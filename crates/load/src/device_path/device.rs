@@ -1,7 +1,8 @@
 //! One device: a connection that publishes readings, receives commands, and moves to another node
 //! when its own is silent.
 //!
-//! It never resends a publish, so each takes effect at most once and the counters can be checked.
+//! It resends only publishes that have a message ID, so each takes effect at most once and the
+//! counters can be checked.
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
@@ -28,10 +29,13 @@ const MAX_UNACKNOWLEDGED_COUNT: usize = 64;
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
 const LIVENESS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const PING_DELAY: Duration = Duration::from_millis(750);
+/// A publish at QoS 0 has no response, so only a ping shows that the node has failed.
+const QOS_0_PING_INTERVAL: Duration = Duration::from_secs(10);
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(2500);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 
+#[derive(Clone)]
 pub(super) enum Action {
     Publish { topic: String, payload: String },
     Subscribe { filter: String },
@@ -39,7 +43,8 @@ pub(super) enum Action {
 
 /// A dropped sender means that the connection failed after the packet was written.
 pub(super) enum Outcome {
-    Acknowledged,
+    /// The request was acknowledged, or written at QoS 0.
+    Completed,
     NotSent,
 }
 
@@ -75,7 +80,7 @@ struct Device {
     node_index: usize,
     requests: mpsc::Receiver<Request>,
     filters: Vec<String>,
-    unacknowledged: HashMap<NonZeroU16, oneshot::Sender<Outcome>>,
+    unacknowledged: HashMap<NonZeroU16, Request>,
     last_packet_id: NonZeroU16,
 }
 
@@ -109,7 +114,9 @@ impl Device {
             self.group.last_error.replace(format!("{}: {error:#}", addresses[self.node_index]));
             self.group.reconnect_count.update(|count| count + 1);
             self.group.live_nodes.borrow_mut().remove(&self.node_index);
-            self.unacknowledged.clear();
+            if !self.settings.use_message_ids {
+                self.unacknowledged.clear();
+            }
             sleep(RECONNECT_DELAY).await;
             self.node_index = self.group.select_live_node(addresses.len());
         }
@@ -122,10 +129,15 @@ impl Device {
         for filter in self.filters.clone() {
             stream.feed(build_subscribe(filter, self.allocate_packet_id())).await?;
         }
+        let mut requests = Vec::from_iter(&self.unacknowledged);
+        requests.sort_by_key(|(_, request)| request.queued_at);
+        for (&packet_id, request) in requests {
+            stream.feed(self.build_packet(request.action.clone(), packet_id)).await?;
+        }
         let mut liveness_checks = interval(LIVENESS_CHECK_INTERVAL);
         liveness_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut silence_start, mut is_ping_pending) = (Instant::now(), false);
-        let mut last_write_time = silence_start;
+        let (mut last_write_time, mut last_read_time) = (silence_start, silence_start);
         loop {
             if !stream.write_buffer().is_empty() {
                 timeout(RESPONSE_TIMEOUT, stream.flush()).await??;
@@ -134,26 +146,28 @@ impl Device {
             let is_waiting = is_ping_pending || !self.unacknowledged.is_empty();
             let has_capacity = self.unacknowledged.len() < MAX_UNACKNOWLEDGED_COUNT;
             tokio::select! {
-                biased;
-                packet = stream.next() => {
-                    (silence_start, is_ping_pending) = (Instant::now(), false);
-                    let packet = packet.context("the node closed the connection")??.0;
-                    self.handle_packet(&mut stream, packet).await?;
-                }
-                now = liveness_checks.tick() => {
-                    let silence = if is_waiting { now - silence_start } else { Duration::ZERO };
-                    ensure!(silence < RESPONSE_TIMEOUT, "no response for {silence:.1?}");
-                    let is_idle = (now - last_write_time).as_secs() >= KEEP_ALIVE_SECONDS.into();
-                    if !is_ping_pending && (is_idle || silence > PING_DELAY) {
-                        is_ping_pending = true;
-                        stream.feed(Packet::PingRequest).await?;
-                    }
-                }
-                request = self.requests.recv(), if has_capacity => {
-                    let Some(request) = request else { return Ok(()) };
-                    self.write_request(&mut stream, request).await?;
-                }
-            }
+                           biased;
+                           packet = stream.next() => {
+                               (silence_start, is_ping_pending) = (Instant::now(), false);
+                               last_read_time = silence_start;
+                               let packet = packet.context("the node closed the connection")??.0;
+                               self.handle_packet(&mut stream, packet).await?;
+                           }
+                           now = liveness_checks.tick() => {
+                               let silence = if is_waiting { now - silence_start } else { Duration::ZERO };
+                               ensure!(silence < RESPONSE_TIMEOUT, "no response for {silence:.1?}");
+                               let is_idle = (now - last_write_time).as_secs() >= KEEP_ALIVE_SECONDS.into()
+            || self.settings.use_qos_0 && now - last_read_time > QOS_0_PING_INTERVAL;
+                               if !is_ping_pending && (is_idle || silence > PING_DELAY) {
+                                   is_ping_pending = true;
+                                   stream.feed(Packet::PingRequest).await?;
+                               }
+                           }
+                           request = self.requests.recv(), if has_capacity => {
+                               let Some(request) = request else { return Ok(()) };
+                               self.write_request(&mut stream, request).await?;
+                           }
+                       }
             if !is_waiting {
                 silence_start = Instant::now();
             }
@@ -166,15 +180,25 @@ impl Device {
             return Ok(());
         }
         let packet_id = self.allocate_packet_id();
-        self.unacknowledged.insert(packet_id, request.outcome);
-        let packet = match request.action {
-            Action::Publish { topic, payload } => build_publish(topic, payload, packet_id),
-            Action::Subscribe { filter } => {
-                self.filters.push(filter.clone());
-                build_subscribe(filter, packet_id)
-            }
-        };
+        let packet = self.build_packet(request.action.clone(), packet_id);
+        if let Action::Subscribe { filter } = &request.action {
+            self.filters.push(filter.clone());
+        }
+        if self.settings.use_qos_0 && matches!(packet, Packet::Publish(_)) {
+            let _ = request.outcome.send(Outcome::Completed);
+        } else {
+            self.unacknowledged.insert(packet_id, request);
+        }
         Ok(stream.feed(packet).await?)
+    }
+
+    fn build_packet(&self, action: Action, packet_id: NonZeroU16) -> Packet {
+        match action {
+            Action::Publish { topic, payload } => {
+                build_publish(topic, payload, (!self.settings.use_qos_0).then_some(packet_id))
+            }
+            Action::Subscribe { filter } => build_subscribe(filter, packet_id),
+        }
     }
 
     async fn handle_packet(&mut self, stream: &mut MqttStream, packet: Packet) -> Result<()> {
@@ -184,8 +208,8 @@ impl Device {
             }
             Packet::PublishAck { packet_id } | Packet::SubscribeAck { packet_id, .. } => {
                 self.group.live_nodes.borrow_mut().insert(self.node_index, Instant::now());
-                if let Some(outcome) = self.unacknowledged.remove(&packet_id) {
-                    let _ = outcome.send(Outcome::Acknowledged);
+                if let Some(Request { outcome, .. }) = self.unacknowledged.remove(&packet_id) {
+                    let _ = outcome.send(Outcome::Completed);
                 }
             }
             Packet::Publish(publish) => {

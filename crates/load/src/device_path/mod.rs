@@ -1,10 +1,11 @@
-//! The device path as a [`Target`]: sensors publish JSON readings over MQTT 3.1.1 at QoS 1, without
-//! message IDs, to TypeScript cells. One reading in 100 emits a command to a relay on another node.
+//! The device path as a [`Target`]: sensors publish JSON readings over MQTT 3.1.1 to TypeScript
+//! cells. One reading in 100 emits a command to a relay on another node.
 
 mod connection;
 mod device;
 mod relay_log;
 
+use std::cell::Cell;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::rc::Rc;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use cellswarm_client::{ClientConfig, ClientError, ErrorCode, Reply};
+use cellswarm_client::{ClientConfig, ClientError, ErrorCode, Message, Protocol, Reply};
 pub use connection::{MqttStream, build_publish, open_mqtt_stream};
 pub use relay_log::{COMMANDS_EXPECTED, COMMANDS_ON_TIME, COMMANDS_RECEIVED};
 use tokio::sync::{mpsc, oneshot};
@@ -20,7 +21,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::device::{Action, DeviceGroup, Outcome, Request, start_device};
 use crate::{
-    BlobMethods, CounterMethods, Failure, LoadGenerator, MethodCall, SwarmTarget, Target, Workload,
+    BlobMethods, CounterMethods, Failure, LoadGenerator, MethodCall, StateLayout, SwarmTarget,
+    Target, Workload,
 };
 
 pub const SENSOR_SOURCE: &[u8] = include_bytes!("sensor.ts");
@@ -36,9 +38,23 @@ const COMMAND_TEMPERATURE: u32 = 2990;
 #[derive(Clone, Copy)]
 pub struct SensorMethods(pub BlobMethods);
 
-fn format_reading(probe: usize, temperature: u32, time_ms: u64) -> MethodCall {
-    let temperature = f64::from(temperature) / 100.0;
-    ("record", format!(r#"{{"probe":{probe},"temperature":{temperature},"timeMs":{time_ms}}}"#))
+impl SensorMethods {
+    fn format_reading(
+        &self,
+        cell_number: u64,
+        probe: usize,
+        temperature: u32,
+        time_ms: u64,
+    ) -> MethodCall {
+        let temperature = f64::from(temperature) / 100.0;
+        let mut fields =
+            format!(r#""probe":{probe},"temperature":{temperature},"timeMs":{time_ms}"#);
+        if self.0.layout == StateLayout::Value {
+            let max_offset = self.0.size.get_byte_count(cell_number) - size_of::<f32>();
+            fields += &format!(r#","offset":{}"#, rand::random_range(0..=max_offset));
+        }
+        ("record", format!("{{{fields}}}"))
+    }
 }
 
 impl CounterMethods for SensorMethods {
@@ -49,8 +65,8 @@ impl CounterMethods for SensorMethods {
         self.0.build_create_call(cell_number)
     }
 
-    fn build_write_call(&self, _cell_number: u64) -> MethodCall {
-        format_reading(0, TEMPERATURES.start, 0)
+    fn build_write_call(&self, cell_number: u64) -> MethodCall {
+        self.format_reading(cell_number, 0, TEMPERATURES.start, 0)
     }
 
     fn parse_counter(reply: &Reply) -> Result<u64, ClientError> {
@@ -64,6 +80,26 @@ pub struct DeviceSettings {
     /// Device `i` starts on node `i % addresses.len()`.
     pub devices: Range<usize>,
     pub token: String,
+    /// Publishes at QoS 0 instead of 1.
+    pub use_qos_0: bool,
+    /// Puts a message ID in each topic, and resends unacknowledged publishes after a reconnect.
+    pub use_message_ids: bool,
+    /// How many of the first cell's senders use HTTP instead of MQTT.
+    pub http_sender_count: usize,
+}
+
+impl DeviceSettings {
+    /// Returns the settings of devices that publish at QoS 1 without message IDs.
+    pub fn new(addresses: Vec<SocketAddr>, devices: Range<usize>, token: String) -> Self {
+        Self {
+            addresses,
+            devices,
+            token,
+            use_qos_0: false,
+            use_message_ids: false,
+            http_sender_count: 0,
+        }
+    }
 }
 
 /// Starts a generator for the cells `bench-sensor/PREFIX-NUMBER`. `config` creates and reads them.
@@ -82,23 +118,49 @@ pub fn start_device_generator(
     let settings = Arc::new(settings);
     LoadGenerator::start_with_local_targets(workload, |thread_index| {
         let cells = SwarmTarget::new(config.clone(), workload, name_prefix, methods)?;
+        let http_config =
+            ClientConfig { protocol: Protocol::Http, use_direct_routing: false, ..config.clone() };
+        let http_cells = SwarmTarget::new(http_config, workload, name_prefix, methods)?;
         let settings = settings.clone();
         Ok(move || {
             let group = Rc::<DeviceGroup>::default();
             let indices = settings.devices.clone().skip(thread_index).step_by(thread_count);
             let node_indices = indices.map(|index| index % settings.addresses.len());
-            let devices =
-                node_indices.map(|index| start_device(settings.clone(), group.clone(), index));
-            DeviceTarget { cells, devices: devices.collect(), group, thread_count }
+            let devices = node_indices.map(|index| DeviceHandle {
+                requests: start_device(settings.clone(), group.clone(), index),
+                sender_id: rand::random(),
+                last_sequence: Cell::new(0),
+            });
+            DeviceTarget {
+                cells,
+                http_cells,
+                devices: devices.collect(),
+                settings,
+                group,
+                thread_count,
+            }
         })
     })
 }
 
+struct DeviceHandle {
+    requests: mpsc::Sender<Request>,
+    sender_id: u64,
+    last_sequence: Cell<u64>,
+}
+
 struct DeviceTarget {
     cells: SwarmTarget<SensorMethods>,
-    devices: Vec<mpsc::Sender<Request>>,
+    http_cells: SwarmTarget<SensorMethods>,
+    devices: Vec<DeviceHandle>,
+    settings: Arc<DeviceSettings>,
     group: Rc<DeviceGroup>,
     thread_count: usize,
+}
+
+enum Write {
+    Mqtt(Reading),
+    Http(Box<Message>),
 }
 
 struct Reading {
@@ -108,22 +170,36 @@ struct Reading {
 }
 
 impl DeviceTarget {
-    /// Uses the device at `device_offset` among those of the cell: its relay, then its probes.
-    async fn run_action(
-        &self,
-        cell_number: u64,
-        device_offset: usize,
-        action: Action,
-    ) -> Result<(), Failure> {
-        let index = (cell_number as usize / self.thread_count + device_offset) % self.devices.len();
+    /// Returns the device at `offset` among those of the cell: its relay, then its probes.
+    fn get_device(&self, cell_number: u64, offset: usize) -> &DeviceHandle {
+        &self.devices[(cell_number as usize / self.thread_count + offset) % self.devices.len()]
+    }
+
+    async fn publish_reading(&self, cell_number: u64, probe: usize) -> Result<(), Failure> {
+        let (relay_log, temperature) = (&self.group.relay_log, rand::random_range(TEMPERATURES));
+        let time_ms = relay_log.borrow().get_time_ms();
+        let (method, payload) =
+            self.cells.methods.format_reading(cell_number, probe, temperature, time_ms);
+        let mut topic = format!("cells/{}/{method}", self.cells.build_cell_name(cell_number));
+        let device = self.get_device(cell_number, 1 + probe);
+        if self.settings.use_message_ids {
+            device.last_sequence.update(|sequence| sequence + 1);
+            topic += &format!("/probe-{:016x}/{}", device.sender_id, device.last_sequence.get());
+        }
+        self.run_action(device, Action::Publish { topic, payload }).await?;
+        relay_log.borrow_mut().expected_count += u64::from(temperature > COMMAND_TEMPERATURE);
+        Ok(())
+    }
+
+    async fn run_action(&self, device: &DeviceHandle, action: Action) -> Result<(), Failure> {
         let (outcome, receiver) = oneshot::channel();
         let request = Request { action, queued_at: Instant::now(), outcome };
-        let outcome = match self.devices[index].try_send(request) {
+        let outcome = match device.requests.try_send(request) {
             Ok(()) => timeout(ACKNOWLEDGEMENT_TIMEOUT, receiver).await.ok().and_then(Result::ok),
             Err(_) => Some(Outcome::NotSent),
         };
         let code = match outcome {
-            Some(Outcome::Acknowledged) => return Ok(()),
+            Some(Outcome::Completed) => return Ok(()),
             Some(Outcome::NotSent) => ErrorCode::Overloaded,
             None => ErrorCode::Unavailable,
         };
@@ -138,12 +214,12 @@ impl DeviceTarget {
 }
 
 impl Target for DeviceTarget {
-    type Write = Reading;
+    type Write = Write;
 
     async fn create_cell(&self, cell_number: u64) -> Result<u64, Failure> {
         let counter = self.cells.create_cell(cell_number).await?;
         let filter = format!("cells/{}/events/relay", self.cells.build_cell_name(cell_number));
-        self.run_action(cell_number, 0, Action::Subscribe { filter }).await?;
+        self.run_action(self.get_device(cell_number, 0), Action::Subscribe { filter }).await?;
         Ok(counter)
     }
 
@@ -151,25 +227,32 @@ impl Target for DeviceTarget {
         self.cells.read_counter(cell_number).await
     }
 
-    async fn prepare_write(&self, cell_number: u64, probe: usize) -> Result<Reading, Failure> {
-        Ok(Reading { cell_number, probe, failure: None })
+    async fn prepare_write(&self, cell_number: u64, probe: usize) -> Result<Write, Failure> {
+        if (1..=self.settings.http_sender_count).contains(&probe) {
+            return Ok(Write::Http(
+                self.http_cells.prepare_write(cell_number, probe).await?.into(),
+            ));
+        }
+        Ok(Write::Mqtt(Reading { cell_number, probe, failure: None }))
     }
 
-    async fn send_write(&self, reading: &mut Reading) -> Result<Option<u64>, Failure> {
-        // Without a message ID, a second publish could take effect again.
-        if let Some(failure) = &reading.failure {
-            return Err(Failure { is_transient: false, ..failure.clone() });
+    async fn send_write(&self, write: &mut Write) -> Result<Option<u64>, Failure> {
+        match write {
+            Write::Http(message) => self.http_cells.send_write(message).await,
+            // Only the device resends, because a new publish could take effect again.
+            Write::Mqtt(Reading { failure: Some(failure), .. }) => {
+                Err(Failure { is_transient: false, ..failure.clone() })
+            }
+            Write::Mqtt(reading) => {
+                let result = self.publish_reading(reading.cell_number, reading.probe).await;
+                reading.failure = result.clone().err();
+                result.map(|()| None)
+            }
         }
-        let (relay_log, temperature) = (&self.group.relay_log, rand::random_range(TEMPERATURES));
-        let time_ms = relay_log.borrow().get_time_ms();
-        let (method, payload) = format_reading(reading.probe, temperature, time_ms);
-        let topic = format!("cells/{}/{method}", self.cells.build_cell_name(reading.cell_number));
-        let action = Action::Publish { topic, payload };
-        let result = self.run_action(reading.cell_number, 1 + reading.probe, action).await;
-        reading.failure = result.clone().err();
-        result?;
-        relay_log.borrow_mut().expected_count += u64::from(temperature > COMMAND_TEMPERATURE);
-        Ok(None)
+    }
+
+    fn acknowledges_writes(&self) -> bool {
+        !self.settings.use_qos_0
     }
 
     fn list_statistics(&self) -> Vec<(&'static str, u64)> {

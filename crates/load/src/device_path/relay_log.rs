@@ -77,8 +77,6 @@ impl RelayLog {
 
 #[cfg(test)]
 mod tests {
-    use std::num::NonZeroU16;
-
     use rmqtt_codec::v3::Packet;
 
     use super::*;
@@ -88,7 +86,7 @@ mod tests {
         let mut log = RelayLog::default();
         for count in counts {
             let payload = format!(r#"{{"count":{count},"time_ms":0}}"#);
-            let packet = build_publish("relay".to_owned(), payload, NonZeroU16::MIN);
+            let packet = build_publish("relay".to_owned(), payload, None);
             let Packet::Publish(publish) = packet else { unreachable!() };
             log.record_command(&publish).unwrap();
         }

@@ -5,6 +5,8 @@ interface Reading {
   probe: number;
   temperature: number;
   timeMs: number;
+  /** If set, the reading is also stored at this offset of the cell's one large value. */
+  offset?: number;
 }
 
 /** Readings are uniform from 20 to 30, so one in 100 is above this. */
@@ -34,15 +36,18 @@ export default {
     return getCounter(cell);
   },
 
-  record(cell: Cell, { probe, temperature, timeMs }: Reading) {
+  record(cell: Cell, { probe, temperature, timeMs, offset }: Reading) {
     const { count = 0, sum = 0, maximum = 0 } = cell.state.get("statistics") ?? {};
     cell.state.put("statistics", {
       count: count + 1,
       sum: Math.round((sum + temperature) * 100) / 100,
       maximum: Math.max(maximum, temperature),
     });
-    if (probe > 0) cell.state.put(`probe-${probe}`, temperature);
+    if (offset !== undefined)
+      cell.state.writeRange("0", offset, new Uint8Array(Float32Array.of(temperature).buffer));
+    else if (probe > 0) cell.state.put(`probe-${probe}`, temperature);
     if (temperature > MAX_TEMPERATURE)
       cell.emit("relay", { on: true, count: count + 1, time_ms: timeMs }, { expiresInMs: 10_000 });
+    return { value: count + 1 };
   },
 };

@@ -138,7 +138,7 @@ fn detects_a_slow_site_restart_and_a_slow_repair() {
     for (time_ms, expected) in [(30_000, true), (30_001, false)] {
         let recovery =
             Recovery { cell_count: 1, answer_times_ms: vec![time_ms], minority_cell_count: 0 };
-        assert_eq!(check_recovery(&outage, &recovery).has_passed, expected);
+        assert_eq!(check_recovery(&Scenario::default(), &outage, &recovery).has_passed, expected);
     }
     let mut results = build_results();
     results.samples.insert(400, [("reconfigurations_total".to_owned(), 1.0)].into());
@@ -152,6 +152,30 @@ fn detects_a_slow_or_missing_failover() {
         ["failover"]
     );
     assert_eq!(list_failed_checks(|results| results.recoveries[0].cell_count += 1), ["failover"]);
+}
+
+#[test]
+fn detects_a_slow_answer_after_a_heal() {
+    for (time_ms, expected_checks) in [(5000, vec![]), (5001, vec!["failover"])] {
+        let failed_checks = list_failed_checks(|results| {
+            results.scenario.checks_regained_majorities = true;
+            results.recoveries[1] =
+                Recovery { cell_count: 1, answer_times_ms: vec![time_ms], minority_cell_count: 0 };
+        });
+        assert_eq!(failed_checks, expected_checks);
+    }
+}
+
+#[test]
+fn detects_a_lost_publish_at_qos_0() {
+    for (lost_count, expected_checks) in [(0.0, vec![]), (1.0, vec!["readings counted"])] {
+        let failed_checks = list_failed_checks(|results| {
+            results.scenario.faults.clear();
+            results.scenario.loads[0].use_qos_0 = true;
+            results.loads[0].statistics.insert(UNAPPLIED_WRITES.to_owned(), lost_count);
+        });
+        assert_eq!(failed_checks, expected_checks);
+    }
 }
 
 #[test]

@@ -192,7 +192,7 @@ impl Arguments {
         );
         let devices = 0..addresses.len() * self.client.devices_per_node;
         let token = config.token.clone();
-        Ok((!addresses.is_empty()).then_some(DeviceSettings { addresses, devices, token }))
+        Ok((!addresses.is_empty()).then_some(DeviceSettings::new(addresses, devices, token)))
     }
 
     pub(super) fn resolve_client_config(&self) -> Result<ClientConfig> {

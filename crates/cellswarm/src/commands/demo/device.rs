@@ -28,7 +28,7 @@ impl DeviceConnection {
 
     /// Publishes with QoS 1, and waits for the acknowledgement.
     pub async fn publish_message(&mut self, topic: String, payload: String) -> Result<()> {
-        let publish = build_publish(topic, payload, PACKET_ID);
+        let publish = build_publish(topic, payload, Some(PACKET_ID));
         self.require_response(publish, Packet::PublishAck { packet_id: PACKET_ID }).await
     }
 
