@@ -66,7 +66,7 @@ impl CounterMethods for BlobMethods {
 
 /// Addresses the cells `TYPE/PREFIX-NUMBER`.
 pub struct SwarmTarget<M> {
-    pub(crate) methods: M,
+    methods: M,
     name_prefix: String,
     /// One client per sender. They share their connections.
     senders: Vec<Client>,
@@ -86,7 +86,7 @@ impl<M: CounterMethods> SwarmTarget<M> {
         Ok(Self { methods, name_prefix: name_prefix.to_owned(), senders })
     }
 
-    pub(crate) fn build_cell_name(&self, cell_number: u64) -> CellName {
+    fn build_cell_name(&self, cell_number: u64) -> CellName {
         CellName::new(M::TYPE_NAME, &format!("{}-{cell_number}", self.name_prefix))
             .expect("the constructor validates the prefix")
     }

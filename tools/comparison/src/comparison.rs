@@ -57,6 +57,9 @@ impl<'a> Comparison<'a> {
         let remaining_time = self.deadline.map(|deadline| deadline - start_time);
         let deadline = remaining_time.map(|time| start_time + time / self.remaining_run_count);
         self.remaining_run_count -= 1;
+        if !system.supports_scenario(scenario) {
+            return Ok(None);
+        }
         let label = format!("{} {}", scenario.name, system.name);
         for _ in 0..MAX_PEER_ATTEMPTS {
             match measure_run(system, scenario, self.options, deadline).await {

@@ -47,7 +47,7 @@ enum Command {
 
 #[derive(Args)]
 struct Options {
-    /// {loopback,boards-5,boards-15}/{uniform,zipf,hot,reads,large,slow-link,kill,stop}, separated by commas
+    /// {loopback,boards-5,boards-15}/{uniform,zipf,hot,reads,large,devices,slow-link,kill,stop}, separated by commas
     #[arg(long, value_delimiter = ',', action = clap::ArgAction::Set)]
     scenarios: Vec<Scenario>,
     /// cellswarm[:BINARY], etcd[:GROUPS] or nats[:GROUPS], separated by commas

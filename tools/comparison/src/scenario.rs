@@ -21,6 +21,8 @@ pub struct Scenario {
     pub has_board_links: bool,
     /// If true, the first board has a slower link than the others.
     pub has_slow_link: bool,
+    /// If true, MQTT devices send the messages, and etcd takes no part.
+    pub has_devices: bool,
     pub workload: Workload,
     pub state_kib: usize,
     /// If set, the first node gets this signal, and the result is a failover time and not a rate.
@@ -52,7 +54,7 @@ impl FromStr for Scenario {
         let uniform = Workload::new(0..CELLS_PER_NODE * node_count);
         let failover = Workload::new(0..FAILOVER_CELLS_PER_NODE * node_count);
         let (workload, state_kib, fault_signal) = match workload_name {
-            "uniform" => (uniform, 1, None),
+            "uniform" | "devices" => (uniform, 1, None),
             "slow-link" if has_board_links => (uniform, 1, None),
             "zipf" => (Workload { zipf_exponent: 1.0, ..uniform }, 1, None),
             "hot" => {
@@ -63,7 +65,7 @@ impl FromStr for Scenario {
             "kill" => (failover, 1, Some(Signal::KILL)),
             "stop" => (failover, 1, Some(Signal::STOP)),
             _ => bail!(
-                "expected the workload uniform, zipf, hot, reads, large, slow-link (on boards), kill or stop"
+                "expected the workload uniform, zipf, hot, reads, large, devices, slow-link (on boards), kill or stop"
             ),
         };
         let (name, node_count) = (name.to_owned(), node_count as usize);
@@ -73,6 +75,7 @@ impl FromStr for Scenario {
             node_count,
             has_board_links,
             has_slow_link,
+            has_devices: workload_name == "devices",
             workload,
             state_kib,
             fault_signal,

@@ -6,13 +6,18 @@ use std::str::FromStr;
 
 use anyhow::{Result, bail};
 use cellswarm_launcher::{ClusterOptions, LocalCluster};
-use cellswarm_load::{BlobMethods, LoadGenerator, StateLayout, StateSize, SwarmTarget, Workload};
+use cellswarm_load::{
+    BlobMethods, CounterMethods, DEFAULT_DEVICES_PER_NODE, DeviceSettings, LoadGenerator,
+    SENSOR_SOURCE, SensorMethods, StateLayout, StateSize, SwarmTarget, Workload,
+    start_device_generator,
+};
 
 use crate::Options;
 use crate::machines::Machines;
 use crate::peers::{MAX_GROUP_COUNT, Peer, PeerLauncher};
 use crate::scenario::Scenario;
 
+pub const CELL_NAME_PREFIX: &str = "c";
 /// Holds a node's 400 cells of 64 KiB. The default is sized for a site, with 167 smaller ones.
 const LARGE_STATE_CACHE_FLAG: &str = "--cache-mib=36";
 
@@ -64,6 +69,10 @@ impl System {
         matches!(self.kind, SystemKind::Peer { .. })
     }
 
+    pub fn supports_scenario(&self, scenario: &Scenario) -> bool {
+        !(scenario.has_devices && matches!(self.kind, SystemKind::Peer { peer: Peer::Etcd, .. }))
+    }
+
     pub async fn start_servers(
         &self,
         scenario: &Scenario,
@@ -100,20 +109,36 @@ async fn start_swarm(
 ) -> Result<RunningSystem> {
     let mut options = ClusterOptions::new(binary, machines.directory.path(), scenario.node_count);
     options.types = vec![("blob", cellswarm_examples::BLOB)];
+    options.types.extend(scenario.has_devices.then_some((SensorMethods::TYPE_NAME, SENSOR_SOURCE)));
     let is_large = scenario.state_kib > 1;
     for (index, node) in options.nodes.iter_mut().enumerate() {
         node.ip_address = machines.addresses[index];
         node.command_prefix = machines.build_server_prefix(index);
-        node.extra_arguments.push("--allow-plain-http".to_owned());
+        node.extra_arguments
+            .extend(["--allow-plain-http", "--allow-plain-mqtt"].map(str::to_owned));
         node.extra_arguments.extend(is_large.then(|| LARGE_STATE_CACHE_FLAG.to_owned()));
     }
     let cluster = LocalCluster::start(options).await?;
     let size = StateSize::FixedKib(scenario.state_kib);
     let layout = if is_large { StateLayout::Value } else { StateLayout::Keys };
-    let generator = LoadGenerator::start(&scenario.workload, || {
-        let config = cluster.build_client_config();
-        SwarmTarget::new(config, &scenario.workload, "c", BlobMethods { size, layout })
-    })?;
+    let (workload, config, methods) =
+        (&scenario.workload, cluster.build_client_config(), BlobMethods { size, layout });
+    let generator = if scenario.has_devices {
+        let addresses = cluster.nodes.iter().map(|node| node.mqtt_address()).collect();
+        let devices = 0..DEFAULT_DEVICES_PER_NODE * scenario.node_count;
+        let settings = DeviceSettings::new(addresses, devices, config.token.clone());
+        start_device_generator(
+            settings,
+            &config,
+            workload,
+            CELL_NAME_PREFIX,
+            SensorMethods(methods),
+        )?
+    } else {
+        LoadGenerator::start(workload, || {
+            SwarmTarget::new(config.clone(), workload, CELL_NAME_PREFIX, methods)
+        })?
+    };
     let server_pids = cluster.nodes.iter().map(|node| Vec::from_iter(node.pid())).collect();
     Ok(RunningSystem { generator, server_pids, _processes: Box::new(cluster) })
 }

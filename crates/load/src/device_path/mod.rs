@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use cellswarm_client::{ClientConfig, ClientError, ErrorCode, Message, Protocol, Reply};
+use cellswarm_client::{ClientConfig, ClientError, ErrorCode, Protocol, Reply};
 pub use connection::{MqttStream, build_publish, open_mqtt_stream};
 pub use relay_log::{COMMANDS_EXPECTED, COMMANDS_ON_TIME, COMMANDS_RECEIVED};
 use tokio::sync::{mpsc, oneshot};
@@ -86,6 +86,8 @@ pub struct DeviceSettings {
     pub use_message_ids: bool,
     /// How many of the first cell's senders use HTTP instead of MQTT.
     pub http_sender_count: usize,
+    /// False for a broker that runs no handler, and so emits no command.
+    pub has_relays: bool,
 }
 
 impl DeviceSettings {
@@ -98,6 +100,7 @@ impl DeviceSettings {
             use_qos_0: false,
             use_message_ids: false,
             http_sender_count: 0,
+            has_relays: true,
         }
     }
 }
@@ -110,6 +113,23 @@ pub fn start_device_generator(
     name_prefix: &str,
     methods: SensorMethods,
 ) -> Result<LoadGenerator> {
+    let http_config =
+        ClientConfig { protocol: Protocol::Http, use_direct_routing: false, ..config.clone() };
+    start_broker_generator(settings, workload, name_prefix, methods, |use_http| {
+        let config = if use_http { &http_config } else { config };
+        SwarmTarget::new(config.clone(), workload, name_prefix, methods)
+    })
+}
+
+/// Like [`start_device_generator`], for any MQTT broker. `create_target(false)` returns the target
+/// that creates and reads the cells, and `create_target(true)` that of the HTTP senders.
+pub fn start_broker_generator<T: Target + Send>(
+    settings: DeviceSettings,
+    workload: &Workload,
+    name_prefix: &str,
+    methods: SensorMethods,
+    create_target: impl Fn(bool) -> Result<T>,
+) -> Result<LoadGenerator> {
     let (device_count, thread_count) = (settings.devices.len(), workload.thread_count);
     ensure!(
         device_count >= thread_count,
@@ -117,10 +137,8 @@ pub fn start_device_generator(
     );
     let settings = Arc::new(settings);
     LoadGenerator::start_with_local_targets(workload, |thread_index| {
-        let cells = SwarmTarget::new(config.clone(), workload, name_prefix, methods)?;
-        let http_config =
-            ClientConfig { protocol: Protocol::Http, use_direct_routing: false, ..config.clone() };
-        let http_cells = SwarmTarget::new(http_config, workload, name_prefix, methods)?;
+        let (cells, http_cells) = (create_target(false)?, create_target(true)?);
+        let topic_prefix = format!("cells/{}/{name_prefix}-", SensorMethods::TYPE_NAME);
         let settings = settings.clone();
         Ok(move || {
             let group = Rc::<DeviceGroup>::default();
@@ -134,6 +152,8 @@ pub fn start_device_generator(
             DeviceTarget {
                 cells,
                 http_cells,
+                methods,
+                topic_prefix,
                 devices: devices.collect(),
                 settings,
                 group,
@@ -149,18 +169,21 @@ struct DeviceHandle {
     last_sequence: Cell<u64>,
 }
 
-struct DeviceTarget {
-    cells: SwarmTarget<SensorMethods>,
-    http_cells: SwarmTarget<SensorMethods>,
+struct DeviceTarget<T> {
+    cells: T,
+    http_cells: T,
+    methods: SensorMethods,
+    /// The part of a topic that precedes the cell number.
+    topic_prefix: String,
     devices: Vec<DeviceHandle>,
     settings: Arc<DeviceSettings>,
     group: Rc<DeviceGroup>,
     thread_count: usize,
 }
 
-enum Write {
+enum Write<T> {
     Mqtt(Reading),
-    Http(Box<Message>),
+    Http(Box<T>),
 }
 
 struct Reading {
@@ -169,7 +192,7 @@ struct Reading {
     failure: Option<Failure>,
 }
 
-impl DeviceTarget {
+impl<T> DeviceTarget<T> {
     /// Returns the device at `offset` among those of the cell: its relay, then its probes.
     fn get_device(&self, cell_number: u64, offset: usize) -> &DeviceHandle {
         &self.devices[(cell_number as usize / self.thread_count + offset) % self.devices.len()]
@@ -179,15 +202,16 @@ impl DeviceTarget {
         let (relay_log, temperature) = (&self.group.relay_log, rand::random_range(TEMPERATURES));
         let time_ms = relay_log.borrow().get_time_ms();
         let (method, payload) =
-            self.cells.methods.format_reading(cell_number, probe, temperature, time_ms);
-        let mut topic = format!("cells/{}/{method}", self.cells.build_cell_name(cell_number));
+            self.methods.format_reading(cell_number, probe, temperature, time_ms);
+        let mut topic = format!("{}{cell_number}/{method}", self.topic_prefix);
         let device = self.get_device(cell_number, 1 + probe);
         if self.settings.use_message_ids {
             device.last_sequence.update(|sequence| sequence + 1);
             topic += &format!("/probe-{:016x}/{}", device.sender_id, device.last_sequence.get());
         }
         self.run_action(device, Action::Publish { topic, payload }).await?;
-        relay_log.borrow_mut().expected_count += u64::from(temperature > COMMAND_TEMPERATURE);
+        relay_log.borrow_mut().expected_count +=
+            u64::from(self.settings.has_relays && temperature > COMMAND_TEMPERATURE);
         Ok(())
     }
 
@@ -213,13 +237,15 @@ impl DeviceTarget {
     }
 }
 
-impl Target for DeviceTarget {
-    type Write = Write;
+impl<T: Target> Target for DeviceTarget<T> {
+    type Write = Write<T::Write>;
 
     async fn create_cell(&self, cell_number: u64) -> Result<u64, Failure> {
         let counter = self.cells.create_cell(cell_number).await?;
-        let filter = format!("cells/{}/events/relay", self.cells.build_cell_name(cell_number));
-        self.run_action(self.get_device(cell_number, 0), Action::Subscribe { filter }).await?;
+        if self.settings.has_relays {
+            let filter = format!("{}{cell_number}/events/relay", self.topic_prefix);
+            self.run_action(self.get_device(cell_number, 0), Action::Subscribe { filter }).await?;
+        }
         Ok(counter)
     }
 
@@ -227,7 +253,7 @@ impl Target for DeviceTarget {
         self.cells.read_counter(cell_number).await
     }
 
-    async fn prepare_write(&self, cell_number: u64, probe: usize) -> Result<Write, Failure> {
+    async fn prepare_write(&self, cell_number: u64, probe: usize) -> Result<Self::Write, Failure> {
         if (1..=self.settings.http_sender_count).contains(&probe) {
             return Ok(Write::Http(
                 self.http_cells.prepare_write(cell_number, probe).await?.into(),
@@ -236,7 +262,7 @@ impl Target for DeviceTarget {
         Ok(Write::Mqtt(Reading { cell_number, probe, failure: None }))
     }
 
-    async fn send_write(&self, write: &mut Write) -> Result<Option<u64>, Failure> {
+    async fn send_write(&self, write: &mut Self::Write) -> Result<Option<u64>, Failure> {
         match write {
             Write::Http(message) => self.http_cells.send_write(message).await,
             // Only the device resends, because a new publish could take effect again.

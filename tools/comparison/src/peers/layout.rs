@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use super::Peer;
 
 const REPLICA_COUNT: usize = 5;
-const PORTS_PER_MEMBER: usize = 3;
+const PORTS_PER_MEMBER: usize = 4;
 
 pub struct Group {
     pub index: usize,
@@ -22,9 +22,10 @@ pub struct Member {
     pub name: String,
     pub client_address: SocketAddr,
     pub peer_address: SocketAddr,
+    pub mqtt_address: SocketAddr,
 }
 
-/// Uses at most `3 * 5 * group_count` or `3 * addresses.len()` ports, from `first_port` on.
+/// Uses at most `4 * 5 * group_count` or `4 * addresses.len()` ports, from `first_port` on.
 pub fn assign_groups(
     peer: Peer,
     group_count: usize,
@@ -48,6 +49,7 @@ pub fn assign_groups(
                 name: format!("server-{process_index}"),
                 client_address: get_address(node_index, process_index * PORTS_PER_MEMBER),
                 peer_address: get_address(node_index, process_index * PORTS_PER_MEMBER + 1),
+                mqtt_address: get_address(node_index, process_index * PORTS_PER_MEMBER + 3),
             }
         };
         Group {

@@ -3,6 +3,7 @@
 mod etcd;
 mod layout;
 mod nats;
+mod nats_mqtt;
 mod store;
 
 use std::fs::File;
@@ -29,7 +30,7 @@ pub use store::Store;
 pub const MAX_GROUP_COUNT: usize = 15;
 /// Below the launcher's range, and enough for `MAX_GROUP_COUNT` groups.
 const FIRST_PORTS: Range<u16> = 2000..11_000;
-const PORT_COUNT: u16 = 225;
+const PORT_COUNT: u16 = 300;
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(45);
 const NATS_JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_NATS_RESTARTS: usize = 3;
@@ -61,9 +62,12 @@ pub struct PeerLauncher<'a> {
 }
 
 impl PeerLauncher<'_> {
+    /// NATS keeps all MQTT messages in one stream, so with devices, `group_count` multiplies their
+    /// number instead.
     pub async fn start_system(&self, group_count: usize) -> Result<RunningSystem> {
+        let stream_count = if self.scenario.has_devices { 1 } else { group_count };
         let addresses = &self.machines.addresses;
-        let groups = assign_groups(self.peer, group_count, addresses, find_free_ports()?);
+        let groups = assign_groups(self.peer, stream_count, addresses, find_free_ports()?);
         let mut servers = self.start_servers(&groups)?;
         // About one NATS 2.10 process in 100 never sends a Raft message, and so joins no cluster
         // until it is restarted (journal/peer-comparison.md).
@@ -82,6 +86,16 @@ impl PeerLauncher<'_> {
         let mut server_pids = vec![Vec::new(); addresses.len()];
         for (node_index, process) in &servers {
             server_pids[*node_index].push(process.0.id());
+        }
+        if self.scenario.has_devices {
+            let group = &groups[0];
+            self.retry_until_ready(STARTUP_TIMEOUT, async || {
+                nats_mqtt::prepare_broker(group).await
+            })
+            .await?;
+            let generator =
+                nats_mqtt::start_generator(group, &self.scenario.workload, group_count)?;
+            return Ok(RunningSystem { generator, server_pids, _processes: Box::new(servers) });
         }
         let owners = try_join_all(groups.iter().map(|group| self.start_owner(group))).await?;
         let generator = LoadGenerator::start(&self.scenario.workload, || {
@@ -106,8 +120,7 @@ impl PeerLauncher<'_> {
         let (program, arguments) = match self.peer {
             Peer::Etcd => ("etcd", etcd::build_arguments(group, member, &data_directory)),
             Peer::Nats => {
-                let use_compression = self.scenario.has_board_links;
-                let config = nats::build_config(groups, member, &data_directory, use_compression);
+                let config = nats::build_config(groups, member, &data_directory, self.scenario);
                 let config_path = data_directory.with_extension("conf");
                 std::fs::write(&config_path, config)?;
                 ("nats-server", vec![format!("--config={}", config_path.display())])

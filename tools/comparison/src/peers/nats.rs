@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 
 use super::layout::{Group, Member};
 use super::store::{Entry, Store};
+use crate::scenario::Scenario;
 
 const NO_MESSAGE_ERROR: u64 = 10037;
 const WRONG_SEQUENCE_ERROR: u64 = 10071;
@@ -23,14 +24,14 @@ pub fn build_config(
     groups: &[Group],
     member: &Member,
     data_directory: &Path,
-    use_compression: bool,
+    scenario: &Scenario,
 ) -> String {
     let own_groups = groups.iter().filter(|group| group.members.contains(member));
     let tags: Vec<_> = own_groups.map(|group| get_stream_name(group.index)).collect();
     let members = groups.iter().flat_map(|group| &group.members).filter(|other| *other != member);
     let routes: std::collections::BTreeSet<_> =
         members.map(|other| format!("nats://{}", other.peer_address)).collect();
-    let config = json!({
+    let mut config = json!({
         "server_name": member.name,
         "server_tags": tags,
         "listen": member.client_address,
@@ -39,9 +40,13 @@ pub fn build_config(
             "name": "comparison",
             "listen": member.peer_address,
             "routes": routes,
-            "compression": if use_compression { "s2_fast" } else { "off" },
+            "compression": if scenario.has_board_links { "s2_fast" } else { "off" },
         },
     });
+    if scenario.has_devices {
+        config["mqtt"] =
+            json!({"listen": member.mqtt_address, "stream_replicas": groups[0].members.len()});
+    }
     format!("{config:#}")
 }
 
@@ -77,9 +82,15 @@ fn get_stream_name(group_index: usize) -> String {
     format!("g{group_index}")
 }
 
-fn ensure_success(response: &Value) -> Result<()> {
+pub fn ensure_success(response: &Value) -> Result<()> {
     ensure!(response["error"].is_null(), "JetStream answered {}", response["error"]);
     Ok(())
+}
+
+pub async fn send_api_request(client: &Client, operation: &str, request: Value) -> Result<Value> {
+    let response =
+        client.request(format!("$JS.API.{operation}"), request.to_string().into()).await?;
+    Ok(serde_json::from_slice(&response.payload)?)
 }
 
 pub struct Nats {
@@ -89,9 +100,8 @@ pub struct Nats {
 
 impl Nats {
     async fn call_api(&self, operation: &str, request: Value) -> Result<Value> {
-        let subject = format!("$JS.API.STREAM.{operation}.{}", self.stream_name);
-        let response = self.client.request(subject, request.to_string().into()).await?;
-        Ok(serde_json::from_slice(&response.payload)?)
+        send_api_request(&self.client, &format!("STREAM.{operation}.{}", self.stream_name), request)
+            .await
     }
 }
 
