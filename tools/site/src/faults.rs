@@ -236,6 +236,9 @@ pub async fn inject_faults(
             let sweep = if fault.start_seconds == seconds && fault.stops_nodes() {
                 let signal = if fault.is_power_loss() { Signal::KILL } else { Signal::TERM };
                 stopped_boards.iter().try_for_each(|&board| boards.stop_node(board, signal))?;
+                if fault.is_site_outage() {
+                    continue;
+                }
                 // During another fault, any replica may be the host.
                 let includes_followers = !previous.down_boards.is_empty();
                 tokio::spawn(sweeper.measure_failover(

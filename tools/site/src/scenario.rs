@@ -261,6 +261,14 @@ impl Scenario {
             "board_count must be at least {DEFAULT_REPLICA_COUNT}"
         );
         ensure!(self.cores_per_board >= 0.1, "cores_per_board must be at least 0.1");
+        ensure!(
+            self.boot_period_seconds == 0.0 || self.checks_regained_majorities,
+            "boot_period_seconds requires checks_regained_majorities"
+        );
+        ensure!(
+            self.faults.is_empty() || self.loads.iter().all(|load| !load.use_qos_0),
+            "use_qos_0 cannot be checked with faults, during which any publish may be lost"
+        );
         ensure!(!self.loads.is_empty(), "at least one [[loads]] table is required");
         for (index, load) in self.loads.iter().enumerate() {
             let (name, rate) = (&load.name, load.rate * self.rate_factor);

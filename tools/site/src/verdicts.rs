@@ -326,17 +326,13 @@ fn check_relays(results: &Results, load_index: usize) -> Verdict {
 fn check_counts(results: &Results, load_index: usize) -> Verdict {
     let scenario = &results.scenario;
     let total = results.sum_intervals(load_index, &(0.0..scenario.duration_seconds));
-    let exempt_count: u64 = list_exempt_periods(scenario)
-        .iter()
-        .map(|period| results.sum_intervals(load_index, period).message_count)
-        .sum();
     let unapplied_count = results.loads[load_index].statistics.get(UNAPPLIED_WRITES);
     let lost_count = unapplied_count.unwrap_or(&f64::NAN) + total.error_count as f64;
     let details = format!(
-        "{}: {lost_count} of {} publishes at QoS 0 had no effect; {exempt_count} were sent during faults",
+        "{}: {lost_count} of {} publishes at QoS 0 had no effect",
         scenario.loads[load_index].name, total.message_count
     );
-    Verdict { check: "readings counted", has_passed: lost_count <= exempt_count as f64, details }
+    Verdict { check: "readings counted", has_passed: lost_count == 0.0, details }
 }
 
 fn check_latency(results: &Results, load_index: usize, period: &Range<f64>) -> Verdict {

@@ -146,28 +146,28 @@ impl Device {
             let is_waiting = is_ping_pending || !self.unacknowledged.is_empty();
             let has_capacity = self.unacknowledged.len() < MAX_UNACKNOWLEDGED_COUNT;
             tokio::select! {
-                           biased;
-                           packet = stream.next() => {
-                               (silence_start, is_ping_pending) = (Instant::now(), false);
-                               last_read_time = silence_start;
-                               let packet = packet.context("the node closed the connection")??.0;
-                               self.handle_packet(&mut stream, packet).await?;
-                           }
-                           now = liveness_checks.tick() => {
-                               let silence = if is_waiting { now - silence_start } else { Duration::ZERO };
-                               ensure!(silence < RESPONSE_TIMEOUT, "no response for {silence:.1?}");
-                               let is_idle = (now - last_write_time).as_secs() >= KEEP_ALIVE_SECONDS.into()
-            || self.settings.use_qos_0 && now - last_read_time > QOS_0_PING_INTERVAL;
-                               if !is_ping_pending && (is_idle || silence > PING_DELAY) {
-                                   is_ping_pending = true;
-                                   stream.feed(Packet::PingRequest).await?;
-                               }
-                           }
-                           request = self.requests.recv(), if has_capacity => {
-                               let Some(request) = request else { return Ok(()) };
-                               self.write_request(&mut stream, request).await?;
-                           }
-                       }
+                biased;
+                packet = stream.next() => {
+                    (silence_start, is_ping_pending) = (Instant::now(), false);
+                    last_read_time = silence_start;
+                    let packet = packet.context("the node closed the connection")??.0;
+                    self.handle_packet(&mut stream, packet).await?;
+                }
+                now = liveness_checks.tick() => {
+                    let silence = if is_waiting { now - silence_start } else { Duration::ZERO };
+                    ensure!(silence < RESPONSE_TIMEOUT, "no response for {silence:.1?}");
+                    let is_idle = (now - last_write_time).as_secs() >= KEEP_ALIVE_SECONDS.into()
+                        || self.settings.use_qos_0 && now - last_read_time > QOS_0_PING_INTERVAL;
+                    if !is_ping_pending && (is_idle || silence > PING_DELAY) {
+                        is_ping_pending = true;
+                        stream.feed(Packet::PingRequest).await?;
+                    }
+                }
+                request = self.requests.recv(), if has_capacity => {
+                    let Some(request) = request else { return Ok(()) };
+                    self.write_request(&mut stream, request).await?;
+                }
+            }
             if !is_waiting {
                 silence_start = Instant::now();
             }
