@@ -22,6 +22,8 @@ pub enum Signal {
     Shutdown = 4,
     /// The node sees no majority of the members.
     Isolated = 8,
+    /// The node has lost its floating addresses, and resets their connections next.
+    CutOff = 16,
 }
 
 #[derive(Default)]
@@ -98,6 +100,12 @@ impl Session {
         Record { control: self.server.control.clone(), client_key: self.client_key }
     }
 
+    /// True if the client has opened a later connection to this node.
+    pub fn has_successor(&self) -> bool {
+        let clients = self.server.registry.0.lock();
+        clients[&self.client_key].last().is_some_and(|last| !Arc::ptr_eq(last, &self.signals))
+    }
+
     /// Makes the client's other connections on this node check their ownership.
     pub fn signal_other_connections(&self) {
         let clients = self.server.registry.0.lock();
@@ -110,8 +118,13 @@ impl Session {
     pub fn take_signals(&self, context: &Context) -> impl Iterator<Item = Signal> + use<> {
         self.signals.waker.register(context.waker());
         let pending = self.signals.pending.swap(0, Ordering::AcqRel);
-        let signals =
-            [Signal::Shutdown, Signal::CatalogChanged, Signal::VerifyOwnership, Signal::Isolated];
+        let signals = [
+            Signal::Shutdown,
+            Signal::CatalogChanged,
+            Signal::VerifyOwnership,
+            Signal::Isolated,
+            Signal::CutOff,
+        ];
         signals.into_iter().filter(move |&signal| pending & signal as u8 != 0)
     }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cellswarm_types::{
-    CellId, CellName, CellPattern, Event, EventStream, Priority, SubscriptionId, Version,
+    CellId, CellName, CellPattern, Event, EventStream, Priority, SubscriptionId, SwarmTime, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -68,11 +68,13 @@ pub(super) enum InterestChange {
         cell: CellId,
         stream: EventStream,
     },
-    /// The answer is an empty segment for each matching hosted cell, and then `Listed`.
+    /// The answer is `Listing`, an empty segment for each matching hosted cell, and `Listed`.
     AddPattern {
         id: SubscriptionId,
         pattern: CellPattern,
         stream: EventStream,
+        /// The subscribing node's time. The receiver adopts it, so no later event precedes the start.
+        swarm_time: SwarmTime,
     },
     RemovePattern {
         id: SubscriptionId,
@@ -86,7 +88,9 @@ pub(crate) enum Notice {
     Released(CellId),
     /// The sender is a replica of the cell, whose host or majority is down.
     Unhosted(CellName),
-    Listed(SubscriptionId),
+    /// The notices up to `Listed` concern only this pattern.
+    Listing(SubscriptionId),
+    Listed,
 }
 
 /// Consecutive committed events of one stream. It is a fact about the cell's history, so it is
