@@ -17,7 +17,7 @@ from test_tools import find_free_port
 
 @pytest.fixture(scope="module")
 def swarm(tmp_path_factory):
-    with run_swarm(tmp_path_factory.mktemp("cluster")) as swarm:
+    with run_swarm(tmp_path_factory.mktemp("cluster"), "--wear-budget-gb-per-day=0") as swarm:
         yield swarm
 
 
@@ -152,7 +152,11 @@ def test_resumes_a_wildcard_session_with_commands_of_9000_cells(swarm, connect_r
     client.add_subscription(f"cells/recorder/+/events/{name}", 2)
     client.close_socket()
     with ThreadPoolExecutor(16) as executor:
-        list(executor.map(lambda cell: swarm.emit_events(cell, (name, int(cell), ONE_SHOT)), expected))
+        list(
+            executor.map(
+                lambda cell: swarm.emit_events(cell, (name, int(cell), ONE_SHOT)), expected
+            )
+        )
     assert sorted(connect_raw(name, 1).receive_payloads_until(*expected), key=int) == expected
     client = connect_raw(name, 2)
     swarm.emit_events(expected[-1], (name, -1, ONE_SHOT))

@@ -148,7 +148,8 @@ impl Outbound {
             self.deliveries.mark_superseded(key, event.token);
             let last_token = self.deliveries.topics.get_token(key);
             // Routes can give several names one topic, whose current value is the last of theirs.
-            let is_current = backlog.last_values.get(&key) == Some(&event.token);
+            let is_current = origin == Origin::CurrentValue
+                && backlog.last_values.get(&key) == Some(&event.token);
             let is_replay = is_current && matched.replay_number >= feed.min_replay_number;
             let is_due = match (last_token, origin) {
                 // An earlier connection may have sent a newer value.

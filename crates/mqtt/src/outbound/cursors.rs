@@ -23,7 +23,7 @@ struct Cursor {
     last: FencingToken,
     time: SwarmTime,
     /// Limits the cursor to the event name, or to the topic, with this hash.
-    scope: Option<u64>,
+    scope: Option<CellId>,
     first: FencingToken,
 }
 
@@ -44,7 +44,7 @@ impl Cursors {
         let convert_format_3 = |(last, time, _): (_, _, Option<CellId>)| Cursor {
             last,
             time,
-            scope: Some(key.1),
+            scope: Some(CellId(key.1)),
             first: FencingToken::default(),
         };
         let cursor = decode_value(value).or_else(|_| decode_value(value).map(convert_format_3))?;
@@ -62,9 +62,10 @@ impl Cursors {
     }
 
     pub fn contains_command(&self, (cell, topic_hash): TopicKey, command: &Event) -> bool {
-        let scopes = [None, Some(hash_event_name(&command.name).get().into()), Some(topic_hash)];
+        let scopes = [hash_event_name(&command.name).get().into(), topic_hash];
         self.list_cursors(cell).any(|cursor| {
-            scopes.contains(&cursor.scope) && (cursor.first..=cursor.last).contains(&command.token)
+            cursor.scope.is_none_or(|scope| scopes.contains(&scope.0))
+                && (cursor.first..=cursor.last).contains(&command.token)
         })
     }
 
@@ -83,7 +84,7 @@ impl Cursors {
         record: Option<&mut RecordWriter>,
     ) {
         let (source_hash, token) = (feed.hash_source(), command.token);
-        let scope = feed.event_name_hash.map(|hash| hash.get().into());
+        let scope = feed.event_name_hash.map(|hash| CellId(hash.get().into()));
         let initial = (Cursor { last: token, time: 0, scope, first: token }, false);
         let (cursor, is_stored) = self.entries.entry((cell, source_hash)).or_insert(initial);
         if token <= cursor.last && *is_stored {
