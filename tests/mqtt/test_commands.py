@@ -4,7 +4,6 @@ import itertools
 import os
 import signal
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import paho.mqtt.client as mqtt
