@@ -104,11 +104,12 @@ async fn serve_clients(
         tokio::spawn(serve_mqtt(listener, state.clone(), settings.allow_plain_mqtt));
     }
     let mut listen_addresses = settings.mqtt.into_iter().chain([settings.http]);
+    let mqtt = state.mqtt.clone();
     address_task.tracker.spawn(state.control.clone().serve_floating_addresses(
         node_name,
         listen_addresses.all(|address| address.ip().is_unspecified()),
         address_task.stop_signal.cancelled_owned(),
-        || std::future::ready(()),
+        move || mqtt.clone().send_fallbacks_early(),
     ));
     let router = create_router(state.clone(), settings.allow_origin);
     serve_http(http_listener, router, state, settings.allow_plain_http).await;

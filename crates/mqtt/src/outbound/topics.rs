@@ -1,6 +1,7 @@
 //! What a connection knows of its topics, in memory only: the last token, and the pending fallback.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use cellswarm_types::{CellId, CellName, Event, FencingToken, SwarmTime};
@@ -24,7 +25,7 @@ pub fn build_topic_key(cell: &CellName, topic: &str) -> TopicKey {
 impl MqttServer {
     /// Makes each connection that has pending fallbacks send them and close. Call it when this node
     /// is cut off, before its connections are reset.
-    pub async fn send_fallbacks_early(&self) {
+    pub async fn send_fallbacks_early(self: Arc<Self>) {
         self.registry.signal_all_clients(Signal::CutOff);
         sleep(EARLY_FALLBACK_DURATION).await;
     }
