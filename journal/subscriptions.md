@@ -77,6 +77,8 @@ A 257th event name used to evict the oldest current value, which could be a rela
 the eviction would not have brought the command back, so the run fails instead. A full cell can still
 replace each of its values.
 
+The rest of this section describes 0.3.0, and was a mistake: see [fallbacks](fallbacks.md).
+
 An event is linked to the one-shot timers of its run by their common version. A link by timer name
 would also cover a run that extends a timer without emitting. But a timer that sets itself again is
 always pending, so after an outage it would withhold a value for which no timer was ever late.
@@ -89,6 +91,19 @@ That alone delayed an "off" by up to a minute, and reading every second would co
 second for as long as the outage stays unmeasured. So two triggers restart the intervals: an empty
 segment, which a host pushes when a withholding timer ends, and a change in what the node's clock knows.
 A QoS 2 session stores which value it was denied. Its position cannot tell, because later events pass that value.
+
+## Many large patterns
+
+200 patterns over 5,000 cells took 165 to 278 MiB, and stalled their node. Each pair of a pattern and a cell
+had a catch-up. Each new pattern also made every host announce its cells again, to all patterns.
+
+An unread cell now takes 25 bytes, and becomes a catch-up only when a read can start and its subscriber keeps
+up. Evicted batches and unavailable cells return to that form. A listing is addressed to one pattern, and a
+host creates it only when its link has drained. Above 12 MiB, the newest large pattern is refused. Refusing
+the largest would have let each newcomer, which is still growing, displace an established subscriber.
+The same load now peaks at 32 MiB, and `/healthz` waits for 0.1 s of the node's CPU time (one run, test build).
+About half of the 200 are refused. Sharing one cursor per cell among patterns could serve all, but was not
+built: slow subscribers still need their own, and therefore the budget.
 
 ## Measurements
 

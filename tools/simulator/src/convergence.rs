@@ -110,7 +110,10 @@ fn check_replicas(
         (current_voters.len() == replicas.len(), "a host considers a current follower lagging"),
         (is_host_preferred, "the preferred member is not the host"),
         (
-            matches!(header.status, ValueStatus::Idle | ValueStatus::IdleWithErrors),
+            matches!(
+                header.status,
+                ValueStatus::Idle | ValueStatus::IdleWithErrors | ValueStatus::Deleted
+            ),
             "a cell has timers, sends or a seal pending",
         ),
     ];

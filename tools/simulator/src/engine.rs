@@ -20,6 +20,7 @@ use serde_json::json;
 use crate::EngineParameters;
 use crate::failing_timers::{DOSE_METHOD, FailingTimers, add_dose, check_doses};
 use crate::random::Random;
+use crate::relay::{SWITCH_METHOD, switch_relay_on};
 use crate::time_check::{TimeCheck, run_clock_method};
 
 const EMITTED_KEY: &str = "list-emitted";
@@ -84,25 +85,27 @@ impl Engine for NativeEngine {
         }
         self.catalog_revision += u64::from(self.random.draw_bool(DEPLOYMENT_PROBABILITY));
         let is_deferred = self.random.draw_bool(self.parameters.deferral_probability);
-        let result =
-            match self.random.draw_bool(self.parameters.refusal_probability) {
-                true if is_deferred => {
-                    Err(ErrorCode::Unavailable.with_message("injected engine failure"))
-                }
-                true => return RunStatus::NotReady,
-                false if invocation.method == "fail" => {
-                    Err(ErrorCode::HandlerError.with_message("failed"))
-                }
-                false if invocation.method == DOSE_METHOD => {
-                    self.failing_timers.run_step(&mut self.random, &invocation)
-                }
-                false if invocation.method == "confirm" => Ok(confirm_send(&invocation)),
-                false if invocation.method == "record" && !self.has_method(&invocation) => {
-                    Err(ErrorCode::UnknownMethod.with_message("the catalog is stale"))
-                }
-                false => Ok(run_clock_method(&invocation)
-                    .unwrap_or_else(|| self.compute_effects(&invocation))),
-            };
+        let result = match self.random.draw_bool(self.parameters.refusal_probability) {
+            true if is_deferred => {
+                Err(ErrorCode::Unavailable.with_message("injected engine failure"))
+            }
+            true => return RunStatus::NotReady,
+            false if invocation.method == "fail" => {
+                Err(ErrorCode::HandlerError.with_message("failed"))
+            }
+            false if invocation.method == DOSE_METHOD => {
+                self.failing_timers.run_step(&mut self.random, &invocation)
+            }
+            false if invocation.method == SWITCH_METHOD => Ok(switch_relay_on(&mut self.random)),
+            false if invocation.method == "confirm" => Ok(confirm_send(&invocation)),
+            false if invocation.method == "record" && !self.has_method(&invocation) => {
+                Err(ErrorCode::UnknownMethod.with_message("the catalog is stale"))
+            }
+            false => {
+                Ok(run_clock_method(&invocation)
+                    .unwrap_or_else(|| self.compute_effects(&invocation)))
+            }
+        };
         let result =
             result.map(|effects| self.time_check.stamp_effects(&invocation, fired_timer, effects));
         let outcome = RunOutcome { deployment: 1, result, log_lines: Vec::new() };

@@ -18,6 +18,7 @@ mod network;
 mod node;
 mod parameters;
 mod random;
+mod relay;
 mod runner;
 mod simulation;
 mod subscribers;

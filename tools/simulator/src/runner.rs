@@ -38,6 +38,7 @@ pub fn run_seed(seed: u64, mutation: Option<&'static str>) -> Result<Summary, Fa
     let result = catch_unwind(|| {
         let mut random = Random::new(seed);
         let mut simulation = Simulation::new(Parameters::draw_parameters(&mut random));
+        simulation.relay.is_running = true;
         if seed.is_multiple_of(OUTAGE_SEED_INTERVAL) {
             OutagePhase::new(&mut simulation, Random::new(!seed)).run_phase();
         }

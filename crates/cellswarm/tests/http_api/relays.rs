@@ -150,6 +150,11 @@ async fn fault_24_relay_stays_off_after_a_measured_outage() {
 
 #[tokio::test]
 async fn fault_24_relay_stays_off_after_an_outage_of_unknown_length() {
+    assert_eq!(interrupt_dose(15, 20, true).await, "FALLBACK");
+}
+
+#[tokio::test]
+async fn short_outage_of_unknown_length_ends_a_long_dose() {
     assert_eq!(interrupt_dose(3600, 2, true).await, "FALLBACK");
 }
 

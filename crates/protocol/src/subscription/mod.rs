@@ -17,7 +17,6 @@ mod cursors;
 mod dense_map;
 mod links;
 mod location;
-mod memory;
 mod message;
 mod patterns;
 mod publisher;

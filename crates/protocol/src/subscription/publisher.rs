@@ -13,12 +13,12 @@ use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::memory::QUEUED_EVENT_BYTES;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellId, CellPattern, EventStream, RecordHeader, ReplicaId, SubscriptionId, Timestamp,
+    CellId, CellPattern, Charge, EventStream, Quota, RecordHeader, ReplicaId, SubscriptionId,
+    Timestamp,
 };
 
 use super::channel::{Channel, FRAME_BYTES};
 use super::dense_map::DenseMap;
-use super::memory::MemoryCounter;
 use super::message::{
     Frame, InterestChange, LinkId, NOTICE_TRANSFER_KEY, Notice, SubscriptionMessage,
 };
@@ -38,6 +38,18 @@ fn build_interest_key(cell: CellId, stream: EventStream, peer: ReplicaId) -> Int
     (cell.0.to_be_bytes(), stream, peer.0.to_be_bytes())
 }
 
+/// Several links share it, and the last releases its memory.
+struct EncodedNotice {
+    encoding: Vec<u8>,
+    _charge: Charge,
+}
+
+impl AsRef<[u8]> for EncodedNotice {
+    fn as_ref(&self) -> &[u8] {
+        &self.encoding
+    }
+}
+
 struct Link {
     channel: Channel,
     received_at: Timestamp,
@@ -52,7 +64,7 @@ pub(super) struct Publisher {
     patterns: BTreeMap<(ReplicaId, SubscriptionId), (CellPattern, EventStream)>,
     /// The members of `patterns` whose cells have yet to be listed, oldest first.
     pending_listings: Vec<(ReplicaId, SubscriptionId)>,
-    memory: MemoryCounter,
+    memory: Quota,
 }
 
 /// Returns the notice that `replica` hosts its cell, if it does.
@@ -107,7 +119,7 @@ impl Publisher {
         for notice in std::mem::take(&mut context.node.notices) {
             self.publish_notice(&notice);
         }
-        while self.memory.get_byte_count() > QUEUED_EVENT_BYTES
+        while self.memory.get_usage() > QUEUED_EVENT_BYTES
             && let Some((&peer, link)) =
                 self.links.iter().max_by_key(|(_, link)| link.channel.queued_bytes())
             && link.channel.queued_bytes() > 0
@@ -169,7 +181,7 @@ impl Publisher {
 
     fn find_due_listing(&self) -> Option<usize> {
         self.pending_listings.iter().position(|(peer, _)| {
-            self.memory.get_byte_count() < QUEUED_EVENT_BYTES / 2
+            self.memory.get_usage() < QUEUED_EVENT_BYTES / 2
                 && self.links[peer].channel.queued_bytes() < FRAME_BYTES
         })
     }
@@ -256,7 +268,8 @@ impl Publisher {
     fn queue_notice(&mut self, peers: &[ReplicaId], notice: &Notice) {
         let encoding = encode(notice);
         let heap_bytes = encoding.capacity() + peers.len() * size_of::<Bytes>();
-        let item = Bytes::from_owner(self.memory.track_value(encoding, heap_bytes));
+        let charge = self.memory.charge_amount(size_of::<EncodedNotice>() + heap_bytes);
+        let item = Bytes::from_owner(EncodedNotice { encoding, _charge: charge });
         for peer in peers {
             if let Some(link) = self.links.get_mut(peer) {
                 link.channel.push_item(item.clone());

@@ -8,12 +8,11 @@ use std::sync::Arc;
 
 use cellswarm_types::memory::QUEUED_EVENT_BYTES;
 use cellswarm_types::{
-    ErrorCode, Event, EventBatch, EventPosition, SubscriberId, SubscriptionId, Timestamp, Update,
-    UpdateKind, UpdateResult, Version,
+    Charge, ErrorCode, Event, EventBatch, EventPosition, Quota, SubscriberId, SubscriptionId,
+    Timestamp, Update, UpdateKind, UpdateResult, Version,
 };
 
 use super::catch_ups::CatchUpKey;
-use super::memory::{MemoryCounter, Tracked};
 use super::registry::Filter;
 
 /// One delivery takes updates until it has this size.
@@ -21,7 +20,12 @@ const DELIVERY_BYTES: usize = 16 << 10;
 const REFUSAL_MESSAGE: &str = "this node's memory for pattern subscriptions is in use; subscribe \
      through another node, or to fewer cells";
 
-pub(super) type SharedBatch = Arc<Tracked<EventBatch>>;
+pub(super) type SharedBatch = Arc<ChargedBatch>;
+
+pub(super) struct ChargedBatch {
+    pub value: EventBatch,
+    charge: Charge,
+}
 
 /// Where a subscription was in a cell before a batch.
 #[derive(Clone, Copy)]
@@ -60,7 +64,7 @@ pub(super) struct Queues {
     /// The waiting subscribers that may have a queue.
     ready_subscribers: BTreeSet<SubscriberId>,
     entry_count: usize,
-    memory: MemoryCounter,
+    memory: Quota,
 }
 
 fn count_batch_bytes(batch: &EventBatch) -> usize {
@@ -106,8 +110,9 @@ impl Queue {
 
 impl Queues {
     pub fn share_batch(&self, batch: EventBatch) -> SharedBatch {
-        let heap_bytes = count_batch_bytes(&batch);
-        Arc::new(self.memory.track_value(batch, heap_bytes))
+        let charge =
+            self.memory.charge_amount(size_of::<ChargedBatch>() + count_batch_bytes(&batch));
+        Arc::new(ChargedBatch { value: batch, charge })
     }
 
     pub fn push_batch(&mut self, batch: QueuedBatch) {
@@ -158,7 +163,7 @@ impl Queues {
                 byte_count += size_of::<Update>();
                 updates.push(match entry {
                     Entry::Batch(queued) => {
-                        byte_count += count_batch_bytes(&queued.batch.value);
+                        byte_count += queued.batch.charge.get_amount();
                         queued.into_update()
                     }
                     Entry::Status(update) => *update,
@@ -180,7 +185,7 @@ impl Queues {
     }
 
     pub fn is_over_budget(&self) -> bool {
-        self.memory.get_byte_count() + self.entry_count * size_of::<Entry>() > QUEUED_EVENT_BYTES
+        self.memory.get_usage() + self.entry_count * size_of::<Entry>() > QUEUED_EVENT_BYTES
     }
 
     /// Removes and returns the batches of the subscriber whose first batch is the oldest.

@@ -19,6 +19,7 @@ use crate::clients::Clients;
 use crate::network::{Network, get_node_index};
 use crate::node::{Input, Node, Outputs, Process};
 use crate::random::Random;
+use crate::relay::Relay;
 use crate::subscribers::Subscribers;
 use crate::true_clock::{START_TIME, TrueClock};
 use crate::{Crash, Parameters};
@@ -33,6 +34,7 @@ pub struct Simulation {
     pub(crate) network: Network,
     pub(crate) clients: Clients,
     subscribers: Subscribers,
+    pub(crate) relay: Relay,
     /// The node that last logged a step of an activation, a transfer or a reconfiguration.
     pub(crate) transitioning_node: Option<NodeIndex>,
     true_clock: Rc<TrueClock>,
@@ -52,6 +54,7 @@ impl Simulation {
             network: Network::new(random.split_generator()),
             clients: Clients::new(&parameters, random.split_generator()),
             subscribers: Subscribers::new(Random::new(!parameters.seed)),
+            relay: Relay::new(Random::new(parameters.seed.rotate_left(1))),
             transitioning_node: None,
             true_clock: Rc::default(),
             random,
@@ -255,12 +258,15 @@ impl Simulation {
             process.run_batch(self.now, node.is_disk_stalled, &mut self.network);
         let stop_reason = process.runtime.get_stop_reason().cloned();
         self.subscribers.receive_updates(self.now, process);
+        self.relay.submit_due_request(self.now, process);
         self.subscribers.connect_subscribers(self.now, &mut self.nodes);
         if has_transition {
             self.transitioning_node = Some(index);
         }
         for (request_id, result) in results {
-            self.clients.finish_attempt(self.now, index, request_id, Some(result));
+            if !self.relay.check_result(&self.true_clock, request_id, &result) {
+                self.clients.finish_attempt(self.now, index, request_id, Some(result));
+            }
         }
         self.deliver_arrivals();
         if let Some(reason) = stop_reason {

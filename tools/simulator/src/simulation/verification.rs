@@ -66,6 +66,7 @@ impl Simulation {
     pub fn run_liveness_phase(&mut self) -> BTreeMap<CellName, Table> {
         tracing::info!(time = self.now.0, "liveness phase");
         self.clients.stop_load();
+        self.relay.is_running = false;
         self.network.parameters = NetworkParameters::default();
         self.end_faults();
         self.wait_for_convergence()

@@ -14,7 +14,7 @@ use crate::{disks, partitions};
 const MAX_SEED_COUNT: u64 = 1000;
 
 /// Each mutation with a part of the description of the violation that it must cause.
-const CAUGHT_BY_SEEDS: [(&str, &str); 26] = [
+const CAUGHT_BY_SEEDS: [(&str, &str); 28] = [
     ("accept_ignores_base", "divergence"),
     ("adopt_first_promise", "history"),
     ("answer_before_commit", "history"),
@@ -22,6 +22,7 @@ const CAUGHT_BY_SEEDS: [(&str, &str); 26] = [
     ("create_without_directory", "history"),
     ("drop_failed_timer", "doses"),
     ("evict_pending_source", "sends"),
+    ("expire_by_lower_bound", "relay"),
     ("ignore_calendar_lease", "time went back"),
     ("ignore_catalog_revision", "sends"),
     ("keep_upper_bound_across_restart", "calendar:"),
@@ -36,6 +37,7 @@ const CAUGHT_BY_SEEDS: [(&str, &str); 26] = [
     ("send_out_of_order", "sends"),
     ("skip_deduplication", "Once"),
     ("skip_directory_sync", "storage"),
+    ("skip_fallback", "relay"),
     ("skip_fsync", "storage"),
     ("skip_parking", "doses"),
     ("skip_write_back", "liveness"),
