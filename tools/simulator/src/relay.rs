@@ -111,6 +111,7 @@ impl Relay {
                 request.min_token
             );
             if let Some(expiry) = value.and_then(|value| value.expiry)
+                && token == request.min_token
                 && !clock.has_faulty_monotonic_clock.get()
             {
                 assert!(
