@@ -4,25 +4,23 @@
 //!
 //! A schedule advances in local time. Daylight saving, another zone and an operator's correction are
 //! all jumps of that time: skipped occurrences fire once, late, and repeated ones do not fire again.
+//! The exceptions are a long step back, and an expression that matches every hour: it has no time of
+//! day to repeat, so it continues through a change of the zone's offset.
 
 mod expression;
 mod local_time;
 mod text;
 
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{CALENDAR_TOLERANCE_MS, CalendarTime, UnixTime};
+use cellswarm_types::{CALENDAR_TOLERANCE_MS, CalendarTime, MAX_ROUTINE_STEP_MS, UnixTime};
 use expression::Expression;
 pub use expression::validate_cron;
 pub use local_time::LocalTime;
 use serde::{Deserialize, Serialize};
 pub use text::{format_unix_time, parse_past_time};
 
-/// A firing that lies further in the future happened under a wrong date. Waiting for it would stop
-/// the schedule for as long as the date was wrong.
-const MAX_REPEATED_SECONDS: i64 = 7 * 24 * 3600;
-
 /// One time that matches a cron expression. Occurrences that a jump skips share `unix_ms`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Occurrence {
     pub unix_ms: UnixTime,
     pub local_time: LocalTime,
@@ -60,8 +58,7 @@ impl CronSchedule {
     /// An `expression` that [`validate_cron`] refuses is never due.
     pub fn new(expression: String, now: &CalendarTime) -> Self {
         let local_now = LocalTime::from_unix_time(now.unix_ms, &now.zone);
-        let next = Expression::new(&expression).find_next(local_now);
-        let next = next.resolve_occurrence(&now.zone, now.unix_ms);
+        let next = Expression::new(&expression).find_occurrence(local_now, &now.zone, now.unix_ms);
         Self { expression, next, basis: ScheduleBasis::new(now), last_fired: None }
     }
 
@@ -70,36 +67,46 @@ impl CronSchedule {
         if now < self.next.unix_ms {
             return None;
         }
-        let local_now = LocalTime::from_unix_time(now, &self.basis.zone);
-        let latest = Expression::new(&self.expression).find_latest(local_now);
-        let latest = latest.filter(|&latest| latest > self.next.local_time);
-        Some(
-            latest.map_or(self.next, |time| {
-                time.resolve_occurrence(&self.basis.zone, self.next.unix_ms)
-            }),
-        )
+        let (expression, zone) = (Expression::new(&self.expression), &self.basis.zone);
+        let latest = expression.find_latest(LocalTime::from_unix_time(now, zone));
+        let latest = latest.and_then(|time| {
+            let second_instance = time.resolve_occurrence(zone, UnixTime::MAX);
+            let is_due = (self.next.unix_ms..=now).contains(&second_instance.unix_ms);
+            if is_due && expression.matches_every_hour() {
+                return Some(second_instance);
+            }
+            (time > self.next.local_time).then(|| time.resolve_occurrence(zone, self.next.unix_ms))
+        });
+        Some(latest.unwrap_or(self.next))
     }
 
     /// Records one firing for `next` and every other occurrence that is due.
     pub fn advance(&mut self, now: UnixTime) {
         let fired = self.find_last_due(now).unwrap_or(self.next).local_time;
-        let next = Expression::new(&self.expression).find_next(fired);
-        self.next = next.resolve_occurrence(&self.basis.zone, now);
+        self.next = Expression::new(&self.expression).find_occurrence(fired, &self.basis.zone, now);
         (self.basis.unix_ms, self.last_fired) = (now, Some(fired));
     }
 
-    /// Adapts the schedule to the zone of `now`, and to a step back to `now`.
-    pub fn reschedule(&mut self, now: &CalendarTime) {
+    /// Adapts the schedule to the zone of `now`, and to a step back to `now`. `is_long_step` says that
+    /// the step exceeded [`MAX_ROUTINE_STEP_MS`], which the basis shows only if it is recent.
+    pub fn reschedule(&mut self, now: &CalendarTime, is_long_step: bool) {
         let expression = Expression::new(&self.expression);
         let local_now = LocalTime::from_unix_time(now.unix_ms, &now.zone);
-        // An hourly schedule has no time of day to repeat, and must not pause for a zone's offset.
-        let is_restarted = (*self.basis.zone != *now.zone && expression.matches_every_hour())
-            || is_mutation_active("repeat_calendar_timer");
-        self.last_fired.take_if(|fired| {
-            is_restarted || fired.0.saturating_sub(local_now.0) > MAX_REPEATED_SECONDS
-        });
-        let next = expression.find_next(self.last_fired.unwrap_or(local_now).max(local_now));
-        self.next = next.min(self.next.local_time).resolve_occurrence(&now.zone, now.unix_ms);
+        let is_new_zone = *self.basis.zone != *now.zone;
+        if is_long_step
+            || self.basis.unix_ms.saturating_sub(now.unix_ms) > MAX_ROUTINE_STEP_MS
+            || is_new_zone && expression.matches_every_hour()
+            || is_mutation_active("repeat_calendar_timer")
+        {
+            self.last_fired = None;
+        }
+        if is_new_zone {
+            let next = expression.find_next(self.last_fired.unwrap_or(local_now).max(local_now));
+            self.next = next.min(self.next.local_time).resolve_occurrence(&now.zone, now.unix_ms);
+        } else if self.last_fired.is_none() {
+            self.next =
+                self.next.min(expression.find_occurrence(local_now, &now.zone, now.unix_ms));
+        }
         self.basis = ScheduleBasis::new(now);
     }
 }
@@ -108,6 +115,10 @@ impl CronSchedule {
 pub fn find_next_cron_time(expression: &str, zone: &str, after: UnixTime) -> Option<UnixTime> {
     let expression = Expression::new(expression);
     let mut local_time = LocalTime::from_unix_time(after, zone);
+    if expression.matches_every_hour() {
+        let unix_ms = expression.find_occurrence(local_time, zone, after).unix_ms;
+        return (unix_ms < UnixTime::MAX).then_some(unix_ms);
+    }
     loop {
         local_time = expression.find_next(local_time);
         match local_time.resolve_occurrence(zone, 0).unix_ms {

@@ -48,6 +48,12 @@ impl LocalTime {
     }
 }
 
+/// Returns the first change of the offset of `zone` after `time`.
+pub(crate) fn find_next_transition(time: UnixTime, zone: &str) -> Option<UnixTime> {
+    let start = Timestamp::from_second((time / 1000) as i64).ok()?;
+    Some(get_zone(zone).following(start).next()?.timestamp().as_millisecond() as UnixTime)
+}
+
 /// The site's zone was validated when it was set.
 fn get_zone(name: &str) -> TimeZone {
     find_time_zone(name).unwrap_or(TimeZone::UTC)

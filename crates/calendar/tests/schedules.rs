@@ -29,7 +29,7 @@ impl TestTimer {
         let mut firings = Vec::new();
         while self.now.unix_ms < parse_time(end) {
             if self.schedule.basis.is_obsolete(&self.now) {
-                self.schedule.reschedule(&self.now);
+                self.schedule.reschedule(&self.now, false);
             }
             while self.schedule.find_last_due(self.now.unix_ms).is_some() {
                 self.schedule.advance(self.now.unix_ms);
@@ -52,12 +52,37 @@ fn skipped_local_time_fires_once_at_the_jump() {
 fn repeated_local_time_fires_once() {
     TestTimer::new("30 2 * * *", ZONE, "10-30T12:00")
         .assert_firings("11-01T12:00", &["10-31T00:30", "11-01T01:30"]);
-    TestTimer::new("30 * * * *", ZONE, "10-31T00:00")
-        .assert_firings("10-31T03:00", &["10-31T00:30", "10-31T02:30"]);
     TestTimer::new("30 2 * * *", ZONE, "10-31T01:10")
         .assert_firings("10-31T12:00", &["10-31T01:30"]);
     let next = find_next_cron_time("30 2 * * *", ZONE, parse_time("10-31T01:10"));
     assert_eq!(next, Some(parse_time("11-01T01:30")));
+}
+
+#[test]
+fn hourly_schedule_keeps_its_interval_through_daylight_saving() {
+    // Lord Howe Island changes its offset by 30 minutes.
+    let starts =
+        [(ZONE, "10-30T22:00"), (ZONE, "03-27T22:00"), ("Australia/Lord_Howe", "04-03T12:00")];
+    for (zone, start) in starts {
+        let TestTimer { mut schedule, now } = TestTimer::new("*/5 * * * *", zone, start);
+        for time in (1..100).map(|index| now.unix_ms + index * 300_000) {
+            assert_eq!(schedule.next.unix_ms, time, "{zone} {start}");
+            assert_eq!(schedule.find_last_due(time).unwrap().unix_ms, time);
+            assert_eq!(find_next_cron_time("*/5 * * * *", zone, time - 1), Some(time));
+            schedule.advance(time);
+        }
+    }
+    TestTimer::new("30 * * * *", ZONE, "10-31T00:00")
+        .assert_firings("10-31T03:00", &["10-31T00:30", "10-31T01:30", "10-31T02:30"]);
+}
+
+#[test]
+fn hourly_schedule_handles_an_outage_and_a_step_back_in_the_repeated_hour() {
+    let mut timer = TestTimer::new("*/20 * * * *", ZONE, "10-31T00:30");
+    timer.now.unix_ms = parse_time("10-31T01:10");
+    timer.assert_firings("10-31T01:30", &["10-31T01:10", "10-31T01:20"]);
+    timer.now.unix_ms = parse_time("10-31T00:10");
+    timer.assert_firings("10-31T02:10", &["10-31T01:40", "10-31T02:00"]);
 }
 
 #[test]
@@ -73,8 +98,8 @@ fn missed_times_fire_once() {
 fn step_back_fires_only_times_that_have_not_fired() {
     let mut timer = TestTimer::new("0 6 * * *", "UTC", "01-02T12:00");
     timer.now.unix_ms = parse_time("01-02T05:00");
-    timer.assert_firings("01-03T12:00", &["01-02T06:00", "01-03T06:00"]);
-    timer.now.unix_ms = parse_time("01-02T05:00");
+    timer.assert_firings("01-03T06:01", &["01-02T06:00", "01-03T06:00"]);
+    timer.now.unix_ms = parse_time("01-03T03:01");
     timer.assert_firings("01-04T12:00", &["01-04T06:00"]);
 }
 
@@ -84,6 +109,15 @@ fn schedule_continues_after_the_correction_of_a_wrong_date() {
     timer.assert_firings("12-01T12:00", &["12-01T06:00"]);
     timer.now.unix_ms = parse_time("01-01T12:00");
     timer.assert_firings("01-02T12:00", &["01-02T06:00"]);
+}
+
+#[test]
+fn schedule_continues_after_a_step_back_of_more_than_3_hours() {
+    for wrong_time in ["01-07T19:00", "01-01T22:01"] {
+        let mut timer = TestTimer::new("0 22 * * *", "UTC", "01-01T19:00");
+        timer.schedule.advance(parse_time(wrong_time));
+        timer.assert_firings("01-02T23:00", &["01-01T22:00", "01-02T22:00"]);
+    }
 }
 
 #[test]
@@ -111,5 +145,21 @@ fn refuses_expressions_that_are_malformed_or_never_match() {
     }
     for expression in ["", "0 6 * *", "60 * * * *", "*/0 * * * *", "0 0 30 2 *", "é * * * *"] {
         assert!(validate_cron(expression).unwrap_err().contains(expression), "{expression}");
+    }
+}
+
+#[test]
+fn refuses_a_step_that_exceeds_its_field() {
+    assert_eq!(validate_cron("*/60 */60 */24 */31 */12 */7"), Ok(()));
+    for expression in [
+        "*/90 * * * * *",
+        "*/90 * * * *",
+        "5,0-59/61 * * * *",
+        "0 */36 * * *",
+        "0 0 */45 * *",
+        "0 0 1 */18 *",
+        "0 0 * * */14",
+    ] {
+        assert!(validate_cron(expression).unwrap_err().contains("the step"), "{expression}");
     }
 }

@@ -9,7 +9,10 @@ use cellswarm_api::TimeStatus;
 use cellswarm_membership::Mode;
 use cellswarm_node::{CalendarSource, TimeSettings, read_wall_clock};
 use cellswarm_time_zone::find_time_zone;
-use cellswarm_types::{CalendarTime, CellError, ClockReading, ErrorCode, ReplicaId, UnixTime};
+use cellswarm_types::{
+    CALENDAR_EPOCHS_PER_ERA, CalendarTime, CellError, ClockReading, ErrorCode, MAX_ROUTINE_STEP_MS,
+    ReplicaId, UnixTime,
+};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
@@ -99,8 +102,13 @@ impl Control {
     }
 
     /// Sets calendar time to the RFC 3339 `text`, as of this call. Returns once a majority of the
-    /// live members has it on disk.
-    pub async fn set_time(&self, text: &str, deadline: Deadline) -> Result<(), CellError> {
+    /// live members has it on disk. A long step of verified time needs `is_forced`.
+    pub async fn set_time(
+        &self,
+        text: &str,
+        is_forced: bool,
+        deadline: Deadline,
+    ) -> Result<(), CellError> {
         let start_time = Instant::now();
         let time = text.parse::<Timestamp>().map(Timestamp::as_millisecond).ok();
         let time = time.filter(|time| SETTABLE_TIMES.contains(time)).ok_or_else(|| {
@@ -110,7 +118,21 @@ impl Control {
                 format!("{text:.64}")
             ))
         })?;
-        let epoch = self.update_time_settings(deadline, |_| {}).await?;
+        let TimeStatus { unix_ms, local_time, is_verified, .. } = self.get_time_status().await?;
+        let is_long_step = unix_ms.abs_diff(time as UnixTime) > MAX_ROUTINE_STEP_MS;
+        if is_long_step && is_verified && !is_forced {
+            return Err(ErrorCode::Conflict.with_message(format!(
+                "time {text:.64} is more than 3 hours from the verified time {local_time}, and a \
+                 wrong time fires calendar timers; nothing was changed, check it and use --force \
+                 (?force=true)"
+            )));
+        }
+        let edit = |settings: &mut TimeSettings| {
+            if is_long_step && (time as UnixTime) < unix_ms {
+                settings.revision = settings.revision.next_multiple_of(CALENDAR_EPOCHS_PER_ERA);
+            }
+        };
+        let epoch = self.update_time_settings(deadline, edit).await?;
         self.node.set_calendar_time(epoch, time as UnixTime, start_time).await?;
         let confirmation_count = self.query_live_members(&ConfirmCalendar { epoch }).await.len();
         let live_count = self.get_members().iter().filter(|member| member.is_alive()).count();

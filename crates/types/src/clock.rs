@@ -25,6 +25,11 @@ pub const MAX_CLOCK_DRIFT_PPM: i64 = 200;
 pub const DEFAULT_TIME_ZONE: &str = "UTC";
 /// Clocks that differ by at most this much agree on calendar time.
 pub const CALENDAR_TOLERANCE_MS: u64 = 2000;
+/// A larger step of verified time must be forced. A larger step back starts a new era.
+pub const MAX_ROUTINE_STEP_MS: u64 = 3 * 3_600_000;
+/// The *era* is the most significant part of a calendar epoch. Cron timers forget the firings of
+/// earlier eras.
+pub const CALENDAR_EPOCHS_PER_ERA: u64 = 1 << 20;
 /// The number of timelines that a node keeps. Delays are rebased from the older half.
 pub const MAX_TIMELINE_COUNT: usize = 32;
 /// A delay is rebased once the bounds of its timeline are one to two times this far apart.
@@ -167,6 +172,10 @@ impl ClockReading {
         self.swarm_time += duration.as_millis() as u64;
         self.calendar.unix_ms += duration.as_millis() as u64;
         self
+    }
+
+    pub fn get_calendar_era(&self) -> u64 {
+        self.calendar_epoch / CALENDAR_EPOCHS_PER_ERA
     }
 
     /// Returns the moment of this reading.

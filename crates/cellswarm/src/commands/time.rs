@@ -31,6 +31,9 @@ enum Action {
         /// Such as 2027-03-01T06:00:00+01:00 [default: this computer's time]
         #[arg(value_name = "RFC3339")]
         time: Option<Timestamp>,
+        /// Move verified time by more than 3 hours, although that can fire calendar timers
+        #[arg(long)]
+        force: bool,
     },
     /// Set the site's time zone
     Zone {
@@ -52,8 +55,8 @@ pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<
     let client = connection.create_client()?;
     let status = match action {
         None => client.get_json(paths::TIME).await?,
-        Some(Action::Set { time }) => {
-            set_time(&client, time.unwrap_or_else(Timestamp::now)).await?
+        Some(Action::Set { time, force }) => {
+            set_time(&client, time.unwrap_or_else(Timestamp::now), force).await?
         }
         Some(Action::Zone { name }) => {
             client.send_json(Method::PUT, paths::TIME_ZONE, &TimeZoneSetting { zone: name }).await?
@@ -69,12 +72,13 @@ pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<
     })
 }
 
-async fn set_time(client: &Client, start: Timestamp) -> Result<TimeStatus> {
+async fn set_time(client: &Client, start: Timestamp, is_forced: bool) -> Result<TimeStatus> {
+    let path = format!("{}?force={is_forced}", paths::TIME);
     let start_instant = Instant::now();
     let get_time = || start.checked_add(start_instant.elapsed());
     for _ in 0..MAX_ATTEMPT_COUNT {
         let setting = TimeSetting { time: get_time()?.to_string() };
-        let status: TimeStatus = client.send_json(Method::PUT, paths::TIME, &setting).await?;
+        let status: TimeStatus = client.send_json(Method::PUT, &path, &setting).await?;
         if get_time()?.as_millisecond() - status.unix_ms as i64 <= MAX_LAG_MS {
             return Ok(status);
         }

@@ -83,7 +83,8 @@ async fn prepare_swarm(testbed: &Testbed) -> Result<()> {
 async fn set_time(testbed: &Testbed, offset_seconds: i64) -> Result<TimeStatus> {
     let time = Timestamp::from_millisecond(read_wall_clock() as i64 + offset_seconds * 1000)?;
     let setting = TimeSetting { time: time.to_string() };
-    Ok(testbed.create_library_client()?.send_json(Method::PUT, paths::TIME, &setting).await?)
+    let path = format!("{}?force=true", paths::TIME);
+    Ok(testbed.create_library_client()?.send_json(Method::PUT, &path, &setting).await?)
 }
 
 /// Panics if a node has verified a wrong time.

@@ -13,10 +13,10 @@ export default {
   storeTime(cell) { cell.state.put("time", Date.now()); return Date.now(); },
 };"#;
 
-/// Asserts that both methods read this machine's time plus `offset_ms`.
+/// Asserts that both methods read this machine's time plus `offset_ms`, even before the cell exists.
 #[track_caller]
 fn assert_cell_time(swarm: &Swarm, offset_ms: i64) {
-    for method in ["storeTime", "getTime"] {
+    for method in ["getTime", "storeTime", "getTime"] {
         let min_time = read_wall_clock() as i64 - 2000;
         let reply = swarm.build_call(1, &format!("clock/a/{method}"), "").send().expect_json();
         let time = reply.as_i64().unwrap() - offset_ms;
@@ -46,7 +46,11 @@ async fn operator_sets_the_time_and_the_zone_durably() {
     assert_cell_time(&swarm, 0);
     assert_eq!(swarm.run_command("time zone asia/kolkata").unwrap()["zone"], "Asia/Kolkata");
     let offset_ms = 1_590_969_600_000 - read_wall_clock() as i64;
-    let status = swarm.run_command("time set 2020-06-01T02:00:00+02:00").unwrap();
+    for command in ["time set 2020-06-01T00:00:00Z", "time set 2120-06-01T00:00:00Z"] {
+        assert_contains(&swarm.run_command(command).unwrap_err(), "--force");
+    }
+    assert_cell_time(&swarm, 0);
+    let status = swarm.run_command("time set 2020-06-01T02:00:00+02:00 --force").unwrap();
     assert_eq!(status["source"], "operator");
     assert_cell_time(&swarm, offset_ms);
 
@@ -60,7 +64,7 @@ async fn operator_sets_the_time_and_the_zone_durably() {
         "{local_time}"
     );
 
-    swarm.run_command("time set").unwrap();
+    swarm.run_command("time set --force").unwrap();
     assert_cell_time(&swarm, 0);
 }
 

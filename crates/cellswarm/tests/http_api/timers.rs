@@ -38,18 +38,24 @@ fn assert_firings(swarm: &Swarm, expected: &[&str]) {
 async fn calendar_timers_follow_the_time_and_zone_of_the_site() {
     let swarm = Swarm::start(3).await;
     swarm.deploy_script("room", SCRIPT);
-    swarm.run_command("time set 2031-03-01T01:00:00Z").unwrap();
+    swarm.run_command("time set 2031-03-01T01:00:00Z --force").unwrap();
     let harvest_time = 1_930_219_200_000u64; // 2031-03-02T12:00:00Z
     let timers = json!({"on": {"cron": "0 6 * * *"}, "off": {"cron": "0 22 * * *"}, "harvest": {"at": harvest_time}});
     call_cell(&swarm, "set", timers);
 
     swarm.run_command("time zone Europe/Amsterdam").unwrap();
     for _ in 0..2 {
-        swarm.run_command("time set 2031-03-01T04:59:59Z").unwrap();
+        swarm.run_command("time set 2031-03-01T04:59:59Z --force").unwrap();
         assert_firings(&swarm, &["on"]);
     }
-    swarm.run_command("time set 2031-03-04T12:00:00Z").unwrap();
+    swarm.run_command("time set 2031-03-04T12:00:00Z --force").unwrap();
     assert_firings(&swarm, &["on", "harvest", "off", "on"]);
+    // The step back exceeds 3 hours, although it ends only a second before the last firing.
+    swarm.run_command("time set 2031-03-05T04:59:59Z --force").unwrap();
+    assert_firings(&swarm, &["on", "harvest", "off", "on", "off", "on"]);
+    swarm.run_command("time set 2031-03-05T09:00:00Z --force").unwrap();
+    swarm.run_command("time set 2031-03-05T04:59:57Z --force").unwrap();
+    assert_firings(&swarm, &["on", "harvest", "off", "on", "off", "on", "on"]);
 
     let refusal = swarm.build_call(0, "room/a/set", r#"{"never":{"cron":"0 0 30 2 *"}}"#).send();
     assert_contains(&refusal.expect_error(422, "handler_error").to_string(), "no date matches");

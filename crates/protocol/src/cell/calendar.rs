@@ -1,30 +1,115 @@
-//! Keeps a cell's calendar time at or above every time that its state may contain, even on a host
-//! whose clock is slightly behind the previous host's.
+//! Keeps a cell's calendar time at or above every time that its handlers have read, even on a host
+//! whose clock is behind the previous host's. See journal/swarm-clock.md.
+//!
+//! # Invariant
+//!
+//! A run's result leaves the host only after a floor or a lease that covers the time it has read is
+//! committed. No node's clock has to be stored or current for that.
 
-use cellswarm_types::{CALENDAR_TOLERANCE_MS, UnixTime};
+use std::time::Duration;
+
+use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{
+    CALENDAR_TOLERANCE_MS, ClockInstant, ClockReading, Section, UnixTime, Version,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{MetadataKey, Transaction};
 
-#[derive(Default, PartialEq, Serialize, Deserialize)]
+/// Read-only methods that read a steady clock cause one write in this time.
+const LEASE_DURATION_MS: u64 = 10_000;
+/// Allows for small corrections of the clock, and for the uncertainty of the elapsed time.
+const LEASE_MARGIN_MS: u64 = 250;
+/// An epoch that a new host has not learned after this long was lost before any node stored it.
+const EPOCH_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct CalendarFloor {
     /// The floor ends when an operator sets the time.
     calendar_epoch: u64,
     unix_ms: UnixTime,
+    lease: Option<ReadLease>,
+}
+
+/// Lets the host that created `version` show later times than the floor, without a write.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct ReadLease {
+    version: Version,
+    start: ClockInstant,
+    /// The host's calendar time at `start`.
+    unix_ms: UnixTime,
+}
+
+impl ReadLease {
+    /// Returns the highest time that the host may show `elapsed_ms` after `start`.
+    fn get_limit_ms(self, elapsed_ms: u64) -> UnixTime {
+        let duration_ms = elapsed_ms.saturating_add(LEASE_MARGIN_MS).min(LEASE_DURATION_MS);
+        self.unix_ms.saturating_add(duration_ms)
+    }
+
+    fn covers_reading(self, clock: &ClockReading) -> bool {
+        clock.calendar.unix_ms <= self.get_limit_ms(clock.get_min_elapsed_ms(self.start))
+    }
 }
 
 impl Transaction<'_> {
     pub(super) fn apply_calendar_floor(&mut self) {
         let floor: CalendarFloor = self.get_metadata(MetadataKey::CalendarFloor);
-        let calendar = &mut self.clock.calendar;
-        if floor.calendar_epoch == self.clock.calendar_epoch && floor.unix_ms > calendar.unix_ms {
-            calendar.is_verified &= floor.unix_ms - calendar.unix_ms <= CALENDAR_TOLERANCE_MS;
-            calendar.unix_ms = floor.unix_ms;
+        let min_ms = floor.unix_ms.max(self.get_inherited_limit_ms(floor));
+        let ClockReading { calendar, calendar_epoch, .. } = &mut self.clock;
+        if floor.calendar_epoch > *calendar_epoch && self.node.hosting_duration < EPOCH_TIMEOUT {
+            (calendar.unix_ms, calendar.is_verified, self.host_unix_ms) = (min_ms, false, None);
+        } else if floor.calendar_epoch == *calendar_epoch && min_ms > calendar.unix_ms {
+            // The other half of the tolerance is for the host's own error.
+            calendar.is_verified &= min_ms - calendar.unix_ms <= CALENDAR_TOLERANCE_MS / 2;
+            calendar.unix_ms = min_ms;
         }
     }
 
-    pub(super) fn store_calendar_floor(&mut self) {
+    /// Precedes a run. The limit of an earlier host's lease can decrease during the run, as the
+    /// bounds on the elapsed time narrow, so a time that derives from it is stored first.
+    pub(super) fn store_inherited_limit(&mut self) {
+        // Otherwise the node is starting, and may be about to learn the length of its outage.
+        let is_clock_ready = self.clock.timelines.is_complete || self.clock.calendar.is_verified;
+        if is_clock_ready && self.host_unix_ms < Some(self.clock.calendar.unix_ms) {
+            self.store_calendar_floor(false);
+        }
+    }
+
+    /// Follows a run that has read the time.
+    pub(super) fn store_calendar_floor(&mut self, is_read_only: bool) {
+        let Some(host_unix_ms) = self.host_unix_ms else { return };
         let (calendar_epoch, unix_ms) = (self.clock.calendar_epoch, self.clock.calendar.unix_ms);
-        self.set_metadata(MetadataKey::CalendarFloor, CalendarFloor { calendar_epoch, unix_ms });
+        let floor: CalendarFloor = self.get_metadata(MetadataKey::CalendarFloor);
+        let is_same_epoch = floor.calendar_epoch == calendar_epoch;
+        let mut lease = floor.lease.filter(|&lease| {
+            is_same_epoch && !self.is_inherited(lease) && lease.covers_reading(&self.clock)
+        });
+        if is_read_only {
+            let is_covered = lease.is_some() || is_same_epoch && unix_ms <= floor.unix_ms;
+            if is_covered || is_mutation_active("read_time_without_lease") {
+                return;
+            }
+            let (version, start) = (self.new_version, self.clock.get_instant());
+            lease = Some(ReadLease { version, start, unix_ms: host_unix_ms });
+        }
+        let floor = CalendarFloor { calendar_epoch, unix_ms, lease };
+        self.set_metadata(MetadataKey::CalendarFloor, floor);
+    }
+
+    /// The epochs of another swarm are unrelated to this one's.
+    pub(super) fn remove_imported_floor(&mut self) {
+        self.set(Section::Metadata, &[MetadataKey::CalendarFloor as u8], None);
+    }
+
+    fn is_inherited(&self, lease: ReadLease) -> bool {
+        lease.version <= self.node.adopted_version
+    }
+
+    /// Returns the highest time that an earlier host can have shown under the lease of `floor`.
+    fn get_inherited_limit_ms(&self, floor: CalendarFloor) -> UnixTime {
+        floor.lease.filter(|&lease| self.is_inherited(lease)).map_or(0, |lease| {
+            lease.get_limit_ms(self.clock.get_max_elapsed_ms(lease.start).unwrap_or(u64::MAX))
+        })
     }
 }

@@ -31,6 +31,13 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Makes a cell in which no handler has succeeded count as deleted, unless it records an error.
+    pub(super) fn mark_unused_cell_deleted(&mut self) {
+        if self.value[Section::Metadata].get(&MARKER_KEY).is_none() {
+            self.put_encoded(Section::Metadata, &MARKER_KEY, &0u32);
+        }
+    }
+
     fn require_no_obligations(&self) -> Result<(), CellError> {
         let timers = list_timers(self.value).filter(|(_, timer)| timer.is_one_shot());
         let sends = self.value[Section::Outbox].iter().map(|(_, entry)| {

@@ -12,12 +12,13 @@ const MAX_ERROR_MESSAGE_BYTES: usize = 2048;
 impl Transaction<'_> {
     /// The caller sets `run_id` and `random_seed`.
     pub(super) fn create_invocation(
-        &self,
+        &mut self,
         method: &str,
         payload: &Bytes,
         is_read_only: bool,
         min_deployment: DeploymentNumber,
     ) -> Invocation {
+        self.store_inherited_limit();
         Invocation {
             state: self.value[Section::State].clone(),
             is_read_only,
@@ -45,6 +46,9 @@ impl Transaction<'_> {
             error.message.truncate(error.message.floor_char_boundary(MAX_ERROR_MESSAGE_BYTES));
             error
         })?;
+        if effects.has_read_time {
+            self.store_calendar_floor(is_read_only);
+        }
         if is_read_only {
             return Ok(effects.reply);
         }
@@ -53,9 +57,6 @@ impl Transaction<'_> {
         self.reserve_event_capacity(&effects.events)?;
 
         self.set_metadata(MetadataKey::StateDeployment, outcome.deployment);
-        if effects.has_read_time {
-            self.store_calendar_floor();
-        }
         effects.writes.into_iter().for_each(|(key, entry)| self.set(Section::State, &key, entry));
         effects.events.into_iter().for_each(|event| self.publish_event(event));
         std::iter::zip(effects.sends, refusals)

@@ -127,13 +127,14 @@ impl Transaction<'_> {
                 self.create_receipt(SendStatus::Deferred)
             }
             result => {
-                // An error record would re-create a deleted cell of a removed type.
+                let answer = self.record_incoming_send(send, result.clone());
+                // An error record would make a cell of a misspelt or removed type appear in lists.
                 if let Err(error) = &result
                     && (error.code != ErrorCode::UnknownType || !is_deleted(self.value))
                 {
                     self.record_error(ErrorSource::Call, &send.content.method, None, error);
                 }
-                self.record_incoming_send(send, result)
+                answer
             }
         }
     }
@@ -179,6 +180,9 @@ impl Transaction<'_> {
     ) -> Answer {
         let result =
             result.map(|reply| if send.content.needs_reply { reply } else { Bytes::new() });
+        if result.is_err() {
+            self.mark_unused_cell_deleted();
+        }
         let source = send.source.id();
         let mut entry = InboxEntry {
             highest_sequence: send.sequence,

@@ -25,12 +25,14 @@ pub(crate) mod timers;
 mod validation;
 mod value_migration;
 
+use std::time::Duration;
+
 use backup_snapshot::SnapshotState;
 use bytes::Bytes;
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::{
     BackupNumber, CellName, ClockReading, DeltaBuilder, ErrorSource, RecordHeader, Section,
-    SwarmTime, Value, Version,
+    SwarmTime, UnixTime, Value, Version,
 };
 pub(crate) use deduplication::SenderCache;
 pub(crate) use operations::{Answer, Step};
@@ -55,8 +57,12 @@ enum MetadataKey {
     LastDroppedLog = 7,
     /// Present while a restore has suspended the timers and sends.
     Suspension = 8,
-    /// The latest calendar time that a writing handler has read.
-    CalendarFloor = 9,
+    /// Occurs in values of disk format 3, and is not read.
+    Format3CalendarFloor = 9,
+    /// A bound on the calendar times that handlers have read.
+    CalendarFloor = 10,
+    /// The era of the calendar to which the cron timers are adapted.
+    CronEra = 11,
     DroppedEventTime = 24,
     DroppedLogTime = 25,
     /// The first byte of the key of an ended value's token. The event's name follows.
@@ -106,6 +112,9 @@ pub(crate) struct NodeView {
     /// The highest backup number of the cells that this node has hosted.
     pub latest_backup: BackupNumber,
     pub max_inbox_bytes: usize,
+    /// Every later version is this host's.
+    pub adopted_version: Version,
+    pub hosting_duration: Duration,
 }
 
 /// One atomic step of a cell. It creates a version if it changes anything.
@@ -119,6 +128,8 @@ pub(crate) struct Transaction<'a> {
     new_version: Version,
     time: SwarmTime,
     pub clock: ClockReading,
+    /// The host's own calendar time, or `None` while the cell knows a later epoch than the host.
+    host_unix_ms: Option<UnixTime>,
     node: NodeView,
     snapshot_state: SnapshotState,
     /// The failures of this transaction, indexed by [`ErrorSource`].
@@ -149,6 +160,7 @@ impl<'a> Transaction<'a> {
             base_version: version,
             new_version: version + 1,
             time,
+            host_unix_ms: Some(clock.calendar.unix_ms),
             clock,
             node,
             error_counts: Default::default(),

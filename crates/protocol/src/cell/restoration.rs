@@ -69,6 +69,7 @@ impl Transaction<'_> {
         if settings.source_deployment == 0 && is_deleted(&imported) {
             self.set_metadata(MetadataKey::Deployment, 0u32);
         }
+        self.remove_imported_floor();
         self.adapt_imported_senders();
         self.adapt_imported_sends(settings.catalog_revision);
         self.adapt_imported_timers(settings.source_time.max(get_observed_time(&imported)));

@@ -45,6 +45,9 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
         {
             decode::<FencingToken>(entry).is_ok()
         }
+        Section::Metadata if is_any_of(&[Format3CalendarFloor]) => {
+            decode::<(u64, u64)>(entry).is_ok()
+        }
         Section::Metadata if is_any_of(&[CalendarFloor]) => {
             decode::<super::calendar::CalendarFloor>(entry).is_ok()
         }

@@ -315,6 +315,8 @@ impl Host {
                 catalog_revision: context.node.catalog_revision,
                 latest_backup: context.node.latest_backup,
                 max_inbox_bytes: context.settings.max_inbox_bytes,
+                adopted_version: self.adopted_version,
+                hosting_duration: context.now - *self.started_at.get_or_insert(context.now),
             },
         );
         let output = body(&mut transaction);

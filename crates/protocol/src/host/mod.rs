@@ -64,6 +64,9 @@ pub(crate) struct Host {
     gate: OutputGate,
     /// The version of the value in memory, which includes `changes`.
     version: Version,
+    adopted_version: Version,
+    /// The time of the first transaction.
+    started_at: Option<Timestamp>,
     changes: DeltaBuilder,
     /// Empty except during `execute`.
     senders: SenderCache,
@@ -92,6 +95,8 @@ impl Host {
             is_engine_unusable: false,
             gate: OutputGate::new(record.config().members.len()),
             version: adopted.version,
+            adopted_version: adopted.version,
+            started_at: None,
             changes: DeltaBuilder::default(),
             senders: SenderCache::default(),
             proposed_at: Timestamp::default(),

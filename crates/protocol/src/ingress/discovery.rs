@@ -230,6 +230,7 @@ impl Ingress {
             is_read_only: true,
             min_deployment,
             time: context.environment.get_swarm_time(),
+            calendar: context.environment.read_clock().calendar,
             ..Invocation::new(request.cell.clone(), method, payload)
         };
         match context.run_handler(RunOwner::Ingress(counter), invocation).1 {

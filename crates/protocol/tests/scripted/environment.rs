@@ -31,6 +31,7 @@ pub struct TestEnvironment {
     /// Added to the lower bounds of those earlier timelines.
     pub earlier_timeline_offset_ms: i64,
     pub calendar_offset_ms: u64,
+    pub calendar_epoch: u64,
     pub is_congested: bool,
     pub log: Vec<LogRecord>,
     pub synced_count: usize,
@@ -103,6 +104,15 @@ impl Engine for TestEnvironment {
                 log_lines: Vec::new(),
             });
         }
+        if invocation.payload == "read_time" {
+            let reply = invocation.calendar.unix_ms.to_string().into();
+            let result = Ok(Effects { reply, has_read_time: true, ..Effects::default() });
+            return RunStatus::Finished(RunOutcome {
+                deployment: 1,
+                result,
+                log_lines: Vec::new(),
+            });
+        }
         let deployment = self.get_deployment(invocation.cell.type_name());
         let is_failing = self.failing_payloads.iter().any(|&payload| invocation.payload == payload);
         let Invocation { method, payload, state, is_read_only, .. } = invocation;
@@ -165,6 +175,7 @@ impl Environment for TestEnvironment {
         let mut clock =
             ClockReading::from_timestamp(Timestamp(self.now.0 + 1000 * self.swarm_time_offset));
         clock.calendar.unix_ms += self.calendar_offset_ms;
+        clock.calendar_epoch = self.calendar_epoch;
         for _ in 0..self.unknown_outage_count {
             let timelines = &mut std::sync::Arc::make_mut(&mut clock.timelines).bounds;
             let (TimelineId(id), bounds) = timelines[0];

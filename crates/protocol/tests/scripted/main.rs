@@ -1,6 +1,7 @@
 //! Tests that run several protocol instances and decide the fate of each message and sync.
 
 mod backup;
+mod calendar;
 mod cluster;
 mod current_values;
 mod damaged_values;

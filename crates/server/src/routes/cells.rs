@@ -150,11 +150,15 @@ pub async fn administer_cell(
     headers: &HeaderMap,
     operation: Operation,
 ) -> ApiResult<Json<CellVersion>> {
-    let control = caller.authorize_cell(Scope::Admin, &cell).await?;
+    // A cell can exist although its type is not deployed, and must still be deletable.
+    let control = caller.authorize_resource(Scope::Admin, &cell)?;
     let request =
-        Request { cell, message_id: parse_message_id(headers)?, original_id: None, operation };
-    let response = control.node().submit(request, caller.deadline.get_remaining_time()).await?;
-    Ok(Json(CellVersion { version: response.version }))
+        Request { message_id: parse_message_id(headers)?, ..Request::new(cell.clone(), operation) };
+    let result = control.node().submit(request, caller.deadline.get_remaining_time()).await;
+    if result.as_ref().is_err_and(|error| error.code == ErrorCode::UnknownCell) {
+        control.require_type(cell.type_name(), caller.deadline).await?;
+    }
+    Ok(Json(CellVersion { version: result?.version }))
 }
 
 /// Returns a committed version of a cell, for use as `Cell-Since`.

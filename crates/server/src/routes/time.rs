@@ -1,11 +1,13 @@
 //! `/v1/time`: shows and sets calendar time, the time zone and the time sources.
 
 use axum::Json;
-use cellswarm_api::{Scope, TimeSetting, TimeSourceSetting, TimeStatus, TimeZoneSetting, paths};
+use cellswarm_api::{
+    ForceQuery, Scope, TimeSetting, TimeSourceSetting, TimeStatus, TimeZoneSetting, paths,
+};
 use utoipa_axum::routes;
 
 use super::ApiRouter;
-use crate::http::{ApiResult, Caller, JsonBody};
+use crate::http::{ApiResult, Caller, JsonBody, QueryString};
 
 pub fn create_router() -> ApiRouter {
     ApiRouter::default()
@@ -21,14 +23,16 @@ async fn get_time(caller: Caller) -> ApiResult<Json<TimeStatus>> {
 }
 
 /// Sets calendar time, forward or back. Delays are not affected.
-#[utoipa::path(put, path = paths::TIME, request_body = TimeSetting,
+/// Moving verified time by more than 3 hours is a `conflict` without `force`.
+#[utoipa::path(put, path = paths::TIME, params(ForceQuery), request_body = TimeSetting,
     responses((status = OK, body = TimeStatus)))]
 async fn set_time(
     caller: Caller,
+    QueryString(ForceQuery { force }): QueryString<ForceQuery>,
     JsonBody(setting): JsonBody<TimeSetting>,
 ) -> ApiResult<Json<TimeStatus>> {
     let control = caller.authorize(Scope::Admin, None)?;
-    control.set_time(&setting.time, caller.deadline).await?;
+    control.set_time(&setting.time, force, caller.deadline).await?;
     Ok(Json(control.get_time_status().await?))
 }
 

@@ -128,26 +128,48 @@ fn calendar_time_is_monotonic_across_outages_shorter_than_their_measurement_erro
     }
 }
 
+/// Returns a swarm of three nodes with verified time, and the host of `clock/0`.
+fn start_clock_cell(seed: u64) -> (Simulation, usize) {
+    let parameters = Parameters { seed, node_count: 3, replica_count: 3, ..Parameters::default() };
+    let mut simulation = Simulation::new(parameters);
+    read_cell_time_ms(&mut simulation, 0, false);
+    simulation.run_for(10 * SECOND);
+    let host = simulation.list_members(&"clock/0".parse().unwrap())[0];
+    (simulation, host)
+}
+
 #[test]
-fn calendar_time_of_a_write_is_a_floor_after_failover_to_a_lagging_host() {
-    for seed in 0..10 {
-        let mut simulation = Simulation::new(Parameters {
-            seed,
-            node_count: 3,
-            replica_count: 3,
-            ..Parameters::default()
-        });
-        read_cell_time_ms(&mut simulation, 0, false);
-        simulation.run_for(10 * SECOND);
-        let host = simulation.list_members(&"clock/0".parse().unwrap())[0];
+pub fn calendar_time_is_monotonic_after_failover_to_a_lagging_host() {
+    for (seed, is_read_only) in (0..10).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (mut simulation, host) = start_clock_cell(seed);
         // Peers with verified time do not adopt a lead of over 90 s.
         simulation.skew_clock(host, 600 * SECOND, 100);
-        let written_ms = read_cell_time_ms(&mut simulation, host, false);
+        read_cell_time_ms(&mut simulation, host, is_read_only);
+        simulation.run_for(seed as u32 * SECOND);
+        let previous_ms = read_cell_time_ms(&mut simulation, host, is_read_only);
         simulation.crash_node(host, Crash::PowerLoss);
         let ingress = simulation.list_other_nodes(&[host])[0];
         let unix_ms = read_cell_time_ms(&mut simulation, ingress, true);
         let node_ms = simulation.read_clock(ingress).calendar.unix_ms;
-        assert!(node_ms < written_ms, "seed {seed}: node time {node_ms} reached {written_ms}");
-        assert!(unix_ms >= written_ms, "seed {seed}: read {unix_ms} after {written_ms}");
+        assert!(node_ms < previous_ms, "seed {seed}: node time {node_ms} reached {previous_ms}");
+        assert!(
+            unix_ms >= previous_ms,
+            "seed {seed}: time went back from {previous_ms} to {unix_ms}"
+        );
+    }
+}
+
+#[test]
+fn step_that_a_read_has_seen_survives_an_immediate_power_loss() {
+    for seed in 0..10 {
+        let (mut simulation, host) = start_clock_cell(seed);
+        read_cell_time_ms(&mut simulation, host, true);
+        simulation.skew_clock(host, 80 * SECOND, 100);
+        let previous_ms = read_cell_time_ms(&mut simulation, host, true);
+        (0..3).for_each(|node| simulation.crash_node(node, Crash::PowerLoss));
+        let survivors = simulation.list_other_nodes(&[host]);
+        survivors.iter().for_each(|&node| simulation.start_node(node));
+        let unix_ms = read_cell_time_ms(&mut simulation, survivors[0], true);
+        assert!(unix_ms >= previous_ms, "seed {seed}: read {unix_ms} after {previous_ms}");
     }
 }

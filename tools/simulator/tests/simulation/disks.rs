@@ -90,7 +90,11 @@ fn check_lost_vote(
     simulation.start_node(members[2]);
     members[3..].iter().for_each(|&node| simulation.set_disk_stalled(node, false));
     for &ingress in &members[2..] {
-        assert_eq!(read_list(&mut simulation, ingress), None);
+        assert_eq!(
+            read_list(&mut simulation, ingress),
+            None,
+            "the replica that lost its write voted"
+        );
     }
     simulation.start_node(members[1]);
     assert_eq!(read_list(&mut simulation, members[3]), Some(vec![1, 2]));

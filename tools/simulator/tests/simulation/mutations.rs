@@ -8,7 +8,7 @@ use std::process::Command;
 use cellswarm_simulator::run_seed;
 use cellswarm_types::mutation::set_active_mutation;
 
-use crate::{disks, partitions};
+use crate::{clocks, disks, partitions};
 
 /// Any change of the production code changes what a seed does, so the tests search the first seeds.
 const MAX_SEED_COUNT: u64 = 1000;
@@ -43,11 +43,22 @@ const CAUGHT_BY_SEEDS: [(&str, &str); 26] = [
     ("trust_single_wall_clock", "calendar:"),
 ];
 
-const CAUGHT_BY_SCENARIOS: [(&str, fn()); 3] = [
-    ("read_without_quorum", partitions::isolated_host_answers_nothing_from_local_state),
-    ("skip_rollback_check", disks::replica_with_a_rolled_back_disk_does_not_vote),
-    ("wipe_keeps_replica_id", disks::replica_with_a_corrupt_disk_does_not_vote),
+/// Each mutation with a scenario, and a part of the message with which it must fail.
+const CAUGHT_BY_SCENARIOS: [(&str, fn(), &str); 4] = [
+    (
+        "read_time_without_lease",
+        clocks::calendar_time_is_monotonic_after_failover_to_a_lagging_host,
+        "time went back",
+    ),
+    (
+        "read_without_quorum",
+        partitions::isolated_host_answers_nothing_from_local_state,
+        "the isolated host answered",
+    ),
+    ("skip_rollback_check", disks::replica_with_a_rolled_back_disk_does_not_vote, LOST_VOTE),
+    ("wipe_keeps_replica_id", disks::replica_with_a_corrupt_disk_does_not_vote, LOST_VOTE),
 ];
+const LOST_VOTE: &str = "the replica that lost its write voted";
 
 /// The tests of other crates that run mutations.
 const OTHER_TEST_PATHS: [&str; 2] = ["../../crates/protocol/tests", "../../crates/storage/tests"];
@@ -81,12 +92,13 @@ fn random_schedules_catch_mutations() {
 
 #[test]
 fn scenarios_catch_mutations() {
-    for (mutation, scenario) in CAUGHT_BY_SCENARIOS {
+    for (mutation, scenario, expected) in CAUGHT_BY_SCENARIOS {
         set_active_mutation(Some(mutation));
-        assert!(
-            std::panic::catch_unwind(scenario).is_err(),
-            "the scenario did not catch {mutation}"
-        );
+        let Err(panic) = std::panic::catch_unwind(scenario) else {
+            panic!("the scenario did not catch {mutation}");
+        };
+        let message = panic.downcast_ref::<String>().map_or("", String::as_str);
+        assert!(message.contains(expected), "{mutation} failed with {message:?}, not {expected:?}");
     }
 }
 

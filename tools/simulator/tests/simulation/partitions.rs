@@ -25,7 +25,11 @@ pub fn isolated_host_answers_nothing_from_local_state() {
         let start_time = simulation.now();
         send_operation(&mut simulation, host, Operation::Get);
         let result = simulation.execute_request(host, request);
-        assert_eq!(result.map_err(|error| error.code), Err(ErrorCode::Unavailable));
+        assert_eq!(
+            result.map_err(|error| error.code),
+            Err(ErrorCode::Unavailable),
+            "the isolated host answered"
+        );
         let loss = QuorumLoss {
             cell: cell.clone(),
             ingresses: vec![host],

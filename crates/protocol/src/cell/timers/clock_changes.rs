@@ -4,7 +4,7 @@ use cellswarm_types::{ClockInstant, Section, SwarmTime, Value};
 
 use super::TimerKind;
 use super::encoding::{decode_stored_timer, encode_timer};
-use crate::cell::Transaction;
+use crate::cell::{MetadataKey, Transaction};
 
 /// A timer of disk format 1 or 2 starts at swarm time 0, so `swarm_time` of its delay has elapsed.
 fn convert_format_2_start(start: ClockInstant, swarm_time: SwarmTime) -> ClockInstant {
@@ -16,14 +16,21 @@ impl Transaction<'_> {
     /// Moves delays off obsolete timelines, and applies a new zone or a step back to cron timers.
     pub(super) fn adapt_timers_to_clock(&mut self) {
         let (clock, swarm_time) = (self.clock.clone(), self.time);
+        let era = clock.get_calendar_era();
+        let is_new_era = era > self.get_metadata(MetadataKey::CronEra);
+        let is_calendar_current = self.host_unix_ms.is_some();
+        if is_new_era && is_calendar_current {
+            self.set_metadata(MetadataKey::CronEra, era);
+        }
         self.update_timers(|_, timer| {
             timer.map_instants(|start| convert_format_2_start(start, swarm_time));
             timer.map_instants(|start| clock.rebase_instant(start).unwrap_or(start));
             timer.resume_delays(&clock);
             if let TimerKind::Cron(schedule) = &mut timer.kind
-                && schedule.basis.is_obsolete(&clock.calendar)
+                && is_calendar_current
+                && (is_new_era || schedule.basis.is_obsolete(&clock.calendar))
             {
-                schedule.reschedule(&clock.calendar);
+                schedule.reschedule(&clock.calendar, is_new_era);
             }
         });
     }
@@ -42,6 +49,7 @@ impl Transaction<'_> {
     /// Continues each delay from now. `source_time` is a swarm time that the backup's swarm had reached.
     pub fn adapt_imported_timers(&mut self, source_time: SwarmTime) {
         let clock = self.clock.clone();
+        self.set_metadata(MetadataKey::CronEra, clock.get_calendar_era());
         self.update_timers(|_, timer| {
             timer.map_instants(|start| convert_format_2_start(start, source_time));
             timer.map_instants(|start| clock.rebase_instant(start).unwrap_or(start));

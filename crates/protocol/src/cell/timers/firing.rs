@@ -59,12 +59,12 @@ impl Transaction<'_> {
     ) -> Option<(Box<Firing>, Invocation)> {
         self.adapt_timers_to_clock();
         let (order, name) = self.find_due_timer(deployment)?;
+        let name = name.to_owned();
         let (timer, call) = decode_stored_timer(self.value[Section::Timers].get(name.as_bytes())?);
         let (method, payload) = (call.method.to_owned(), Bytes::copy_from_slice(call.payload));
         let invocation = self.create_invocation(&method, &payload, false, deployment);
         let min_deployment = invocation.min_deployment;
-        let firing =
-            Firing { name: name.to_owned(), timer, method, payload, order, min_deployment };
+        let firing = Firing { name, timer, method, payload, order, min_deployment };
         Some((Box::new(firing), Invocation { is_committed_work: true, ..invocation }))
     }
 

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use super::list_timers;
 use super::timer::{Delay, DueTime, TimerKind};
 use crate::cell::restoration::is_suspended;
+use crate::cell::{MetadataKey, get_metadata};
 
 const POSTPONEMENT: Duration = Duration::from_millis(100);
 
@@ -21,6 +22,7 @@ pub(crate) struct TimerQueue {
     latest_starts: SmallVec<[ClockInstant; 1]>,
     /// The latest basis of the cron timers of each zone.
     cron_bases: Vec<ScheduleBasis>,
+    cron_era: u64,
     /// The earliest deployment under which a timer that awaits a retry has failed.
     failed_deployment: Option<DeploymentNumber>,
     postponed_until: Timestamp,
@@ -48,6 +50,7 @@ impl TimerQueue {
             return None;
         }
         let mut timer_queue = Box::<Self>::default();
+        timer_queue.cron_era = get_metadata(value, MetadataKey::CronEra);
         for (_, timer) in list_timers(value) {
             timer.list_due_times().for_each(|due_time| timer_queue.add_due_time(due_time));
             if let TimerKind::Cron(schedule) = timer.kind {
@@ -76,9 +79,11 @@ impl TimerQueue {
             DueTime::After(delay) if clock.rebase_instant(delay.start).is_some() => 0,
             _ => due_time.get_remaining_ms(clock),
         };
-        let is_outdated = self.cron_bases.iter().any(|basis| basis.is_obsolete(&clock.calendar))
-            || self.latest_starts.iter().any(|&start| clock.is_ahead_of_timeline(start))
-            || self.failed_deployment.is_some_and(|failed| failed < get_deployment());
+        let is_new_era = clock.get_calendar_era() > self.cron_era;
+        let is_outdated =
+            self.cron_bases.iter().any(|basis| is_new_era || basis.is_obsolete(&clock.calendar))
+                || self.latest_starts.iter().any(|&start| clock.is_ahead_of_timeline(start))
+                || self.failed_deployment.is_some_and(|failed| failed < get_deployment());
         let delay_ms =
             if is_outdated { 0 } else { self.due_times.iter().map(get_remaining_ms).min()? };
         Some(Duration::from_millis(delay_ms).max(self.postponed_until - clock.now))
