@@ -25,8 +25,8 @@ const CONVERT_NAMESPACE: &str = "function $convert(namespace){\
 
 /// Returns a module whose export `$load` runs `code` once, and returns its `module.exports`. The
 /// function is hoisted, so circular `require` calls work. `requests` has each specifier that `code`
-/// requires, and whether it refers to CommonJS.
-pub fn wrap_code(code: &str, requests: &[(String, bool)]) -> String {
+/// requires, and whether it refers to CommonJS. `is_package` selects the values of prelude/loading.js.
+pub fn wrap_code(code: &str, requests: &[(String, bool)], is_package: bool) -> String {
     let (mut header, mut cases) = (String::new(), String::new());
     for (index, (specifier, is_commonjs)) in requests.iter().enumerate() {
         let (name, literal) = (format!("$import{index}"), json!(specifier));
@@ -45,9 +45,11 @@ pub fn wrap_code(code: &str, requests: &[(String, bool)]) -> String {
         "{header}var $module;\
          function $require(name){{{cases}throw new Error('cannot require '+name)}}\
          function $run(module,exports,require){{{code}\n}}\
-         export function $load(){{if(!$module)try{{$module={{exports:{{}}}};\
+         export function $load(){{const outer=$isPackageLoading;\
+         if(!$module)try{{$module={{exports:{{}}}};$isPackageLoading={is_package};\
          $run.call($module.exports,$module,$module.exports,$require)}}\
-         catch(error){{$module=null;throw error}}return $module.exports}}"
+         catch(error){{$module=null;throw error}}finally{{$isPackageLoading=outer}}\
+         return $module.exports}}"
     )
 }
 

@@ -169,7 +169,7 @@ impl Graph<'_> {
                 requests.push((specifier, self.commonjs_indexes.contains(&target_index)));
             }
         }
-        Ok(wrap_code(&code, &requests))
+        Ok(wrap_code(&code, &requests, is_in_package(path)))
     }
 
     fn add_imports(

@@ -78,6 +78,8 @@ impl<'a> Converter<'a, '_> {
         let unchecked_types = Vec::from_iter(self.output.list_unchecked_types(&payload_type));
         let warning = if signature.is_nested && payload_type.is_top_type() {
             Some("its function is a wrapper that accepts any payload".into())
+        } else if payload_type.is_send_outcome() {
+            None
         } else {
             let list = unchecked_types.join("`, `");
             (!list.is_empty()).then(|| format!("any value is accepted for `{list:.200}`"))

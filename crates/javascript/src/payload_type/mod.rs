@@ -50,6 +50,12 @@ impl Type {
     fn is_top_type(&self) -> bool {
         matches!(self, Self::Unchecked(text) if text == "any" || text == "unknown")
     }
+
+    /// Returns true for the payloads of `onReply` and `onError`, which the node itself builds.
+    fn is_send_outcome(&self) -> bool {
+        matches!(self, Self::Unchecked(text)
+            if matches!(text.split('<').next(), Some("CellSendReply" | "CellSendError")))
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -76,6 +76,7 @@ fn each_incomplete_check_has_a_warning() {
           foreign(_, value: { a: Foreign[] }) {}, derived(_, value: Derived) {},
           global(_, value: Global) {}, picked(_, value: Pick<Dose, "ml">) {},
           none(_) {}, unknown(_, value: unknown) {}, text(_, value) {},
+          replied(_, outcome: CellSendReply<Dose>) {},
         };
         --- global.d.ts interface Global { ml: number }
         --- node_modules/a/index.js export function packaged(cell, payload) {}"#;

@@ -107,6 +107,8 @@ fn only_packages_read_the_clock_and_random_numbers_while_loading() {
     assert_eq!(driver.call_method("run", "").unwrap(), "[[0,true,true],true]");
     let listing = format!("import a from 'a'; a.now(); {package}");
     assert_deploy_error(&listing, "only inside a method (cell.ts:1)");
+    let listing = format!("import './b.cjs'; --- b.cjs require('a').now(); {package}");
+    assert_deploy_error(&listing, "only inside a method (b.cjs)");
 }
 
 #[test]
