@@ -31,14 +31,15 @@ async fn takes_effect_once_in_each_cell_after_interruptions() {
     let names = (0..CELL_COUNT).map(|index| format!("kv/bed-{index}"));
     create_counters(&client, names.chain(["kv/other".to_owned()])).await;
     let command_line = format!("call kv/bed-* add {ADD_PAYLOAD} --all");
-    for _ in 0..2 {
-        let mut command = project.spawn_command(&command_line);
+    let resume_line = format!("{command_line} --resume");
+    for line in [&command_line, &resume_line] {
+        let mut command = project.spawn_command(line);
         command.read_json_line().await;
         project.assert_failure(&command_line, "already running").await;
         command.child.kill().await.unwrap();
     }
-    for expected in [2, 3] {
-        assert_eq!(project.run_command(&command_line).await.lines().count(), CELL_COUNT);
+    for (line, expected) in [(&resume_line, 2), (&command_line, 3)] {
+        assert_eq!(project.run_command(line).await.lines().count(), CELL_COUNT);
         assert_eq!(read_counters(&project, "kv/bed-*").await, vec![json!(expected); CELL_COUNT]);
     }
     assert_eq!(read_counters(&project, "*/other").await, [1]);
@@ -56,8 +57,22 @@ async fn retries_only_the_cells_that_failed() {
     project.assert_failure(&format!("{command_line} --all"), "1 of 2 calls failed").await;
     project.run_command(r#"call kv/b put {"key":"count","value":1}"#).await;
     project.run_command(r#"call kv/* put {"key":"other","value":1} --all"#).await;
-    project.assert_failure(&format!("{command_line} --all"), "pass --resume").await;
     project.run_command(&format!("{command_line} --all --resume")).await;
+    project.assert_failure(&format!("{command_line} --all --resume"), "no unfinished run").await;
     assert_eq!(read_counters(&project, "kv/*").await, [2, 2]);
     project.assert_failure("call kv/c* get --all", "no cell matches").await;
+}
+
+#[tokio::test]
+async fn a_repeated_command_is_a_new_message() {
+    let project = Project::new();
+    let cluster = project.start_cluster().await;
+    let client = Client::new(cluster.build_client_config()).unwrap();
+    create_counters(&client, ["kv/a".to_owned()].into_iter()).await;
+    project.run_command(r#"call kv/b put {"key":"count","value":"text"}"#).await;
+    for (flag, expected) in [("", 2), ("", 3), (" --resume", 3), (" --restart", 4)] {
+        let command_line = format!("call kv/* add {ADD_PAYLOAD} --all{flag}");
+        project.assert_failure(&command_line, "1 of 2 calls failed").await;
+        assert_eq!(read_counters(&project, "kv/a*").await, [expected]);
+    }
 }

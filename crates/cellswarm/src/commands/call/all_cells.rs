@@ -1,15 +1,15 @@
-//! `cellswarm call --all`: sends one message to every matching cell, and resumes an earlier run.
+//! `cellswarm call --all`: sends one message to every matching cell, or resumes an earlier run.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use cellswarm_api::{CellListQuery, MethodInfo};
+use cellswarm_api::CellListQuery;
 use cellswarm_client::{CellName, Client, ClientError, ErrorCode, ExplicitId, Message, Reply};
 use cellswarm_types::CellPattern;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 
 use super::CallResult;
-use super::progress_file::{Progress, ProgressFile, ResumeMode};
+use super::progress_file::{Progress, ProgressFile};
 use crate::cell_selection::{MAX_CONCURRENT_CELLS, list_matching_cells};
 use crate::output::print_line;
 use crate::progress::create_progress_bar;
@@ -49,20 +49,15 @@ fn describe_outcome(
 }
 
 impl BulkCall {
-    pub async fn call_cells(self, mode: ResumeMode) -> Result<()> {
+    pub async fn call_cells(self, is_resumed: bool) -> Result<()> {
         let Self { client, pattern, method, payload } = &self;
+        let query = CellListQuery { limit: Some(1), ..CellListQuery::default() };
+        let page = client.list_cells(&query).await;
+        let swarm_id = page.context("no cell was called; repeat the command unchanged")?.swarm_id;
+        let (file, mut earlier_progress) =
+            ProgressFile::open(&swarm_id, &(pattern, method, payload), is_resumed)?;
         let cells = list_matching_cells(client, pattern).await?;
         ensure!(!cells.is_empty(), "no cell matches {pattern}; see `cellswarm cell list`");
-        let mode = if self.is_read_only().await? { ResumeMode::ReadOnly } else { mode };
-        let query = CellListQuery { limit: Some(1), ..CellListQuery::default() };
-        let swarm_id = client.list_cells(&query).await?.swarm_id;
-        let (file, mut earlier_progress) =
-            ProgressFile::open(&swarm_id, &(pattern, method, payload), mode)?;
-        if !earlier_progress.is_empty() {
-            eprintln!(
-                "Resuming an unfinished run of this command; --restart calls every cell anew"
-            );
-        }
 
         let cell_count = cells.len();
         let sender = format!("call-all-{:032x}", rand::random::<u128>());
@@ -95,17 +90,10 @@ impl BulkCall {
         }
         ensure!(
             failed_count == 0,
-            "{failed_count} of {cell_count} calls failed; repeat the command to retry only those"
+            "{failed_count} of {cell_count} calls failed; add --resume to retry only those, or repeat \
+             the command to send a new message to every cell"
         );
         file.remove_file()
-    }
-
-    async fn is_read_only(&self) -> Result<bool> {
-        let types = self.client.list_types().await?.types.into_iter();
-        let mut methods = types
-            .filter(|deployment| self.pattern.matches_type(&deployment.type_name))
-            .flat_map(|deployment| deployment.methods);
-        Ok(methods.all(|MethodInfo { name, is_read_only, .. }| name != self.method || is_read_only))
     }
 
     /// Returns the cell's line of output, and true if the message has taken effect.

@@ -12,7 +12,6 @@ use serde::Serialize;
 use serde::de::IgnoredAny;
 
 use self::all_cells::BulkCall;
-use self::progress_file::ResumeMode;
 use crate::connection::ConnectionArguments;
 use crate::output::OutputArguments;
 use crate::payload::Payload;
@@ -26,14 +25,14 @@ pub struct Arguments {
     /// The payload, or `-` to send the bytes of stdin unchanged [default: empty]
     #[arg(value_name = "JSON", allow_negative_numbers = true)]
     payload: Option<String>,
-    /// Call every existing cell that matches, and print one JSON line for each. After a failure or
-    /// an interruption, repeating the command on this computer takes effect once in each cell
+    /// Call every existing cell that matches, and print one JSON line for each
     #[arg(long, conflicts_with = "sender")]
     all: bool,
-    /// With --all: discard the progress of an unfinished run, and call every cell anew
+    /// With --all: send a new message to every cell, which is the default
     #[arg(long, requires = "all")]
     restart: bool,
-    /// With --all: continue an unfinished run that is over an hour old, or that another run followed
+    /// With --all: continue the last run of this command on this computer, which failed or was
+    /// interrupted, so that it takes effect once in each cell
     #[arg(long, requires = "all", conflicts_with = "restart")]
     resume: bool,
     /// Sender of the message ID. Repeating a command with the same ID takes effect once
@@ -82,12 +81,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             method: method.clone(),
             payload: payload.into(),
         };
-        let mode = match (arguments.resume, arguments.restart) {
-            (true, _) => ResumeMode::Always,
-            (_, true) => ResumeMode::Never,
-            _ => ResumeMode::IfRecent,
-        };
-        return call.call_cells(mode).await;
+        return call.call_cells(arguments.resume).await;
     }
     let cell: &CellName = &cell.parse()?;
     let client = arguments.connection.create_client()?;

@@ -10,7 +10,6 @@ use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use ring::digest::{SHA256, digest};
@@ -18,28 +17,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::contexts::get_user_directory;
 
-const MAX_RESUME_AGE: Duration = Duration::from_secs(3600);
-
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Progress {
     /// The message with this ID may have taken effect.
     Sent { sender: String, since: u64 },
     /// It took effect, and this is the line that a resumed run prints.
     Succeeded(String),
-    /// It had no effect, so the next run sends a new message.
+    /// It had no effect, so a resumed run sends a new message.
     Refused,
-}
-
-/// What a run does with the progress of an unfinished run of the same command.
-#[derive(Clone, Copy, PartialEq)]
-pub enum ResumeMode {
-    /// Resumes the swarm's latest run within [`MAX_RESUME_AGE`]. Any other is ambiguous: the user
-    /// may intend a new message.
-    IfRecent,
-    Always,
-    Never,
-    /// Like `Never`, and the run does not count as the latest.
-    ReadOnly,
 }
 
 pub struct ProgressFile {
@@ -48,11 +33,12 @@ pub struct ProgressFile {
 }
 
 impl ProgressFile {
-    /// Locks the file of `command`, and returns the progress of each cell.
+    /// Locks the file of `command`, and returns the progress of each cell. Unless `is_resumed`, it
+    /// discards the progress of an earlier run.
     pub fn open(
         swarm_id: &str,
         command: &impl Serialize,
-        mode: ResumeMode,
+        is_resumed: bool,
     ) -> Result<(Self, HashMap<String, Progress>)> {
         let format_hash = |bytes: &[u8]| hex::encode(digest(&SHA256, bytes));
         let directory = get_user_directory("XDG_STATE_HOME", ".local/state")?
@@ -67,31 +53,22 @@ impl ProgressFile {
         file.try_lock().context("the same command is already running")?;
         File::open(&directory)?.sync_all()?;
         let mut content = Vec::new();
-        if matches!(mode, ResumeMode::IfRecent | ResumeMode::Always) {
+        if is_resumed {
             file.read_to_end(&mut content)?;
-        }
-        let latest_path = directory.join("latest-command");
-        let is_latest = fs::read_to_string(&latest_path).is_ok_and(|latest| latest == hash);
-        if mode == ResumeMode::IfRecent && !content.is_empty() {
-            let age = fs::metadata(&latest_path)
-                .and_then(|file| file.modified())
-                .ok()
-                .and_then(|time| time.elapsed().ok());
             ensure!(
-                is_latest && age.is_some_and(|age| age < MAX_RESUME_AGE),
-                "an older run of this command is unfinished; pass --resume to call only the cells \
-                 that it missed, or --restart to call every cell anew"
+                !content.is_empty(),
+                "this computer has no unfinished run of this command; omit --resume to send a new \
+                 message to every cell"
             );
-        } else if mode != ResumeMode::ReadOnly {
-            fs::write(latest_path, hash)?;
         }
         // An interruption can leave a partial last line.
         let lines =
             content.split_inclusive(|&byte| byte == b'\n').filter(|line| line.ends_with(b"\n"));
         file.set_len(lines.clone().map(|line| line.len() as u64).sum())?;
         let progress = lines.map(serde_json::from_slice).collect::<Result<_, _>>();
-        let progress =
-            progress.with_context(|| format!("{} is damaged; see --restart", path.display()))?;
+        let progress = progress.with_context(|| {
+            format!("{} is damaged, so the run cannot be resumed", path.display())
+        })?;
         Ok((Self { file, path }, progress))
     }
 
