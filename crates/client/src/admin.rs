@@ -24,9 +24,6 @@ use crate::{Client, ClientError};
 
 const FORCE_QUERY: &str = "?force=true";
 
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
-
 impl Client {
     /// Returns the members, and updates the routes to them.
     pub async fn list_members(&self) -> Result<MemberList, ClientError> {
@@ -200,7 +197,7 @@ impl Client {
             async move {
                 tokio::select! {
                     response = node.endpoint.fetch_response(request, body) => response,
-                    error = wait_for_silence(&node), if policy == RetryPolicy::IdempotentWrite => Err(error),
+                    error = node.wait_for_silence(), if policy == RetryPolicy::IdempotentWrite => Err(error),
                 }
             }
         };
@@ -209,19 +206,6 @@ impl Client {
             Ok((_, body)) => Ok(body),
             Err(error) if policy == RetryPolicy::Read => Err(error),
             Err(error) => Err(history.classify_error(error)),
-        }
-    }
-}
-
-/// Returns when `node` stops answering. A write is not hedged, so it would otherwise spend its whole
-/// timeout on a node that has lost power.
-async fn wait_for_silence(node: &Node) -> ClientError {
-    loop {
-        tokio::time::sleep(PROBE_INTERVAL).await;
-        let request = node.endpoint.build_request(Method::GET, paths::HEALTH, PROBE_TIMEOUT);
-        let probe = node.endpoint.fetch_response(request, Bytes::new());
-        if tokio::time::timeout(PROBE_TIMEOUT, probe).await.is_err() {
-            return node.endpoint.describe_invalid_response("the node has stopped answering");
         }
     }
 }

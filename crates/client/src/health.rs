@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// Above TCP's retransmission timeout, so a single lost packet does not cause a new connection.
-const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(4);
+pub(crate) const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 
 pub(crate) struct Health(Mutex<State>);
 

@@ -7,8 +7,9 @@ use bytes::Bytes;
 use cellswarm_api::paths;
 use hyper::Method;
 use parking_lot::Mutex;
+use tokio::time::error::Elapsed;
 
-use crate::health::Health;
+use crate::health::{Health, MAX_PROBE_INTERVAL, MIN_PROBE_INTERVAL};
 use crate::http::{CONNECT_TIMEOUT, Endpoint};
 use crate::message::CellRequest;
 use crate::pipeline::Pipeline;
@@ -34,7 +35,7 @@ impl Node {
             match self.protocol {
                 // The old connection may be in a long TCP backoff. It closes with its last request.
                 Protocol::Binary => *self.pipeline.lock() = Some(self.open_pipeline()),
-                Protocol::Http => drop(tokio::spawn(self.clone().probe_readiness())),
+                Protocol::Http => drop(tokio::spawn(self.clone().probe_readiness(CONNECT_TIMEOUT))),
             }
         }
         is_responsive
@@ -66,11 +67,24 @@ impl Node {
         Arc::new(Pipeline::open(self.endpoint.clone(), self.health.clone()))
     }
 
-    async fn probe_readiness(self: Arc<Self>) {
-        let request = self.endpoint.build_request(Method::GET, paths::READINESS, CONNECT_TIMEOUT);
+    /// Returns when the node stops answering probes. A write is not hedged, so it would otherwise
+    /// spend its whole timeout on a node that has lost power.
+    pub async fn wait_for_silence(self: &Arc<Self>) -> ClientError {
+        loop {
+            tokio::time::sleep(MIN_PROBE_INTERVAL).await;
+            if self.clone().probe_readiness(MAX_PROBE_INTERVAL).await.is_err() {
+                return self.endpoint.describe_invalid_response("the node has stopped answering");
+            }
+        }
+    }
+
+    /// Marks the node as responsive if it is ready. Fails only if `timeout` elapses.
+    async fn probe_readiness(self: Arc<Self>, timeout: Duration) -> Result<(), Elapsed> {
+        let request = self.endpoint.build_request(Method::GET, paths::READINESS, timeout);
         let response = self.endpoint.fetch_response(request, Bytes::new());
-        if let Ok(Ok(_)) = tokio::time::timeout(CONNECT_TIMEOUT, response).await {
+        if tokio::time::timeout(timeout, response).await?.is_ok() {
             self.health.mark_responsive();
         }
+        Ok(())
     }
 }
