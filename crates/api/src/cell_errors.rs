@@ -17,13 +17,26 @@ pub struct FailingCellQuery {
     pub after: Option<String>,
     /// The maximum number of cells: 1 to 200, by default 100.
     pub limit: Option<u32>,
+    /// The default is `name`.
+    #[param(inline)]
+    pub order: Option<FailingCellOrder>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum FailingCellOrder {
+    #[default]
+    Name,
+    /// Cells with failing or parked timers first, and then the most recent error first. A cell that
+    /// fails again between two requests can move to an earlier page.
+    Recent,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct FailingCellList {
     /// The number of matching cells on this and all later pages.
     pub cell_count: u64,
-    /// In order of name.
+    /// In the requested order.
     pub cells: Vec<FailingCell>,
     /// The `after` of the next page; null on the last page.
     pub next: Option<String>,

@@ -78,6 +78,16 @@ pub struct BackupId {
     pub backup: u64,
 }
 
+/// The number of a new backup, and the site's settings from a quorum read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StartedBackup {
+    pub backup: u64,
+    pub time_zone: String,
+    pub time_sources: Vec<String>,
+    #[schema(value_type = Vec<String>)]
+    pub floating_addresses: Vec<std::net::Ipv4Addr>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct RecoveryRequest {

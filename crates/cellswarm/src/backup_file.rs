@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -28,7 +29,7 @@ const HEADER_BYTES: u64 = (MAGIC.len() + size_of::<u32>()) as u64;
 const MAX_RECORD_BYTES: usize = 16 << 20;
 
 /// The first record. A module for each type follows it.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Manifest {
     pub types: Vec<TypeRecord>,
     /// The JSON text of each MQTT route, by name.
@@ -37,6 +38,10 @@ pub struct Manifest {
     pub time_zone: Option<String>,
     /// The JSON text of each page of token hashes. Format 1 has none.
     pub token_pages: Vec<String>,
+    /// The nodes whose wall clocks count; empty for all members. `None` before format 3.
+    pub time_sources: Option<Vec<String>>,
+    /// In ascending order. Empty before format 3.
+    pub floating_addresses: Vec<Ipv4Addr>,
 }
 
 #[derive(Deserialize)]
@@ -144,16 +149,19 @@ impl BackupReader {
     /// Restarts reading at the first record.
     pub fn read_manifest(&mut self) -> Result<Manifest> {
         self.file.seek(SeekFrom::Start(HEADER_BYTES))?;
-        if self.version > 1 {
+        if self.version > 2 {
             return self.read_record();
+        }
+        if self.version == 2 {
+            let (types, routes, time_zone, token_pages) = self.read_record()?;
+            return Ok(Manifest { types, routes, time_zone, token_pages, ..Manifest::default() });
         }
         let Format1Manifest { types, routes, cell_count } = self.read_record()?;
         self.remaining_cell_count = cell_count;
         Ok(Manifest {
             types: types.into_iter().map(|(record, _)| record).collect(),
             routes,
-            time_zone: None,
-            token_pages: Vec::new(),
+            ..Manifest::default()
         })
     }
 

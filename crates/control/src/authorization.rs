@@ -30,11 +30,7 @@ pub struct Call {
 
 impl Catalog {
     pub fn get_current_deployment(&self, type_name: &str) -> Result<&DeploymentInfo, CellError> {
-        self.types.get(type_name).ok_or_else(|| {
-            ErrorCode::UnknownType.with_message(format!(
-                "type \"{type_name:.80}\" is not deployed; deploy it with `cellswarm deploy`"
-            ))
-        })
+        self.types.get(type_name).ok_or_else(|| create_unknown_type_error(type_name))
     }
 
     /// Returns the type's current deployment number, and whether `method` is read-only.
@@ -189,4 +185,10 @@ impl Control {
 fn create_token_error() -> CellError {
     ErrorCode::Unauthorized
         .with_message("the token is unknown or revoked; create one with `cellswarm token create`")
+}
+
+pub fn create_unknown_type_error(type_name: &str) -> CellError {
+    ErrorCode::UnknownType.with_message(format!(
+        "type \"{type_name:.80}\" is not deployed; deploy it with `cellswarm deploy`"
+    ))
 }

@@ -8,7 +8,7 @@
 
 use bytes::Bytes;
 use cellswarm_api::{
-    BackupId, CellListQuery, MAX_RESTORE_GENERATION, RestoreQuery, RestoreState, RestoredType,
+    CellListQuery, MAX_RESTORE_GENERATION, RestoreQuery, RestoreState, RestoredType, StartedBackup,
 };
 use cellswarm_types::{
     CellError, CellName, CellResult, DeploymentNumber, ErrorCode, ImportSettings, Operation,
@@ -19,8 +19,12 @@ use crate::{Catalog, CatalogEntries, Control, Deadline};
 const RESTORE_KEY: &str = "restore";
 
 impl Catalog {
+    pub fn is_restoring(&self) -> bool {
+        self.entries.contains(RESTORE_KEY)
+    }
+
     pub fn check_no_restore(&self) -> Result<(), CellError> {
-        if self.entries.contains(RESTORE_KEY) {
+        if self.is_restoring() {
             return Err(ErrorCode::Unavailable.with_message(
                 "a restore is in progress; if it was interrupted, run `cellswarm restore` again",
             ));
@@ -31,9 +35,16 @@ impl Catalog {
 
 impl Control {
     /// Returns the number under which a new backup exports the cells. This changes nothing.
-    pub async fn start_backup(&self, deadline: Deadline) -> Result<BackupId, CellError> {
-        self.refresh_catalog(deadline).await?.check_no_restore()?;
-        Ok(BackupId { backup: self.node.read_clock().swarm_time })
+    pub async fn start_backup(&self, deadline: Deadline) -> Result<StartedBackup, CellError> {
+        let catalog = self.refresh_catalog(deadline).await?;
+        catalog.check_no_restore()?;
+        let time_settings = crate::time::get_settings(&catalog.entries);
+        Ok(StartedBackup {
+            backup: self.node.read_clock().swarm_time,
+            time_zone: time_settings.zone.to_string(),
+            time_sources: time_settings.sources,
+            floating_addresses: catalog.list_floating_addresses(),
+        })
     }
 
     /// Returns the module of the type's current deployment.

@@ -7,16 +7,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellswarm_api::{ErrorInfo, FailingCell, FailingCellList, FailingCellQuery};
+use cellswarm_api::{
+    ErrorInfo, FailingCell, FailingCellList, FailingCellOrder, FailingCellQuery, TokenGrant,
+};
 use cellswarm_calendar::{format_unix_time, parse_past_time};
 use cellswarm_types::{
-    CellDescription, CellError, CellName, ErrorCode, ErrorRecord, FailureSummary, Operation,
-    ReplicaId, UnixTime,
+    CellDescription, CellError, CellName, ErrorCode, ErrorRecord, ErrorSource, FailureSummary,
+    Operation, ReplicaId, UnixTime,
 };
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use crate::{Control, Deadline, PeerService, ServiceId};
+use crate::credential::covers_cell;
+use crate::{Control, Credential, Deadline, PeerService, ServiceId};
 
 const DEFAULT_LIMIT: u32 = 100;
 const MAX_LIMIT: u32 = 200;
@@ -29,6 +32,10 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) struct FailureQuery {
     since: UnixTime,
     type_name: Option<String>,
+    /// Each node filters by it, so that no count, cursor or flag depends on another cell.
+    grant: TokenGrant,
+    order: FailingCellOrder,
+    /// A sort key.
     after: String,
     limit: usize,
 }
@@ -40,8 +47,8 @@ impl PeerService for FailureQuery {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FailureReport {
-    /// The first `limit` matches, by name.
-    cells: BTreeMap<String, FailureSummary>,
+    /// The first `limit` matches, by sort key.
+    cells: BTreeMap<String, (CellName, FailureSummary)>,
     omitted_count: u64,
     is_complete: bool,
 }
@@ -49,8 +56,18 @@ pub(crate) struct FailureReport {
 impl FailureQuery {
     fn matches_name(&self, name: &CellName) -> bool {
         !name.is_system()
-            && name.as_str() > self.after.as_str()
+            && covers_cell(&self.grant, name)
             && self.type_name.as_ref().is_none_or(|selected| selected == name.type_name())
+    }
+
+    fn format_sort_key(&self, name: &CellName, summary: &FailureSummary) -> String {
+        match self.order {
+            FailingCellOrder::Name => name.to_string(),
+            FailingCellOrder::Recent => {
+                let inverted_time = UnixTime::MAX - summary.last_error_time.unwrap_or(0);
+                format!("{}-{inverted_time:016x}-{name}", u8::from(!has_failed_timers(summary)))
+            }
+        }
     }
 
     fn matches_summary(&self, summary: &FailureSummary) -> bool {
@@ -71,7 +88,12 @@ fn has_failed_timers(summary: &FailureSummary) -> bool {
     summary.failing_timer_count + summary.parked_timer_count > 0
 }
 
-pub fn describe_error(record: ErrorRecord) -> ErrorInfo {
+/// Omits the destination of a send, and its error message, unless `credential` covers that cell.
+pub fn describe_error(mut record: ErrorRecord, credential: &Credential) -> ErrorInfo {
+    let is_hidden = |target: &mut String| !credential.covers_cell_text(target);
+    if record.source == ErrorSource::Send && record.target.take_if(is_hidden).is_some() {
+        record.message = "the send failed at a cell that this token does not cover".into();
+    }
     ErrorInfo {
         source: record.source.as_str().to_owned(),
         method: record.method,
@@ -84,27 +106,38 @@ pub fn describe_error(record: ErrorRecord) -> ErrorInfo {
     }
 }
 
-fn parse_query(query: FailingCellQuery, now: UnixTime) -> Result<FailureQuery, CellError> {
+fn parse_query(
+    query: FailingCellQuery,
+    grant: TokenGrant,
+    now: UnixTime,
+) -> Result<FailureQuery, CellError> {
     let limit = query.limit.unwrap_or(DEFAULT_LIMIT);
     if !(1..=MAX_LIMIT).contains(&limit) {
         let message = format!("limit is {limit}, but must be 1 to {MAX_LIMIT}");
         return Err(ErrorCode::InvalidRequest.with_message(message));
     }
     let since = query.since.as_deref().map_or(Ok(0), |text| parse_past_time(text, now))?;
-    let after = query.after.unwrap_or_default();
-    Ok(FailureQuery { since, type_name: query.type_name, after, limit: limit as usize })
+    let (order, after) = (query.order.unwrap_or_default(), query.after.unwrap_or_default());
+    Ok(FailureQuery {
+        since,
+        type_name: query.type_name,
+        grant,
+        order,
+        after,
+        limit: limit as usize,
+    })
 }
 
 impl Control {
-    /// Returns one page of the cells that match `query`. Those that fail `is_visible` are omitted
-    /// from the page, which can then be empty.
+    /// Returns one page of the cells that match `query` and that `credential` covers.
     pub async fn list_failing_cells(
         &self,
         query: FailingCellQuery,
-        is_visible: impl Fn(&CellName) -> bool,
+        credential: &Credential,
         deadline: Deadline,
     ) -> Result<FailingCellList, CellError> {
-        let query = parse_query(query, self.node.read_clock().calendar.unix_ms)?;
+        let now = self.node.read_clock().calendar.unix_ms;
+        let query = parse_query(query, credential.grant.clone(), now)?;
         let phase_timeout = FAILOVER_TIMEOUT.min(deadline.get_remaining_time() / 3);
         let collection = self.collect_failures(&query, Deadline::after(phase_timeout));
         let report = deadline.run("finding the cells that have errors", collection).await?;
@@ -114,12 +147,12 @@ impl Control {
             next: report.cells.keys().next_back().filter(|_| report.omitted_count > 0).cloned(),
             is_complete: report.is_complete,
         };
-        let mut reads = Vec::new();
+        let (mut reads, mut listed_cells) = (Vec::new(), BTreeSet::new());
         let read_deadline = Deadline::after(deadline.get_remaining_time() / 2);
-        for (name, summary) in report.cells {
-            let name: CellName = name.parse()?;
-            if is_visible(&name) {
-                reads.push(self.read_errors(name, summary, query.since, read_deadline));
+        for (name, summary) in report.cells.into_values() {
+            // During a handover, two nodes can report one cell with different sort keys.
+            if listed_cells.insert(name.id()) {
+                reads.push(self.read_errors(name, summary, query.since, credential, read_deadline));
             }
         }
         list.cell_count += reads.len() as u64;
@@ -156,6 +189,7 @@ impl Control {
         name: CellName,
         summary: FailureSummary,
         since: UnixTime,
+        credential: &Credential,
         deadline: Deadline,
     ) -> Result<FailingCell, CellError> {
         let response = self.submit_operation(name.clone(), Operation::Inspect, deadline).await?;
@@ -169,7 +203,7 @@ impl Control {
             cell: name.to_string(),
             failing_timer_count: summary.failing_timer_count,
             parked_timer_count: summary.parked_timer_count,
-            errors: errors.into_iter().map(describe_error).collect(),
+            errors: errors.into_iter().map(|record| describe_error(record, credential)).collect(),
         })
     }
 
@@ -187,9 +221,11 @@ impl Control {
                 return None;
             }
             match replica.failures {
-                Some(summary) => query
-                    .matches_summary(&summary)
-                    .then(|| Some((header.name.to_string(), summary))),
+                Some(summary) if !query.matches_summary(&summary) => None,
+                Some(summary) => {
+                    let key = query.format_sort_key(&header.name, &summary);
+                    (key > query.after).then(|| Some((key, (header.name.clone(), summary))))
+                }
                 None if live_peers.contains(&header.accepted.ballot.proposer) => None,
                 None => Some(None),
             }

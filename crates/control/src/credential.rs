@@ -46,7 +46,7 @@ impl<'a> From<&'a CellName> for Resource<'a> {
 /// An authenticated token. A connection may keep it, because each use checks for revocation.
 pub struct Credential {
     catalog_key: String,
-    grant: TokenGrant,
+    pub(crate) grant: TokenGrant,
     is_revoked: AtomicBool,
     rate_limiter: Option<Mutex<RateLimiter>>,
     pub memory: ClientMemory,
@@ -55,6 +55,18 @@ pub struct Credential {
 /// An empty list of limits allows everything.
 fn is_allowed<T>(limits: &[T], matches: impl Fn(&T) -> bool) -> bool {
     limits.is_empty() || limits.iter().any(matches)
+}
+
+fn covers_cells(
+    grant: &TokenGrant,
+    type_name: &str,
+    matches: impl Fn(&CellPattern) -> bool,
+) -> bool {
+    is_allowed(&grant.types, |name| name == type_name) && is_allowed(&grant.cells, matches)
+}
+
+pub(crate) fn covers_cell(grant: &TokenGrant, cell: &CellName) -> bool {
+    covers_cells(grant, cell.type_name(), |pattern| pattern.matches_cell(cell))
 }
 
 impl Credential {
@@ -79,16 +91,17 @@ impl Credential {
 
     /// Returns true if the token covers at least one cell of the type.
     pub fn covers_type(&self, type_name: &str) -> bool {
-        self.covers_cells(type_name, |pattern| pattern.matches_type(type_name))
+        covers_cells(&self.grant, type_name, |pattern| pattern.matches_type(type_name))
     }
 
     pub fn covers_cell(&self, cell: &CellName) -> bool {
-        self.covers_cells(cell.type_name(), |pattern| pattern.matches_cell(cell))
+        covers_cell(&self.grant, cell)
     }
 
-    fn covers_cells(&self, type_name: &str, matches: impl Fn(&CellPattern) -> bool) -> bool {
-        is_allowed(&self.grant.types, |name| name == type_name)
-            && is_allowed(&self.grant.cells, matches)
+    /// Only a token without limits covers a `name` that fails to parse, such as a system cell's.
+    pub fn covers_cell_text(&self, name: &str) -> bool {
+        name.parse()
+            .map_or(covers_cells(&self.grant, name, |_| false), |cell| self.covers_cell(&cell))
     }
 
     pub(crate) fn check_permission(
@@ -104,7 +117,7 @@ impl Credential {
                 format!("does not cover the type \"{name:.80}\"")
             }
             Resource::Type(name)
-                if !self.covers_cells(name, |pattern| pattern.matches_whole_type(name)) =>
+                if !covers_cells(&self.grant, name, |pattern| pattern.matches_whole_type(name)) =>
             {
                 format!("does not cover every cell of the type \"{name:.80}\"")
             }

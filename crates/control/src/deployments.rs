@@ -59,11 +59,12 @@ fn append_deployment(
 /// Any cell of any type may hold a timer or send for a method, so every removal is a conflict.
 fn require_current_methods(
     entries: &CatalogEntries,
-    candidate: &DeploymentInfo,
+    type_name: &str,
+    methods: &[MethodInfo],
 ) -> Result<(), CellError> {
-    let Some(current) = read_history(entries, &candidate.type_name).pop() else { return Ok(()) };
+    let Some(current) = read_history(entries, type_name).pop() else { return Ok(()) };
     let mut removed_names: Vec<_> = current.methods.into_iter().map(|method| method.name).collect();
-    removed_names.retain(|name| candidate.methods.iter().all(|method| method.name != *name));
+    removed_names.retain(|name| methods.iter().all(|method| method.name != *name));
     if removed_names.is_empty() {
         return Ok(());
     }
@@ -106,9 +107,7 @@ impl Control {
         is_forced: bool,
         deadline: Deadline,
     ) -> Result<DeploymentInfo, CellError> {
-        validate_identifier("type name", type_name)?;
-        let methods =
-            deadline.run("validating the module", validate_module(module.clone())).await??;
+        let methods = self.check_deployment(type_name, module.clone(), is_forced, deadline).await?;
         let id = self.store_module(module.clone(), deadline).await?;
         let candidate = DeploymentInfo {
             type_name: type_name.to_owned(),
@@ -120,6 +119,26 @@ impl Control {
             deployed_at: None,
         };
         self.activate_deployment(candidate, module, is_forced, deadline).await
+    }
+
+    /// Makes the checks of [`Self::deploy_module`] without a change, and returns the methods.
+    pub async fn check_deployment(
+        &self,
+        type_name: &str,
+        module: Bytes,
+        is_forced: bool,
+        deadline: Deadline,
+    ) -> Result<Vec<MethodInfo>, CellError> {
+        validate_identifier("type name", type_name)?;
+        let methods = deadline.run("validating the module", validate_module(module)).await??;
+        if !is_forced {
+            require_current_methods(
+                &self.refresh_catalog(deadline).await?.entries,
+                type_name,
+                &methods,
+            )?;
+        }
+        Ok(methods)
     }
 
     /// Returns the retained deployments of `type_name`, oldest first.
@@ -172,7 +191,7 @@ impl Control {
         let candidate = DeploymentInfo { deployed_at, ..candidate };
         let append = |entries: &mut CatalogEntries| {
             if !is_forced {
-                require_current_methods(entries, &candidate)?;
+                require_current_methods(entries, &candidate.type_name, &candidate.methods)?;
             }
             Ok(append_deployment(entries, candidate.clone()))
         };

@@ -34,7 +34,7 @@ use std::sync::Arc;
 
 use cellswarm_node::NodeHandle;
 
-pub use authorization::Call;
+pub use authorization::{Call, create_unknown_type_error};
 pub use catalog::{Catalog, CatalogEntries, Committed};
 pub use cell_errors::describe_error;
 pub use cellswarm_protocol::get_observed_time;

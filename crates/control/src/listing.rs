@@ -1,4 +1,9 @@
 //! Lists the user cells, by reading the directory cells in order.
+//!
+//! # Invariant
+//!
+//! A returned cursor has no ID of a cell that the caller cannot see. An ID is an unkeyed hash, so it
+//! would confirm a guessed name.
 
 use std::fmt;
 use std::str::FromStr;
@@ -98,8 +103,8 @@ impl Control {
         let reserved_time = deadline.get_remaining_time() / 2;
         let (mut cells, mut name_count) = (Vec::new(), limit);
         loop {
-            let mut names = self.read_names(&mut cursor, name_count, &filter, deadline).await?;
-            names.retain(&is_visible);
+            let mut names =
+                self.read_names(&mut cursor, name_count, &filter, &is_visible, deadline).await?;
             if query.include_deleted != Some(true) {
                 let deleted_cells = self.find_deleted_cells(&names, &filter, deadline).await?;
                 names.retain(|name| !deleted_cells.contains(&name.id()));
@@ -135,12 +140,13 @@ impl Control {
         cursor: &mut Cursor,
         limit: usize,
         filter: &NameFilter,
+        is_visible: &impl Fn(&CellName) -> bool,
         deadline: Deadline,
     ) -> Result<Vec<CellName>, CellError> {
         let directory_count = self.get_genesis()?.directory_count;
         let reserved_time = deadline.get_remaining_time() / 2;
         let mut names = Vec::new();
-        let mut read_count = 1;
+        let (mut read_count, mut is_cursor_visible) = (1, true);
         while cursor.directory_index < directory_count {
             read_count = read_count.min(directory_count - cursor.directory_index);
             let pages = self.read_directory_pages(*cursor, read_count, deadline).await?;
@@ -149,7 +155,10 @@ impl Control {
             for page in pages {
                 for name in &page {
                     cursor.after = Some(name.id());
-                    names.extend(filter.matches_name(name).then(|| name.clone()));
+                    is_cursor_visible = is_visible(name);
+                    if is_cursor_visible && filter.matches_name(name) {
+                        names.push(name.clone());
+                    }
                     if names.len() == limit {
                         return Ok(names);
                     }
@@ -160,7 +169,9 @@ impl Control {
                 }
                 *cursor = cursor.skip_directory();
             }
-            if deadline.get_remaining_time() < reserved_time {
+            if (is_cursor_visible || cursor.after.is_none())
+                && deadline.get_remaining_time() < reserved_time
+            {
                 break;
             }
         }

@@ -46,7 +46,7 @@ impl PeerService for ConfirmCalendar {
     type Reply = ();
 }
 
-fn get_settings(entries: &CatalogEntries) -> TimeSettings {
+pub(crate) fn get_settings(entries: &CatalogEntries) -> TimeSettings {
     entries.get(SETTINGS_KEY).unwrap_or_default()
 }
 
@@ -137,7 +137,9 @@ impl Control {
         names.sort();
         names.dedup();
         let members = self.get_members();
-        for name in &names {
+        // A backup can name nodes that join after the restore.
+        let is_restoring = self.refresh_catalog(deadline).await?.is_restoring();
+        for name in names.iter().filter(|_| !is_restoring) {
             if !members
                 .iter()
                 .any(|member| member.profile.name == *name && member.mode != Mode::Removed)

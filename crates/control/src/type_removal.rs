@@ -35,18 +35,28 @@ fn require_no_routes(entries: &CatalogEntries, type_name: &str) -> Result<(), Ce
 }
 
 impl Control {
-    /// Removes the deployments of `type_name`. Repeating it has no effect.
-    pub async fn remove_type(
+    /// Makes the checks of [`Self::remove_type`] without a change.
+    pub async fn check_type_removal(
         &self,
         type_name: &str,
         deadline: Deadline,
-    ) -> Result<RemovedType, CellError> {
+    ) -> Result<(), CellError> {
         validate_identifier("type name", type_name)?;
         let catalog = self.refresh_catalog(deadline).await?;
         if get_removed_deployment(&catalog.entries, type_name) == 0 {
             catalog.get_current_deployment(type_name)?;
         }
         self.require_no_cells(type_name, deadline).await?;
+        require_no_routes(&catalog.entries, type_name)
+    }
+
+    /// Removes the deployments of `type_name`. Repeating it has no effect.
+    pub async fn remove_type(
+        &self,
+        type_name: &str,
+        deadline: Deadline,
+    ) -> Result<RemovedType, CellError> {
+        self.check_type_removal(type_name, deadline).await?;
         let remove_history = |entries: &mut CatalogEntries| {
             require_no_routes(entries, type_name)?;
             let history = read_history(entries, type_name);

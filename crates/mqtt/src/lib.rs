@@ -30,6 +30,7 @@ mod will;
 mod wire;
 
 pub use handshake::Refusal;
-pub use route_conflict::check_route_conflicts;
-pub use route_table::{list_routes, put_route, remove_route, replace_routes, validate_route};
+pub use route_table::{
+    check_route_replacement, list_routes, put_route, remove_route, replace_routes, validate_route,
+};
 pub use server::MqttServer;

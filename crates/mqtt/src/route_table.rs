@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
-use cellswarm_api::{Route, RouteList};
-use cellswarm_control::{Catalog, CatalogEntries, Control, Deadline, ROUTE_PREFIX};
+use cellswarm_api::{MethodInfo, Route, RouteList};
+use cellswarm_control::{
+    Catalog, CatalogEntries, Control, Deadline, ROUTE_PREFIX, create_unknown_type_error,
+};
 use cellswarm_types::{CellError, ErrorCode, validate_identifier};
 
 use crate::pattern::{Captures, Pattern};
@@ -119,6 +121,30 @@ pub fn validate_route(name: &str, route: &Route) -> Result<(), CellError> {
     compile_route(name, route).map(drop)
 }
 
+/// Makes every check of [`replace_routes`], for a swarm with these types and the `current` routes.
+pub fn check_route_replacement(
+    current: &BTreeMap<String, Route>,
+    desired: &BTreeMap<String, Route>,
+    methods_by_type: &BTreeMap<String, Vec<MethodInfo>>,
+) -> Result<(), CellError> {
+    check_route_count(desired.len())?;
+    for (name, route) in desired {
+        check_destination(&compile_route(name, route)?, methods_by_type.iter()).map_err(
+            |error| error.code.with_message(format!("route \"{name}\": {}", error.message)),
+        )?;
+    }
+    check_route_conflicts(current, desired)
+}
+
+fn check_route_count(route_count: usize) -> Result<(), CellError> {
+    if route_count > MAX_ROUTE_COUNT {
+        return Err(ErrorCode::TooLarge.with_message(format!(
+            "a swarm has at most {MAX_ROUTE_COUNT} routes; use a {{capture}} to serve many devices with one"
+        )));
+    }
+    Ok(())
+}
+
 fn compile_route(name: &str, route: &Route) -> Result<CompiledRoute, CellError> {
     validate_identifier("route name", name)?;
     let compiled = CompiledRoute::new(Some(name.into()), route.clone())?;
@@ -144,11 +170,14 @@ async fn store_routes(
 ) -> Result<(), CellError> {
     let catalog = control.refresh_catalog(deadline).await?;
     // A backup can hold conflicting routes, or one whose method a later deployment removed.
-    let is_restore = catalog.check_no_restore().is_err();
+    let is_restore = catalog.is_restoring();
     for (name, route) in &list.routes {
         let compiled = compile_route(name, route)?;
         if !is_restore {
-            check_destination(&compiled, &catalog)?;
+            check_destination(
+                &compiled,
+                catalog.types.iter().map(|(name, info)| (name, &info.methods)),
+            )?;
         }
     }
     let insert_routes = |entries: &mut CatalogEntries| {
@@ -159,11 +188,7 @@ async fn store_routes(
         for (name, route) in &list.routes {
             entries.insert(&format!("{ROUTE_PREFIX}{name}"), route);
         }
-        if scan_routes(entries).count() > MAX_ROUTE_COUNT {
-            return Err(ErrorCode::TooLarge.with_message(format!(
-                "a swarm has at most {MAX_ROUTE_COUNT} routes; use a {{capture}} to serve many devices with one"
-            )));
-        }
+        check_route_count(scan_routes(entries).count())?;
         if is_restore {
             Ok(())
         } else {
@@ -173,19 +198,21 @@ async fn store_routes(
     control.update_catalog(deadline, insert_routes).await.map(drop)
 }
 
-/// Fails unless some deployed type, and one of its methods, matches the patterns of `route`.
-fn check_destination(route: &CompiledRoute, catalog: &Catalog) -> Result<(), CellError> {
+/// Fails unless one of `types`, and one of its methods, matches the patterns of `route`.
+fn check_destination<'a>(
+    route: &CompiledRoute,
+    types: impl Iterator<Item = (&'a String, &'a Vec<MethodInfo>)>,
+) -> Result<(), CellError> {
     let type_text = route.definition.cell.split('/').next().unwrap_or_default();
     let type_pattern = Pattern::parse("type", type_text)?;
     let is_match =
         |pattern: &Pattern, text: &str| pattern.match_text(text, Captures::default()).is_some();
-    let types: Vec<_> =
-        catalog.types.values().filter(|info| is_match(&type_pattern, &info.type_name)).collect();
+    let types: Vec<_> = types.filter(|(name, _)| is_match(&type_pattern, name)).collect();
     if types.is_empty() {
-        catalog.get_current_deployment(type_text)?;
+        return Err(create_unknown_type_error(type_text));
     }
     let names: Vec<_> =
-        types.iter().flat_map(|info| &info.methods).map(|method| &*method.name).collect();
+        types.iter().flat_map(|&(_, methods)| methods).map(|method| &*method.name).collect();
     match &route.definition.method {
         Some(method) if !names.iter().any(|name| is_match(&route.target, name)) => {
             Err(ErrorCode::UnknownMethod.with_message(format!(

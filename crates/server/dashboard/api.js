@@ -104,16 +104,20 @@ function parseEvent(message) {
       .map((line) => line.slice(name.length + 2))
       .join("\n");
   const [token, name, time, payload] = ["id", "event", "time", "data"].map(getField);
-  return { token, name, time, payload };
+  const expiryTime = performance.now() + Number(getField("expires_in_ms") || Infinity);
+  return { token, name, time, payload, expiryTime, isFallback: getField("is_fallback") === "true" };
 }
 
-/** Yields the server-sent events of `path` after the token `after`, until the stream ends. */
+/**
+ * Yields the server-sent messages of `path` after the token `after`, until the stream ends. Only an
+ * event has a `time`; the others are positions, gaps, errors and heartbeats.
+ */
 export async function* streamEvents(path, after, signal) {
   const { chunks } = await startRequest(path, { headers: { "Last-Event-ID": after }, signal });
   let remainder = "";
   for await (const chunk of chunks) {
     const messages = (remainder + chunk).split("\n\n");
     remainder = messages.pop();
-    yield* messages.map(parseEvent).filter((event) => event.token);
+    yield* messages.map(parseEvent);
   }
 }

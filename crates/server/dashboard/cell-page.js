@@ -16,6 +16,7 @@ import { renderCellErrors } from "./errors.js";
 
 const REFRESH_INTERVAL_MS = 2000;
 const MAX_SHOWN_EVENTS = 50;
+const GAP_EVENT = "$gap";
 const VALUE_TABLE_IDS = ["replicas", "timers", "cell-errors", "state", "events", "logs"];
 
 function renderReplicas(replicas, members) {
@@ -82,24 +83,36 @@ function clearValue(placeholder) {
   for (const id of VALUE_TABLE_IDS) renderTable(id, [], [], placeholder);
 }
 
+function describeExpiry({ expiryTime, isFallback }) {
+  if (isFallback) return "fallback of an expired event";
+  if (expiryTime === Infinity) return "";
+  const remainingSeconds = Math.ceil((expiryTime - performance.now()) / 1000);
+  return remainingSeconds > 0 ? `in ${formatNumber(remainingSeconds)} s` : "expired";
+}
+
+function formatEventRow(event, hasNames) {
+  const [time, name, payload] = event.time
+    ? [formatTime(event.time), event.name, truncateText(event.payload)]
+    : ["…", "", "Entries that are no longer stored"];
+  return hasNames ? [time, name, payload, describeExpiry(event)] : [time, payload];
+}
+
 /** Returns a function that shows `stream`, `events` or `logs`, and reconnects it if it has ended. */
 function createStreamFollower(cell, stream, signal) {
   const events = [];
   let isConnected = false;
+  let after = "0-0-0";
   const hasNames = stream === "events";
   const renderEvents = () =>
     renderTable(
       stream,
-      hasNames ? ["Time", "Event", "Payload"] : ["Time", "Line"],
-      events.map(({ time, name, payload }) => [
-        formatTime(time),
-        ...(hasNames ? [name] : []),
-        truncateText(payload),
-      ]),
+      hasNames ? ["Time", "Event", "Payload", "Expiry"] : ["Time", "Line"],
+      events.map((event) => formatEventRow(event, hasNames)),
     );
   async function followStream() {
-    const after = events[0]?.token ?? "0-0-0";
     for await (const event of streamEvents(formatCellPath(cell, stream), after, signal)) {
+      after = event.token || after;
+      if (!event.time && event.name !== GAP_EVENT) continue;
       events.unshift(event);
       events.splice(MAX_SHOWN_EVENTS);
       renderEvents();

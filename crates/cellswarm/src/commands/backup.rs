@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
-use cellswarm_api::{BackupId, CellListQuery, RouteList, StoredTokenPage, TimeStatus};
+use cellswarm_api::{BackupId, CellListQuery, RouteList, StartedBackup, StoredTokenPage};
 use cellswarm_client::{CellName, Client, Method};
 use cellswarm_types::{Value, codec};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
@@ -45,7 +45,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 async fn write_backup(arguments: &Arguments) -> Result<Report> {
     let (client, pacer) = (arguments.create_client()?, arguments.create_pacer());
     let mut writer = BackupWriter::create(&arguments.file)?;
-    let id = client.send_bytes(Method::POST, paths::BACKUPS, Bytes::new()).await?;
+    let StartedBackup { backup, time_zone, time_sources, floating_addresses } =
+        client.send_bytes(Method::POST, paths::BACKUPS, Bytes::new()).await?;
     let deployments = client.list_types().await?.types;
     let types = deployments.iter().map(|current| TypeRecord {
         type_name: current.type_name.clone(),
@@ -54,7 +55,9 @@ async fn write_backup(arguments: &Arguments) -> Result<Report> {
     let manifest = Manifest {
         types: types.collect(),
         routes: export_routes(&client).await?,
-        time_zone: Some(client.get_json::<TimeStatus>(paths::TIME).await?.zone),
+        time_zone: Some(time_zone),
+        time_sources: Some(time_sources),
+        floating_addresses,
         token_pages: export_tokens(&client).await.context("cannot read the tokens")?,
     };
     writer.write_record(&manifest)?;
@@ -64,7 +67,7 @@ async fn write_backup(arguments: &Arguments) -> Result<Report> {
         writer.write_record(&module)?;
         pacer.charge_value(module.len()).await;
     }
-    let cell_count = export_cells(&client, &pacer, id, &mut writer).await?;
+    let cell_count = export_cells(&client, &pacer, BackupId { backup }, &mut writer).await?;
     // A cell that has run a later deployment would refuse the module in the file.
     ensure!(
         retry_request(|| client.list_types()).await?.types == deployments,

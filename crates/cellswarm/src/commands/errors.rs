@@ -30,8 +30,12 @@ pub async fn run(
     Arguments { since, type_name, limit, connection, output }: Arguments,
 ) -> Result<()> {
     let client = connection.create_client()?;
-    let mut query =
-        FailingCellQuery { since, type_name, after: None, limit: Some(limit.min(PAGE_CELL_COUNT)) };
+    let mut query = FailingCellQuery {
+        since,
+        type_name,
+        limit: Some(limit.min(PAGE_CELL_COUNT)),
+        ..FailingCellQuery::default()
+    };
     let mut list = client.list_failing_cells(&query).await?;
     while let (Some(_), remaining_count @ 1..) = (&list.next, limit - list.cells.len() as u32) {
         (query.after, query.limit) = (list.next, Some(remaining_count.min(PAGE_CELL_COUNT)));

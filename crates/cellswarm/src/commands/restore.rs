@@ -1,11 +1,13 @@
 //! `cellswarm restore`: loads a backup into a swarm without user cells. Each step is idempotent, so
 //! running the command again resumes it.
 
+use std::net::Ipv4Addr;
+
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
-use cellswarm_api::{RestoreState, RestoredType, TimeZoneSetting};
-use cellswarm_client::{CellName, Client, Method};
+use cellswarm_api::{RestoreState, RestoredType, TimeSourceSetting, TimeStatus, TimeZoneSetting};
+use cellswarm_client::{CellName, Client, ErrorCode, Method};
 use cellswarm_control::get_observed_time;
 use cellswarm_types::{SwarmTime, Value, get_generation};
 use futures_util::stream::{self, TryStreamExt};
@@ -57,16 +59,29 @@ pub async fn run(Arguments { min_generation, keep_tokens, transfer }: Arguments)
     let restoration = async {
         let manifest = backup.reader.read_manifest()?;
         import_types_and_cells(&client, &transfer.create_pacer(), &manifest, &mut backup).await?;
+        let conflicting_addresses = import_addresses(&client, &manifest.floating_addresses).await?;
         import_settings(&client, manifest, keep_tokens).await?;
-        finish_restore(&client, &backup.cells_with_pending_work).await
+        finish_restore(&client, &backup.cells_with_pending_work).await?;
+        anyhow::Ok(conflicting_addresses)
     };
-    restoration.await.context("the restore is incomplete; run the same command to resume it")?;
+    let conflicting_addresses = restoration
+        .await
+        .context("the restore is incomplete; run the same command to resume it")?;
     let cell_count = backup.cell_count;
-    transfer
-        .output
-        .print_result(&json!({"cell_count": cell_count, "generation": generation}), |_| {
-            format!("Restored {cell_count} cells in generation {generation}")
-        })
+    let report = json!({"cell_count": cell_count, "generation": generation});
+    transfer.output.print_result(&report, |_| {
+        format!(
+            "Restored {cell_count} cells in generation {generation}. Run `cellswarm doctor` to \
+             check that the restored settings fit these nodes."
+        )
+    })?;
+    ensure!(
+        conflicting_addresses.is_empty(),
+        "the swarm is restored and serves calls, but lacks the floating addresses that other \
+         machines use: {}; free them, then run `cellswarm address add`",
+        conflicting_addresses.join(", ")
+    );
+    Ok(())
 }
 
 fn verify_records(mut reader: BackupReader) -> Result<VerifiedBackup> {
@@ -130,11 +145,38 @@ async fn import_types_and_cells(
     stream::iter(records.fuse()).try_for_each_concurrent(MAX_CONCURRENT_CELLS, import_cell).await
 }
 
+/// Adds `addresses` to the pool, and returns those that another machine uses.
+async fn import_addresses(client: &Client, addresses: &[Ipv4Addr]) -> Result<Vec<String>> {
+    let ranges = addresses.chunk_by(|left, right| left.to_bits() + 1 == right.to_bits());
+    let (mut ranges, mut conflicting_addresses) = (Vec::from_iter(ranges.rev()), Vec::new());
+    while let Some(range) = ranges.pop() {
+        let text = format!("{}-{}", range[0], range[range.len() - 1]);
+        let path = format_path(paths::ADDRESS_RANGE, &[&text]);
+        match client.send_bytes::<IgnoredAny>(Method::PUT, &path, Bytes::new()).await {
+            Ok(_) => {}
+            Err(error) if error.get_code() != ErrorCode::Conflict => {
+                return Err(error).context(format!("cannot restore the floating addresses {text}"));
+            }
+            Err(_) if range.len() == 1 => conflicting_addresses.push(range[0].to_string()),
+            Err(_) => ranges.extend(range.rchunks(range.len().div_ceil(2))),
+        }
+    }
+    Ok(conflicting_addresses)
+}
+
 async fn import_settings(client: &Client, manifest: Manifest, keeps_tokens: bool) -> Result<()> {
     if let Some(zone) = manifest.time_zone {
         let setting = TimeZoneSetting { zone };
         let upload = client.send_json::<IgnoredAny>(Method::PUT, paths::TIME_ZONE, &setting);
         upload.await.with_context(|| format!("cannot restore the time zone {}", setting.zone))?;
+    }
+    if let Some(nodes) = manifest.time_sources {
+        let setting = TimeSourceSetting { nodes };
+        // Choosing sources ends the priority of `time set`, even if they are the same ones.
+        if client.get_json::<TimeStatus>(paths::TIME).await?.time_sources != setting.nodes {
+            let upload = client.send_json::<IgnoredAny>(Method::PUT, paths::TIME_SOURCES, &setting);
+            upload.await.context("cannot restore the time sources")?;
+        }
     }
     for (name, route) in manifest.routes {
         let path = format_path(paths::ROUTE, &[&name]);

@@ -60,3 +60,62 @@ async fn makes_each_swarm_match_the_file() {
     write_file("site.toml", "timezone = 'UTC'");
     project.assert_failure("apply site/site.toml", "unknown field `timezone`").await;
 }
+
+#[tokio::test]
+async fn checks_everything_before_the_first_change() {
+    let project = Project::new();
+    let cluster = project.start_cluster().await;
+    let write_file = |name: &str, text: &str| fs::write(project.get_path(name), text).unwrap();
+    write_file("probe.ts", "export default { record() {} };");
+    write_file("renamed.ts", "export default { report() {} };");
+    write_file("throwing.ts", "throw Error('no config'); export default { record() {} };");
+    write_file("site.toml", SITE_FILE);
+    project.run_command("apply site.toml").await;
+    let read_settings = async || {
+        let zone = project.run_json_command("time").await["zone"].clone();
+        (
+            zone,
+            project.run_command("deployment list").await,
+            project.run_command("route list").await,
+        )
+    };
+    let initial_settings = read_settings().await;
+    let assert_refusal = async |text: &str, flags: &str, expected_message: &str| {
+        write_file("site.toml", text);
+        for mode in [" --dry-run", ""] {
+            project
+                .assert_failure(&format!("apply site.toml{flags}{mode}"), expected_message)
+                .await;
+        }
+        assert_eq!(read_settings().await, initial_settings, "{expected_message}");
+    };
+
+    let changed = SITE_FILE
+        .replace("Los_Angeles", "Denver")
+        .replace("[types]", "[types]\nadded = 'probe.ts'");
+    let replace_module = |name: &str| changed.replace("\"probe.ts\"", &format!("'{name}'"));
+    let format_route = |name: &str, topic: &str| {
+        format!("[routes.{name}]\ntopic = '{topic}'\ncell = 'probe/{name}'\nevent = 'pump'\n")
+    };
+    let many_routes: String =
+        (0..256).map(|index| format_route(&format!("r{index}"), &index.to_string())).collect();
+    for (text, flags, expected_message) in [
+        (replace_module("renamed.ts"), "", "lacks methods"),
+        (replace_module("renamed.ts"), " --force", "has no method \"record\""),
+        (replace_module("throwing.ts"), "", "no config"),
+        (changed.replace("Denver", "Atlantis"), "", "invalid time_zone"),
+        (changed.replace("probe = ", "other = "), "", "unknown_type"),
+        ("time_zone = 'UTC'\n[types]".into(), "", "used by the route"),
+        (changed.clone() + &format_route("a", "pump") + &format_route("b", "pump"), "", "conflict"),
+        (changed.clone() + &many_routes, "", "at most 256 routes"),
+    ] {
+        assert_refusal(&text, flags, expected_message).await;
+    }
+
+    let created = project.run_json_command("token create ci --scope deploy --type added").await;
+    let flags =
+        format!(" --url {} --token {}", cluster.nodes[0].url(), created["token"].as_str().unwrap());
+    for text in ["time_zone = 'UTC'", "[types]\nadded = 'probe.ts'\nother = 'probe.ts'"] {
+        assert_refusal(text, &flags, "forbidden").await;
+    }
+}

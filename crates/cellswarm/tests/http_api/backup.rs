@@ -198,8 +198,9 @@ async fn backup_under_traffic_neither_repeats_nor_loses_a_send() {
 }
 
 #[tokio::test]
-async fn restores_the_time_zone_and_on_request_the_tokens() {
-    let source = Swarm::start(3).await;
+async fn restores_the_time_settings_and_on_request_the_tokens() {
+    let source = Swarm::start(4).await;
+    source.run_command("time sources node-1 node-4").unwrap();
     source.run_command("time zone Europe/Amsterdam").unwrap();
     let (_, token) = source.create_token("--scope call");
     let backup = create_backup(&source);
@@ -217,6 +218,11 @@ async fn restores_the_time_zone_and_on_request_the_tokens() {
         );
     }
     assert_eq!(swarm.run_command("time").unwrap()["zone"], "Europe/Amsterdam");
+    assert_eq!(
+        swarm.run_command("time").unwrap()["time_sources"],
+        serde_json::json!(["node-1", "node-4"])
+    );
+    assert_contains(&swarm.run_command("doctor").unwrap().to_string(), "not members: node-4");
 }
 
 #[tokio::test]

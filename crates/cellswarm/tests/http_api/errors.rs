@@ -98,3 +98,37 @@ async fn counts_failed_calls_in_the_status_and_lists_them_in_pages() {
         assert_eq!(list["cell_count"], cell_count);
     }
 }
+
+#[tokio::test]
+async fn a_narrow_token_learns_nothing_about_other_cells() {
+    let swarm = Swarm::start(3).await;
+    swarm.deploy_script("sensor", SENSOR);
+    swarm.deploy_script("probe", SENSOR);
+    swarm.run_command("call sensor/own forward").unwrap();
+    wait_until(|| swarm.run_command("errors").unwrap()["cell_count"] == 2);
+    let (_, token) = swarm.create_token("--scope read --cell sensor/own");
+    let fetch_json = |path: &str| {
+        swarm.build_request(0, &format!("GET {path}")).with_token(&token).send().expect_json()
+    };
+    let list_paths = [
+        "/v1/errors?limit=1",
+        "/v1/errors?limit=1&order=recent",
+        "/v1/errors?limit=1&after=sensor/own",
+        "/v1/cells?limit=1",
+        "/v1/cells?limit=2",
+        "/v1/cells?limit=1&search=secret",
+    ];
+    let initial_pages = list_paths.map(fetch_json);
+    assert_eq!(list_cell_names(&initial_pages[0]), ["sensor/own"]);
+    for prefix in ('a'..='z').chain('A'..='Z') {
+        report_reading(&swarm, &format!("sensor/{prefix}-secret"), 15);
+    }
+    assert_eq!(list_paths.map(fetch_json), initial_pages);
+
+    let other_paths = ["/v1/cells/sensor/own", "/v1/status", "/v1/types"];
+    for body in initial_pages.into_iter().chain(other_paths.map(fetch_json)) {
+        for text in ["secret", "probe", "pH 30"] {
+            assert!(!body.to_string().contains(text), "{text} is in {body}");
+        }
+    }
+}

@@ -12,7 +12,23 @@ async fn restores_a_backup_of_format_version_1() {
         &swarm.run_command("restore site.backup --keep-tokens").unwrap_err(),
         "has no tokens",
     );
-    assert_eq!(swarm.run_command("restore site.backup").unwrap()["cell_count"], 5);
+    assert_restores_whole_file(&swarm, "");
+}
+
+#[tokio::test]
+async fn restores_a_backup_of_format_version_2() {
+    let swarm = Swarm::start(3).await;
+    swarm.write_file("site.backup", include_bytes!("fixtures/format-2.backup"));
+    swarm.run_command("time zone Europe/Amsterdam").unwrap();
+    swarm.run_command("time sources node-2").unwrap();
+    assert_restores_whole_file(&swarm, " --keep-tokens");
+    let time = swarm.run_command("time").unwrap();
+    assert_eq!([&time["zone"], &time["time_sources"][0]], ["UTC", "node-2"]);
+    assert_eq!(swarm.run_command("token list").unwrap()["tokens"].as_array().unwrap().len(), 2);
+}
+
+fn assert_restores_whole_file(swarm: &Swarm, flags: &str) {
+    assert_eq!(swarm.run_command(&format!("restore site.backup{flags}")).unwrap()["cell_count"], 5);
 
     assert_contains(&swarm.build_request(0, "GET /v1/routes").send().body, "sensors/first");
     let retry = swarm.build_call(1, "counter/sensor/add", "{}");

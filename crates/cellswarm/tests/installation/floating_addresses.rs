@@ -301,3 +301,35 @@ fn script_processes_inherit_no_capability() {
         "{children:?}"
     );
 }
+
+#[test]
+#[ignore = "requires root or a user namespace; scripts/test runs it"]
+fn a_restore_keeps_the_addresses_that_no_other_machine_uses() {
+    let source = start_site(3);
+    source.run_command(0, &format!("address add {POOL}")).unwrap();
+    source.run_command(0, "backup site.backup").unwrap();
+    let backup = std::fs::read(source.directory.path().join("site.backup")).unwrap();
+    drop(source);
+    let start_destination = |subnet| {
+        let mut site = ImagedSite::create(3);
+        site.move_to_subnet(subnet);
+        site.set_address(site.operator_index, subnet, 215);
+        (0..3).for_each(|index| start_board(&mut site, index));
+        site.initialize_swarm(3);
+        std::fs::write(site.directory.path().join("site.backup"), &backup).unwrap();
+        site
+    };
+
+    let site = start_destination(0);
+    let error = site.run_command(0, "restore site.backup").unwrap_err();
+    assert_contains(&error, "other machines use: 198.18.0.215;");
+    wait_until(|| list_holders(&site).len() == 1);
+    assert_eq!(list_addresses(&site).len(), 15);
+    Relay::start_mosquitto(&site, RELAY_ADDRESS).expect_command(1, Instant::now(), STARTUP_TIMEOUT);
+    drop(site);
+
+    let site = start_destination(1);
+    site.run_command(0, "restore site.backup").unwrap();
+    assert_eq!(list_addresses(&site).len(), 16);
+    assert!(has_finding(&site, "unheld_addresses"));
+}

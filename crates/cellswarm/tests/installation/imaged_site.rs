@@ -24,7 +24,7 @@ pub struct ImagedSite {
     ip_addresses: Vec<Ipv4Addr>,
     processes: Vec<Option<Child>>,
     token: String,
-    directory: TempDir,
+    pub directory: TempDir,
 }
 
 impl ImagedSite {

@@ -3,7 +3,8 @@
 //! # Invariant
 //!
 //! An address enters the pool only if a node can hold it and no machine answers for it. Otherwise
-//! a typing error could take over the address of a router or a device.
+//! a typing error could take over the address of a router or a device. A restore also keeps the
+//! addresses that no node can hold yet, and `doctor` reports them.
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
@@ -47,9 +48,13 @@ impl Control {
         range: AddressRange,
         deadline: Deadline,
     ) -> Result<AddressPool, CellError> {
-        let pool = self.refresh_catalog(deadline).await?.list_floating_addresses();
+        let catalog = self.refresh_catalog(deadline).await?;
+        let pool = catalog.list_floating_addresses();
         let new_addresses = range.list_addresses().filter(|address| !pool.contains(address));
-        self.check_addresses(new_addresses.collect(), deadline).await?;
+        match self.check_addresses(new_addresses.collect(), deadline).await {
+            Err(error) if error.code == ErrorCode::InvalidRequest && catalog.is_restoring() => {}
+            result => result?,
+        }
         self.edit_pool(deadline, |pool| pool.extend(range.list_addresses())).await
     }
 
@@ -91,7 +96,8 @@ impl Control {
         Ok(pool)
     }
 
-    /// Asks live nodes, this one first, until one has checked each of `addresses`.
+    /// Asks live nodes, this one first, until one has checked each of `addresses`. Fails with
+    /// `conflict` if one is in use, or else with `invalid_request` if no node can hold one.
     async fn check_addresses(
         &self,
         addresses: Vec<Ipv4Addr>,

@@ -201,6 +201,17 @@ impl<'a> Diagnosis<'a> {
 
     fn check_clocks(&mut self) {
         let time = &self.status.time;
+        let is_missing =
+            |name: &&String| self.status.nodes.iter().all(|node| node.member.name != **name);
+        let missing_sources = Vec::from_iter(time.time_sources.iter().filter(is_missing).cloned());
+        if !missing_sources.is_empty() {
+            self.add_finding(
+                Warning,
+                "missing_time_sources",
+                format!("Time sources that are not members: {}", missing_sources.join(", ")),
+                "Start these nodes, or choose others with `cellswarm time sources`.",
+            );
+        }
         if !time.is_verified {
             return self.add_finding(
                 Warning,

@@ -23,6 +23,16 @@ export default {
   count: (cell: Cell) => cell.state.get("count") ?? 0,
   fail() { throw new Error("the tank is empty"); },
 };`;
+const RELAY_SOURCE = `export const readOnly = ["isOn"];
+export default {
+  start(cell) { cell.state.put("on", true); return "started"; },
+  stop(cell) { cell.state.put("on", false); cell.emitText("power", "OFF"); return "stopped"; },
+  isOn: (cell) => cell.state.get("on"),
+  pulse(cell, options) { cell.emitText("power", "ON", options); },
+  arm(cell) { cell.setTimer("jam", { delayMs: 0, retry: "always" }); },
+  jam() { throw new Error("the relay is jammed"); },
+  refuse() { throw new Error("refused"); },
+};`;
 const pageErrors = [];
 let cluster, client, browser, page;
 
@@ -51,6 +61,7 @@ before(async () => {
   page.on("request", (request) => assert.ok(origins.includes(new URL(request.url()).origin)));
   await page.goto(origins[0]);
   await client.deployType("doser", DOSER_SOURCE);
+  await client.deployType("relay", RELAY_SOURCE);
 });
 
 after(async () => {
@@ -77,6 +88,11 @@ async function openDoser(name) {
 
 function getButton(name) {
   return page.getByRole("button", { name, exact: true });
+}
+
+async function dropReply(route) {
+  await route.fetch({ url: route.request().url().replace("https:", "http:") });
+  await route.abort();
 }
 
 function openOverview() {
@@ -127,27 +143,23 @@ test("a double click doses once, and a new message doses again", async () => {
   await waitForText("#methods", "milliliters: number");
   await getButton("Send").dblclick();
   await waitForText("#reply", "dose 1");
-  await getButton("Send").click();
-  await waitForText("#reply-note", "did not run again");
+  // This is the second click of a double click that is slower than the reply.
+  await getButton("Send").dispatchEvent("click", { detail: 2 });
+  assert.match(await page.locator("#reply").innerText(), /dose 1/);
   assert.equal(await client.call("doser/acid", "count"), 1);
-  await getButton("New message").click();
   await getButton("Send").click();
   await waitForText("#reply", "dose 2");
   await waitForText("#logs", /\d{4}-\d\d-\d\d.*dosed 5/);
 });
 
-test("sending again after a lost reply and a reload doses once", async () => {
+test("a retry after a lost reply and a reload doses once", async () => {
   await openDoser("doser/base");
-  const dropReply = async (route) => {
-    await route.fetch({ url: route.request().url().replace("https:", "http:") });
-    await route.abort();
-  };
   await page.route("**/dose", dropReply, { times: 1 });
   await getButton("Send").click();
   await waitForText("#reply-note", "outcome is unknown");
   await page.reload();
   await openDoser("doser/base");
-  await getButton("Send").click();
+  await getButton("Retry").click();
   await waitForText("#reply-note", "did not run again");
   assert.equal(await client.call("doser/base", "count"), 1);
 });
@@ -181,6 +193,58 @@ test("a failing cell is listed, and its link keeps the focus through a change", 
   await waitForText("#failing-cells", "doser/base");
   assert.equal(await page.evaluate("document.activeElement.textContent"), "doser/acid");
   await assertFitsPhone();
+});
+
+test("a repeated stop is a new message, although the first reply was lost", async () => {
+  await submitField("Cell", "relay/pump");
+  await waitForText("#cell-name", "relay/pump");
+  const startFromPage = async () => {
+    await submitField("Method", "start");
+    await waitForText("#reply", "started");
+  };
+  for (const startPump of [startFromPage, () => client.call("relay/pump", "start")]) {
+    await page.route("**/stop", dropReply, { times: 1 });
+    await submitField("Method", "stop");
+    await waitForText("#reply-note", "outcome is unknown for: stop");
+    await saveScreenshot("unknown-outcome");
+    await startPump();
+    await submitField("Method", "stop");
+    await waitForText("#reply", "stopped");
+    assert.equal(await client.call("relay/pump", "isOn"), false);
+    assert.ok(await getButton("Retry").isHidden());
+  }
+});
+
+test("the events of a cell mention those that have expired", async () => {
+  for (let index = 0; index < 3; index++) {
+    await client.call("relay/doser", "pulse", { expiresInMs: 1 });
+    await client.call("relay/doser", "stop");
+  }
+  await client.call("relay/doser", "pulse", { expiresInMs: 1 });
+  await submitField("Cell", "relay/doser");
+  await waitForText("#cell-name", "relay/doser");
+  await waitForText("#events", /(OFF.*){3}/);
+  await waitForText("#cell p.hint", "Events that expired");
+  await client.call("relay/doser", "pulse", { expiresInMs: 3000, fallback: "OFF" });
+  await waitForText("#events", /OFFfallback of an expired event.*ONexpired/);
+  assert.doesNotMatch(await page.locator("#cell").innerText(), /Invalid Date/);
+  await saveScreenshot("events");
+  await assertFitsPhone();
+});
+
+test("cells with failing timers come first, and then the most recent failures", async () => {
+  const jammedCells = ["relay/z1", "relay/z2"];
+  for (const cell of jammedCells) await client.call(cell, "arm");
+  for (let index = 10; index < 40; index++)
+    await assert.rejects(client.call(`relay/a${index}`, "refuse"));
+  await setTimeout(1000);
+  await assert.rejects(client.call("relay/latest", "refuse"));
+  await openOverview();
+  await waitForText("#failing-cells", "relay/latest");
+  const cells = await page.locator("#failing-cells a").allInnerTexts();
+  assert.deepEqual([...cells.slice(0, 2).sort(), cells[2]], [...jammedCells, "relay/latest"]);
+  await waitForText("#failing-cells", /1 failing.*jammed/);
+  await saveScreenshot("failing-cells");
 });
 
 test("a busy cell is listed as hot", { timeout: 30_000 }, async ({ signal }) => {

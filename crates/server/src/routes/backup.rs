@@ -3,7 +3,9 @@
 use axum::Json;
 use axum::extract::{FromRequest, Request};
 use bytes::Bytes;
-use cellswarm_api::{BackupId, RestoreQuery, RestoreState, RestoredType, Scope, paths};
+use cellswarm_api::{
+    BackupId, RestoreQuery, RestoreState, RestoredType, Scope, StartedBackup, paths,
+};
 use cellswarm_engine::MAX_MODULE_BYTES;
 use cellswarm_types::{Operation, codec};
 use utoipa_axum::routes;
@@ -24,9 +26,9 @@ pub fn create_router() -> ApiRouter {
         .routes(routes!(resume_cell))
 }
 
-/// Returns the number of a new backup.
-#[utoipa::path(post, path = paths::BACKUPS, responses((status = OK, body = BackupId)))]
-async fn start_backup(caller: Caller) -> ApiResult<Json<BackupId>> {
+/// Returns the number of a new backup, and the site's settings.
+#[utoipa::path(post, path = paths::BACKUPS, responses((status = OK, body = StartedBackup)))]
+async fn start_backup(caller: Caller) -> ApiResult<Json<StartedBackup>> {
     Ok(Json(caller.authorize(Scope::Admin, None)?.start_backup(caller.deadline).await?))
 }
 

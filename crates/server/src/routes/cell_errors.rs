@@ -3,7 +3,6 @@
 use axum::Json;
 use cellswarm_api::{FailingCellList, FailingCellQuery, Scope, paths};
 use cellswarm_control::Resource;
-use cellswarm_types::CellName;
 use utoipa_axum::routes;
 
 use super::ApiRouter;
@@ -25,6 +24,5 @@ async fn list_failing_cells(
     if let Some(type_name) = &query.type_name {
         control.require_type(type_name, caller.deadline).await?;
     }
-    let is_visible = |cell: &CellName| caller.credential.covers_cell(cell);
-    Ok(Json(control.list_failing_cells(query, is_visible, caller.deadline).await?))
+    Ok(Json(control.list_failing_cells(query, &caller.credential, caller.deadline).await?))
 }

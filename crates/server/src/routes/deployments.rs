@@ -3,8 +3,8 @@
 use axum::Json;
 use axum::extract::{FromRequest, Request};
 use cellswarm_api::{
-    DeploymentInfo, DeploymentList, ForceQuery, RemovedType, RollbackRequest, Scope, TypeList,
-    paths,
+    DeploymentInfo, DeploymentList, ForceQuery, MethodInfo, RemovedType, RollbackRequest, Scope,
+    TypeList, paths,
 };
 use cellswarm_engine::MAX_MODULE_BYTES;
 use utoipa_axum::routes;
@@ -16,6 +16,7 @@ pub fn create_router() -> ApiRouter {
     ApiRouter::default()
         .routes(routes!(list_types))
         .routes(routes!(deploy_type, remove_type))
+        .routes(routes!(check_deployment, check_type_removal))
         .routes(routes!(list_deployments))
         .routes(routes!(roll_back_type))
 }
@@ -52,6 +53,31 @@ async fn remove_type(
 ) -> ApiResult<Json<RemovedType>> {
     let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
     Ok(Json(control.remove_type(&type_name, caller.deadline).await?))
+}
+
+/// Fails as deploying the module would, or returns its methods. Changes nothing.
+#[utoipa::path(put, path = paths::TYPE_DRY_RUN, params(ForceQuery),
+    request_body(content_type = "application/octet-stream", description = "The module."),
+    responses((status = OK, body = Vec<MethodInfo>)))]
+async fn check_deployment(
+    caller: Caller,
+    PathSegment(type_name): PathSegment,
+    QueryString(ForceQuery { force }): QueryString<ForceQuery>,
+    request: Request,
+) -> ApiResult<Json<Vec<MethodInfo>>> {
+    let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
+    let body = LimitedBody::<MAX_MODULE_BYTES>::from_request(request, &caller.state).await?;
+    Ok(Json(control.check_deployment(&type_name, body.bytes, force, caller.deadline).await?))
+}
+
+/// Fails as removing the type would. Changes nothing.
+#[utoipa::path(delete, path = paths::TYPE_DRY_RUN, responses((status = OK)))]
+async fn check_type_removal(
+    caller: Caller,
+    PathSegment(type_name): PathSegment,
+) -> ApiResult<Json<()>> {
+    let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
+    Ok(Json(control.check_type_removal(&type_name, caller.deadline).await?))
 }
 
 /// Returns the retained deployments of a type.

@@ -18,7 +18,7 @@ async fn get_status(caller: Caller) -> ApiResult<Json<SwarmStatus>> {
     let mut status =
         caller.deadline.run("collecting the status", control.get_swarm_status()).await?;
     hide_other_cells(&caller, &mut status.cells);
-    status.hottest_cells.retain(|rate| is_visible(&caller, &rate.cell));
+    status.hottest_cells.retain(|rate| caller.credential.covers_cell_text(&rate.cell));
     // The finding names routes, which only an administrator may list.
     if caller.authorize(Scope::Admin, None).is_ok() {
         status.findings.splice(0..0, caller.state.mqtt.diagnose_routes());
@@ -42,12 +42,6 @@ async fn predict_failure(
 
 fn hide_other_cells(caller: &Caller, cells: &mut CellCounts) {
     for examples in [&mut cells.at_risk_examples, &mut cells.unavailable_examples] {
-        examples.retain(|cell| is_visible(caller, cell));
+        examples.retain(|cell| caller.credential.covers_cell_text(cell));
     }
-}
-
-fn is_visible(caller: &Caller, cell: &str) -> bool {
-    // Only a system cell's name fails to parse. Tokens without limits cover those.
-    cell.parse()
-        .map_or(caller.credential.covers_type(cell), |cell| caller.credential.covers_cell(&cell))
 }

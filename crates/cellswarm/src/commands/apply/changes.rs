@@ -1,12 +1,19 @@
 //! The difference between a swarm and a site file, and the request that resolves each part of it.
+//!
+//! # Invariant
+//!
+//! Computing a plan changes nothing, and makes every check that its requests will make. Only a fault
+//! or a concurrent change can then leave a file partly applied.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
-use cellswarm_api::{RouteList, TimeStatus};
+use cellswarm_api::{DeploymentInfo, MethodInfo, RouteList, TimeStatus};
 use cellswarm_client::{Client, Method};
+use cellswarm_mqtt::check_route_replacement;
 use ring::digest::{SHA256, digest};
 use serde::Serialize;
 use serde::de::IgnoredAny;
@@ -64,6 +71,8 @@ pub struct Plan {
     pub changes: Vec<Change>,
     /// The types that the file lacks, but that have cells.
     pub kept_types: Vec<String>,
+    /// The methods of each type that exists after the changes.
+    methods_by_type: BTreeMap<String, Vec<MethodInfo>>,
 }
 
 impl Plan {
@@ -81,6 +90,8 @@ impl Plan {
         let Some(zone) = &file.time_zone else { return Ok(()) };
         let old_zone = client.get_json::<TimeStatus>(paths::TIME).await?.zone;
         if !old_zone.eq_ignore_ascii_case(zone) {
+            // This read needs the same scope as the change.
+            client.get_bytes(paths::ROUTES).await.context("cannot set time_zone")?;
             self.changes.push(Change {
                 subject: "time_zone".to_owned(),
                 old: json!(old_zone),
@@ -99,8 +110,10 @@ impl Plan {
         file: &SiteFile,
         force: bool,
     ) -> Result<Vec<Change>> {
-        let Some(types) = &file.types else { return Ok(Vec::new()) };
         let deployed = client.list_types().await?.types;
+        let get_methods = |info: &DeploymentInfo| (info.type_name.clone(), info.methods.clone());
+        self.methods_by_type = deployed.iter().map(get_methods).collect();
+        let Some(types) = &file.types else { return Ok(Vec::new()) };
         let build_removal = |name: &str| Change {
             subject: format!("type {name}"),
             old: json!(
@@ -110,23 +123,34 @@ impl Plan {
             path: format_path(paths::TYPE, &[name]),
             body: None,
         };
-        self.changes.extend(types.iter().map(|(name, module)| {
-            let removal = build_removal(name);
-            let (new, path) = (
-                json!(hex::encode(digest(&SHA256, module))),
-                format!("{}?force={force}", removal.path),
-            );
-            Change { new, path, body: Some(module.clone()), ..removal }
-        }));
+        for (name, module) in types {
+            let (removal, new) = (build_removal(name), json!(hex::encode(digest(&SHA256, module))));
+            if removal.old == new {
+                continue;
+            }
+            let [path, dry_run_path] = [paths::TYPE, paths::TYPE_DRY_RUN]
+                .map(|template| format!("{}?force={force}", format_path(template, &[name])));
+            let check = client.send_bytes(Method::PUT, &dry_run_path, module.clone());
+            let methods = check.await.with_context(|| format!("cannot deploy type {name}"))?;
+            self.methods_by_type.insert(name.clone(), methods);
+            self.changes.push(Change { new, path, body: Some(module.clone()), ..removal });
+        }
         let mut removals = Vec::new();
         for name in
             deployed.iter().map(|info| &info.type_name).filter(|&name| !types.contains_key(name))
         {
-            if list_all_cells(client, Some(name.clone())).await?.is_empty() {
-                removals.push(build_removal(name));
-            } else {
+            if !list_all_cells(client, Some(name.clone())).await?.is_empty() {
                 self.kept_types.push(name.clone());
+                continue;
             }
+            // Otherwise the routes are replaced first, and `compare_routes` checks the new ones.
+            if file.routes.is_none() {
+                let path = format_path(paths::TYPE_DRY_RUN, &[name]);
+                let check = client.send_bytes::<()>(Method::DELETE, &path, Bytes::new());
+                check.await.with_context(|| format!("cannot remove type {name}"))?;
+            }
+            self.methods_by_type.remove(name);
+            removals.push(build_removal(name));
         }
         Ok(removals)
     }
@@ -134,6 +158,8 @@ impl Plan {
     async fn compare_routes(&mut self, client: &Client, file: &SiteFile) -> Result<()> {
         let Some(routes) = &file.routes else { return Ok(()) };
         let old_routes = client.get_json::<RouteList>(paths::ROUTES).await?.routes;
+        check_route_replacement(&old_routes, routes, &self.methods_by_type)
+            .context("the routes do not fit the swarm that the file describes")?;
         let body = Some(Bytes::from(json!({"routes": routes}).to_string()));
         let removed_names = old_routes.keys().filter(|&name| !routes.contains_key(name));
         self.changes.extend(removed_names.chain(routes.keys()).map(|name| Change {

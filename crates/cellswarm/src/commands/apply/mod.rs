@@ -23,7 +23,7 @@ const MAX_CONCURRENT_SWARMS: usize = 8;
 pub struct Arguments {
     /// TOML file with `time_zone`, `[types]` and `[routes]`
     file: PathBuf,
-    /// Show the changes without making them
+    /// Check and show the changes without making them
     #[arg(long)]
     dry_run: bool,
     /// Apply the file to every stored context
@@ -73,7 +73,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
     ensure!(
         failures.is_empty(),
-        "{}\nRepeat the command to make the remaining changes",
+        "{}\nCorrect the cause, and repeat the command to make the remaining changes",
         failures.join("\n")
     );
     Ok(())
@@ -85,7 +85,7 @@ async fn update_swarm(
     force: bool,
     report: &mut SwarmReport,
 ) -> Result<()> {
-    let Plan { changes, kept_types } = Plan::compute(client, file, force).await?;
+    let Plan { changes, kept_types, .. } = Plan::compute(client, file, force).await?;
     report.kept_types = kept_types;
     for change in changes {
         let is_made = report.changes.last().is_some_and(|last| last.has_same_request(&change));

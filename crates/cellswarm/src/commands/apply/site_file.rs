@@ -8,6 +8,7 @@ use bytes::Bytes;
 use cellswarm_api::Route;
 use cellswarm_javascript::read_module;
 use cellswarm_mqtt::validate_route;
+use cellswarm_time_zone::find_time_zone;
 use cellswarm_types::validate_identifier;
 use serde::Deserialize;
 
@@ -24,6 +25,7 @@ impl SiteFile {
     pub fn load(path: &Path) -> Result<Self> {
         let SiteFile::<PathBuf> { time_zone, types, routes } =
             toml::from_str(&std::fs::read_to_string(path)?)?;
+        time_zone.as_deref().map(find_time_zone).transpose().context("invalid time_zone")?;
         for (name, route) in routes.iter().flatten() {
             validate_route(name, route).with_context(|| format!("invalid route {name:?}"))?;
         }
