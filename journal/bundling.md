@@ -62,7 +62,8 @@ broken every JavaScript cell.
 oxc reports `export let` in a namespace only as a warning, which was dropped. It also misresolves a member
 of another block of the same namespace, without any diagnostic. Refusing both was simpler, but nodes compile
 stored deployments, so an upgrade would have stopped running types. References are qualified in the source
-instead. Only a reference at which the namespace's own name is shadowed is refused.
+instead. The first version qualified them with the namespace's name, and had to refuse a file that shadowed
+it. Each block now has a generated alias, so every new refusal is in the command line.
 
 A bundle now records `useDefineForClassFields` for each file. A file that is uploaded by itself has no
 tsconfig.json. If one of its initializers reads a parameter property, it gets `false`, the only value with

@@ -45,7 +45,8 @@ fn append_deployment(
         history.last().filter(|current| current.deployment >= candidate.deployment)
     {
         if current.module_hash == candidate.module_hash {
-            return current.clone();
+            // The stored description may be an older release's, without payload warnings.
+            return DeploymentInfo { methods: candidate.methods, ..current.clone() };
         }
         candidate.deployment = current.deployment + 1;
     }

@@ -47,9 +47,7 @@ pub fn compile_prelude() -> Result<Prelude, String> {
 /// Compiles `source`, and evaluates it to list its exports.
 pub fn compile_script(source: &str, prelude: &Prelude) -> Result<CompiledScript, CellError> {
     let mut files = decode_bundle(source).map_err(create_module_error)?;
-    for file in &mut files {
-        normalize_source(file).map_err(|error| create_module_error(file.describe_error(error)))?;
-    }
+    files.iter_mut().for_each(normalize_source);
     let mut code = compile_files(&files).map_err(create_module_error)?;
     let (mut description, positions) =
         Sandbox::load_module(prelude, &codec::encode(&code), CalendarTime::default().zone)

@@ -11,7 +11,7 @@ async fn new_projects_pass_their_tests_until_the_code_is_wrong() {
     project.run_command("new counter").await;
     project.run_command("new site --example").await;
     let summary = project.run_json_command("test").await;
-    assert_eq!((&summary["passed_count"], &summary["failed_count"]), (&7.into(), &0.into()));
+    assert_eq!((&summary["passed_count"], &summary["failed_count"]), (&9.into(), &0.into()));
 
     let path = project.get_path("counter/counter.ts");
     fs::write(&path, fs::read_to_string(&path).unwrap().replace("+ amount", "- amount")).unwrap();
@@ -60,4 +60,7 @@ async fn deployment_names_each_method_with_an_unchecked_payload() {
     );
     let deployment: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(deployment["methods"][0]["payload_warning"], "any value is accepted for `Dose`");
+    fs::write(project.get_path("site.toml"), "[types]\nb = 'pump.ts'").unwrap();
+    let output = project.build_command("apply site.toml --dry-run").output().await.unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("of b.dose is not"), "{output:?}");
 }

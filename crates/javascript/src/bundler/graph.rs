@@ -126,7 +126,7 @@ impl Graph<'_> {
         entry.assigns_class_fields = defines_fields == Some(false);
         entry.keeps_unused_imports = is_javascript || options.verbatim_module_syntax == Some(true);
         let mut file = SourceFile { source, ..entry.clone() };
-        normalize_source(&mut file).map_err(Error::msg)?;
+        normalize_source(&mut file);
         let specifiers = transpile_source(&file).map_err(Error::msg)?.imports;
         let allocator = Allocator::default();
         let parsed = parse_source(&allocator, &file);

@@ -50,18 +50,19 @@ pub fn parse_source<'a>(allocator: &'a Allocator, file: &'a SourceFile) -> Parse
 }
 
 /// Rewrites the parts of `file` that oxc would compile incorrectly. Line numbers are preserved.
-pub fn normalize_source(file: &mut SourceFile) -> Result<(), String> {
-    if file.is_dependency || !["namespace", "module"].iter().any(|word| file.source.contains(word))
+pub fn normalize_source(file: &mut SourceFile) {
+    if file.is_dependency
+        || file.is_declaration_file()
+        || !["namespace", "module"].iter().any(|word| file.source.contains(word))
     {
-        return Ok(());
+        return;
     }
     let allocator = Allocator::default();
     let program = parse_source(&allocator, file).program;
     let scoping = SemanticBuilder::new().build(&program).semantic.into_scoping();
-    if let Some(source) = namespaces::qualify_members(&program, &scoping)? {
+    if let Some(source) = namespaces::qualify_members(&program, &scoping) {
         file.source = source;
     }
-    Ok(())
 }
 
 /// `file` must be normalized. The error is the first diagnostic, with its source position.
@@ -140,7 +141,7 @@ pub fn append_position(message: &str, source: &str, offset: u32) -> String {
 
 /// Applies `edits`, whose spans must not overlap, and keeps the line breaks that they cover.
 pub fn replace_spans(source: &str, mut edits: Vec<(Span, String)>) -> String {
-    edits.sort_unstable_by_key(|(span, _)| span.start);
+    edits.sort_unstable_by_key(|(span, _)| (span.start, span.end));
     let (mut output, mut offset) = (String::new(), 0);
     for (span, text) in edits {
         output.extend([&source[offset..span.start as usize], &text]);

@@ -3,7 +3,7 @@
 //! oxc compiles a member to a local variable, and copies it to the namespace once. That is wrong for
 //! `export let`, and for a member that another block of the same namespace declares.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use oxc::ast::ast::{
     AssignmentTargetPropertyIdentifier, Declaration, IdentifierReference, ObjectProperty, Program,
@@ -13,36 +13,34 @@ use oxc::ast_visit::{Visit, walk};
 use oxc::semantic::{ScopeId, Scoping};
 use oxc::span::Span;
 
-use super::{append_position, replace_spans};
+use super::replace_spans;
 
-/// Returns the source of `program` with `NAMESPACE.member` for each such reference, if it has any.
-pub fn qualify_members(program: &Program, scoping: &Scoping) -> Result<Option<String>, String> {
+/// Returns the source of `program` with a property access for each such reference, if it has any.
+pub fn qualify_members(program: &Program, scoping: &Scoping) -> Option<String> {
     let mut namespaces = Namespaces::default();
     namespaces.add_statements(&program.body, "", "");
-    if namespaces.members.is_empty() {
-        return Ok(None);
-    }
-    let (edits, shorthand_span, shadowed_name) = Default::default();
-    let mut qualifier = Qualifier { scoping, namespaces, edits, shorthand_span, shadowed_name };
+    let (edits, shorthand_span, qualified_scopes) = Default::default();
+    let mut qualifier = Qualifier { scoping, namespaces, edits, shorthand_span, qualified_scopes };
     qualifier.visit_program(program);
-    if let Some((name, offset)) = qualifier.shadowed_name {
-        let message = format!("a local {name} shadows the namespace of this member; rename it");
-        return Err(append_position(&message, program.source_text, offset));
-    }
-    Ok((!qualifier.edits.is_empty()).then(|| replace_spans(program.source_text, qualifier.edits)))
+    (!qualifier.edits.is_empty()).then(|| replace_spans(program.source_text, qualifier.edits))
+}
+
+/// Returns the variable that holds the namespace of the block `scope`, whose own name may be shadowed.
+fn format_alias(scope: ScopeId) -> String {
+    format!("$namespace{}", scope.index())
 }
 
 #[derive(Default)]
-struct Namespaces<'a> {
-    /// The name and path of each block's namespace. Blocks with equal paths are merged.
-    blocks: BTreeMap<ScopeId, (&'a str, String)>,
+struct Namespaces {
+    /// The path of each block's namespace. Blocks with equal paths are merged.
+    blocks: BTreeMap<ScopeId, String>,
     /// The path of each exported value, and whether it is mutable.
     members: BTreeMap<String, bool>,
 }
 
-impl<'a> Namespaces<'a> {
+impl Namespaces {
     /// Exported declarations are added under `path`, and the other namespaces under `local_path`.
-    fn add_statements(&mut self, statements: &[Statement<'a>], path: &str, local_path: &str) {
+    fn add_statements(&mut self, statements: &[Statement], path: &str, local_path: &str) {
         for statement in statements {
             match statement {
                 Statement::TSModuleDeclaration(block) => self.add_block(block, local_path),
@@ -54,7 +52,7 @@ impl<'a> Namespaces<'a> {
         }
     }
 
-    fn add_member(&mut self, member: &Declaration<'a>, path: &str) {
+    fn add_member(&mut self, member: &Declaration, path: &str) {
         match member {
             Declaration::TSModuleDeclaration(block) => self.add_block(block, path),
             _ if path.is_empty() || member.is_type() => {}
@@ -68,7 +66,7 @@ impl<'a> Namespaces<'a> {
         }
     }
 
-    fn add_block(&mut self, block: &TSModuleDeclaration<'a>, parent_path: &str) {
+    fn add_block(&mut self, block: &TSModuleDeclaration, parent_path: &str) {
         let (name, member_count) = (block.id.name().as_str(), self.members.len());
         let path = format!("{parent_path}.{name}");
         match &block.body {
@@ -83,37 +81,61 @@ impl<'a> Namespaces<'a> {
         if self.members.len() > member_count {
             self.members.insert(path.clone(), false);
         }
-        self.blocks.insert(block.scope_id(), (name, path));
+        self.blocks.insert(block.scope_id(), path);
     }
 }
 
-struct Qualifier<'a, 'b> {
+struct Qualifier<'b> {
     scoping: &'b Scoping,
-    namespaces: Namespaces<'a>,
+    namespaces: Namespaces,
     edits: Vec<(Span, String)>,
     /// The name in the latest property of the form `{ name }`.
     shorthand_span: Span,
-    /// The name of a namespace, and the offset of a reference at which it is shadowed.
-    shadowed_name: Option<(&'a str, u32)>,
+    /// The blocks whose alias `edits` use.
+    qualified_scopes: BTreeSet<ScopeId>,
 }
 
-impl<'a> Visit<'a> for Qualifier<'a, '_> {
+impl<'a> Visit<'a> for Qualifier<'_> {
+    fn visit_ts_module_declaration(&mut self, block: &TSModuleDeclaration<'a>) {
+        if block.declare {
+            return;
+        }
+        walk::walk_ts_module_declaration(self, block);
+        if !self.qualified_scopes.contains(&block.scope_id()) {
+            return;
+        }
+        // A block is compiled to a function whose argument is the namespace.
+        let definition = format!("const {} = arguments[0];", format_alias(block.scope_id()));
+        match &block.body {
+            Some(TSModuleDeclarationBody::TSModuleBlock(body)) => {
+                self.edits.push((Span::empty(body.span.start + 1), definition));
+            }
+            // `A.B {}` becomes `A { export namespace B {} }`.
+            Some(TSModuleDeclarationBody::TSModuleDeclaration(inner)) => {
+                let dot = Span::new(block.id.span().end, inner.id.span().start);
+                self.edits.extend([
+                    (dot, format!(" {{ {definition}")),
+                    (Span::empty(dot.end), "export namespace ".into()),
+                    (Span::empty(block.span.end), "}".into()),
+                ]);
+            }
+            None => {}
+        }
+    }
+
     fn visit_identifier_reference(&mut self, identifier: &IdentifierReference<'a>) {
         let (scoping, IdentifierReference { name, span, .. }) = (self.scoping, identifier);
         let reference = identifier.reference_id.get().map(|id| scoping.get_reference(id));
         let Some(reference) = reference.filter(|reference| reference.is_value()) else { return };
         let declaring_scope = reference.symbol_id().map(|symbol| scoping.symbol_scope_id(symbol));
-        let list_scopes = || scoping.scope_ancestors(reference.scope_id());
-        for (depth, scope) in list_scopes().enumerate() {
+        for scope in scoping.scope_ancestors(reference.scope_id()) {
             let is_declared_here = declaring_scope == Some(scope);
-            if let Some((namespace, path)) = self.namespaces.blocks.get(&scope)
+            if let Some(path) = self.namespaces.blocks.get(&scope)
                 && let Some(is_mutable) = self.namespaces.members.get(&format!("{path}.{name}"))
                 && (*is_mutable || !is_declared_here)
             {
-                let mut inner_scopes = list_scopes().take(depth + 1);
-                if inner_scopes.any(|id| scoping.get_binding(id, (*namespace).into()).is_some()) {
-                    self.shadowed_name = Some((namespace, span.start));
-                }
+                self.qualified_scopes.insert(scope);
+                let namespace = format_alias(scope);
                 let key = if *span == self.shorthand_span { &format!("{name}: ") } else { "" };
                 return self.edits.push((*span, format!("{key}{namespace}.{name}")));
             }

@@ -14,8 +14,14 @@ fn exported_namespace_variable_is_a_property() {
         Tank.Level.liters = 5; Tank.Level.fill();
         const result = [Tank.Level.liters, Tank.Level.limit, Tank.Level.unset, Tank.Level.read(0)];"#;
     assert_eq!(evaluate_listing(listing), r#"[6,20,7,{"liters":6,"limit":0}]"#);
-    let shadowed = "namespace A { export let x = 1;\n(A: number) => x; }";
-    assert_deploy_error(shadowed, "cell.ts: a local A shadows the namespace");
+}
+
+/// A node compiles stored deployments without the bundler, and must refuse none of them.
+#[test]
+fn shadowed_namespace_compiles_without_the_bundler() {
+    let source = "namespace A { export let x = 1; export const add = (A: number) => x += A; }
+        namespace A.A {x++ } export default { run: () => [A.add(3), A.x] };";
+    assert_eq!(create_driver(source).call_method("run", "").unwrap(), "[5,5]");
 }
 
 #[test]

@@ -20,6 +20,7 @@ use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
 use super::site_file::SiteFile;
+use crate::commands::deploy::print_payload_warnings;
 use crate::commands::list_all_cells;
 use crate::output::escape_control_characters;
 
@@ -131,7 +132,9 @@ impl Plan {
             let [path, dry_run_path] = [paths::TYPE, paths::TYPE_DRY_RUN]
                 .map(|template| format!("{}?force={force}", format_path(template, &[name])));
             let check = client.send_bytes(Method::PUT, &dry_run_path, module.clone());
-            let methods = check.await.with_context(|| format!("cannot deploy type {name}"))?;
+            let methods: Vec<MethodInfo> =
+                check.await.with_context(|| format!("cannot deploy type {name}"))?;
+            print_payload_warnings(name, &methods);
             self.methods_by_type.insert(name.clone(), methods);
             self.changes.push(Change { new, path, body: Some(module.clone()), ..removal });
         }
