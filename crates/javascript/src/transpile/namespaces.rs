@@ -11,7 +11,7 @@ use oxc::ast::ast::{
 };
 use oxc::ast_visit::{Visit, walk};
 use oxc::semantic::{ScopeId, Scoping};
-use oxc::span::Span;
+use oxc::span::{GetSpan, Span};
 
 use super::replace_spans;
 
