@@ -54,6 +54,9 @@ pub trait Environment: Engine {
     /// Also answers for the local replica.
     fn get_peer_status(&self, peer: ReplicaId) -> PeerStatus;
 
+    /// Returns the gossiped [`Settings::boot_count`] of `peer`, or 0.
+    fn get_boot_count(&self, peer: ReplicaId) -> u64;
+
     fn list_live_peers(&self) -> Vec<ReplicaId>;
 
     /// Counts the members in the placement, this node and those that are briefly down included.

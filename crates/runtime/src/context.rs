@@ -141,6 +141,10 @@ impl<E: Engine> Environment for Context<E> {
         self.membership.get_peer_status(peer)
     }
 
+    fn get_boot_count(&self, peer: ReplicaId) -> u64 {
+        self.membership.get_member(peer).map_or(0, |member| member.incarnation.boot_count)
+    }
+
     fn list_live_peers(&self) -> Vec<ReplicaId> {
         self.membership.list_live_peers()
     }

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::mutation::is_mutation_active;
 use crate::{
     CellError, CellId, CellName, CellPattern, ClockInstant, ClockReading, Event, EventBatch,
-    EventPosition, EventStream, FencingToken, LocatedBatch, SwarmTime, UnixTime,
+    EventPosition, EventStream, LocatedBatch, SwarmTime, UnixTime,
 };
 
 /// One reader of updates, such as a connection. It is unique among a node's open subscribers.
@@ -142,8 +142,6 @@ pub struct Interest {
     pub start: EventPosition,
     /// For a pattern: excludes earlier stored events. A start at the present implies it.
     pub calendar_start: Option<CalendarStart>,
-    /// The cells that start after a token of their own instead of at `start`.
-    pub cursors: Vec<(CellId, FencingToken)>,
     /// Asks for [`EventBatch::current_values`] in the first batch of each cell that has earlier
     /// events, and after each gap.
     pub includes_current_values: bool,
@@ -158,14 +156,8 @@ impl Interest {
             event_name: None,
             start: EventPosition::Now,
             calendar_start: None,
-            cursors: Vec::new(),
             includes_current_values: false,
         }
-    }
-
-    pub fn get_start(&self, cell: CellId) -> EventPosition {
-        let cursor = self.cursors.iter().find(|(other, _)| *other == cell);
-        cursor.map_or(self.start, |&(_, token)| EventPosition::After(token))
     }
 }
 

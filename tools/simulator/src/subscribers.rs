@@ -1,6 +1,6 @@
 //! Subscribers that each stay on one node until it crashes, and then resume on another.
 //!
-//! Unlike the client library, they filter nothing, so the checker sees what the node delivered.
+//! They filter only what a resumed pattern repeats, so the checker sees what the node delivered.
 
 use std::collections::BTreeMap;
 
@@ -18,6 +18,8 @@ use crate::random::Random;
 struct Subscriber {
     cells: CellSelector,
     node: Option<NodeIndex>,
+    /// What a pattern had received before it resumed.
+    start_cursors: BTreeMap<CellName, FencingToken>,
     /// The cursor and the deliveries of each cell.
     streams: BTreeMap<CellName, (FencingToken, Vec<Delivery>)>,
 }
@@ -40,7 +42,12 @@ impl Subscribers {
                 0 => CellSelector::Cell(create_cell_name(index / 2)),
                 _ => "kv/*".parse().expect("the pattern is valid"),
             };
-            self.subscribers.push(Subscriber { cells, node: None, streams: BTreeMap::new() });
+            self.subscribers.push(Subscriber {
+                cells,
+                node: None,
+                start_cursors: BTreeMap::new(),
+                streams: BTreeMap::new(),
+            });
         }
     }
 
@@ -54,14 +61,16 @@ impl Subscribers {
             let process = nodes[node].process.as_mut().filter(|process| process.is_initialized);
             let Some(process) = process else { continue };
             subscriber.node = Some(node);
+            subscriber.start_cursors =
+                subscriber.streams.iter().map(|(cell, stream)| (cell.clone(), stream.0)).collect();
+            let cursor = match &subscriber.cells {
+                CellSelector::Cell(cell) => subscriber.start_cursors.remove(cell),
+                CellSelector::Pattern(_) => None,
+            };
+            let start = cursor.map_or(EventPosition::Since(0), EventPosition::After);
             let interest = Interest {
                 event_name: Some("appended".to_owned()),
-                start: EventPosition::Since(0),
-                cursors: subscriber
-                    .streams
-                    .iter()
-                    .map(|(cell, stream)| (cell.id(), stream.0))
-                    .collect(),
+                start,
                 ..Interest::new(subscriber.cells.clone())
             };
             let subscription = SubscriptionId::new(id, 0, &interest.cells);
@@ -111,7 +120,11 @@ impl Subscribers {
 }
 
 impl Subscriber {
-    fn accept_batch(&mut self, batch: EventBatch) {
+    fn accept_batch(&mut self, mut batch: EventBatch) {
+        if let Some(&start) = self.start_cursors.get(&batch.cell) {
+            batch.events.retain(|event| event.token > start);
+            batch.gap.take_if(|gap| *gap <= start);
+        }
         let (cursor, deliveries) = self.streams.entry(batch.cell).or_default();
         deliveries.extend(batch.gap.map(|_| Delivery::Gap));
         for event in batch.events {

@@ -67,7 +67,7 @@ impl<K: Ord + Copy, V> DenseMap<K, V> {
 
     pub fn retain(&mut self, is_retained: impl Fn(&K) -> bool) {
         self.entries.retain(|(key, _)| is_retained(key));
-        self.entries.sort_unstable_by_key(|(key, _)| *key);
+        self.entries.sort_by_key(|(key, _)| *key);
         self.order = (0..self.len() as u32).collect();
         self.release_memory();
     }

@@ -1,7 +1,5 @@
 //! The links to the replicas and the host of one subscribed cell.
 
-use std::time::Duration;
-
 use cellswarm_types::ReplicaId;
 
 use super::links::{LinkIndex, Links};
@@ -21,7 +19,7 @@ pub(super) struct Location {
 
 impl Location {
     pub fn open_links(
-        context: &mut Context,
+        context: &Context,
         links: &mut Links,
         replicas: &[ReplicaId],
         host: Option<ReplicaId>,
@@ -51,14 +49,14 @@ impl Location {
     }
 
     /// True if the cell may be unavailable, or may have a host whose pushes cannot arrive.
-    pub fn is_unreachable(&self, context: &Context, links: &Links) -> bool {
+    pub fn is_unreachable(&self, links: &Links) -> bool {
         let mut replicas = self.replicas().iter().map(|&index| links.get(index));
         let unresponsive_count = replicas.clone().filter(|link| link.is_unresponsive()).count();
         2 * unresponsive_count >= self.replicas().len()
             || match self.host() {
                 Some(host) => links.get(host).is_unresponsive(),
                 None if usize::from(self.replica_count) > MAX_LINK_COUNT => true,
-                None => replicas.any(|link| link.is_partitioned(context, Duration::ZERO)),
+                None => replicas.any(|link| link.partitioned_poll_count > 0),
             }
     }
 }

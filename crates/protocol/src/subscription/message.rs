@@ -2,53 +2,41 @@
 
 use bytes::Bytes;
 use cellswarm_types::{
-    CellId, CellName, CellPattern, Event, EventStream, Priority, SubscriptionId, SwarmTime, Version,
+    CellId, CellName, CellPattern, Event, EventStream, Priority, ReplicaId, SubscriptionId,
+    SwarmTime, Version,
 };
 use serde::{Deserialize, Serialize};
 
-/// Neither request counters nor their complements reach these keys.
-pub(super) const INTEREST_TRANSFER_KEY: u64 = 1 << 62;
-pub(super) const NOTICE_TRANSFER_KEY: u64 = INTEREST_TRANSFER_KEY + 1;
+/// Neither request counters nor their complements reach this key.
+pub(crate) const TRANSFER_KEY: u64 = 1 << 62;
+
+/// A node's boot count, and the number of times that it has discarded its end of the link since.
+pub(super) type Session = (u64, u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SubscriptionMessage {
-    /// From the subscribing node. The items are [`InterestChange`]s.
-    Interests(Frame),
-    /// From the publishing node. The items are [`Notice`]s.
-    Notices(Frame),
-    /// The publishing node has no state for this link.
-    Reset(LinkId),
+    Frame(Frame),
+    /// `from` gets no answers from `to`. Any other receiver forwards it to `to`.
+    Unreachable {
+        from: ReplicaId,
+        to: ReplicaId,
+    },
 }
 
 impl SubscriptionMessage {
     pub(crate) fn get_priority(&self) -> Priority {
         match self {
-            Self::Interests(frame) | Self::Notices(frame) if !frame.items.is_empty() => {
-                Priority::Live
-            }
+            Self::Frame(frame) if !frame.items.is_empty() => Priority::Live,
             _ => Priority::Control,
         }
     }
-
-    pub(crate) fn get_transfer_key(&self) -> u64 {
-        match self {
-            Self::Interests(_) => INTEREST_TRANSFER_KEY,
-            Self::Notices(_) | Self::Reset(_) => NOTICE_TRANSFER_KEY,
-        }
-    }
 }
 
-/// Each end draws a nonce when it creates its state, so neither accepts a frame of an earlier link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LinkId {
-    pub(super) subscriber_nonce: u64,
-    /// `None` until the publishing node has answered.
-    pub(super) publisher_nonce: Option<u64>,
-}
-
+/// The items are encoded [`Notice`]s.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Frame {
-    pub(super) link: LinkId,
+    pub(super) sender: Session,
+    pub(super) receiver: Option<Session>,
     /// The number of the receiver's items that the sender has received.
     pub(super) received_count: u64,
     pub(super) first_index: u64,
@@ -57,7 +45,7 @@ pub struct Frame {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum InterestChange {
+pub(crate) enum InterestChange {
     /// A host answers with an empty segment. If `expects_host`, any other node answers `Released`.
     AddCell {
         cell: CellId,
@@ -83,6 +71,7 @@ pub(super) enum InterestChange {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Notice {
+    Interest(InterestChange),
     Segment(Segment),
     /// The sender does not host the cell.
     Released(CellId),

@@ -1,6 +1,6 @@
 //! Subscriptions: a node registers its interests once, and hosts push committed events to it.
 //!
-//! A subscribing node has one *link* (`links`, `channel`) to each node that may host a cell of
+//! A subscribing node has one *link* (`links`, `link`) to each node that may host a cell of
 //! interest. That node's `publisher` pushes *segments* of the cell's history over it. Each
 //! subscription has a *cursor* for each of its cells (`cursors`), and falls back to a quorum read
 //! (`catch_ups`) at its start, after a change of host, and when a segment is missing. The resulting
@@ -12,9 +12,9 @@
 //! unless it is told of a gap. Links and timeouts affect only when it receives them.
 
 mod catch_ups;
-mod channel;
 mod cursors;
 mod dense_map;
+mod link;
 mod links;
 mod location;
 mod message;
@@ -26,13 +26,15 @@ mod registry;
 use std::time::Duration;
 
 use catch_ups::CatchUps;
+use cellswarm_types::codec::decode;
 use cellswarm_types::{
     CellId, CellSelector, EventBatch, FencingToken, Interest, ReplicaId, SubscriberId,
     SubscriptionCommand, SubscriptionId, Timestamp, UpdateResult,
 };
-use links::{Link, LinkIndex};
+use link::Link;
+use links::LinkIndex;
 pub use message::SubscriptionMessage;
-pub(crate) use message::{Notice, Segment};
+pub(crate) use message::{Notice, Segment, TRANSFER_KEY};
 use publisher::Publisher;
 use queues::Queues;
 use registry::{CellSubscription, Filter, Registry};
@@ -41,11 +43,12 @@ use crate::context::Context;
 use crate::message::Message;
 use crate::replica_table::ReplicaTable;
 
-const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a cell is read while its pushes cannot arrive.
-const TICKS_PER_POLL: u64 = 5;
-const TICKS_PER_CHECKPOINT: u64 = 4 * TICKS_PER_POLL;
-const TICKS_PER_HOST_CHECK: u64 = 8 * TICKS_PER_POLL;
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A subscribing node probes one of its links this often, which reveals its own isolation.
+const POLLS_PER_PROBE: u64 = 2;
+const POLLS_PER_CHECKPOINT: u64 = 4;
+const POLLS_PER_HOST_CHECK: u64 = 8;
 
 impl From<SubscriptionMessage> for Message {
     fn from(message: SubscriptionMessage) -> Self {
@@ -61,8 +64,8 @@ pub(crate) struct Subscriptions {
     queues: Queues,
     /// The answers to [`SubscriptionCommand::RequestUpdates`], for the driver to take.
     pub deliveries: Vec<(SubscriberId, UpdateResult)>,
-    next_tick_at: Timestamp,
-    tick_count: u64,
+    next_poll_at: Timestamp,
+    poll_count: u64,
     /// The placement for which the subscriptions to absent cells are registered.
     placement_version: u64,
 }
@@ -99,34 +102,42 @@ impl Subscriptions {
         message: SubscriptionMessage,
     ) {
         let links = &mut self.registry.links;
-        match (message, links.find_index(from)) {
-            (SubscriptionMessage::Interests(frame), _) => {
-                // The answers must follow the notices that the hosts have already released.
-                self.publisher.publish_notices(context);
-                self.publisher.handle_frame(context, replicas, from, frame);
+        let frame = match message {
+            SubscriptionMessage::Frame(frame) => frame,
+            SubscriptionMessage::Unreachable { from, to } if to == context.local_replica() => {
+                let index = links.open_link(context, from);
+                return links.get_mut(index).start_probe();
             }
-            (SubscriptionMessage::Notices(frame), Some(link)) => {
-                for notice in links.handle_frame(context, link, frame) {
-                    self.handle_notice(context, link, notice);
-                }
-            }
-            (SubscriptionMessage::Reset(id), Some(link)) => links.handle_reset(context, link, id),
-            (_, None) => {}
+            SubscriptionMessage::Unreachable { to, .. } => return context.send(to, message.into()),
+        };
+        // The answers to interests must follow the notices that the hosts have already released.
+        self.publisher.publish_notices(links, context);
+        let index = links.open_link(context, from);
+        let link = links.get_mut(index);
+        link.handle_session(frame.sender);
+        let was_established = link.channel.is_established;
+        let Some(items) = link.handle_frame(frame) else { return };
+        if !was_established {
+            self.publisher.remove_interests(index);
+            self.registry.register_interests(index);
+        }
+        for notice in items.iter().filter_map(|item| decode(item).ok()) {
+            self.handle_notice(context, replicas, index, notice);
         }
     }
 
     /// Does all work that is due, and returns the time at which more will be. The caller must also
-    /// call it every [`TICK_INTERVAL`].
+    /// call it at each maintenance tick.
     pub fn advance(&mut self, context: &mut Context, replicas: &ReplicaTable) -> Option<Timestamp> {
-        self.publisher.publish_notices(context);
+        self.publisher.publish_notices(&mut self.registry.links, context);
         for (read_id, result) in std::mem::take(&mut context.node.event_read_results) {
             self.handle_read_result(context, read_id, result);
         }
-        if self.next_tick_at <= context.now {
-            self.next_tick_at = context.now + TICK_INTERVAL;
-            self.run_tick(context, replicas);
+        if self.next_poll_at <= context.now {
+            self.next_poll_at = context.now + POLL_INTERVAL;
+            self.run_poll(context, replicas);
         }
-        self.publisher.queue_listings(context, replicas);
+        self.publisher.queue_listings(&mut self.registry.links, context, replicas);
         self.exchange_frames(context, replicas);
         if std::mem::take(&mut self.registry.links.has_new_failure) {
             self.read_unreachable_cells(context);
@@ -134,12 +145,8 @@ impl Subscriptions {
         self.deliver_updates();
         self.enforce_budget(context.now);
         self.start_reads(context);
-        let timeouts = [
-            self.publisher.get_next_timeout(context.now),
-            self.registry.links.get_next_timeout(),
-            (self.count_subscriptions() > 0).then_some(self.next_tick_at),
-        ];
-        timeouts.into_iter().flatten().min()
+        let links = &self.registry.links;
+        self.publisher.find_due_listing(links).map(|_| context.now).or(links.get_next_timeout())
     }
 
     fn subscribe(&mut self, context: &mut Context, id: SubscriptionId, interest: &Interest) {
@@ -147,8 +154,7 @@ impl Subscriptions {
             CellSelector::Pattern(pattern) => self.add_pattern(context, id, pattern, interest),
             CellSelector::Cell(name) => {
                 self.registry.cells.insert(id, CellSubscription::new(name, Filter::new(interest)));
-                self.catch_ups.request_read(context.now, id, name).start =
-                    interest.get_start(name.id());
+                self.catch_ups.request_read(context.now, id, name).start = interest.start;
             }
         }
     }
@@ -173,10 +179,7 @@ impl Subscriptions {
     /// Sends the frames that are due. Those of this node's link to itself take effect at once.
     fn exchange_frames(&mut self, context: &mut Context, replicas: &ReplicaTable) {
         loop {
-            let mut messages = Vec::new();
-            self.registry.register_on_new_links();
-            self.registry.links.poll_messages(context, &mut messages);
-            self.publisher.poll_messages(context, &mut messages);
+            let messages = self.registry.links.poll_messages(context);
             if messages.is_empty() {
                 return;
             }
@@ -190,22 +193,30 @@ impl Subscriptions {
         }
     }
 
-    fn handle_notice(&mut self, context: &mut Context, link: LinkIndex, notice: Notice) {
+    fn handle_notice(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        link: LinkIndex,
+        notice: Notice,
+    ) {
+        let links = &mut self.registry.links;
+        let listed_pattern = &mut links.get_mut(link).channel.listed_pattern;
         match notice {
+            Notice::Interest(change) => {
+                self.publisher.apply_change(links, context, replicas, link, change)
+            }
             Notice::Segment(segment) => self.handle_segment(context, link, segment),
             Notice::Released(cell) => self.handle_release(context.now, link, cell),
             Notice::Unhosted(cell) => {
-                let id = self.registry.links.get(link).listed_pattern;
-                self.read_unhosted_cell(
-                    self.registry.list_matching_patterns(&cell, None, id),
-                    &cell,
-                );
+                let id = *listed_pattern;
+                self.read_unhosted_cell(&cell, id);
             }
-            Notice::Listing(id) => self.registry.links.get_mut(link).listed_pattern = Some(id),
+            Notice::Listing(id) => *listed_pattern = Some(id),
             Notice::Listed => {
-                if let Some(id) = self.registry.links.get_mut(link).listed_pattern.take()
+                if let Some(id) = listed_pattern.take()
                     && let Some(subscription) = self.registry.patterns.get_mut(&id)
-                    && subscription.unlisted_peers.remove(&self.registry.links.get(link).peer)
+                    && subscription.unlisted_peers.remove(&link)
                     && subscription.unlisted_peers.is_empty()
                 {
                     self.report_pattern_progress(context, false);
@@ -219,10 +230,11 @@ impl Subscriptions {
         let Segment { cell, stream, base_version, events } = segment;
         let batch =
             self.queues.share_batch(EventBatch { events, ..EventBatch::new(cell.clone(), cursor) });
-        let &Link { peer: host, listed_pattern, .. } = self.registry.links.get(link);
-        let mut ids = self.registry.list_matching_patterns(&cell, Some(stream), listed_pattern);
+        let &Link { peer: host, ref channel, .. } = self.registry.links.get(link);
+        let mut ids =
+            self.registry.list_matching_patterns(&cell, Some(stream), channel.listed_pattern);
         self.reserve_positions(&ids, &cell, Some(host));
-        ids.iter().for_each(|&id| self.discover_cell(id, cell.id(), host, base_version));
+        ids.iter().for_each(|&id| self.discover_cell(id, cell.id(), link, base_version));
         for (id, subscription) in self.registry.list_cell_subscriptions(cell.id()) {
             if subscription.filter.stream == stream {
                 ids.push(id);
@@ -248,16 +260,20 @@ impl Subscriptions {
         locations.into_iter().for_each(|(id, location)| self.registry.set_location(id, location));
     }
 
-    fn run_tick(&mut self, context: &mut Context, replicas: &ReplicaTable) {
-        let has_patterns = !self.registry.patterns.is_empty();
-        self.registry.links.maintain_links(context, has_patterns);
-        self.tick_count += 1;
-        if !self.tick_count.is_multiple_of(TICKS_PER_POLL) {
-            return;
+    fn run_poll(&mut self, context: &mut Context, replicas: &ReplicaTable) {
+        self.poll_count += 1;
+        let is_probe_due =
+            self.poll_count.is_multiple_of(POLLS_PER_PROBE) && self.count_subscriptions() > 0;
+        let links = &mut self.registry.links;
+        links.probe_links(is_probe_due.into());
+        links.maintain_links(context);
+        let timed_out = links.iter().filter(|(_, link)| link.has_session_timed_out(context.now));
+        for index in Vec::from_iter(timed_out.map(|(index, _)| index)) {
+            links.get_mut(index).start_session();
+            self.publisher.remove_interests(index);
         }
-        self.publisher.close_silent_links(context);
-        if self.tick_count.is_multiple_of(TICKS_PER_HOST_CHECK) {
-            self.publisher.report_unhosted_cells(context, replicas);
+        if self.poll_count.is_multiple_of(POLLS_PER_HOST_CHECK) {
+            self.publisher.report_unhosted_cells(&mut self.registry.links, context, replicas);
             self.read_cells_of_failed_hosts(context);
         }
         self.catch_ups.release_memory();
@@ -265,11 +281,11 @@ impl Subscriptions {
         if self.registry.links.iter().any(|(_, link)| link.is_unresponsive()) {
             self.read_unreachable_cells(context);
         }
-        if has_patterns {
+        if !self.registry.patterns.is_empty() {
             self.registry.open_member_links(context);
             self.report_pattern_progress(
                 context,
-                self.tick_count.is_multiple_of(TICKS_PER_CHECKPOINT),
+                self.poll_count.is_multiple_of(POLLS_PER_CHECKPOINT),
             );
         }
     }
@@ -277,7 +293,7 @@ impl Subscriptions {
     /// A read makes a replica take over from a failed host, and is relayed around a broken link.
     fn read_unreachable_cells(&mut self, context: &Context) {
         for (id, subscription) in self.registry.cells.iter() {
-            if subscription.location.is_unreachable(context, &self.registry.links)
+            if subscription.location.is_unreachable(&self.registry.links)
                 && !self.catch_ups.contains((id, id.selector_id()))
             {
                 self.catch_ups.request_read(context.now, id, &subscription.decode_name());

@@ -11,11 +11,12 @@ use cellswarm_types::{
     SubscriptionId, Timestamp, UpdateKind, Version,
 };
 
-use super::Subscriptions;
 use super::catch_ups::CatchUpKey;
 use super::dense_map::DenseMap;
+use super::links::LinkIndex;
 use super::message::InterestChange;
 use super::registry::{Filter, PatternSubscription, Registry};
+use super::{POLL_INTERVAL, Subscriptions};
 use crate::context::Context;
 
 /// A checkpoint stays this far behind the clock, which covers the takeover of a cell whose host
@@ -47,12 +48,11 @@ impl PatternSubscription {
         let (cell, &version) = find_from(self.next_read_cell).or_else(|| find_from(CellId(0)))?;
         self.unread_cells.remove(&cell);
         self.next_read_cell = CellId(cell.0.wrapping_add(1));
-        let start =
-            match self.start_tokens.get(&cell).copied().map_or(self.start, EventPosition::After) {
-                start @ EventPosition::After(_) => start,
-                _ if version > 0 => EventPosition::After(FencingToken::at_end_of(version)),
-                _ => EventPosition::Since(self.start_time),
-            };
+        let start = match self.start {
+            start @ EventPosition::After(_) => start,
+            _ if version > 0 => EventPosition::After(FencingToken::at_end_of(version)),
+            _ => EventPosition::Since(self.start_time),
+        };
         Some((cell, start))
     }
 
@@ -88,7 +88,6 @@ impl Subscriptions {
                 EventPosition::After(_) => 0,
                 EventPosition::Since(time) => time,
             },
-            start_tokens: interest.cursors.iter().copied().collect(),
             cursors: DenseMap::default(),
             unread_cells: DenseMap::default(),
             next_read_cell: CellId(0),
@@ -97,7 +96,7 @@ impl Subscriptions {
             is_unavailable: false,
             available_since: context.now,
         };
-        self.registry.links.broadcast_change(&subscription.create_interest_change(id));
+        self.registry.broadcast_change(|| subscription.create_interest_change(id));
         self.registry.patterns.insert(id, subscription);
     }
 
@@ -135,7 +134,7 @@ impl Subscriptions {
         &mut self,
         id: SubscriptionId,
         cell: CellId,
-        host: ReplicaId,
+        host: LinkIndex,
         base_version: Version,
     ) {
         let Some(subscription) = self.registry.patterns.get_mut(&id) else { return };
@@ -145,12 +144,10 @@ impl Subscriptions {
         {
             return;
         }
-        let has_token = matches!(start, EventPosition::After(_))
-            || subscription.start_tokens.contains_key(&cell);
         let starts_here =
             *start == EventPosition::Now && subscription.unlisted_peers.contains(&host);
         let needs_history = !starts_here || subscription.filter.includes_current_values;
-        if has_token || (needs_history && base_version > 0) {
+        if matches!(start, EventPosition::After(_)) || (needs_history && base_version > 0) {
             unread_cells.insert(cell, if starts_here { base_version } else { 0 });
         } else {
             cursors.insert(cell, base_version);
@@ -174,8 +171,9 @@ impl Subscriptions {
         }
     }
 
-    /// Reads `cell` for each of the patterns `ids`. That starts a takeover, or reports the cell.
-    pub(super) fn read_unhosted_cell(&mut self, ids: Vec<SubscriptionId>, cell: &CellName) {
+    /// Reads `cell` for the pattern `id`, or for all that match. That starts a takeover, or reports it.
+    pub(super) fn read_unhosted_cell(&mut self, cell: &CellName, id: Option<SubscriptionId>) {
+        let ids = self.registry.list_matching_patterns(cell, None, id);
         self.reserve_positions(&ids, cell, None);
         for id in ids {
             self.defer_pattern_read((id, cell.id()), EventPosition::Now);
@@ -213,7 +211,7 @@ impl Subscriptions {
             host.take_if(|host| !context.is_alive(*host)).map(|_| cell.clone())
         };
         for cell in Vec::from_iter(hosts.values_mut().filter_map(take_failed)) {
-            self.read_unhosted_cell(self.registry.list_matching_patterns(&cell, None, None), &cell);
+            self.read_unhosted_cell(&cell, None);
         }
     }
 
@@ -223,11 +221,11 @@ impl Subscriptions {
         let links = &self.registry.links;
         let responsive_count = links.iter().filter(|(_, link)| !link.is_unresponsive()).count();
         let is_unavailable = 2 * responsive_count <= context.environment.count_members()
-            || links.iter().any(|(_, link)| link.is_partitioned(context, PARTITION_TIMEOUT));
+            || links
+                .iter()
+                .any(|(_, link)| POLL_INTERVAL * link.partitioned_poll_count >= PARTITION_TIMEOUT);
         for (&id, subscription) in &mut self.registry.patterns {
-            subscription.unlisted_peers.retain(|&peer| {
-                links.find_index(peer).is_some_and(|index| !links.get(index).is_unresponsive())
-            });
+            subscription.unlisted_peers.retain(|&index| !links.get(index).is_unresponsive());
             let is_first = subscription.resume_time.is_none() && !subscription.is_unavailable;
             // A queued batch may yet be evicted, so nothing that vouches for it may follow it.
             if !subscription.unlisted_peers.is_empty()

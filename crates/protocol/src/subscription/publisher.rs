@@ -2,41 +2,32 @@
 //!
 //! # Invariant
 //!
-//! A link receives every notice that matches its interests, or is closed. Its subscribing node then
+//! A link receives every notice that matches its interests, or starts a new session. Its peer then
 //! registers again, and reads what it missed from the cells.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use cellswarm_types::codec::{decode, encode};
+use cellswarm_types::codec::encode;
 use cellswarm_types::memory::QUEUED_EVENT_BYTES;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellId, CellPattern, Charge, EventStream, Quota, RecordHeader, ReplicaId, SubscriptionId,
-    Timestamp,
+    CellId, CellPattern, Charge, EventStream, Quota, RecordHeader, SubscriptionId,
 };
 
-use super::channel::{Channel, FRAME_BYTES};
 use super::dense_map::DenseMap;
-use super::message::{
-    Frame, InterestChange, LinkId, NOTICE_TRANSFER_KEY, Notice, SubscriptionMessage,
-};
+use super::link::FRAME_BYTES;
+use super::links::{LinkIndex, Links};
+use super::message::{InterestChange, Notice};
 use crate::context::Context;
 use crate::replica::Replica;
 use crate::replica_table::ReplicaTable;
 
-/// A link whose subscribing node is silent for this long is closed.
-pub(super) const LINK_TIMEOUT: Duration = Duration::from_secs(15);
 /// Each listing scans all replicas, which must not stall the event loop.
 const MAX_LISTINGS_PER_BATCH: usize = 4;
 
 /// A cell, a stream and a peer. Byte arrays need no padding.
-type InterestKey = ([u8; 8], EventStream, [u8; 8]);
-
-fn build_interest_key(cell: CellId, stream: EventStream, peer: ReplicaId) -> InterestKey {
-    (cell.0.to_be_bytes(), stream, peer.0.to_be_bytes())
-}
+type InterestKey = ([u8; 8], EventStream, LinkIndex);
 
 /// Several links share it, and the last releases its memory.
 struct EncodedNotice {
@@ -50,20 +41,12 @@ impl AsRef<[u8]> for EncodedNotice {
     }
 }
 
-struct Link {
-    channel: Channel,
-    received_at: Timestamp,
-}
-
 #[derive(Default)]
 pub(super) struct Publisher {
-    links: BTreeMap<ReplicaId, Link>,
-    /// The links that may have a frame to send.
-    active_peers: BTreeSet<ReplicaId>,
     cells: DenseMap<InterestKey, ()>,
-    patterns: BTreeMap<(ReplicaId, SubscriptionId), (CellPattern, EventStream)>,
+    patterns: BTreeMap<(LinkIndex, SubscriptionId), (CellPattern, EventStream)>,
     /// The members of `patterns` whose cells have yet to be listed, oldest first.
-    pending_listings: Vec<(ReplicaId, SubscriptionId)>,
+    pending_listings: Vec<(LinkIndex, SubscriptionId)>,
     memory: Quota,
 }
 
@@ -86,132 +69,89 @@ impl Publisher {
         !self.find_interested_peers(&Notice::Released(cell)).is_empty()
     }
 
-    pub fn handle_frame(
-        &mut self,
-        context: &mut Context,
-        replicas: &ReplicaTable,
-        peer: ReplicaId,
-        frame: Frame,
-    ) {
-        let LinkId { subscriber_nonce, publisher_nonce } = frame.link;
-        let known_id = self.links.get(&peer).map(|link| link.channel.id);
-        if publisher_nonce.is_some() && known_id != Some(frame.link) {
-            return context.send(peer, SubscriptionMessage::Reset(frame.link).into());
-        }
-        if known_id.is_some_and(|id| id.subscriber_nonce != subscriber_nonce) {
-            self.close_link(context, peer);
-        }
-        let link = self.links.entry(peer).or_insert_with(|| {
-            let id = LinkId { subscriber_nonce, publisher_nonce: Some(context.draw_random()) };
-            Link { channel: Channel::new(id), received_at: context.now }
-        });
-        link.received_at = context.now;
-        self.active_peers.insert(peer);
-        for item in link.channel.handle_frame(frame) {
-            if let Ok(change) = decode(&item) {
-                self.apply_change(context, replicas, peer, change);
-            }
-        }
-    }
-
     /// Queues the notices of this node's hosts for the links whose interests they match.
-    pub fn publish_notices(&mut self, context: &mut Context) {
+    pub fn publish_notices(&mut self, links: &mut Links, context: &mut Context) {
         for notice in std::mem::take(&mut context.node.notices) {
-            self.publish_notice(&notice);
+            self.queue_notice(links, &self.find_interested_peers(&notice), &notice);
         }
         while self.memory.get_usage() > QUEUED_EVENT_BYTES
-            && let Some((&peer, link)) =
-                self.links.iter().max_by_key(|(_, link)| link.channel.queued_bytes())
-            && link.channel.queued_bytes() > 0
+            && let Some((1.., peer)) =
+                links.iter().map(|(peer, link)| (link.channel.queued_bytes, peer)).max()
         {
-            self.close_link(context, peer);
+            links.get_mut(peer).start_session();
+            self.remove_interests(peer);
         }
     }
 
     /// Names the cells that may hold events which no host can push, to the patterns that match them.
-    pub fn report_unhosted_cells(&mut self, context: &Context, replicas: &ReplicaTable) {
+    pub fn report_unhosted_cells(
+        &mut self,
+        links: &mut Links,
+        context: &Context,
+        replicas: &ReplicaTable,
+    ) {
         if self.patterns.is_empty() {
             return;
         }
         for replica in replicas.iter().filter(|replica| is_unhosted(context, replica)) {
-            self.publish_notice(&Notice::Unhosted(replica.record.header().name.clone()));
+            let notice = Notice::Unhosted(replica.record.header().name.clone());
+            self.queue_notice(links, &self.find_interested_peers(&notice), &notice);
         }
-    }
-
-    pub fn close_silent_links(&mut self, context: &mut Context) {
-        while let Some((&peer, _)) =
-            self.links.iter().find(|(_, link)| context.now - link.received_at >= LINK_TIMEOUT)
-        {
-            self.close_link(context, peer);
-        }
-    }
-
-    pub fn poll_messages(
-        &mut self,
-        context: &Context,
-        messages: &mut Vec<(ReplicaId, SubscriptionMessage)>,
-    ) {
-        self.active_peers.retain(|&peer| {
-            let Some(Link { channel, .. }) = self.links.get_mut(&peer) else { return false };
-            let frame = channel.poll_frame(context, peer, NOTICE_TRANSFER_KEY);
-            messages.extend(frame.map(|frame| (peer, SubscriptionMessage::Notices(frame))));
-            channel.get_resend_time().is_some()
-        });
     }
 
     /// Lists the cells of new patterns, as far as their links have sent the earlier notices.
-    pub fn queue_listings(&mut self, context: &Context, replicas: &ReplicaTable) {
+    pub fn queue_listings(
+        &mut self,
+        links: &mut Links,
+        context: &Context,
+        replicas: &ReplicaTable,
+    ) {
         for _ in 0..MAX_LISTINGS_PER_BATCH {
-            let Some(index) = self.find_due_listing() else { return };
+            let Some(index) = self.find_due_listing(links) else { return };
             let (peer, id) = self.pending_listings.remove(index);
             let (pattern, stream) = self.patterns[&(peer, id)].clone();
-            self.queue_notice(&[peer], &Notice::Listing(id));
+            self.queue_notice(links, &[peer], &Notice::Listing(id));
             for replica in replicas.iter() {
                 let name = &replica.record.header().name;
                 if pattern.matches_cell(name) {
                     let failure =
                         is_unhosted(context, replica).then(|| Notice::Unhosted(name.clone()));
                     let notices = announce_host(replica, stream).into_iter().chain(failure);
-                    notices.for_each(|notice| self.queue_notice(&[peer], &notice));
+                    notices.for_each(|notice| self.queue_notice(links, &[peer], &notice));
                 }
             }
-            self.queue_notice(&[peer], &Notice::Listed);
+            self.queue_notice(links, &[peer], &Notice::Listed);
         }
     }
 
-    fn find_due_listing(&self) -> Option<usize> {
+    pub fn find_due_listing(&self, links: &Links) -> Option<usize> {
         self.pending_listings.iter().position(|(peer, _)| {
             self.memory.get_usage() < QUEUED_EVENT_BYTES / 2
-                && self.links[peer].channel.queued_bytes() < FRAME_BYTES
+                && links.get(*peer).channel.queued_bytes < FRAME_BYTES
         })
     }
 
-    pub fn get_next_timeout(&self, now: Timestamp) -> Option<Timestamp> {
-        if self.find_due_listing().is_some() {
-            return Some(now);
-        }
-        let links = self.active_peers.iter().filter_map(|peer| self.links.get(peer));
-        links.filter_map(|link| link.channel.get_resend_time()).min()
-    }
-
-    fn apply_change(
+    pub fn apply_change(
         &mut self,
+        links: &mut Links,
         context: &mut Context,
         replicas: &ReplicaTable,
-        peer: ReplicaId,
+        peer: LinkIndex,
         change: InterestChange,
     ) {
         match change {
             InterestChange::AddCell { cell, stream, expects_host } => {
-                self.cells.insert(build_interest_key(cell, stream, peer), ());
+                self.cells.insert((cell.0.to_be_bytes(), stream, peer), ());
                 match replicas.get(cell).and_then(|replica| announce_host(replica, stream)) {
-                    Some(notice) => self.queue_notice(&[peer], &notice),
-                    None if expects_host => self.queue_notice(&[peer], &Notice::Released(cell)),
+                    Some(notice) => self.queue_notice(links, &[peer], &notice),
+                    None if expects_host => {
+                        self.queue_notice(links, &[peer], &Notice::Released(cell))
+                    }
                     None => {}
                 }
             }
             InterestChange::RemoveCell { cell, stream } => {
-                self.cells.remove(&build_interest_key(cell, stream, peer));
+                self.cells.remove(&(cell.0.to_be_bytes(), stream, peer));
             }
             InterestChange::AddPattern { id, pattern, stream, swarm_time } => {
                 context.environment.raise_swarm_time(swarm_time);
@@ -225,20 +165,11 @@ impl Publisher {
         }
     }
 
-    fn publish_notice(&mut self, notice: &Notice) {
-        let peers = self.find_interested_peers(notice);
-        if !peers.is_empty() {
-            self.queue_notice(&peers, notice);
-        }
-    }
-
-    fn find_interested_peers(&self, notice: &Notice) -> Vec<ReplicaId> {
-        let list_cell_peers = |cell, stream| {
-            let [first, last] =
-                [0, u64::MAX].map(|peer| build_interest_key(cell, stream, ReplicaId(peer)));
-            self.cells
-                .range(first..=last)
-                .map(|((_, _, peer), ())| ReplicaId(u64::from_be_bytes(peer)))
+    fn find_interested_peers(&self, notice: &Notice) -> Vec<LinkIndex> {
+        let list_cell_peers = |cell: CellId, stream| {
+            let range =
+                (cell.0.to_be_bytes(), stream, 0)..=(cell.0.to_be_bytes(), stream, LinkIndex::MAX);
+            self.cells.range(range).map(|((_, _, peer), ())| peer)
         };
         let mut peers: Vec<_> = match notice {
             Notice::Segment(segment) => self
@@ -258,31 +189,27 @@ impl Publisher {
                     self.patterns.iter().filter(|(_, (pattern, _))| pattern.matches_cell(cell));
                 patterns.map(|(&(peer, _), _)| peer).collect()
             }
-            Notice::Listing(_) | Notice::Listed => Vec::new(),
+            Notice::Interest(_) | Notice::Listing(_) | Notice::Listed => Vec::new(),
         };
         peers.sort_unstable();
         peers.dedup();
         peers
     }
 
-    fn queue_notice(&mut self, peers: &[ReplicaId], notice: &Notice) {
+    fn queue_notice(&self, links: &mut Links, peers: &[LinkIndex], notice: &Notice) {
+        if peers.is_empty() {
+            return;
+        }
         let encoding = encode(notice);
         let heap_bytes = encoding.capacity() + peers.len() * size_of::<Bytes>();
         let charge = self.memory.charge_amount(size_of::<EncodedNotice>() + heap_bytes);
         let item = Bytes::from_owner(EncodedNotice { encoding, _charge: charge });
-        for peer in peers {
-            if let Some(link) = self.links.get_mut(peer) {
-                link.channel.push_item(item.clone());
-                self.active_peers.insert(*peer);
-            }
-        }
+        peers.iter().for_each(|&peer| links.get_mut(peer).push_item(item.clone()));
     }
 
-    fn close_link(&mut self, context: &mut Context, peer: ReplicaId) {
-        let Some(link) = self.links.remove(&peer) else { return };
-        self.cells.retain(|&(_, _, other)| other != peer.0.to_be_bytes());
+    pub fn remove_interests(&mut self, peer: LinkIndex) {
+        self.cells.retain(|&(_, _, other)| other != peer);
         self.patterns.retain(|&(other, _), _| other != peer);
         self.pending_listings.retain(|&(other, _)| other != peer);
-        context.send(peer, SubscriptionMessage::Reset(link.channel.id).into());
     }
 }

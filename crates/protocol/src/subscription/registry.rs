@@ -9,15 +9,15 @@ use std::ops::Bound;
 
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::{
-    CalendarStart, CellId, CellName, CellPattern, EventPosition, EventStream, FencingToken,
-    Interest, ReplicaId, SubscriberId, SubscriptionId, SwarmTime, Timestamp, Version,
+    CalendarStart, CellId, CellName, CellPattern, EventPosition, EventStream, Interest, ReplicaId,
+    SubscriberId, SubscriptionId, SwarmTime, Timestamp, Version,
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::dense_map::DenseMap;
-use super::links::Links;
+use super::links::{LinkIndex, Links};
 use super::location::Location;
 use super::message::InterestChange;
 use crate::context::Context;
@@ -81,7 +81,6 @@ pub(super) struct PatternSubscription {
     pub creation_time: SwarmTime,
     pub start_time: SwarmTime,
     pub calendar_start: Option<CalendarStart>,
-    pub start_tokens: FxHashMap<CellId, FencingToken>,
     pub cursors: DenseMap<CellId, Version>,
     /// The cells that need a read, and have no catch-up yet. A version other than 0 replaces
     /// `start_time` for the first read.
@@ -89,7 +88,7 @@ pub(super) struct PatternSubscription {
     /// Reads start in cyclic order of cell ID, from this one on.
     pub next_read_cell: CellId,
     /// The peers whose listing the first checkpoint waits for.
-    pub unlisted_peers: BTreeSet<ReplicaId>,
+    pub unlisted_peers: BTreeSet<LinkIndex>,
     /// Of the last checkpoint.
     pub resume_time: Option<SwarmTime>,
     pub is_unavailable: bool,
@@ -168,7 +167,7 @@ impl Registry {
         self.set_location(id, Location::default());
         self.cells.remove(&id);
         if let Some(removed) = self.patterns.remove(&id) {
-            self.links.broadcast_change(&InterestChange::RemovePattern { id });
+            self.broadcast_change(|| InterestChange::RemovePattern { id });
             self.pattern_hosts.retain(|_, (cell, _)| {
                 !removed.pattern.matches_cell(cell)
                     || self.patterns.values().any(|other| other.pattern.matches_cell(cell))
@@ -180,7 +179,7 @@ impl Registry {
     /// Moves the interest of a subscription to one cell to `replicas`, which include any `host`.
     pub fn register_cell(
         &mut self,
-        context: &mut Context,
+        context: &Context,
         id: SubscriptionId,
         replicas: &[ReplicaId],
         host: Option<ReplicaId>,
@@ -204,9 +203,6 @@ impl Registry {
         let is_shared = |index| others.clone().any(|other| other.replicas().contains(&index));
         for &index in location.replicas() {
             let expects_host = location.host() == Some(index);
-            let link = self.links.get_mut(index);
-            link.replica_use_count += 1;
-            link.host_use_count += usize::from(expects_host);
             let is_registered = if expects_host {
                 others.clone().chain([&previous]).any(|other| other.host() == location.host())
             } else {
@@ -214,48 +210,46 @@ impl Registry {
             };
             if !is_registered {
                 let change = InterestChange::AddCell { cell, stream, expects_host };
-                self.links.send_change(index, &change);
+                self.links.get_mut(index).send_change(change);
             }
         }
         for &index in previous.replicas() {
-            let link = self.links.get_mut(index);
-            link.replica_use_count -= 1;
-            link.host_use_count -= usize::from(previous.host() == Some(index));
             if !location.replicas().contains(&index) && !is_shared(index) {
-                self.links.send_change(index, &InterestChange::RemoveCell { cell, stream });
+                self.links.get_mut(index).send_change(InterestChange::RemoveCell { cell, stream });
             }
         }
     }
 
-    /// Opens a link to each live member, this node included, and returns those members.
-    pub fn open_member_links(&mut self, context: &mut Context) -> BTreeSet<ReplicaId> {
-        let mut members = BTreeSet::from_iter(context.environment.list_live_peers());
-        members.insert(context.local_replica());
-        for &member in &members {
-            self.links.open_link(context, member);
-        }
-        members
+    /// Opens and returns the links to all live members, this node included.
+    pub fn open_member_links(&mut self, context: &Context) -> BTreeSet<LinkIndex> {
+        let peers = context.environment.list_live_peers().into_iter();
+        peers
+            .chain([context.local_replica()])
+            .map(|peer| self.links.open_link(context, peer))
+            .collect()
     }
 
-    /// Sends all interests to the peers that have none of them.
-    pub fn register_on_new_links(&mut self) {
-        let new_indexes = std::mem::take(&mut self.links.new_indexes);
-        if new_indexes.is_empty() {
-            return;
+    pub fn broadcast_change(&mut self, create_change: impl Fn() -> InterestChange) {
+        for index in Vec::from_iter(self.links.iter().map(|(index, _)| index)) {
+            self.links.get_mut(index).send_change(create_change());
         }
+    }
+
+    /// Sends all interests over the link `index`, which has just been established.
+    pub fn register_interests(&mut self, index: LinkIndex) {
+        let link = self.links.get_mut(index);
         for (id, CellSubscription { filter, location, .. }) in self.cells.iter() {
-            for &index in location.replicas().iter().filter(|index| new_indexes.contains(index)) {
-                let change = InterestChange::AddCell {
-                    cell: id.selector_id(),
+            if location.replicas().contains(&index) {
+                let (cell, expects_host) = (id.selector_id(), location.host() == Some(index));
+                link.send_change(InterestChange::AddCell {
+                    cell,
                     stream: filter.stream,
-                    expects_host: location.host() == Some(index),
-                };
-                self.links.send_change(index, &change);
+                    expects_host,
+                });
             }
         }
         for (&id, subscription) in &self.patterns {
-            let change = subscription.create_interest_change(id);
-            new_indexes.iter().for_each(|&index| self.links.send_change(index, &change));
+            link.send_change(subscription.create_interest_change(id));
         }
     }
 }

@@ -130,6 +130,9 @@ impl ScriptedCluster {
     /// Restarts a node after a power loss.
     pub fn restart_node(&mut self, index: usize) {
         self.last_id += 1;
+        for node in &mut self.nodes {
+            node.environment.boot_counts.insert(get_replica(index), self.last_id);
+        }
         let node = &mut self.nodes[index];
         node.environment.log.truncate(node.environment.synced_count);
         node.environment.loads.clear();

@@ -15,6 +15,7 @@ pub struct TestEnvironment {
     pub cell_targets: BTreeMap<CellId, ReplicaSet>,
     pub target: ReplicaSet,
     pub placement_version: u64,
+    pub boot_counts: BTreeMap<ReplicaId, u64>,
     pub statuses: BTreeMap<ReplicaId, PeerStatus>,
     /// The members that have been down for long enough to leave the placement.
     pub evicted_count: usize,
@@ -208,6 +209,10 @@ impl Environment for TestEnvironment {
 
     fn get_peer_status(&self, peer: ReplicaId) -> PeerStatus {
         self.statuses.get(&peer).copied().unwrap_or(PeerStatus::Unknown)
+    }
+
+    fn get_boot_count(&self, peer: ReplicaId) -> u64 {
+        self.boot_counts.get(&peer).copied().unwrap_or(0)
     }
 
     fn list_live_peers(&self) -> Vec<ReplicaId> {

@@ -46,10 +46,7 @@ fn event_committed_just_before_its_host_dies_arrives() {
         drop_pushes_of_first_node(&mut cluster);
         cluster.call(0, "emit", "off").unwrap();
         cluster.nodes[0].is_running = false;
-        // A subscription to one cell does not wait for gossip.
-        if cells != CELL {
-            cluster.set_status(0, PeerStatus::Down);
-        }
+        cluster.set_status(0, PeerStatus::Down);
         subscriber.read_for(&mut cluster, 2000);
         assert_eq!(subscriber.list_payloads(), ["off"], "{cells}");
     }
@@ -126,6 +123,20 @@ fn subscription_survives_a_restart_of_all_replicas() {
         cluster.call(7, "emit", "off").unwrap();
         subscriber.read_for(&mut cluster, 4500);
         assert_eq!(subscriber.list_payloads(), ["off"], "{cells}");
+    }
+}
+
+#[test]
+fn host_that_restarts_before_it_is_suspected_gets_the_registrations_again() {
+    for cells in SELECTORS {
+        let mut cluster = ScriptedCluster::with_active_host();
+        let mut subscriber = subscribe(&mut cluster, cells);
+        for number in 0..5 {
+            (0..5).for_each(|index| cluster.restart_node(index));
+            cluster.call(0, "emit", number.to_string()).unwrap();
+            subscriber.read_for(&mut cluster, 700);
+            assert_eq!(subscriber.list_payloads(), list_numbers(0..number + 1), "{cells}");
+        }
     }
 }
 
@@ -476,7 +487,7 @@ fn ended_subscriptions_leave_no_memory() {
 
 #[test]
 fn scenarios_catch_mutations() {
-    let cases: [(&str, fn()); 10] = [
+    let cases: [(&str, fn()); 12] = [
         (
             "start_pattern_without_timelines",
             new_pattern_gets_a_gap_for_a_one_shot_from_before_an_unmeasured_outage,
@@ -499,6 +510,11 @@ fn scenarios_catch_mutations() {
         ),
         ("host_without_announcement", event_committed_just_before_its_host_dies_arrives),
         ("push_without_base_check", push_of_a_new_host_does_not_overtake_a_missed_event),
+        (
+            "link_ignores_gossip",
+            host_that_restarts_before_it_is_suspected_gets_the_registrations_again,
+        ),
+        ("skip_link_report", events_are_relayed_around_a_broken_link_to_the_host),
         ("push_before_commit", uncommitted_event_is_not_pushed),
         ("push_without_retransmission", burst_beyond_the_stored_events_arrives_through_packet_loss),
         ("evict_without_rewind", stalled_subscriber_loses_nothing_that_its_cells_store),
