@@ -92,6 +92,37 @@ second for as long as the outage stays unmeasured. So two triggers restart the i
 segment, which a host pushes when a withholding timer ends, and a change in what the node's clock knows.
 A QoS 2 session stores which value it was denied. Its position cannot tell, because later events pass that value.
 
+## Links without keep-alives
+
+The keep-alives above were 240 of a node's 650 packets per second on 120 boards, and grew with the swarm.
+Each of their jobs now has another source:
+
+| Failure | Detected by |
+| --- | --- |
+| The host stops | Its replicas take over on gossip's report, and the new host announces itself. |
+| A peer restarts before anyone suspects it | Its boot count in gossip, which starts a probe. |
+| Only the path from host to subscriber is broken | The host, when a push gets no answer. It tells the subscriber through a random third node, and the subscriber polls. |
+| The host discards an overflowing link | It repeats its new session until the subscriber answers. |
+| The subscriber's node is isolated | One probe per second, to each link in turn. Each failure starts six more. Gossip alone marks only 32 peers per second. |
+
+Two nodes used to have a link in each direction, with two tables, two kinds of frame and a reset message.
+They now share one link. It was not merged with the retransmission of peer calls: a call may run twice and
+has no order, so a link over calls would keep its sequence numbers, and the protocol crate cannot call the runtime.
+
+Messages that one node received in 10 s, at 33 messages/s per board on 30 boards (a temporary counter, one node of one run):
+
+| Kind | Count |
+| --- | --- |
+| `Accept` and `Accepted`, with batches and gap reports | 2,466 |
+| Requests and replies | 593 |
+| Gossip | 58 |
+| Peer monitor | 56 |
+| Subscriptions, pushes included | 27 |
+| Clock | 18 |
+| Read confirmations | 13 |
+
+So 95% of what remains is the messages' own replication.
+
 ## Many large patterns
 
 200 patterns over 5,000 cells took 165 to 278 MiB, and stalled their node. Each pair of a pattern and a cell
