@@ -18,7 +18,7 @@ use cellswarm_types::{
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::ConnectionWindow;
+use crate::RequestGate;
 use crate::event_loop::EventLoop;
 use crate::lifecycle::run_blocking;
 use crate::shared::{
@@ -77,8 +77,8 @@ impl NodeHandle {
         self.queue_request(request, timeout, OverloadPolicy::Wait, channel);
     }
 
-    pub fn create_connection_window(&self) -> ConnectionWindow {
-        ConnectionWindow::new(self.shared.offered_load.clone())
+    pub fn get_request_gate(&self) -> &RequestGate {
+        &self.shared.request_gate
     }
 
     /// Calls `service` on `peer`, which may be this node. The handler may run more than once.

@@ -16,9 +16,8 @@ use cellswarm_types::{
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::connection_window::OfferedLoad;
 use crate::event_loop::EventLoop;
-use crate::{NodeConfig, TaggedResult};
+use crate::{NodeConfig, RequestGate, TaggedResult};
 
 pub const MAX_QUEUED_REQUESTS: usize = 8192;
 
@@ -34,7 +33,7 @@ pub struct Shared {
     pub genesis: watch::Sender<Option<Arc<Genesis>>>,
     pub catalog_version: watch::Sender<u64>,
     pub type_registry: TypeRegistry,
-    pub(crate) offered_load: Arc<OfferedLoad>,
+    pub request_gate: RequestGate,
     pub files: NamedFiles,
     pub file_system: Arc<dyn FileSystem>,
     state: Mutex<MutableState>,
@@ -72,7 +71,7 @@ impl Shared {
             genesis: watch::Sender::default(),
             catalog_version: watch::Sender::default(),
             type_registry: TypeRegistry::default(),
-            offered_load: Arc::default(),
+            request_gate: RequestGate::default(),
             files,
             file_system,
             state: Mutex::new(MutableState {

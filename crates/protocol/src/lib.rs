@@ -36,7 +36,7 @@ pub use cell::directory::{insert_directory_entry, list_directory_entries};
 pub use cell::restoration::get_observed_time;
 pub use delivery::create_overload_error;
 pub use environment::{Environment, RequestId, Settings};
-pub use ingress::OverloadPolicy;
+pub use ingress::{OverloadPolicy, QueueCapacity};
 pub use message::{Message, RegisterMessage};
 pub use protocol::Protocol;
 pub use scheduler::{SharedPool, UsageTracker};

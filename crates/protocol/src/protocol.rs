@@ -11,7 +11,7 @@ use cellswarm_types::{
 
 use crate::context::{Context, NodeState, RunOwner};
 use crate::delivery::Delivery;
-use crate::ingress::{Caller, Ingress, OverloadPolicy, Submission};
+use crate::ingress::{Caller, Ingress, OverloadPolicy, QueueCapacity, Submission};
 use crate::maintenance::Maintenance;
 use crate::message::{Message, Origin};
 use crate::record::Record;
@@ -78,6 +78,11 @@ impl Protocol {
             deadline: context.now + timeout,
         };
         components.ingress.submit(context, &components.replicas, submission);
+    }
+
+    /// Call it after `advance`, with the same time.
+    pub fn get_queue_capacity(&self, now: Timestamp) -> QueueCapacity {
+        self.components.ingress.get_queue_capacity(now)
     }
 
     pub fn handle_subscription_command(

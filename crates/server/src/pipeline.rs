@@ -17,7 +17,7 @@ use cellswarm_api::frame::{
 };
 use cellswarm_api::headers::MAX_TIMEOUT_MS;
 use cellswarm_control::{Call, Control, Credential, Deadline, Reservation};
-use cellswarm_node::{ConnectionWindow, TaggedResult};
+use cellswarm_node::TaggedResult;
 use cellswarm_types::{CellError, CellResult, ErrorCode, Operation, Request};
 use futures_util::future::{Fuse, FusedFuture, FutureExt};
 use slab::Slab;
@@ -44,7 +44,6 @@ pub struct Session {
     response_codec: ResponseCodec,
     /// Indexed by the tag that is passed to the node.
     requests: Slab<PendingRequest>,
-    window: ConnectionWindow,
     payload_bytes: usize,
     request_memory: Reservation,
     response_memory: Reservation,
@@ -65,7 +64,6 @@ impl Session {
         let (result_sender, results) = mpsc::unbounded_channel();
         let memory = credential.memory.create_share();
         Self {
-            window: state.control.node().create_connection_window(),
             state,
             credential,
             input: Vec::new(),
@@ -127,10 +125,9 @@ impl Session {
         while self.can_accept_request()
             && let Some(frame) = codec.decode_frame(&mut remainder).map_err(io::Error::other)?
         {
-            if let Some(refusal) =
-                self.window.check_request(start_time, frame.cell, self.requests.len())
-            {
-                self.response_codec.encode_error(frame.tag, refusal, &mut self.output);
+            if !self.state.control.node().get_request_gate().admit_request(frame.cell, |refusal| {
+                self.response_codec.encode_error(frame.tag, refusal, &mut self.output)
+            }) {
                 refusal_count += 1;
                 continue;
             }
@@ -188,7 +185,6 @@ impl Session {
     fn queue_response(&mut self, now: Instant, tag: u64, mut result: CellResult) {
         let request = self.requests.remove(tag as usize);
         self.payload_bytes -= request.payload_bytes;
-        self.window.record_result(now, &result, self.requests.len());
         if let Ok(response) = &result
             && !self.response_memory.try_resize(self.output.len() + response.body.len())
         {

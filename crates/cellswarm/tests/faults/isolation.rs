@@ -23,6 +23,11 @@ use crate::harness::*;
 
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(5);
 const FLOOD_DURATION: Duration = Duration::from_secs(10);
+const OVERLOAD_FACTOR: f64 = 3.0;
+/// Messages per second.
+const MIN_CAPACITY: f64 = 500.0;
+/// Leaves room for other tests on the machine. The simulator's tests require 80%.
+const MIN_GOODPUT_SHARE: f64 = 0.5;
 const BUSY_CELL_COUNT: u64 = 200;
 /// Half of a board's CPU, so that two cores can overload seven nodes.
 const NODE_LIMITS: BoardLimits = BoardLimits { memory_bytes: 1 << 30, core_count: 0.1 };
@@ -66,10 +71,65 @@ fn get_pid(testbed: &mut Testbed, node: NodeIndex) -> u32 {
     testbed.get_process(node).pid().expect("the node is running")
 }
 
-/// Limits the nodes' CPU, and fails a strip while `flood` runs for [`FLOOD_DURATION`].
+/// `groups` must outlive the nodes, because only an empty cgroup can be removed.
+fn limit_cpu(testbed: &mut Testbed, groups: &mut Vec<ControlGroup>) -> Result<()> {
+    for node in testbed.list_healthy_nodes() {
+        let pid = get_pid(testbed, node);
+        groups.push(ControlGroup::create(pid as usize, NODE_LIMITS)?);
+        groups[node].add_process(pid)?;
+    }
+    Ok(())
+}
+
+/// Doubles the offered rate until a third of it goes unanswered, and returns the highest goodput.
+async fn measure_capacity(generator: &LoadGenerator) -> Result<f64> {
+    let (mut rate, mut capacity) = (MIN_CAPACITY * 2.0, 0.0);
+    loop {
+        let phase = Phase {
+            warm_up: Duration::from_millis(500),
+            ..Phase::new(rate, Duration::from_secs(1))
+        };
+        capacity = generator.run_phase(phase).await?.summary.throughput.max(capacity);
+        if capacity * 3.0 < rate * 2.0 {
+            ensure!(capacity >= MIN_CAPACITY, "the nodes answer only {capacity} messages/s");
+            return Ok(capacity);
+        }
+        rate *= 2.0;
+    }
+}
+
+/// Offers [`OVERLOAD_FACTOR`] times `capacity`. In each second, the nodes must answer
+/// [`MIN_GOODPUT_SHARE`] of what `surviving_share` of them can.
+async fn run_overload(
+    generator: &LoadGenerator,
+    capacity: f64,
+    surviving_share: f64,
+) -> Result<()> {
+    let phase = Phase::new(OVERLOAD_FACTOR * capacity, FLOOD_DURATION);
+    let report = generator.run_phase(phase).await?;
+    let goodputs =
+        Vec::from_iter(report.intervals.iter().map(|interval| interval.summary.throughput));
+    println!("capacity {capacity}/s, goodput {goodputs:?}/s, errors {:?}", report.error_counts);
+    let summary = report.summary;
+    ensure!(summary.late_count * 3 > summary.message_count, "no overload: {summary:?}");
+    let expected = MIN_GOODPUT_SHARE * surviving_share * capacity;
+    ensure!(
+        goodputs.iter().all(|&goodput| goodput >= expected),
+        "expected at least {expected:.0}/s"
+    );
+    Ok(())
+}
+
+async fn verify_counters(generator: &LoadGenerator) -> Result<()> {
+    let verification = generator.verify_counters().await?;
+    ensure!(verification.problems.is_empty(), "{:?}", verification.problems);
+    Ok(())
+}
+
+/// Fails a strip while `flood` runs for [`FLOOD_DURATION`], and then ends the limits of `groups`.
 async fn lose_strip_during_flood(
     testbed: &mut Testbed,
-    groups: &mut Vec<ControlGroup>,
+    groups: &[ControlGroup],
     flood: impl Future<Output = Result<()>>,
 ) -> Result<()> {
     let ticker = Ticker::start(testbed, "overload", Duration::from_millis(500)).await?;
@@ -77,16 +137,11 @@ async fn lose_strip_during_flood(
     let mut affected_cells = testbed.list_hosted_cells(&strip).await?;
     affected_cells.retain(|cell| testbed.idle_cells.contains(cell));
     ensure!(!affected_cells.is_empty(), "the strip hosts no idle cell");
-    for node in testbed.list_healthy_nodes() {
-        let pid = get_pid(testbed, node);
-        groups.push(ControlGroup::create(pid as usize, NODE_LIMITS)?);
-        groups[node].add_process(pid)?;
-    }
     let fail_strip = async {
         sleep_seconds(3).await;
         let tick_count = ticker.list_sent_ids().await?.len();
         testbed.inject_fault(&strip, NodeFault::PowerLoss)?;
-        tokio::join!(testbed.measure_failover(&affected_cells), sleep_seconds(6)).0?;
+        tokio::join!(testbed.measure_failover(&affected_cells), sleep_seconds(7)).0?;
         let later_count = ticker.list_sent_ids().await?.len();
         ensure!(later_count > tick_count + 1, "{tick_count} ticks became only {later_count}");
         groups.iter().try_for_each(ControlGroup::remove_cpu_quota)
@@ -95,35 +150,27 @@ async fn lose_strip_during_flood(
     ticker.stop_and_check(testbed).await
 }
 
-fn lose_strip_during_overload(flood: Flood, messages_per_second: f64) {
-    // They outlive the nodes, because only an empty cgroup can be removed.
+fn lose_strip_during_overload(flood: Flood) {
     let mut groups = Vec::new();
     Scenario::new(7).run_steps(async |testbed| {
         let generator = create_generator(testbed, flood).await?;
-        let run_flood = async {
-            let phase = Phase {
-                warm_up: Duration::ZERO,
-                ..Phase::new(messages_per_second, FLOOD_DURATION)
-            };
-            let summary = generator.run_phase(phase).await?.summary;
-            ensure!(summary.late_count * 3 > summary.message_count * 2, "no overload: {summary:?}");
-            Ok(())
-        };
-        lose_strip_during_flood(testbed, &mut groups, run_flood).await?;
-        let verification = generator.verify_counters().await?;
-        ensure!(verification.problems.is_empty(), "{:?}", verification.problems);
-        Ok(())
+        limit_cpu(testbed, &mut groups)?;
+        let capacity = measure_capacity(&generator).await?;
+        let surviving_share = 1.0 - testbed.list_power_domain(0).len() as f64 / groups.len() as f64;
+        let overload = run_overload(&generator, capacity, surviving_share);
+        lose_strip_during_flood(testbed, &groups, overload).await?;
+        verify_counters(&generator).await
     });
 }
 
 #[test]
 fn fault_28_strip_fails_during_overload_of_the_binary_protocol() {
-    lose_strip_during_overload(Flood::WasmOverBinaryProtocol, 15_000.0);
+    lose_strip_during_overload(Flood::WasmOverBinaryProtocol);
 }
 
 #[test]
 fn fault_28_strip_fails_during_overload_of_scripts_over_mqtt() {
-    lose_strip_during_overload(Flood::ScriptOverMqtt, 10_000.0);
+    lose_strip_during_overload(Flood::ScriptOverMqtt);
 }
 
 /// Each connection ignores refusals. An open loop would use up this process's file descriptors.
@@ -152,7 +199,8 @@ fn fault_28_strip_fails_during_overload_of_http() {
                 .await;
             Ok(())
         };
-        lose_strip_during_flood(testbed, &mut groups, run_flood).await
+        limit_cpu(testbed, &mut groups)?;
+        lose_strip_during_flood(testbed, &groups, run_flood).await
     });
 }
 

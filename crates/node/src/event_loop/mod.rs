@@ -12,7 +12,6 @@ mod subscribers;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -143,8 +142,7 @@ impl EventLoop {
 
     pub fn get_statistics(&self) -> NodeStatistics {
         let mut runtime = self.runtime.get_statistics();
-        runtime.protocol.overloaded_total +=
-            self.shared.offered_load.refusal_count.load(Relaxed) as u64;
+        runtime.protocol.overloaded_total += self.shared.request_gate.count_refusals();
         NodeStatistics { runtime, storage: self.storage.get_statistics() }
     }
 
@@ -176,6 +174,9 @@ impl EventLoop {
         let _ = self.storage.submit_commands(self.runtime.get_storage_commands());
         let now = self.to_timestamp(batch_time);
         port.send_datagrams(context, now, |datagram| self.runtime.poll_transmit(datagram));
+        if let Some(capacity) = self.runtime.get_queue_capacity() {
+            self.shared.request_gate.set_capacity(now, capacity);
+        }
         self.dispatch_events();
         self.deliver_updates(batch_time);
         pause::schedule_pause(batch_time, now, port, self.runtime.get_last_commit());

@@ -11,7 +11,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cellswarm_types::{CellId, CellResult, ClassSelector, ErrorCode, Timestamp, WorkClass};
+use cellswarm_types::{
+    CellId, CellResult, ClassSelector, ErrorCode, RateBucket, Timestamp, WorkClass,
+};
 use rustc_hash::FxHashMap;
 
 use super::flow::{Flow, FlowOutcome, STALL_TIMEOUT, WaitingRequest};
@@ -38,12 +40,29 @@ const MAX_QUIET_WAITING_WINDOWS: usize = 4;
 const BUSY_TIME_PER_RETRY_DELAY: u32 = 8;
 /// A request that has used half of its timeout is not sent with less than this left for the answer.
 const MIN_ANSWER_TIME: Duration = Duration::from_millis(250);
+/// Callers that follow [`QueueCapacity`] get about one window of refusals in this time.
+const REFUSAL_INTERVAL_PER_WINDOW: Duration = Duration::from_millis(100);
+/// They keep this many windows of requests waiting.
+const QUEUED_WINDOWS: u32 = 2;
+
+/// How many more requests it is useful to submit during overload.
+#[derive(Clone, Copy, Debug)]
+pub struct QueueCapacity {
+    pub request_count: usize,
+    /// The higher limit for cells within their fair share.
+    pub quiet_request_count: usize,
+    /// True if a request has just been refused.
+    pub has_refused: bool,
+    pub retry_delay: Duration,
+}
 
 #[derive(Default)]
 struct FlowEntry {
     flow: Flow,
     /// The flow's position in `ready_cells`.
     ready_key: Option<(WorkClass, u64)>,
+    /// The flow's part of `ready_request_count`.
+    ready_request_count: usize,
     wake_at: Option<Timestamp>,
 }
 
@@ -61,6 +80,10 @@ pub(super) struct Admission {
     flows: FxHashMap<CellId, Box<FlowEntry>>,
     /// The cells that wait only for the window, by class, in order of their recent usage.
     ready_cells: [BTreeSet<(u64, CellId)>; WorkClass::COUNT],
+    /// The requests that wait only for the window, and that may be refused.
+    ready_request_count: usize,
+    refusals: RateBucket,
+    refused_at: Option<Timestamp>,
     selector: ClassSelector,
     /// Since when a cell has always been waiting for the window.
     busy_since: Option<Timestamp>,
@@ -85,6 +108,12 @@ impl Admission {
             if self.window.has_capacity() { now } else { self.window.get_adjustment_time() }
         });
         window_time.into_iter().chain(self.flow_schedule.get_next_time()).min()
+    }
+
+    pub fn record_refusal(&mut self, now: Timestamp) {
+        let cost = REFUSAL_INTERVAL_PER_WINDOW / self.window.get_size();
+        self.refusals.try_charge_cost(now, cost, REFUSAL_INTERVAL_PER_WINDOW * QUEUED_WINDOWS);
+        self.refused_at = Some(now);
     }
 
     /// Takes the request with `permit` out of the window if it is too old.
@@ -142,6 +171,7 @@ impl Admission {
         let Some(entry) = self.flows.get_mut(&cell) else { return };
         if let Some((class, usage)) = entry.ready_key.take() {
             self.ready_cells[class as usize].remove(&(usage, cell));
+            self.ready_request_count -= entry.ready_request_count;
         }
         if let Some((class, request)) = entry.flow.peek_request(now) {
             // Credits already pace a backlog. Its cell competes for the window like any other.
@@ -150,6 +180,9 @@ impl Admission {
                 [self.cell_usage.get_usage(cell.0), self.sender_usage.get_usage(request.sender)];
             let usage = usages.map(|usage| u64::from(usage + request.cost)).iter().product();
             entry.ready_key = Some((class, usage));
+            entry.ready_request_count =
+                if request.is_ordered { 0 } else { entry.flow.count_new_requests() };
+            self.ready_request_count += entry.ready_request_count;
             self.ready_cells[class as usize].insert((usage, cell));
         } else if entry.flow.is_idle(now) {
             self.flows.remove(&cell);
@@ -186,6 +219,21 @@ impl Admission {
 }
 
 impl Ingress {
+    pub fn get_queue_capacity(&self, now: Timestamp) -> QueueCapacity {
+        let admission = &self.admission;
+        let window_size = admission.window.get_size();
+        let refused_windows =
+            admission.refusals.get_debt(now).div_duration_f32(REFUSAL_INTERVAL_PER_WINDOW);
+        let queue_size = (window_size as f32 * (QUEUED_WINDOWS as f32 - refused_windows)) as usize;
+        let request_count = queue_size.saturating_sub(admission.ready_request_count).max(1);
+        QueueCapacity {
+            request_count,
+            quiet_request_count: request_count + window_size as usize,
+            has_refused: admission.refused_at == Some(now),
+            retry_delay: admission.busy_duration / BUSY_TIME_PER_RETRY_DELAY,
+        }
+    }
+
     /// Sends the new request `counter`, or makes it wait.
     pub(super) fn admit_request(
         &mut self,

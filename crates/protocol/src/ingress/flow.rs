@@ -162,6 +162,10 @@ impl Flow {
         next.is_some_and(|next| next.counter == counter)
     }
 
+    pub fn count_new_requests(&self) -> usize {
+        self.queues[WorkClass::New as usize].len()
+    }
+
     pub fn get_newest_request(&self) -> Option<WaitingRequest> {
         self.queues[WorkClass::New as usize].back().copied()
     }

@@ -16,6 +16,7 @@ mod window;
 
 use std::time::Duration;
 
+pub use admission::QueueCapacity;
 use admission::{Admission, Permit};
 use cellswarm_types::{
     CellId, CellResult, ErrorCode, MessageId, Operation, RateBucket, ReplicaId, ReplicaSet,
@@ -344,8 +345,11 @@ impl Ingress {
         result: CellResult,
     ) {
         match caller {
-            Caller::Client(request_id, _) => {
+            Caller::Client(request_id, policy) => {
                 let code = result.as_ref().err().map(|error| error.code);
+                if code == Some(ErrorCode::Overloaded) && policy == OverloadPolicy::Refuse {
+                    self.admission.record_refusal(context.now);
+                }
                 context.node.statistics.overloaded_total +=
                     u64::from(code == Some(ErrorCode::Overloaded));
                 context.node.statistics.unavailable_total +=

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_membership::{Membership, ProfileError};
-use cellswarm_protocol::{Environment, OverloadPolicy, Protocol, ReplicaSummary};
+use cellswarm_protocol::{Environment, OverloadPolicy, Protocol, QueueCapacity, ReplicaSummary};
 use cellswarm_storage::{Command, StorageEvent};
 use cellswarm_transport::{SwarmKey, Transport};
 use cellswarm_types::{CellError, Engine, Request, RunOutcome, Timestamp};
@@ -147,6 +147,11 @@ impl<E: Engine> Runtime<E> {
             return self.context.complete_request(request_id, Err(error));
         };
         protocol.submit_request(&mut self.context, request_id, request, timeout, policy);
+    }
+
+    /// Returns `None` until the swarm is initialized.
+    pub fn get_queue_capacity(&self) -> Option<QueueCapacity> {
+        Some(self.protocol.as_ref()?.get_queue_capacity(self.context.local.now))
     }
 
     /// After `Ok`, ends in one [`Event::CallCompleted`] within the call's timeout.
