@@ -38,8 +38,10 @@ const OBSERVATION_LIFETIME: Duration = Duration::from_millis(1500);
 const ROUND_TRIP_PER_BACKOFF_STEP: Duration = Duration::from_millis(40);
 /// A longer round trip to one peer shows a pause or a stray packet, and not a full link.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
-/// Limits the detection of a failure to 1.2 s.
 const MAX_BACKOFF_STEPS: u32 = 5;
+/// Any answer ends a silence, so this needs less margin than the timeout for one answer.
+const ROUND_TRIPS_PER_FAILURE: u32 = 2;
+const MAX_FAILURE_TIMEOUT: Duration = Duration::from_millis(1200);
 
 #[derive(Default)]
 struct PeerState {
@@ -59,6 +61,7 @@ struct PeerState {
 pub(crate) struct PeerMonitor {
     peers: FxHashMap<ReplicaId, PeerState>,
     loss_times: FxHashMap<ReplicaId, Timestamp>,
+    median_round_trip: Duration,
     backoff_steps: u32,
     /// When a peer last answered after it had been lost.
     recovered_at: Option<Timestamp>,
@@ -95,9 +98,18 @@ impl PeerMonitor {
         timeout: Duration,
         now: Timestamp,
     ) -> Duration {
+        timeout * (1 + count_backoff_steps(self.estimate_round_trip(peer, now)))
+    }
+
+    fn get_failure_timeout(&self, peer: ReplicaId, now: Timestamp) -> Duration {
+        let round_trip = self.estimate_round_trip(peer, now);
+        MAX_FAILURE_TIMEOUT.min(FAILURE_TIMEOUT + round_trip * ROUND_TRIPS_PER_FAILURE)
+    }
+
+    fn estimate_round_trip(&self, peer: ReplicaId, now: Timestamp) -> Duration {
         let round_trip = self.peers.get(&peer).and_then(|state| state.get_recent_round_trip(now));
         let round_trip = round_trip.filter(|&round_trip| round_trip <= MAX_QUEUE_DELAY);
-        timeout * (1 + self.backoff_steps.max(round_trip.map_or(0, count_backoff_steps)))
+        self.median_round_trip.max(round_trip.unwrap_or_default())
     }
 
     /// True if the round trips to most peers are long, as when this node's inbound link is full.
@@ -115,7 +127,7 @@ impl PeerMonitor {
             failed_probe_interval = failed_probe_interval
                 .max(interval.min(MAX_UNREACHABLE_PROBE_INTERVAL) * percent / 100);
         }
-        let failure_timeout = self.scale_peer_timeout(peer, FAILURE_TIMEOUT, now);
+        let failure_timeout = self.get_failure_timeout(peer, now);
         let state = self.peers.entry(peer).or_default();
         state.unanswered = Some(match state.get_unanswered(now) {
             None if now < state.paused_until => return false,
@@ -127,9 +139,11 @@ impl PeerMonitor {
                 (first, now)
             }
             Some((_, last)) if now - last < PROBE_INTERVAL => return false,
-            // A gap between two pings counts for at most two intervals, so that one lost ping or a
-            // pause of this node is not taken for a failure of the peer.
-            Some((first, last)) => (first + (now - last).saturating_sub(2 * PROBE_INTERVAL), now),
+            // A gap between two pings counts for only a part of the timeout, so that one lost ping
+            // or a pause of this node is not taken for a failure of the peer.
+            Some((first, last)) => {
+                (first + (now - last).saturating_sub(failure_timeout * 3 / 10), now)
+            }
         });
         true
     }
@@ -145,6 +159,7 @@ impl PeerMonitor {
     }
 
     pub fn record_answer(&mut self, peer: ReplicaId, now: Timestamp) {
+        let usual_delay = self.scale_timeout(SUSPICION_TIMEOUT);
         let was_lost = self.loss_times.remove(&peer).is_some();
         let state = self.peers.entry(peer).or_default();
         let delay = state.get_unanswered(now).map_or(Duration::ZERO, |(first, _)| now - first);
@@ -152,7 +167,7 @@ impl PeerMonitor {
         if has_recovered {
             self.recovered_at = Some(now);
         }
-        let pause = if delay < SUSPICION_TIMEOUT || has_recovered {
+        let pause = if delay < usual_delay || has_recovered {
             PROBE_INTERVAL
         } else {
             delay * PAUSE_PER_ANSWER_DELAY
@@ -181,6 +196,7 @@ impl PeerMonitor {
         let median_index = round_trips.len() / 2;
         round_trips.push(Duration::ZERO);
         let median = *round_trips.select_nth_unstable(median_index).1;
+        self.median_round_trip = median;
         self.backoff_steps = count_backoff_steps(median);
     }
 
@@ -206,7 +222,7 @@ impl PeerMonitor {
     }
 
     pub fn has_failed(&self, peer: ReplicaId, now: Timestamp) -> bool {
-        self.get_silence(peer, now) >= self.scale_peer_timeout(peer, FAILURE_TIMEOUT, now)
+        self.get_silence(peer, now) >= self.get_failure_timeout(peer, now)
     }
 
     pub fn is_lost(&self, peer: ReplicaId) -> bool {
@@ -221,7 +237,7 @@ impl PeerMonitor {
 
     /// Returns true, and marks `peer` as lost, if it has been silent for long enough.
     pub fn detect_loss(&mut self, peer: ReplicaId, now: Timestamp) -> bool {
-        let timeout = self.scale_peer_timeout(peer, FAILURE_TIMEOUT, now) + LOSS_DELAY;
+        let timeout = self.get_failure_timeout(peer, now) + LOSS_DELAY;
         self.get_silence(peer, now) >= timeout && self.loss_times.insert(peer, now).is_none()
     }
 

@@ -56,11 +56,14 @@ pub struct QueueCapacity {
     pub retry_delay: Duration,
 }
 
+/// The usage of a cell and of its next request's sender, and then that request's counter.
+type ReadyKey = (u64, u64);
+
 #[derive(Default)]
 struct FlowEntry {
     flow: Flow,
     /// The flow's position in `ready_cells`.
-    ready_key: Option<(WorkClass, u64)>,
+    ready_key: Option<(WorkClass, ReadyKey)>,
     /// The flow's part of `ready_request_count`.
     ready_request_count: usize,
     wake_at: Option<Timestamp>,
@@ -79,7 +82,7 @@ pub(super) struct Admission {
     pub window: Window,
     flows: FxHashMap<CellId, Box<FlowEntry>>,
     /// The cells that wait only for the window, by class, in order of their recent usage.
-    ready_cells: [BTreeSet<(u64, CellId)>; WorkClass::COUNT],
+    ready_cells: [BTreeSet<(ReadyKey, CellId)>; WorkClass::COUNT],
     /// The requests that wait only for the window, and that may be refused.
     ready_request_count: usize,
     refusals: RateBucket,
@@ -169,8 +172,8 @@ impl Admission {
     /// Brings the position and the timer of the flow of `cell` up to date, or removes the flow.
     fn update_flow(&mut self, now: Timestamp, cell: CellId) {
         let Some(entry) = self.flows.get_mut(&cell) else { return };
-        if let Some((class, usage)) = entry.ready_key.take() {
-            self.ready_cells[class as usize].remove(&(usage, cell));
+        if let Some((class, key)) = entry.ready_key.take() {
+            self.ready_cells[class as usize].remove(&(key, cell));
             self.ready_request_count -= entry.ready_request_count;
         }
         if let Some((class, request)) = entry.flow.peek_request(now) {
@@ -178,12 +181,15 @@ impl Admission {
             let class = class.min(WorkClass::New);
             let usages =
                 [self.cell_usage.get_usage(cell.0), self.sender_usage.get_usage(request.sender)];
-            let usage = usages.map(|usage| u64::from(usage + request.cost)).iter().product();
-            entry.ready_key = Some((class, usage));
+            let key = (
+                usages.map(|usage| u64::from(usage + request.cost)).iter().product(),
+                request.counter,
+            );
+            entry.ready_key = Some((class, key));
             entry.ready_request_count =
                 if request.is_ordered { 0 } else { entry.flow.count_new_requests() };
             self.ready_request_count += entry.ready_request_count;
-            self.ready_cells[class as usize].insert((usage, cell));
+            self.ready_cells[class as usize].insert((key, cell));
         } else if entry.flow.is_idle(now) {
             self.flows.remove(&cell);
         } else if let Some(time) = entry.flow.get_wake_time(now)
@@ -410,7 +416,10 @@ impl Ingress {
         pending.permit = Some(Permit { released_at: context.now, uses_credit, window_cost });
         self.admission.window.in_flight_cost += window_cost;
         self.admission.cell_usage.record_usage(pending.cell.0, window_cost);
-        self.admission.sender_usage.record_usage(pending.sender, window_cost);
+        // The node's own requests have no sender, like a client's reads, and must not delay those.
+        if pending.class == WorkClass::New || pending.sender != 0 {
+            self.admission.sender_usage.record_usage(pending.sender, window_cost);
+        }
         self.route_request(context, replicas, counter);
     }
 }
