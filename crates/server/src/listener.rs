@@ -4,7 +4,9 @@
 //!
 //! # Invariant
 //!
-//! Clients cannot exhaust the file descriptors of the process, which storage needs too.
+//! Clients cannot exhaust the file descriptors of the process, which storage needs too. A
+//! connection's buffers are charged before its first byte is read, so clients cannot exhaust the
+//! memory either.
 
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
@@ -14,6 +16,8 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use cellswarm_floating::TrackedSocket;
+use cellswarm_types::memory::{BYTES_PER_TLS_SESSION, CONNECTION_BYTES, MEAN_BYTES_PER_CONNECTION};
+use cellswarm_types::{Charge, Quota};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
@@ -30,6 +34,8 @@ const UNRESPONSIVE_CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// This many connections above the limit get an error response. Further ones are closed.
 const MAX_REFUSED_CONNECTIONS: usize = 64;
+/// A connection needs room for this many more of its size, so large ones leave room for devices.
+const SPARE_CONNECTION_COUNT: usize = 128;
 const RESERVED_FILE_DESCRIPTORS: u64 = 256;
 /// The record type of a handshake (RFC 8446, section 5.1).
 const TLS_HANDSHAKE_BYTE: u8 = 22;
@@ -49,6 +55,15 @@ pub struct ConnectionLimit {
     pub max_connections: usize,
     accepted: Arc<Semaphore>,
     refused: Arc<Semaphore>,
+    memory: Quota,
+    max_bytes: usize,
+}
+
+/// What a connection holds of the [`ConnectionLimit`].
+struct ConnectionPermit {
+    admission: Admission,
+    _slot: OwnedSemaphorePermit,
+    _memory: Option<Charge>,
 }
 
 impl ConnectionLimit {
@@ -70,6 +85,9 @@ impl ConnectionLimit {
             max_connections,
             accepted: Arc::new(Semaphore::new(max_connections)),
             refused: Arc::new(Semaphore::new(MAX_REFUSED_CONNECTIONS)),
+            memory: Quota::default(),
+            max_bytes: CONNECTION_BYTES
+                .max(max_connections.saturating_mul(MEAN_BYTES_PER_CONNECTION)),
         }
     }
 
@@ -77,20 +95,45 @@ impl ConnectionLimit {
         self.max_connections - self.accepted.available_permits()
     }
 
-    fn acquire_permit(&self) -> Option<(OwnedSemaphorePermit, Admission)> {
+    fn acquire_permit(&self) -> Option<ConnectionPermit> {
         match self.accepted.clone().try_acquire_owned() {
-            Ok(permit) => Some((permit, Admission::Accepted)),
-            Err(_) => Some((self.refused.clone().try_acquire_owned().ok()?, Admission::OverLimit)),
+            Ok(_slot) => {
+                Some(ConnectionPermit { admission: Admission::Accepted, _slot, _memory: None })
+            }
+            Err(_) => self.acquire_refusal_permit(),
+        }
+    }
+
+    fn acquire_refusal_permit(&self) -> Option<ConnectionPermit> {
+        let _slot = self.refused.clone().try_acquire_owned().ok()?;
+        Some(ConnectionPermit { admission: Admission::OverLimit, _slot, _memory: None })
+    }
+
+    /// Adds `byte_count` to `permit`, or exchanges it for the permit of a refused connection.
+    fn charge_memory(
+        &self,
+        permit: ConnectionPermit,
+        byte_count: usize,
+    ) -> Option<ConnectionPermit> {
+        if permit.admission == Admission::OverLimit {
+            return Some(permit);
+        }
+        let limit = self.max_bytes - SPARE_CONNECTION_COUNT * byte_count;
+        match self.memory.try_charge_amount(byte_count, limit) {
+            Some(charge) => Some(ConnectionPermit { _memory: Some(charge), ..permit }),
+            None => self.acquire_refusal_permit(),
         }
     }
 }
 
 /// Runs `serve_connection` in a task for each connection, until shutdown. Without `allow_plain`,
-/// clear text is accepted only from a loopback address.
+/// clear text is accepted only from a loopback address. `buffer_bytes` is what the protocol may
+/// allocate for a connection without a reservation.
 pub async fn accept_connections<F: Future<Output = ()> + Send>(
     listener: TcpListener,
     state: Arc<ServerState>,
     allow_plain: bool,
+    buffer_bytes: usize,
     serve_connection: impl Fn(ClientStream, Admission) -> F + Clone + Send + 'static,
 ) {
     while let Some(result) = state.shutdown.run_until_cancelled(listener.accept()).await {
@@ -98,18 +141,20 @@ pub async fn accept_connections<F: Future<Output = ()> + Send>(
             tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
             continue;
         };
-        let Some((permit, admission)) = state.connection_limit.acquire_permit() else { continue };
+        let Some(permit) = state.connection_limit.acquire_permit() else { continue };
         let Ok(local_address) = socket.local_addr() else { continue };
         let requires_tls = !allow_plain && !client_address.ip().to_canonical().is_loopback();
         let (task_state, serve_connection) = (state.clone(), serve_connection.clone());
         state.connection_tasks.spawn(async move {
-            let handshake = Box::pin(open_transport(socket, &task_state));
-            let Ok(Ok(transport)) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await else {
+            let handshake = Box::pin(open_transport(socket, permit, buffer_bytes, &task_state));
+            let Ok(Ok((transport, permit))) =
+                tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await
+            else {
                 return;
             };
-            let admission = match (&transport.0, admission) {
+            let admission = match (&transport.0, permit.admission) {
                 (Either::Left(_), Admission::Accepted) if requires_tls => Admission::Unencrypted,
-                _ => admission,
+                _ => permit.admission,
             };
             let connections = task_state.control.client_connections();
             let transport = connections.track_socket(transport, local_address, client_address);
@@ -118,7 +163,12 @@ pub async fn accept_connections<F: Future<Output = ()> + Send>(
     }
 }
 
-async fn open_transport(socket: TcpStream, state: &ServerState) -> anyhow::Result<Transport> {
+async fn open_transport(
+    socket: TcpStream,
+    permit: ConnectionPermit,
+    buffer_bytes: usize,
+    state: &ServerState,
+) -> anyhow::Result<(Transport, ConnectionPermit)> {
     socket.set_nodelay(true)?;
     let options = SockRef::from(&socket);
     options.set_tcp_keepalive(
@@ -131,8 +181,13 @@ async fn open_transport(socket: TcpStream, state: &ServerState) -> anyhow::Resul
 
     let mut first_byte = [0];
     socket.peek(&mut first_byte).await?;
-    if first_byte != [TLS_HANDSHAKE_BYTE] {
-        return Ok(Transport(Either::Left(socket)));
+    let uses_tls = first_byte == [TLS_HANDSHAKE_BYTE];
+    let byte_count = buffer_bytes + if uses_tls { BYTES_PER_TLS_SESSION } else { 0 };
+    let Some(permit) = state.connection_limit.charge_memory(permit, byte_count) else {
+        anyhow::bail!("no memory is available for a connection of {byte_count} bytes");
+    };
+    if !uses_tls {
+        return Ok((Transport(Either::Left(socket)), permit));
     }
     let local_address = socket.local_addr()?.ip().to_canonical();
     let seeds = state.control.list_authority_seeds();
@@ -140,7 +195,7 @@ async fn open_transport(socket: TcpStream, state: &ServerState) -> anyhow::Resul
         state.tls.accept_stream(socket, seeds, local_address, &state.handshake_throttle).await?;
     stream.get_mut().1.set_buffer_limit(Some(MAX_UNSENT_TLS_BYTES));
     SockRef::from(stream.get_ref().0).set_linger(Some(Duration::ZERO))?;
-    Ok(Transport(Either::Right(Box::new(stream))))
+    Ok((Transport(Either::Right(Box::new(stream))), permit))
 }
 
 /// A TLS connection ends with `close_notify` or, if the process dies, with a reset. OpenSSL reports
@@ -170,7 +225,7 @@ impl AsRawFd for Transport {
 /// A socket that counts against the connection limit until it is dropped, after an upgrade too.
 pub struct ClientStream {
     transport: TrackedSocket<Transport>,
-    _permit: OwnedSemaphorePermit,
+    _permit: ConnectionPermit,
 }
 
 impl AsyncRead for ClientStream {

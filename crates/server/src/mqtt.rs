@@ -2,9 +2,14 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use cellswarm_control::Control;
 use cellswarm_mqtt::Refusal;
+use cellswarm_types::Quota;
+use cellswarm_types::memory::BYTES_PER_MQTT_CONNECTION;
+use futures_util::FutureExt;
 use tokio::net::TcpListener;
 
 use crate::NodeSettings;
@@ -12,6 +17,14 @@ use crate::listener::{Admission, accept_connections};
 use crate::state::ServerState;
 
 const DEFAULT_MQTT_PORT: u16 = 1883;
+/// A node that starts before most others takes this many devices, and more with each second. After
+/// a blackout, the devices of the whole site would otherwise connect to the first few nodes, and
+/// overload them for as long as they stay connected.
+const INITIAL_CONNECTION_LIMIT: usize = 48;
+const CONNECTION_LIMIT_PER_SECOND: usize = 2;
+const INITIAL_LIMIT_DURATION: Duration = Duration::from_secs(60);
+/// The devices of this many missing nodes cannot overload the others.
+const MAX_IGNORED_NODES: usize = 4;
 
 /// Returns `None` if the default address is in use, as with several nodes on one machine.
 pub async fn bind_mqtt_listener(settings: &NodeSettings) -> Result<Option<TcpListener>> {
@@ -30,13 +43,37 @@ pub async fn bind_mqtt_listener(settings: &NodeSettings) -> Result<Option<TcpLis
 /// Returns at shutdown.
 pub async fn serve_mqtt(listener: TcpListener, state: Arc<ServerState>, allow_plain: bool) {
     let server = state.mqtt.clone();
-    accept_connections(listener, state, allow_plain, move |stream, admission| {
-        let refusal = match admission {
-            Admission::Accepted => None,
-            Admission::Unencrypted => Some(Refusal::Unencrypted),
-            Admission::OverLimit => Some(Refusal::OverLimit),
-        };
-        server.clone().serve_connection(stream, refusal)
-    })
+    let (start_time, connections) = (Instant::now(), Quota::default());
+    let control = state.control.clone();
+    accept_connections(
+        listener,
+        state,
+        allow_plain,
+        BYTES_PER_MQTT_CONNECTION,
+        move |stream, admission| {
+            let is_at_limit =
+                is_at_initial_limit(&control, start_time.elapsed(), connections.get_usage());
+            let refusal = match admission {
+                Admission::Accepted if is_at_limit => Some(Refusal::OverLimit),
+                Admission::Accepted => None,
+                Admission::Unencrypted => Some(Refusal::Unencrypted),
+                Admission::OverLimit => Some(Refusal::OverLimit),
+            };
+            let charge = connections.charge_amount(refusal.is_none().into());
+            server.clone().serve_connection(stream, refusal).map(|()| drop(charge))
+        },
+    )
     .await;
+}
+
+/// The limit applies while more than a quarter of the members are missing.
+fn is_at_initial_limit(control: &Control, uptime: Duration, connection_count: usize) -> bool {
+    let limit = INITIAL_CONNECTION_LIMIT + CONNECTION_LIMIT_PER_SECOND * uptime.as_secs() as usize;
+    if uptime >= INITIAL_LIMIT_DURATION || connection_count < limit {
+        return false;
+    }
+    let members = control.get_members();
+    let placed_members = members.iter().filter(|member| member.is_in_placement());
+    let missing_count = placed_members.clone().filter(|member| !member.is_alive()).count();
+    missing_count > MAX_IGNORED_NODES.max(placed_members.count() / 4)
 }

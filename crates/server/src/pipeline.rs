@@ -34,7 +34,7 @@ const UNRESERVED_BYTES: usize = 4 * READ_BUFFER_BYTES;
 const BACKPRESSURE_BYTES: usize = 64 << 10;
 /// This many response bytes fill a packet, so they do not wait for the end of a pause.
 const FULL_PACKET_BYTES: usize = 1300;
-const MAX_RESULTS_PER_BATCH: usize = 256;
+const MAX_RESULTS_PER_BATCH: usize = 32;
 
 pub struct Session {
     state: Arc<ServerState>,
@@ -113,8 +113,10 @@ impl Session {
         writer.shutdown().await
     }
 
-    fn can_accept_request(&self) -> bool {
-        self.requests.len() < MAX_IN_FLIGHT_REQUESTS && self.output.len() < BACKPRESSURE_BYTES
+    fn can_accept_request(&mut self) -> bool {
+        self.response_memory.try_resize(self.output.len())
+            && self.requests.len() < MAX_IN_FLIGHT_REQUESTS
+            && self.output.len() < BACKPRESSURE_BYTES
     }
 
     /// Starts the complete requests in `input`, as far as the limits allow.
@@ -142,8 +144,9 @@ impl Session {
         let decoded_bytes = input.len() - remainder.len();
         remove_prefix(&mut input, decoded_bytes);
         self.input = input;
-        // Error responses may exceed the reservation, but `BACKPRESSURE_BYTES` bounds them.
-        self.response_memory.try_resize(self.output.len());
+        if self.requests.is_empty() && self.count_table_bytes() > READ_BUFFER_BYTES {
+            self.requests = Slab::new();
+        }
         if !self.reserve_request_bytes(0) && self.input.len() > UNRESERVED_BYTES {
             return Err(io::Error::other("no memory is available for the rest of a frame"));
         }
@@ -201,7 +204,12 @@ impl Session {
 
     /// Makes the reservation cover the current use plus `additional_bytes`, if the budget allows.
     fn reserve_request_bytes(&mut self, additional_bytes: usize) -> bool {
-        self.request_memory.try_resize(self.input.len() + self.payload_bytes + additional_bytes)
+        let used_bytes = self.input.len() + self.payload_bytes + self.count_table_bytes();
+        self.request_memory.try_resize(used_bytes + additional_bytes)
+    }
+
+    fn count_table_bytes(&self) -> usize {
+        self.requests.capacity() * size_of::<PendingRequest>()
     }
 }
 

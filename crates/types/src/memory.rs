@@ -33,6 +33,13 @@ pub const BYTES_PER_REPLICA: usize = 640;
 pub const DORMANT_REPLICAS_PER_REPLICA: u64 = BYTES_PER_REPLICA as u64 / 100;
 /// The buffers and the task of an HTTP connection with a call in progress.
 pub const BYTES_PER_HTTP_CALL: usize = 24 << 10;
+pub const BYTES_PER_MQTT_CONNECTION: usize = 4 << 10;
+/// What TLS adds to a connection.
+pub const BYTES_PER_TLS_SESSION: usize = 8 << 10;
+/// All client connections: 2,560 devices with TLS, or about 1,200 HTTP clients without it.
+pub const CONNECTION_BYTES: usize = 32 * MIB;
+/// A higher `--max-connections` raises [`CONNECTION_BYTES`] to this much for each.
+pub const MEAN_BYTES_PER_CONNECTION: usize = CONNECTION_BYTES / 2560;
 
 // The ceilings that clients can fill.
 

@@ -1,6 +1,7 @@
 //! Failover during overload, and floods and engine failures that must not harm other cells.
 
 use std::fs::Permissions;
+use std::num::NonZeroU16;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -11,12 +12,14 @@ use cellswarm_checker::NodeIndex;
 use cellswarm_client::{Client, ClientConfig, Protocol};
 use cellswarm_load::{
     BlobMethods, CounterMethods, DeviceSettings, LoadGenerator, Phase, SENSOR_SOURCE,
-    SensorMethods, StateLayout, SwarmTarget, Workload, open_mqtt_stream, start_device_generator,
+    SensorMethods, StateLayout, SwarmTarget, Workload, build_publish, open_mqtt_stream,
+    start_device_generator,
 };
 use cellswarm_testbed::{
     Load, NodeFault, Testbed, Ticker, create_cell_names, retry_until_success, wait_until,
 };
 use cellswarm_types::{CellName, ErrorCode};
+use futures_util::SinkExt;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::*;
@@ -240,6 +243,59 @@ fn fault_29_calls_to_an_unavailable_cell_leave_connections_to_others() {
                 && codes.contains(&Some(ErrorCode::Overloaded))
         );
         assert!(!codes.contains(&None));
+        Ok(())
+    });
+}
+
+/// The calls to the cells without a majority would fill the connection's 4,096 request tags.
+#[test]
+fn fault_29_calls_to_failed_hosts_leave_a_binary_connection_to_others() {
+    Scenario::new(9).run_steps(async |testbed| {
+        let cells = create_cell_names("shared", 60);
+        testbed.write_to_cells(&cells).await?;
+        let [ingress, paused_nodes @ ..] = testbed.list_replicas(&cells[0]).await?;
+        let (mut failed_cells, mut healthy_cells) = (Vec::new(), Vec::new());
+        for cell in cells {
+            let replicas = testbed.list_replicas(&cell).await?;
+            let paused_count = replicas.iter().filter(|node| paused_nodes.contains(node)).count();
+            if paused_count > 2 { &mut failed_cells } else { &mut healthy_cells }.push(cell);
+        }
+        let client =
+            testbed.clients.get_client(ingress, Protocol::Binary).with_timeout(FAILOVER_TIMEOUT);
+        let start_load = |cells: Vec<CellName>, rate| {
+            let (client, mut cells) = (client.clone(), cells.into_iter().cycle());
+            Load::start(rate, move || read_once(client.clone(), cells.next().unwrap()))
+        };
+        testbed.inject_fault(&paused_nodes, NodeFault::Pause)?;
+        let flood = start_load(failed_cells, 3000);
+        tokio::join!(testbed.measure_failover(&healthy_cells), sleep_seconds(2)).0?;
+        let load = start_load(healthy_cells, 200);
+        sleep_seconds(3).await;
+        let (codes, flood_codes) = tokio::join!(load.stop_sending(), flood.stop_sending());
+        assert_eq!(codes.iter().flatten().count(), 0, "errors among {} calls", codes.len());
+        assert!(flood_codes.contains(&Some(ErrorCode::Overloaded)) && !flood_codes.contains(&None));
+        Ok(())
+    });
+}
+
+#[test]
+fn fault_29_large_payloads_to_slow_handlers_leave_memory_to_an_idle_cell() {
+    Scenario::new(5).run_steps(async |testbed| {
+        let (address, token) =
+            (testbed.get_process(0).mqtt_address(), testbed.build_client_config().token);
+        let mut streams = Vec::new();
+        for index in 0..120 {
+            let mut stream = open_mqtt_stream(address, &token, "").await?;
+            let payload = format!(r#"{{"image":"{}"}}"#, "x".repeat(60_000));
+            let topic = format!("cells/faulty/{index}/spin");
+            stream.send(build_publish(topic, payload, NonZeroU16::new(1))).await?;
+            streams.push(stream);
+        }
+        for _ in 0..20 {
+            assert_eq!(read_once(testbed.get_client(0), testbed.idle_cells[0].clone()).await, None);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        assert!(testbed.read_metric(0, "cellswarm_overloaded_total").await? > 0);
         Ok(())
     });
 }

@@ -3,6 +3,10 @@
 use std::io::Write;
 use std::net::TcpStream;
 
+use cellswarm_board::read_resident_bytes;
+use cellswarm_load::open_mqtt_stream;
+use cellswarm_types::memory::CONNECTION_BYTES;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 
 use crate::support::{ADD_ONE, GET_COUNT, Swarm, assert_contains, wait_until};
@@ -45,6 +49,28 @@ async fn refuses_connections_above_the_limit() {
     swarm.restart_node(0, "/readyz");
     let connections = (0..8).map(|_| connect_to_node(&swarm, 0)).collect();
     assert_overloaded_until_closed(&swarm, connections, "4 connections");
+}
+
+#[tokio::test]
+async fn limits_the_memory_of_unfinished_request_heads() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let swarm = Swarm::start(3).await;
+    let node = &swarm.cluster.nodes[0];
+    let read_memory = || read_resident_bytes(node.pid().unwrap()).unwrap().0 as usize;
+    let initial_bytes = read_memory();
+    let head = format!("GET /healthz HTTP/1.1\r\nCookie: {}", "x".repeat(16_000));
+    let send_head = |_| {
+        let mut connection = connect_to_node(&swarm, 0);
+        _ = connection.write_all(head.as_bytes());
+        connection
+    };
+    let connections = Vec::from_iter((0..2400).map(send_head));
+    open_mqtt_stream(node.mqtt_address(), swarm.cluster.token(), "device").await.unwrap();
+    let added_bytes = read_memory() - initial_bytes;
+    assert!(added_bytes < CONNECTION_BYTES * 5 / 4, "{added_bytes} bytes");
+    drop(connections);
+    wait_until(|| swarm.build_call(0, "kv/a/add", ADD_ONE).send().status == 200);
 }
 
 #[tokio::test]

@@ -10,6 +10,7 @@ use axum::http::Request;
 use axum::response::IntoResponse;
 use cellswarm_api::paths;
 use cellswarm_types::ErrorCode;
+use cellswarm_types::memory::BYTES_PER_HTTP_CALL;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -38,9 +39,13 @@ pub async fn serve_http(
     state: Arc<ServerState>,
     allow_plain: bool,
 ) {
-    accept_connections(listener, state.clone(), allow_plain, move |stream, admission| {
-        serve_connection(stream, admission, router.clone(), state.clone())
-    })
+    accept_connections(
+        listener,
+        state.clone(),
+        allow_plain,
+        BYTES_PER_HTTP_CALL,
+        move |stream, admission| serve_connection(stream, admission, router.clone(), state.clone()),
+    )
     .await;
 }
 
@@ -92,7 +97,8 @@ fn check_admission(admission: Admission, path: &str, state: &ServerState) -> Api
         Admission::OverLimit => Err(ApiError::new(
             ErrorCode::Overloaded,
             format!(
-                "this node has reached its limit of {} connections; retry through another node",
+                "this node has reached its limit of {} connections, or of their memory; retry \
+                 through another node",
                 state.connection_limit.max_connections
             ),
         )),
