@@ -1,19 +1,19 @@
 //! Requests to each of this machine's cells, so that measurements include idle cells.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use cellswarm_board::NetworkLayout;
 use cellswarm_client::api::{DEFAULT_REPLICA_COUNT, SwarmStatus, paths};
-use cellswarm_client::{CellName, Client, ClientConfig, ClientError};
+use cellswarm_client::{CellName, Client, ClientConfig};
 use cellswarm_load::{BlobMethods, CounterMethods};
 use futures_util::{StreamExt, stream};
 
 use crate::faults::{Connectivity, build_placement, list_replica_boards};
 use crate::results::{Recovery, StripTolerance};
-use crate::scenario::{Scenario, parse_board_name};
+use crate::scenario::{LoadRole, Scenario, parse_board_name};
 
 /// A cell without an answer by this time counts as unavailable.
 const SWEEP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -27,6 +27,8 @@ struct PlacedCell {
     name: CellName,
     host_board: usize,
     replica_boards: Vec<usize>,
+    /// True if the cell is offered more than its fair share, so that its requests may be refused.
+    is_flooded: bool,
 }
 
 impl PlacedCell {
@@ -54,10 +56,14 @@ impl CellSweeper {
         config: &ClientConfig,
     ) -> Result<Self> {
         let loads = scenario.loads.iter().filter(|load| load.slow_iterations.is_none());
-        let names = loads.flat_map(|load| {
-            load.get_local_cells(layout).map(|number| load.build_cell_name(number))
-        });
-        let names = names.collect::<Result<Vec<_>>>()?;
+        let (mut names, mut flooded_cells) = (Vec::new(), HashSet::new());
+        for load in loads {
+            for number in load.get_local_cells(layout) {
+                let name = load.build_cell_name(number)?;
+                flooded_cells.extend((load.role == LoadRole::Overload).then(|| name.clone()));
+                names.push(name);
+            }
+        }
         let client =
             Client::new(ClientConfig { cell_cache_capacity: names.len(), ..config.clone() })?;
         let members = client.with_timeout(SWEEP_TIMEOUT).list_members().await?.members;
@@ -89,7 +95,8 @@ impl CellSweeper {
             let host_board =
                 *board.with_context(|| format!("the host of {name} is not a member"))?;
             let replica_boards = list_replica_boards(&placement, &name);
-            sweeper.cells.push(PlacedCell { name, host_board, replica_boards });
+            let is_flooded = flooded_cells.contains(&name);
+            sweeper.cells.push(PlacedCell { name, host_board, replica_boards, is_flooded });
         }
         Ok(sweeper)
     }
@@ -109,6 +116,7 @@ impl CellSweeper {
                 || includes_followers
                     && cell.replica_boards.iter().any(|board| lost_boards.contains(board))
         });
+        let cells = cells.filter(|cell| !cell.is_flooded);
         let names = cells.filter(has_majority).map(|cell| cell.name.clone()).collect();
         let recovery = self.time_answers(start_time, names, &[&self.client]).await;
         let minority_cell_count = self.cells.len() - self.cells.iter().filter(has_majority).count();
@@ -180,15 +188,13 @@ impl CellSweeper {
             let client = clients[rand::random_range(0..clients.len())].clone();
             async move {
                 while start_time.elapsed() < SWEEP_TIMEOUT {
-                    match client
-                        .get_version(&name)
-                        .await
-                        .as_ref()
-                        .map_err(ClientError::is_transient)
-                    {
+                    match client.get_version(&name).await {
                         Ok(1..) => return Some(start_time.elapsed().as_millis() as u32),
-                        Ok(0) | Err(false) => break,
-                        Err(true) => tokio::time::sleep(RETRY_DELAY).await,
+                        Err(error) if error.is_transient() => tokio::time::sleep(RETRY_DELAY).await,
+                        result => {
+                            eprintln!("the existing cell {name} answered {result:?}");
+                            break;
+                        }
                     }
                 }
                 None
