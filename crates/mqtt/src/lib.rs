@@ -14,11 +14,13 @@ mod handshake;
 mod inbound;
 mod metrics;
 mod outbound;
+mod output_memory;
 mod pattern;
 mod payload;
 mod peers;
 mod retry;
 mod route;
+mod route_conflict;
 mod route_table;
 mod server;
 mod session;
@@ -28,5 +30,7 @@ mod will;
 mod wire;
 
 pub use handshake::Refusal;
-pub use route_table::{list_routes, put_route, remove_route, replace_routes, validate_route};
+pub use route_table::{
+    check_route_replacement, list_routes, put_route, remove_route, replace_routes, validate_route,
+};
 pub use server::MqttServer;

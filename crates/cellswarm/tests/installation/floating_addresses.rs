@@ -2,8 +2,8 @@
 //!
 //! `CELLSWARM_BOARD_COUNT` sets the number of boards, which is 5 by default.
 
-use std::io::{BufRead, BufReader};
-use std::net::Ipv4Addr;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{Ipv4Addr, TcpStream};
 use std::process::{Child, Stdio};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
@@ -215,6 +215,29 @@ fn idle_relays_get_their_command_after_their_board_fails() {
 
 #[test]
 #[ignore = "requires root or a user namespace; scripts/test runs it"]
+fn a_stopping_node_hands_its_address_over_before_it_closes_connections() {
+    let mut site = start_site(3);
+    site.run_command(0, &format!("address add {RELAY_ADDRESS}")).unwrap();
+    // Until every node's hold-down has ended, the preferred holder may not have the address.
+    std::thread::sleep(Duration::from_secs(4));
+    wait_until(|| list_holders(&site).len() == 1);
+    let holder = list_holders(&site)[0];
+    let connect_device = |site: &ImagedSite| {
+        let connect_socket = || Ok(TcpStream::connect((RELAY_ADDRESS, 1883))?);
+        site.lan.hosts[site.operator_index].call_function(connect_socket).unwrap()
+    };
+    let mut connection = connect_device(&site);
+    connection.set_read_timeout(Some(COMMAND_TIMEOUT)).unwrap();
+    // The first byte of a CONNECT. A node tracks a connection once it knows its protocol.
+    connection.write_all(&[0x10]).unwrap();
+    Fault::Shutdown.inject(&mut site, holder);
+    assert_eq!(connection.read(&mut [0]).unwrap_or(0), 0);
+    assert!(list_holders(&site).iter().any(|&index| index != holder));
+    connect_device(&site);
+}
+
+#[test]
+#[ignore = "requires root or a user namespace; scripts/test runs it"]
 fn pool_accepts_only_unused_addresses_and_follows_maintenance() {
     let mut site = start_site(3);
     site.set_address(site.operator_index, 0, 100);
@@ -277,4 +300,36 @@ fn script_processes_inherit_no_capability() {
         !children.is_empty() && children.iter().all(|(_, sets)| *sets == [0; 3]),
         "{children:?}"
     );
+}
+
+#[test]
+#[ignore = "requires root or a user namespace; scripts/test runs it"]
+fn a_restore_keeps_the_addresses_that_no_other_machine_uses() {
+    let source = start_site(3);
+    source.run_command(0, &format!("address add {POOL}")).unwrap();
+    source.run_command(0, "backup site.backup").unwrap();
+    let backup = std::fs::read(source.directory.path().join("site.backup")).unwrap();
+    drop(source);
+    let start_destination = |subnet| {
+        let mut site = ImagedSite::create(3);
+        site.move_to_subnet(subnet);
+        site.set_address(site.operator_index, subnet, 215);
+        (0..3).for_each(|index| start_board(&mut site, index));
+        site.initialize_swarm(3);
+        std::fs::write(site.directory.path().join("site.backup"), &backup).unwrap();
+        site
+    };
+
+    let site = start_destination(0);
+    let error = site.run_command(0, "restore site.backup").unwrap_err();
+    assert_contains(&error, "other machines use: 198.18.0.215;");
+    wait_until(|| list_holders(&site).len() == 1);
+    assert_eq!(list_addresses(&site).len(), 15);
+    Relay::start_mosquitto(&site, RELAY_ADDRESS).expect_command(1, Instant::now(), STARTUP_TIMEOUT);
+    drop(site);
+
+    let site = start_destination(1);
+    site.run_command(0, "restore site.backup").unwrap();
+    assert_eq!(list_addresses(&site).len(), 16);
+    assert!(has_finding(&site, "unheld_addresses"));
 }

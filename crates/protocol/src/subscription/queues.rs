@@ -8,18 +8,24 @@ use std::sync::Arc;
 
 use cellswarm_types::memory::QUEUED_EVENT_BYTES;
 use cellswarm_types::{
-    Event, EventBatch, EventPosition, SubscriberId, SubscriptionId, Timestamp, Update, UpdateKind,
-    Version,
+    Charge, ErrorCode, Event, EventBatch, EventPosition, Quota, SubscriberId, SubscriptionId,
+    Timestamp, Update, UpdateKind, UpdateResult, Version,
 };
 
 use super::catch_ups::CatchUpKey;
-use super::memory::{MemoryCounter, Tracked};
 use super::registry::Filter;
 
 /// One delivery takes updates until it has this size.
 const DELIVERY_BYTES: usize = 16 << 10;
+const REFUSAL_MESSAGE: &str = "this node's memory for pattern subscriptions is in use; subscribe \
+     through another node, or to fewer cells";
 
-pub(super) type SharedBatch = Arc<Tracked<EventBatch>>;
+pub(super) type SharedBatch = Arc<ChargedBatch>;
+
+pub(super) struct ChargedBatch {
+    pub value: EventBatch,
+    charge: Charge,
+}
 
 /// Where a subscription was in a cell before a batch.
 #[derive(Clone, Copy)]
@@ -45,6 +51,9 @@ enum Entry {
 struct Queue {
     entries: VecDeque<Entry>,
     paused_reads: BTreeSet<CatchUpKey>,
+    /// True if batches have been evicted since the queue was last empty.
+    has_overflowed: bool,
+    is_refused: bool,
 }
 
 #[derive(Default)]
@@ -55,7 +64,7 @@ pub(super) struct Queues {
     /// The waiting subscribers that may have a queue.
     ready_subscribers: BTreeSet<SubscriberId>,
     entry_count: usize,
-    memory: MemoryCounter,
+    memory: Quota,
 }
 
 fn count_batch_bytes(batch: &EventBatch) -> usize {
@@ -101,8 +110,9 @@ impl Queue {
 
 impl Queues {
     pub fn share_batch(&self, batch: EventBatch) -> SharedBatch {
-        let heap_bytes = count_batch_bytes(&batch);
-        Arc::new(self.memory.track_value(batch, heap_bytes))
+        let charge =
+            self.memory.charge_amount(size_of::<ChargedBatch>() + count_batch_bytes(&batch));
+        Arc::new(ChargedBatch { value: batch, charge })
     }
 
     pub fn push_batch(&mut self, batch: QueuedBatch) {
@@ -114,9 +124,16 @@ impl Queues {
         self.push_entry(subscription.subscriber(), Entry::Status(update));
     }
 
-    /// Counts the queued updates of the subscriber that owns `subscription`.
+    /// Counts the queued updates of the subscriber that owns `subscription`. An overflow counts as
+    /// `usize::MAX`.
     pub fn count_updates(&self, subscription: SubscriptionId) -> usize {
-        self.queues.get(&subscription.subscriber()).map_or(0, |queue| queue.entries.len())
+        let queue = self.queues.get(&subscription.subscriber());
+        queue.map_or(0, |queue| if queue.has_overflowed { usize::MAX } else { queue.entries.len() })
+    }
+
+    pub fn refuse_subscriber(&mut self, subscriber: SubscriberId) {
+        let refusal = Queue { is_refused: true, ..Queue::default() };
+        self.entry_count -= std::mem::replace(self.open_queue(subscriber), refusal).entries.len();
     }
 
     pub fn record_paused_read(&mut self, key: CatchUpKey) {
@@ -136,17 +153,17 @@ impl Queues {
     /// Adds the updates of waiting subscribers to `deliveries`. Returns the reads to resume.
     pub fn deliver_updates(
         &mut self,
-        deliveries: &mut Vec<(SubscriberId, Vec<Update>)>,
+        deliveries: &mut Vec<(SubscriberId, UpdateResult)>,
     ) -> Vec<CatchUpKey> {
         let mut resumed_reads = Vec::new();
         while let Some(subscriber) = self.ready_subscribers.pop_first() {
             let Some(queue) = self.queues.get_mut(&subscriber) else { continue };
-            let (mut updates, mut byte_count) = (Vec::new(), 0);
+            let (mut updates, mut byte_count, is_refused) = (Vec::new(), 0, queue.is_refused);
             while let Some(entry) = queue.entries.pop_front_if(|_| byte_count < DELIVERY_BYTES) {
                 byte_count += size_of::<Update>();
                 updates.push(match entry {
                     Entry::Batch(queued) => {
-                        byte_count += count_batch_bytes(&queued.batch.value);
+                        byte_count += queued.batch.charge.get_amount();
                         queued.into_update()
                     }
                     Entry::Status(update) => *update,
@@ -156,17 +173,19 @@ impl Queues {
                 resumed_reads.extend(&queue.paused_reads);
                 self.queues.remove(&subscriber);
             }
-            if !updates.is_empty() {
+            if !updates.is_empty() || is_refused {
                 self.entry_count -= updates.len();
                 self.waiting_subscribers.remove(&subscriber);
-                deliveries.push((subscriber, updates));
+                let refusal =
+                    is_refused.then(|| ErrorCode::Overloaded.with_message(REFUSAL_MESSAGE));
+                deliveries.push((subscriber, refusal.map_or(Ok(updates), Err)));
             }
         }
         resumed_reads
     }
 
     pub fn is_over_budget(&self) -> bool {
-        self.memory.get_byte_count() + self.entry_count * size_of::<Entry>() > QUEUED_EVENT_BYTES
+        self.memory.get_usage() + self.entry_count * size_of::<Entry>() > QUEUED_EVENT_BYTES
     }
 
     /// Removes and returns the batches of the subscriber whose first batch is the oldest.
@@ -175,6 +194,7 @@ impl Queues {
         let queues = queues.filter_map(|queue| Some((queue.get_oldest_batch_time()?, queue)));
         let (_, queue) = queues.min_by_key(|(time, _)| *time)?;
         let mut batches = Vec::new();
+        queue.has_overflowed = true;
         for entry in std::mem::take(&mut queue.entries) {
             match entry {
                 Entry::Batch(batch) => batches.push(batch),
