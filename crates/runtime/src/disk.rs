@@ -94,6 +94,10 @@ impl DiskQueue {
         self.load_progress_time = now;
     }
 
+    pub fn handle_load_progress(&mut self, now: Timestamp) {
+        self.load_progress_time = now;
+    }
+
     pub fn handle_failure(&mut self, error: &StorageError) {
         let is_full = matches!(error, StorageError::Io { cause, .. }
             if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded));

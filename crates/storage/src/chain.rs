@@ -4,6 +4,7 @@
 //! The payload of each entry is a list of records of one cell.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use cellswarm_types::{
     Ballot, CellId, Config, LastValidValue, LoadedValue, LogRecord, RecordHeader, RecordUpdate,
@@ -13,6 +14,11 @@ use smallvec::SmallVec;
 
 use crate::StorageResult;
 use crate::entry::{EntryLocation, EntrySource};
+
+/// Copying a gap of this length costs about as much as another system call.
+const MAX_GAP_BYTES: u64 = 2 << 10;
+/// Reading a gap of this length from a card takes about as long as another request.
+const MAX_PREFETCH_GAP_BYTES: u64 = 16 << 10;
 
 pub(crate) type RecordList = SmallVec<[LogRecord; 1]>;
 
@@ -137,7 +143,7 @@ impl Chain {
 
     pub fn read_records(self, mut visit: impl FnMut(LogRecord)) -> StorageResult<()> {
         for ChainPart { source, locations, unsynced_records, .. } in self.parts {
-            source.read_entries(&locations, |records: RecordList| {
+            source.read_entries(&locations, MAX_GAP_BYTES, |records: RecordList| {
                 records.into_iter().for_each(&mut visit);
                 Ok(())
             })?;
@@ -147,14 +153,21 @@ impl Chain {
     }
 
     pub fn read_state(self) -> StorageResult<CellState> {
+        self.fold_records(|| {})
+    }
+
+    fn fold_records(self, mut report_progress: impl FnMut()) -> StorageResult<CellState> {
         let mut state = CellState::Absent;
-        self.read_records(|record| state.apply_record(record))?;
+        self.read_records(|record| {
+            state.apply_record(record);
+            report_progress();
+        })?;
         Ok(state.verify_checksum())
     }
 
     /// Like [`Self::read_value`], but also finds the last valid state of a damaged value.
-    pub fn load_value(self) -> StorageResult<LoadedValue> {
-        if let Some(value) = self.clone().read_value()? {
+    pub fn load_value(self, report_progress: impl FnMut()) -> StorageResult<LoadedValue> {
+        if let CellState::Record(_, value) = self.clone().fold_records(report_progress)? {
             return Ok(Ok(value));
         }
         let (mut state, mut last_valid) = (CellState::Absent, Box::<LastValidValue>::default());
@@ -177,4 +190,38 @@ impl Chain {
         let CellState::Record(_, value) = self.read_state()? else { return Ok(None) };
         Ok(Some(value))
     }
+}
+
+/// Reads the entries of `chains` into memory, with one pass over each file. A busy cell has an entry
+/// in each commit, so reading the cells one by one would take hundreds of reads for each.
+///
+/// After an error, the remaining entries stay on disk.
+pub(crate) fn prefetch_entries<'a>(
+    chains: impl Iterator<Item = &'a mut Chain>,
+    mut report_progress: impl FnMut(),
+) -> StorageResult<()> {
+    let mut remaining_parts = Vec::from_iter(chains.flat_map(|chain| &mut chain.parts));
+    while let Some(source) = remaining_parts.first().map(|part| part.source.clone()) {
+        let mut parts = Vec::from_iter(remaining_parts.extract_if(.., |part| {
+            Arc::ptr_eq(&part.source.file, &source.file) && part.source.salt == source.salt
+        }));
+        let mut entries = Vec::new();
+        for (index, part) in parts.iter().enumerate() {
+            entries.extend(part.locations.iter().map(|&location| (location, index)));
+        }
+        entries.sort_unstable_by_key(|(location, _)| location.offset);
+        let (locations, indexes): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
+        let (mut records, mut entry_count) = (vec![Vec::new(); parts.len()], 0);
+        source.read_entries(&locations, MAX_PREFETCH_GAP_BYTES, |list: RecordList| {
+            records[indexes[entry_count]].extend(list);
+            entry_count += 1;
+            report_progress();
+            Ok(())
+        })?;
+        for (part, records) in parts.iter_mut().zip(records) {
+            part.unsynced_records.splice(..0, records);
+            part.locations.clear();
+        }
+    }
+    Ok(())
 }

@@ -76,15 +76,15 @@ impl EntrySource {
     }
 
     /// Verifies the entries at `locations`, which ascend, and passes each payload to `visit`.
+    /// Entries that are at most `max_gap_bytes` apart share a read.
     pub fn read_entries<T: DeserializeOwned>(
         &self,
         locations: &[EntryLocation],
+        max_gap_bytes: u64,
         mut visit: impl FnMut(T) -> StorageResult<()>,
     ) -> StorageResult<()> {
-        /// Copying a gap of this length costs about as much as another system call.
-        const MAX_GAP_BYTES: u64 = 2048;
         let can_share_read = |left: &EntryLocation, right: &EntryLocation| {
-            right.offset - left.get_end_offset() <= MAX_GAP_BYTES
+            right.offset <= left.get_end_offset() + max_gap_bytes
                 && left.offset / READ_AHEAD_BYTES == right.get_end_offset() / READ_AHEAD_BYTES
         };
         let (mut buffer, mut payloads) = (Vec::new(), Vec::new());

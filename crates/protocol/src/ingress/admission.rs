@@ -1,7 +1,7 @@
 //! The one place where requests wait for capacity, and where they are refused as `overloaded`.
 //!
 //! A request needs room in the node's [`Window`], and at times a credit of its cell's [`Flow`].
-//! Committed work goes first. Among calls, the cell and sender that were served least go first, so
+//! Committed work and calls take turns. The cell and sender that were served least go first, so
 //! one that asks for less than its fair share does not wait behind a flood.
 //!
 //! # Invariant
@@ -11,9 +11,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cellswarm_types::{
-    CellId, CellResult, ClassSelector, ErrorCode, RateBucket, Timestamp, WorkClass,
-};
+use cellswarm_types::{CellId, CellResult, ErrorCode, RateBucket, Timestamp, WorkClass};
 use rustc_hash::FxHashMap;
 
 use super::flow::{Flow, FlowOutcome, STALL_TIMEOUT, WaitingRequest};
@@ -87,7 +85,8 @@ pub(super) struct Admission {
     ready_request_count: usize,
     refusals: RateBucket,
     refused_at: Option<Timestamp>,
-    selector: ClassSelector,
+    /// After a heal, the reads of sessions and subscriptions alone fill the window for seconds.
+    was_last_committed: bool,
     /// Since when a cell has always been waiting for the window.
     busy_since: Option<Timestamp>,
     busy_duration: Duration,
@@ -355,8 +354,11 @@ impl Ingress {
         replicas: &ReplicaTable,
     ) -> Option<()> {
         let is_shedding = self.admission.is_shedding();
-        let Admission { selector, ready_cells, flows, .. } = &mut self.admission;
-        let class = selector.select_class(|class| !ready_cells[class as usize].is_empty())?;
+        let Admission { was_last_committed, ready_cells, flows, .. } = &mut self.admission;
+        let mut classes =
+            WorkClass::ALL.into_iter().filter(|&class| !ready_cells[class as usize].is_empty());
+        let class = if *was_last_committed { classes.next_back() } else { classes.next() }?;
+        *was_last_committed = class == WorkClass::Committed;
         let (now, &(_, cell)) = (context.now, ready_cells[class as usize].first()?);
         let flow = &mut flows.get_mut(&cell).expect("a ready cell has a flow").flow;
         if let Some((counter, uses_credit)) = flow.pop_request(now)

@@ -192,6 +192,7 @@ impl<E: Engine> Runtime<E> {
                     context.local.stop_reason = Some(StopReason::Corrupt(error));
                 }
             }
+            StorageEvent::LoadProgressed => context.disk.handle_load_progress(context.local.now),
             StorageEvent::Resumed => context.disk.handle_resumption(),
         }
     }

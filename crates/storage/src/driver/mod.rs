@@ -61,6 +61,8 @@ pub enum StorageEvent {
         load_id: u64,
         value: LoadedValue,
     },
+    /// A long load is still advancing, so the disk has not stalled.
+    LoadProgressed,
     /// A checkpoint found that the deltas of `cell` fail to apply or fail their checksum.
     ValueDamaged {
         cell: CellId,

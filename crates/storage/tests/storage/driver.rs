@@ -41,6 +41,7 @@ fn loads_see_exactly_the_earlier_appends_during_checkpoints_on_real_files() {
                     assert_eq!(value.ok(), expected_values[load_id as usize]);
                     loaded_count += 1;
                 }
+                StorageEvent::LoadProgressed => {}
                 event => panic!("unexpected {event:?}"),
             }
         }
