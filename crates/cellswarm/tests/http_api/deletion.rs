@@ -158,3 +158,16 @@ async fn send_fails_while_the_type_is_removed_and_later_reaches_a_subscriber() {
     swarm.run_command("call switch/a press 3").unwrap();
     assert_eq!(events.read_event().unwrap()[1], "3");
 }
+
+#[tokio::test]
+async fn send_to_a_misspelt_type_lists_no_cell() {
+    let swarm = Swarm::start(3).await;
+    let source = r#"export default { report(cell) { cell.send("trya/a", "add", {}); } };"#;
+    swarm.deploy_script("scale", source);
+    swarm.build_call(1, "scale/a/report", "{}").send().expect_json();
+    let inspect_source = || swarm.run_command("cell inspect scale/a").unwrap();
+    wait_until(|| inspect_source()["errors"].to_string().contains("unknown_type"));
+    assert_eq!(list_cells(&swarm), json!(["scale/a"]));
+    swarm.run_command("cell delete trya/a --yes").unwrap();
+    swarm.build_request(0, "DELETE /v1/cells/trya/b").send().expect_error(404, "unknown_type");
+}
