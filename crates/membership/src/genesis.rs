@@ -63,7 +63,7 @@ impl Genesis {
 
     /// Returns the name and epoch-0 config of each directory cell.
     pub fn derive_directory_configs(&self) -> impl Iterator<Item = (CellName, Config)> + use<> {
-        let placement = Placement::new(&self.members, self.replica_count);
+        let placement = Placement::without_neighbors(&self.members, self.replica_count);
         (0..self.directory_count).map(CellName::new_directory).map(move |name| {
             let members = placement.select_replicas(name.id());
             (name, Config { epoch: 0, members })

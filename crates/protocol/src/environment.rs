@@ -66,6 +66,10 @@ pub trait Environment: Engine {
     /// Returns the target of `cell`, which is shorter than the replica count if members are too few.
     fn select_replicas(&self, cell: CellId) -> ReplicaSet;
 
+    /// Counts the `members` of a cell that must be replaced soon. Its other differences from
+    /// `target` cost only efficiency.
+    fn count_misplaced_members(&self, members: &[ReplicaId], target: &[ReplicaId]) -> usize;
+
     /// Changes whenever the result of `select_replicas` may change.
     fn get_placement_version(&self) -> u64;
 

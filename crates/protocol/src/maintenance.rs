@@ -30,6 +30,10 @@ const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
 /// Cells move only after the placement has been unchanged for this long, so that several joins or
 /// a partly gossiped change cause one move.
 const PLACEMENT_SETTLING_TIME: Duration = Duration::from_secs(1);
+/// A move that only improves a valid config waits until repairs are likely to have ended.
+const OPTIONAL_MOVE_SETTLING_TIME: Duration = Duration::from_secs(30);
+/// With values of 16 KB, such moves take at most 3% of a 10 Mbit/s link.
+const OPTIONAL_MOVE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Maintenance {
@@ -44,6 +48,7 @@ pub(crate) struct Maintenance {
     running_repairs: Vec<(CellId, Timestamp)>,
     /// The placement version and the time at which it was first seen.
     placement: Option<(u64, Timestamp)>,
+    next_optional_move_at: Timestamp,
 }
 
 impl Maintenance {
@@ -109,9 +114,14 @@ impl Maintenance {
         let visit_count =
             replicas.iter().len().div_ceil(TICKS_PER_PASS).clamp(1, MAX_VISITS_PER_TICK);
         let search_interval = visit_count.div_ceil(SEARCHING_VISITS_PER_TICK) as u64;
-        let mut budget = MaintenanceBudget { action_count, search_interval };
+        let allows_optional_move = self.next_optional_move_at <= context.now
+            && self.placement.is_some_and(|(version, time)| {
+                version == context.environment.get_placement_version()
+                    && context.now - time >= OPTIONAL_MOVE_SETTLING_TIME
+            });
+        let mut budget = MaintenanceBudget { action_count, search_interval, allows_optional_move };
         for _ in 0..visit_count {
-            let Some(cell) = self.unvisited.pop_if(|_| budget.action_count > 0) else { return };
+            let Some(cell) = self.unvisited.pop_if(|_| budget.action_count > 0) else { break };
             let mut may_become_dormant = false;
             replicas.update(context, cell, |replica, context| {
                 if replica.needs_takeover(context) {
@@ -128,6 +138,9 @@ impl Maintenance {
             if may_become_dormant {
                 replicas.make_replica_dormant(context, cell);
             }
+        }
+        if allows_optional_move && !budget.allows_optional_move {
+            self.next_optional_move_at = context.now + OPTIONAL_MOVE_INTERVAL;
         }
     }
 

@@ -181,6 +181,10 @@ impl<E: Engine> Environment for Context<E> {
         }
     }
 
+    fn count_misplaced_members(&self, members: &[ReplicaId], target: &[ReplicaId]) -> usize {
+        self.membership.get_placement().count_misplaced_members(members, target)
+    }
+
     fn get_placement_version(&self) -> u64 {
         self.membership.get_placement_version() + u64::from(self.has_member_table)
     }

@@ -122,7 +122,7 @@ fn build_status(
         MIN_REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_MEMBER * members.len() as u32);
     let placed = members.iter().filter(|member| member.is_in_placement());
     let placed: Vec<_> = placed.map(|member| member.profile.to_placement_member()).collect();
-    let tolerance = Placement::new(&placed, replica_count).get_fault_tolerance();
+    let tolerance = Placement::without_neighbors(&placed, replica_count).get_fault_tolerance();
     let mut status = SwarmStatus {
         refresh_interval_ms: refresh_interval.as_millis() as u64,
         replica_count,

@@ -6,8 +6,6 @@
 use cellswarm_types::CellId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::MAX_WEIGHT;
-
 const SEGMENT_COUNT: usize = 256;
 /// The bits of `x` that give the offset within one segment.
 const OFFSET_BITS: u32 = 32 - SEGMENT_COUNT.ilog2();
@@ -32,7 +30,7 @@ pub(super) struct CostFunction {
 
 impl CostFunction {
     pub fn new(name: &str, weight: u32) -> Self {
-        let inverse_weight = (1 << 28) / u64::from(weight.clamp(1, MAX_WEIGHT));
+        let inverse_weight = (1 << 28) / u64::from(weight);
         Self { name_hash: xxh3_64(name.as_bytes()), inverse_weight }
     }
 

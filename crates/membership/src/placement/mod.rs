@@ -1,13 +1,15 @@
-//! Selects a cell's replicas: the best-ranked members that fit the power and rack caps.
+//! Selects a cell's replicas: the best-ranked member as its host, then that member's neighbors, and
+//! if those are too few, the best-ranked members that fit the power and rack caps.
 //!
 //! # Invariant
 //!
 //! The result depends only on the cell ID and on the members' names, labels and weights: not on
-//! their order, nor on the CPU. It is part of the disk format, because every start derives the
-//! directory's first configs from it (see [`crate::Genesis`]).
+//! their order, nor on the CPU. [`Placement::without_neighbors`] is part of the disk format, because
+//! every start derives the directory's first configs from it (see [`crate::Genesis`]).
 
 mod cost;
 mod domains;
+mod neighbors;
 
 use cellswarm_types::{CellId, ReplicaId, ReplicaSet};
 use serde::{Deserialize, Serialize};
@@ -16,9 +18,14 @@ use smallvec::SmallVec;
 use cost::CostFunction;
 pub use domains::DomainTolerance;
 use domains::{Domains, get_minority_size};
+use neighbors::NeighborGraph;
+
+use crate::MAX_WEIGHT;
 
 /// How many members one pass ranks. A cell that skips too many of them takes another pass.
 const RANKING_LENGTH: usize = 10;
+/// In a smaller swarm each member has few peers anyway.
+const MIN_MEMBER_COUNT_FOR_NEIGHBORS: usize = 13;
 const POWER: usize = 0;
 const RACK: usize = 1;
 
@@ -32,7 +39,13 @@ pub struct PlacementMember {
     pub weight: u32,
 }
 
-/// The simultaneous failures through which every cell that is at its target keeps a majority.
+impl PlacementMember {
+    fn get_valid_weight(&self) -> u32 {
+        self.weight.clamp(1, MAX_WEIGHT)
+    }
+}
+
+/// The simultaneous failures through which every cell that fits the caps keeps a majority.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FaultTolerance {
     pub tolerated_node_failure_count: usize,
@@ -65,12 +78,26 @@ pub struct Placement {
     caps: [Vec<usize>; 2],
     target_size: usize,
     tolerance: FaultTolerance,
+    neighbors: Option<NeighborGraph>,
 }
 
 impl Placement {
     pub fn new(members: &[PlacementMember], replica_count: usize) -> Self {
-        let mut members: Vec<_> = members.iter().collect();
-        members.sort_by_key(|member| &member.name);
+        let mut placement = Self::without_neighbors(members, replica_count);
+        let degree =
+            std::env::var("X_NEIGHBORS").map_or(replica_count + 1, |text| text.parse().unwrap());
+        if members.len() >= MIN_MEMBER_COUNT_FOR_NEIGHBORS && degree > 0 {
+            let can_add = |selected: &[usize], index| {
+                placement.can_add_member(selected.iter().copied(), index, &[POWER, RACK])
+            };
+            placement.neighbors = Some(NeighborGraph::new(&sort_members(members), degree, can_add));
+        }
+        placement
+    }
+
+    /// Returns the function that ranks all members for each replica.
+    pub fn without_neighbors(members: &[PlacementMember], replica_count: usize) -> Self {
+        let members = sort_members(members);
         let target_size = replica_count.min(members.len());
         let mut placement = Self { target_size, ..Self::default() };
         let [mut power, mut rack] = [Domains::default(), Domains::default()];
@@ -80,7 +107,9 @@ impl Placement {
                 rack.add_member(member.rack.as_deref(), member.weight),
             ];
             placement.candidates.push(Candidate { replica: member.replica, domains });
-            placement.cost_functions.push(CostFunction::new(&member.name, member.weight));
+            placement
+                .cost_functions
+                .push(CostFunction::new(&member.name, member.get_valid_weight()));
         }
         // The selection is a maximum matching, so caps that fit one cell fit every cell.
         for (power_cap, rack_cap) in list_base_caps(target_size) {
@@ -105,6 +134,12 @@ impl Placement {
     /// count only if the members are fewer. Allocates only if the result exceeds 5 replicas.
     pub fn select_replicas(&self, cell: CellId) -> ReplicaSet {
         let mut selected = Choices::new();
+        if let Some(neighbors) = &self.neighbors {
+            let host = self.select_host(cell);
+            let followers = neighbors.rank_followers(cell, host.index).take(self.target_size - 1);
+            let indices = std::iter::once(host.index).chain(followers);
+            selected.extend(indices.zip(0..).map(|(index, cost)| Choice { cost, index }));
+        }
         while selected.len() < self.target_size
             && self.extend_selection(cell, &mut selected, &mut 0)
         {}
@@ -114,6 +149,33 @@ impl Placement {
 
     pub fn get_fault_tolerance(&self) -> FaultTolerance {
         self.tolerance
+    }
+
+    /// Counts the `members` of a cell that must be replaced soon: those that have left the placement
+    /// or exceed a cap. Without neighbors, a change of members moves few replicas, so that is every
+    /// member outside `target`.
+    pub fn count_misplaced_members(&self, members: &[ReplicaId], target: &[ReplicaId]) -> usize {
+        if self.neighbors.is_none() {
+            return members.iter().filter(|member| !target.contains(member)).count();
+        }
+        let mut accepted = SmallVec::<[usize; 7]>::new();
+        for &member in members {
+            let index = self.candidates.iter().position(|candidate| candidate.replica == member);
+            accepted.extend(index.filter(|&index| {
+                self.can_add_member(accepted.iter().copied(), index, &[POWER, RACK])
+            }));
+        }
+        members.len() - accepted.len()
+    }
+
+    fn select_host(&self, cell: CellId) -> Choice {
+        let mut best = Choice { cost: u64::MAX, index: 0 };
+        for (index, function) in self.cost_functions.iter().enumerate() {
+            if let Some(cost) = function.compute_cost_below(cell, best.cost) {
+                best = Choice { cost, index };
+            }
+        }
+        best
     }
 
     /// Adds at least one member, or returns false if no larger selection fits the caps.
@@ -137,7 +199,7 @@ impl Placement {
             let original = selected[slot];
             let ranking = self.rank_members(cell, |index| {
                 self.is_same_domain(RACK, index, original.index)
-                    && self.can_add_member(selected, index, &[POWER])
+                    && self.can_add_member(list_indices(selected), index, &[POWER])
             });
             let Some(&replacement) = ranking.first() else { continue };
             *visited_slots |= 1 << slot;
@@ -152,8 +214,9 @@ impl Placement {
 
     /// Adds members in rank order, skipping those at a cap. Returns false if none fits.
     fn add_best_members(&self, cell: CellId, selected: &mut Choices) -> bool {
-        let can_add =
-            |selected: &[Choice], index| self.can_add_member(selected, index, &[POWER, RACK]);
+        let can_add = |selected: &[Choice], index| {
+            self.can_add_member(list_indices(selected), index, &[POWER, RACK])
+        };
         let ranking = self.rank_members(cell, |index| can_add(selected, index));
         for &choice in &ranking {
             if selected.len() < self.target_size && can_add(selected, choice.index) {
@@ -182,20 +245,32 @@ impl Placement {
     }
 
     /// True if member `index` is not selected and its domain of each of `kinds` is below its cap.
-    fn can_add_member(&self, selected: &[Choice], index: usize, kinds: &[usize]) -> bool {
+    fn can_add_member(
+        &self,
+        mut selected: impl Iterator<Item = usize> + Clone,
+        index: usize,
+        kinds: &[usize],
+    ) -> bool {
         let is_below_cap = |&kind: &usize| {
-            let peers =
-                selected.iter().filter(|choice| self.is_same_domain(kind, choice.index, index));
+            let peers = selected.clone().filter(|&other| self.is_same_domain(kind, other, index));
             peers.count() < self.caps[kind][self.candidates[index].domains[kind]]
         };
-        selected.is_empty()
-            || (selected.iter().all(|choice| choice.index != index)
-                && kinds.iter().all(is_below_cap))
+        kinds.iter().all(is_below_cap) && selected.all(|other| other != index)
     }
 
     fn is_same_domain(&self, kind: usize, left_index: usize, right_index: usize) -> bool {
         self.candidates[left_index].domains[kind] == self.candidates[right_index].domains[kind]
     }
+}
+
+fn sort_members(members: &[PlacementMember]) -> Vec<&PlacementMember> {
+    let mut members: Vec<_> = members.iter().collect();
+    members.sort_by_key(|member| &member.name);
+    members
+}
+
+fn list_indices(choices: &[Choice]) -> impl Iterator<Item = usize> + Clone {
+    choices.iter().map(|choice| choice.index)
 }
 
 /// Returns all pairs of power cap and rack cap, best first: no majority in a power domain, then

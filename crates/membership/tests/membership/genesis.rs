@@ -19,7 +19,7 @@ fn create_genesis(member_count: usize) -> Genesis {
 fn directory_cells_start_at_their_targets() {
     let genesis = create_genesis(7);
     assert_eq!(genesis.validate(), Ok(()));
-    let placement = Placement::new(&genesis.members, 5);
+    let placement = Placement::without_neighbors(&genesis.members, 5);
     let expected = (0..256).map(CellName::new_directory).map(|name| {
         let config = Config { epoch: 0, members: placement.select_replicas(name.id()) };
         (name, config)

@@ -6,5 +6,6 @@ mod genesis;
 mod identity;
 mod lifecycle;
 mod measurements;
+mod neighbors;
 mod network;
 mod placement;

@@ -51,7 +51,7 @@ pub fn compute_loads(members: &[PlacementMember], cell_count: u32) -> Vec<f64> {
 }
 
 /// Returns the highest number of `replicas` in one power domain, and in one rack.
-fn count_max_per_domain(members: &[PlacementMember], replicas: &[ReplicaId]) -> [usize; 2] {
+pub fn count_max_per_domain(members: &[PlacementMember], replicas: &[ReplicaId]) -> [usize; 2] {
     let labels: Vec<_> = replicas
         .iter()
         .map(|replica| &members[replica.0 as usize])
@@ -72,7 +72,7 @@ fn matches_golden_values() {
     weighted.iter_mut().zip(1..).for_each(|(member, number)| member.weight = 33 * number);
     let crossed = create_members(9, |index| (index % 5, index / 2));
     let digests = [create_site(300), weighted, create_uneven_site(), crossed].map(|members| {
-        let placement = Placement::new(&members, 5);
+        let placement = Placement::without_neighbors(&members, 5);
         let targets: Vec<_> =
             list_cells(1000).map(|cell| placement.select_replicas(cell)).collect();
         xxh3_64(&codec::encode(&targets))
@@ -114,9 +114,10 @@ fn depends_on_names_and_not_on_order_or_replica_ids() {
 }
 
 #[test]
-fn removing_a_member_moves_only_its_cells() {
+fn removing_a_member_moves_only_its_cells_without_neighbors() {
     let members = create_site(300);
-    let [before, after] = [&members[..], &members[1..]].map(|members| Placement::new(members, 5));
+    let [before, after] =
+        [&members[..], &members[1..]].map(|members| Placement::without_neighbors(members, 5));
     for cell in list_cells(10_000) {
         let target = before.select_replicas(cell);
         assert_eq!(target != after.select_replicas(cell), target.contains(&ReplicaId(0)));

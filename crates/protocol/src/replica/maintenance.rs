@@ -16,6 +16,10 @@ use crate::takeover::RANK_DELAY;
 const ACTION_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a follower checks a live host, if the cell has pending work or is off its target.
 const HOST_CHECK_INTERVAL: Duration = Duration::from_secs(30);
+/// An optional move that has not started after this long is abandoned,
+const OPTIONAL_MOVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// and the cell leaves the budget to others for this long.
+const OPTIONAL_MOVE_BACKOFF: Duration = Duration::from_secs(20);
 
 /// A busier cell stays with its host: the backlog of a hand-over would overload the successor.
 const MAX_HANDOVER_RATE: MessageRate = 500;
@@ -26,12 +30,17 @@ pub(crate) struct MaintenanceBudget {
     pub action_count: usize,
     /// One in this many replicas without a majority asks whether its cell has moved.
     pub search_interval: u64,
+    /// True if one cell whose config is valid may take a step toward its target.
+    pub allows_optional_move: bool,
 }
 
 #[derive(Default)]
 pub(super) struct MaintenanceState {
     pub is_on_target: bool,
-    /// The placement version for which `is_on_target` holds.
+    /// True if the config has a misplaced member, or does not start with the preferred host.
+    needs_move: bool,
+    optional_move_deadline: Timestamp,
+    /// The placement version for which `is_on_target` and `needs_move` hold.
     placement_version: Option<u64>,
     /// When a host was last known to exist.
     host_seen_at: Option<Timestamp>,
@@ -53,6 +62,10 @@ impl MaintenanceState {
         self.host_seen_at = None;
     }
 
+    fn is_moving(&self, now: Timestamp) -> bool {
+        !self.is_on_target && (self.needs_move || now < self.optional_move_deadline)
+    }
+
     /// Returns true, and charges `budget`, if an action may start now.
     fn start_action(&mut self, now: Timestamp, budget: &mut MaintenanceBudget) -> bool {
         let may_start = budget.action_count > 0 && self.next_action_at <= now;
@@ -70,9 +83,9 @@ impl Replica {
         if self.maintenance.placement_version != placement_version {
             self.maintenance.placement_version = placement_version;
             self.maintenance.last_used_at = context.now;
-            self.maintenance.is_on_target = context.environment.select_replicas(self.record.cell)
-                == self.record.config().members;
+            self.compare_with_target(context);
         }
+        self.start_optional_move(context, budget);
         if self.queue.is_empty() {
             self.queue.shrink_to_fit();
         }
@@ -87,7 +100,7 @@ impl Replica {
                     self.maintenance.last_used_at = context.now;
                 }
                 let rate = context.node.balancer.compute_rate(message_count);
-                if !self.maintenance.is_on_target {
+                if self.maintenance.is_moving(context.now) {
                     // The answers arrive before `start_repair` needs them.
                     let target = context.environment.select_replicas(self.record.cell);
                     target
@@ -126,6 +139,33 @@ impl Replica {
                     self.check_host(context, budget);
                 }
             }
+        }
+    }
+
+    fn compare_with_target(&mut self, context: &Context) {
+        let target = context.environment.select_replicas(self.record.cell);
+        let members = &self.record.config().members;
+        self.maintenance.is_on_target = target == *members;
+        // A deleted cell has little to copy, and must reach its target to become dormant.
+        self.maintenance.needs_move = target != *members
+            && (target.first() != members.first()
+                || members.iter().all(|member| target.contains(member))
+                || self.record.header().status.is_deleted()
+                || context.environment.count_misplaced_members(members, &target) > 0);
+    }
+
+    fn start_optional_move(&mut self, context: &Context, budget: &mut MaintenanceBudget) {
+        let is_incoming = |&member: &ReplicaId| {
+            !self.record.config().contains(member) && context.is_alive(member)
+        };
+        if budget.allows_optional_move
+            && !self.maintenance.is_on_target
+            && self.get_host().is_some()
+            && context.now - self.maintenance.optional_move_deadline >= OPTIONAL_MOVE_BACKOFF
+            && context.environment.select_replicas(self.record.cell).iter().any(is_incoming)
+        {
+            budget.allows_optional_move = false;
+            self.maintenance.optional_move_deadline = context.now + OPTIONAL_MOVE_TIMEOUT;
         }
     }
 
@@ -308,7 +348,7 @@ impl Replica {
             self.record.config().members.iter().filter(|&&member| context.is_alive(member));
         let current_count =
             live_members.clone().filter(|&&member| replication.is_current(member)).count();
-        (!self.maintenance.is_on_target || current_count < live_members.count())
+        (self.maintenance.is_moving(context.now) || current_count < live_members.count())
             .then_some(current_count)
     }
 
@@ -337,7 +377,10 @@ impl Replica {
                 host.replication.resume_catch_up(context, &self.record, rank);
             }
         }
-        if self.maintenance.is_on_target || !may_move || self.record.get_next_config().is_some() {
+        if !self.maintenance.is_moving(context.now)
+            || !may_move
+            || self.record.get_next_config().is_some()
+        {
             return;
         }
         let target = context.environment.select_replicas(self.record.cell);
@@ -345,9 +388,18 @@ impl Replica {
             return;
         }
         let is_current = |member| context.can_vote(member) && host.replication.is_current(member);
-        if let Some(next) =
-            plan_next_config(config, &target, |member| context.can_vote(member), is_current)
-        {
+        let is_minimal = self.maintenance.optional_move_deadline <= context.now
+            && !self.record.header().status.is_deleted();
+        let count_misplaced =
+            |members: &[ReplicaId]| context.environment.count_misplaced_members(members, &target);
+        if let Some(next) = plan_next_config(
+            config,
+            &target,
+            is_minimal,
+            count_misplaced,
+            |member| context.can_vote(member),
+            is_current,
+        ) {
             host.propose_seal(context, &mut self.record, next);
             context.node.statistics.reconfigurations_total += 1;
         }

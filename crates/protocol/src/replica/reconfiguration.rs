@@ -24,10 +24,13 @@ pub(super) struct Successor {
 /// Returns the next step from `current` toward `target`, or `None` if no step is safe now.
 ///
 /// `can_join` says whether a new member can store a record, and `is_current` whether a present
-/// member is responsive and up to date.
+/// member is responsive and up to date. With `is_minimal`, the step only replaces the members that
+/// `count_misplaced` counts, and adds the preferred host, at which every ingress looks for the cell.
 pub(super) fn plan_next_config(
     current: &Config,
     target: &[ReplicaId],
+    is_minimal: bool,
+    count_misplaced: impl Fn(&[ReplicaId]) -> usize,
     can_join: impl Fn(ReplicaId) -> bool,
     is_current: impl Fn(ReplicaId) -> bool,
 ) -> Option<Config> {
@@ -35,20 +38,25 @@ pub(super) fn plan_next_config(
         members.iter().filter(|&&member| current.contains(member) && is_current(member)).count()
             >= current.quorum_size()
     };
-    let incoming =
-        target.iter().copied().filter(|&member| !current.contains(member) && can_join(member));
-    let mut outgoing_ranks: Vec<usize> = (0..current.members.len())
-        .rev()
-        .filter(|&rank| !target.contains(&current.members[rank]))
-        .collect();
-    outgoing_ranks.sort_by_key(|&rank| is_current(current.members[rank]));
-
     let mut members = current.members.clone();
-    for (rank, member) in outgoing_ranks.into_iter().zip(incoming) {
-        members[rank] = member;
-        if !has_quorum(&members) {
-            members[rank] = current.members[rank];
-        }
+    loop {
+        let needs_only_host = is_minimal && count_misplaced(&members) == 0;
+        let incoming =
+            (target.iter().copied().take(if needs_only_host { 1 } else { target.len() }))
+                .filter(|&member| !members.contains(&member) && can_join(member));
+        let outgoing_ranks =
+            (0..members.len()).rev().filter(|&rank| !target.contains(&members[rank]));
+        let best_replacement = incoming
+            .flat_map(|member| outgoing_ranks.clone().map(move |rank| (rank, member)))
+            .map(|(rank, member)| {
+                let mut next = members.clone();
+                next[rank] = member;
+                (next, members[rank])
+            })
+            .filter(|(next, _)| has_quorum(next))
+            .min_by_key(|(next, outgoing)| (count_misplaced(next), is_current(*outgoing)));
+        let Some((next, _)) = best_replacement else { break };
+        members = next;
     }
     members.sort_by_key(|member| {
         target.iter().position(|other| other == member).unwrap_or(usize::MAX)
@@ -174,9 +182,25 @@ mod tests {
     use super::*;
 
     fn plan_members(target: [u64; 5], unavailable: &[u64]) -> Option<Vec<u64>> {
+        plan_step(target, unavailable, false, |_| 0)
+    }
+
+    fn plan_step(
+        target: [u64; 5],
+        unavailable: &[u64],
+        is_minimal: bool,
+        count_misplaced: fn(&[ReplicaId]) -> usize,
+    ) -> Option<Vec<u64>> {
         let current = Config { epoch: 0, members: (1..=5).map(ReplicaId).collect() };
         let is_available = |member: ReplicaId| !unavailable.contains(&member.0);
-        let next = plan_next_config(&current, &target.map(ReplicaId), is_available, is_available)?;
+        let next = plan_next_config(
+            &current,
+            &target.map(ReplicaId),
+            is_minimal,
+            count_misplaced,
+            is_available,
+            is_available,
+        )?;
         Some(next.members.iter().map(|member| member.0).collect())
     }
 
@@ -188,6 +212,27 @@ mod tests {
     #[test]
     fn failed_members_are_replaced_first() {
         assert_eq!(plan_members([6, 7, 8, 9, 10], &[1, 2]), Some(vec![6, 7, 3, 4, 5]));
+    }
+
+    #[test]
+    fn minimal_step_replaces_only_the_misplaced_member() {
+        let count_evicted = |members: &[ReplicaId]| usize::from(members.contains(&ReplicaId(3)));
+        assert_eq!(
+            plan_step([1, 7, 8, 9, 10], &[3], true, count_evicted),
+            Some(vec![1, 7, 2, 4, 5])
+        );
+        assert_eq!(plan_step([1, 7, 8, 9, 10], &[], true, |_| 0), None);
+    }
+
+    #[test]
+    fn preferred_host_replaces_the_member_of_its_own_domain() {
+        let count_conflicts = |members: &[ReplicaId]| {
+            usize::from([2, 6].iter().all(|&id| members.contains(&ReplicaId(id))))
+        };
+        assert_eq!(
+            plan_step([6, 7, 8, 9, 10], &[], true, count_conflicts),
+            Some(vec![6, 1, 3, 4, 5])
+        );
     }
 
     #[test]

@@ -241,6 +241,10 @@ impl Environment for TestEnvironment {
         self.cell_targets.get(&cell).unwrap_or(&self.target).clone()
     }
 
+    fn count_misplaced_members(&self, members: &[ReplicaId], target: &[ReplicaId]) -> usize {
+        members.iter().filter(|member| !target.contains(member)).count()
+    }
+
     fn get_placement_version(&self) -> u64 {
         self.placement_version
     }
