@@ -9,11 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use cellswarm_types::{PeerStatus, ReplicaId, Timestamp};
-use rustc_hash::FxHashMap;
+use cellswarm_types::{CellId, CellName, PeerStatus, ReplicaId, ReplicaSet, Timestamp};
+use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Liveness, Member, Mode, Placement, PlacementMember, Profile};
+use crate::{Genesis, Liveness, Member, Mode, Placement, PlacementMember, Profile};
 
 pub(crate) const BUCKET_COUNT: usize = 256;
 /// Applies until the genesis record is known.
@@ -52,6 +52,7 @@ pub(crate) struct MemberTable {
     /// The XOR of the digests of the records and removals in each bucket.
     bucket_digests: [u32; BUCKET_COUNT],
     replica_count: usize,
+    directory_cells: FxHashSet<CellId>,
     /// Built on first use, so that a burst of changes costs one rebuild.
     placement: OnceLock<Placement>,
     versions: Versions,
@@ -67,6 +68,7 @@ impl MemberTable {
             removed_replicas: BTreeSet::new(),
             bucket_digests: [0; BUCKET_COUNT],
             replica_count: INITIAL_REPLICA_COUNT,
+            directory_cells: FxHashSet::default(),
             placement: OnceLock::new(),
             versions: Versions::default(),
         }
@@ -143,9 +145,18 @@ impl MemberTable {
         self.versions
     }
 
-    pub fn set_replica_count(&mut self, replica_count: usize) {
-        if std::mem::replace(&mut self.replica_count, replica_count) != replica_count {
-            self.invalidate_placement();
+    pub fn apply_genesis(&mut self, genesis: &Genesis) {
+        self.directory_cells =
+            (0..genesis.directory_count).map(|index| CellName::new_directory(index).id()).collect();
+        self.replica_count = genesis.replica_count;
+        self.invalidate_placement();
+    }
+
+    pub fn select_replicas(&self, cell: CellId) -> ReplicaSet {
+        if self.directory_cells.contains(&cell) {
+            self.get_placement().select_directory_replicas(cell)
+        } else {
+            self.get_placement().select_replicas(cell)
         }
     }
 

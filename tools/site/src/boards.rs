@@ -57,7 +57,7 @@ impl Boards {
         ControlGroup::remove_stale_groups()?;
         let limits =
             BoardLimits { memory_bytes: MEMORY_LIMIT_BYTES, core_count: scenario.cores_per_board };
-        ControlGroup::create(scenario.board_count, limits)?.verify_cpu_quota()?;
+        ControlGroup::create(scenario.count_final_boards(), limits)?.verify_cpu_quota()?;
         std::fs::create_dir_all(paths.log_directory)?;
         let mut boards = Self { boards: BTreeMap::new(), process_ids: ProcessIds::default() };
         for (&index, namespace) in &network.boards {
@@ -70,7 +70,9 @@ impl Boards {
             command.env("LD_PRELOAD", &library).process_group(0);
             command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log_file);
             boards.boards.insert(index, Board { command, child: None, control_group });
-            boards.start_node(index)?;
+            if index < scenario.board_count {
+                boards.start_node(index)?;
+            }
         }
         Ok(boards)
     }

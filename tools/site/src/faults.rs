@@ -86,6 +86,10 @@ impl Fault {
         matches!(self.action, FaultAction::PowerLoss(_) | FaultAction::Shutdown(_))
     }
 
+    pub fn blocks_paths(&self) -> bool {
+        matches!(self.action, FaultAction::Partition(_) | FaultAction::Block { .. })
+    }
+
     fn is_power_loss(&self) -> bool {
         matches!(self.action, FaultAction::PowerLoss(_))
     }
@@ -127,6 +131,7 @@ impl Resolver<'_> {
             FaultAction::PowerLoss(set) | FaultAction::Shutdown(set) => {
                 (self.list_boards(set)?, Vec::new())
             }
+            FaultAction::Join(_) => Default::default(),
             FaultAction::Partition(sets) => (Vec::new(), self.resolve_partition(sets)?),
             FaultAction::Block { from, to } => {
                 let (sources, destinations) = (self.list_boards(from)?, self.list_boards(to)?);
@@ -227,6 +232,10 @@ pub async fn inject_faults(
             previous.down_boards.iter().filter(|board| !current.down_boards.contains(board))
         {
             boards.start_node(board)?;
+        }
+        if scenario.list_joins().any(|(join_seconds, _)| join_seconds == seconds) {
+            (scenario.board_count..scenario.count_final_boards())
+                .try_for_each(|board| boards.start_node(board))?;
         }
         for (index, resolved) in faults.iter().enumerate() {
             let (ResolvedFault { fault, stopped_boards, .. }, sweeper) =

@@ -56,11 +56,11 @@ pub fn to_unix_seconds(time: SystemTime) -> u64 {
 
 impl Monitor {
     pub fn start(
+        indices: &[usize],
         process_ids: ProcessIds,
         config: &ClientConfig,
         interval: Duration,
     ) -> Result<Self> {
-        let indices: Vec<_> = process_ids.lock().keys().copied().collect();
         let monitor = Self { state: Arc::default(), process_ids, interval };
         for (position, &index) in indices.iter().enumerate() {
             // Simultaneous scrapes would be a burst of CPU use that real boards do not share.

@@ -59,7 +59,7 @@ fn resolve_address(text: &str) -> Result<SocketAddr> {
 pub fn run_scenario(options: &RunOptions, output_directory: &Path) -> Result<Results> {
     let scenario = Scenario::load(&options.scenario_files, &options.overrides)?;
     let layout = NetworkLayout {
-        board_count: scenario.board_count,
+        board_count: scenario.count_final_boards(),
         machine_index: options.machine_index.unwrap_or_default(),
         machine_addresses: options.machines.clone(),
     };
@@ -133,10 +133,13 @@ impl Site<'_> {
         paths: &NodePaths<'_>,
         process_ids: ProcessIds,
     ) -> Result<Clients> {
-        let (scenario, layout) = (&self.scenario, &self.network.layout);
+        let scenario = &self.scenario;
+        let layout =
+            &NetworkLayout { board_count: scenario.board_count, ..self.network.layout.clone() };
         let config = initialize_swarm(paths, layout).await?;
         self.print_progress("initialized the swarm");
         let monitor = Monitor::start(
+            &Vec::from_iter(self.network.boards.keys().copied()),
             process_ids,
             &config,
             Duration::from_secs(scenario.sample_interval_seconds),

@@ -167,6 +167,8 @@ pub enum FaultAction {
     Partition(Vec<BoardSet>),
     /// Drops packets in one direction.
     Block { from: BoardSet, to: BoardSet },
+    /// This many new boards start and join. They continue the strips and racks, and get no clients.
+    Join(usize),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -203,7 +205,11 @@ impl Scenario {
     fn apply_scale_factor(&mut self) {
         let factor = std::mem::replace(&mut self.scale_factor, 1.0);
         let sizes = [&mut self.board_count, &mut self.strip_size, &mut self.rack_size];
-        for size in sizes.into_iter().chain(&mut self.first_strip_sizes) {
+        let join_counts = self.faults.iter_mut().filter_map(|fault| match &mut fault.action {
+            FaultAction::Join(count) => Some(count),
+            _ => None,
+        });
+        for size in sizes.into_iter().chain(&mut self.first_strip_sizes).chain(join_counts) {
             *size = (*size as f64 * factor).round() as usize;
         }
         for load in self.loads.iter_mut().filter(|load| load.cell_count > 1) {
@@ -233,6 +239,18 @@ impl Scenario {
             offset = remainder;
         }
         self.first_strip_sizes.len() + offset / self.strip_size
+    }
+
+    /// Returns the time at which boards join, and their number.
+    pub fn list_joins(&self) -> impl Iterator<Item = (f64, usize)> {
+        self.faults.iter().filter_map(|fault| match fault.action {
+            FaultAction::Join(count) => Some((fault.start_seconds, count)),
+            _ => None,
+        })
+    }
+
+    pub fn count_final_boards(&self) -> usize {
+        self.board_count + self.list_joins().map(|(_, count)| count).sum::<usize>()
     }
 
     pub fn get_load_period(&self, load: &Load) -> Range<f64> {
@@ -268,6 +286,10 @@ impl Scenario {
         ensure!(
             self.faults.is_empty() || self.loads.iter().all(|load| !load.use_qos_0),
             "use_qos_0 cannot be checked with faults, during which any publish may be lost"
+        );
+        ensure!(
+            self.list_joins().next().is_none() || self.faults.len() == 1,
+            "join must be the only fault, because the checks of others assume that no cell has moved"
         );
         ensure!(!self.loads.is_empty(), "at least one [[loads]] table is required");
         for (index, load) in self.loads.iter().enumerate() {

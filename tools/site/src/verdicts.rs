@@ -71,19 +71,19 @@ pub fn list_verdicts(results: &Results) -> Vec<Verdict> {
     verdicts
 }
 
-/// Returns the end of the first grace period that expires while its boards are down.
+/// Returns the end of the first grace period that expires while its boards are down, or the time of a join.
 pub fn get_repair_start_seconds(scenario: &Scenario) -> Option<f64> {
     let faults = scenario.faults.iter().filter(|fault| fault.stops_nodes());
     let expiry_times = faults.filter_map(|fault| {
         let expiry_seconds = fault.start_seconds + scenario.grace_period_seconds as f64;
         scenario.get_fault_period(fault).contains(&expiry_seconds).then_some(expiry_seconds)
     });
-    expiry_times.min_by(f64::total_cmp)
+    expiry_times.chain(scenario.list_joins().map(|(seconds, _)| seconds)).min_by(f64::total_cmp)
 }
 
 /// Returns the periods of partitions and of overload.
 fn list_disruptions(scenario: &Scenario) -> impl Iterator<Item = Range<f64>> {
-    let partitions = scenario.faults.iter().filter(|fault| !fault.stops_nodes());
+    let partitions = scenario.faults.iter().filter(|fault| fault.blocks_paths());
     let overloads = scenario.loads.iter().filter(|load| load.role == LoadRole::Overload);
     partitions
         .map(|fault| scenario.get_fault_period(fault))

@@ -208,7 +208,11 @@ impl<'a> Coordinator<'a> {
             let listed_cells = survey.values().take_while(|_| name.is_directory());
             let entries =
                 listed_cells.filter_map(|cell| cell.name.clone().zip(cell.config.clone()));
-            let members = placement.select_replicas(name.id());
+            let members = if name.is_directory() {
+                placement.select_directory_replicas(name.id())
+            } else {
+                placement.select_replicas(name.id())
+            };
             Ok(InstallCell {
                 run,
                 name: name.clone(),

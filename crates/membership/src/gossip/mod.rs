@@ -27,7 +27,7 @@ use rand::seq::IndexedRandom;
 
 use crate::table::MemberTable;
 use crate::{
-    Incarnation, Liveness, Member, Mode, Placement, PlacementMember, Profile, ProfileError,
+    Genesis, Incarnation, Liveness, Member, Mode, Placement, PlacementMember, Profile, ProfileError,
 };
 pub use identity::MembershipError;
 use merge::Source;
@@ -245,13 +245,13 @@ impl Membership {
         self.table.get_versions().table
     }
 
-    /// Sets the size of targets to the genesis record's replica count.
-    pub fn set_replica_count(&mut self, replica_count: usize) {
-        self.table.set_replica_count(replica_count);
+    /// Takes the replica count and the directory cells from `genesis`.
+    pub fn apply_genesis(&mut self, genesis: &Genesis) {
+        self.table.apply_genesis(genesis);
     }
 
     pub fn select_replicas(&self, cell: CellId) -> ReplicaSet {
-        self.get_placement().select_replicas(cell)
+        self.table.select_replicas(cell)
     }
 
     pub fn get_placement(&self) -> &Placement {

@@ -87,6 +87,8 @@ impl Placement {
         let degree =
             std::env::var("X_NEIGHBORS").map_or(replica_count + 1, |text| text.parse().unwrap());
         if members.len() >= MIN_MEMBER_COUNT_FOR_NEIGHBORS && degree > 0 {
+            let group_sizes = placement.caps.iter().map(|caps| caps.iter().sum::<usize>());
+            let degree = group_sizes.fold(degree + 1, usize::min) - 1;
             let can_add = |selected: &[usize], index| {
                 placement.can_add_member(selected.iter().copied(), index, &[POWER, RACK])
             };
@@ -140,6 +142,16 @@ impl Placement {
             let indices = std::iter::once(host.index).chain(followers);
             selected.extend(indices.zip(0..).map(|(index, cost)| Choice { cost, index }));
         }
+        self.complete_target(cell, selected)
+    }
+
+    /// Returns the target of a directory cell. It ignores neighbors, because nothing else records
+    /// where the cell is, so a change of members must change its target as little as possible.
+    pub fn select_directory_replicas(&self, cell: CellId) -> ReplicaSet {
+        self.complete_target(cell, Choices::new())
+    }
+
+    fn complete_target(&self, cell: CellId, mut selected: Choices) -> ReplicaSet {
         while selected.len() < self.target_size
             && self.extend_selection(cell, &mut selected, &mut 0)
         {}

@@ -19,6 +19,11 @@ use super::PlacementMember;
 
 /// The share of a vertex that has the unit weight.
 const FULL_SHARE: u32 = 1 << 16;
+/// A vertex ends its search after this many candidates in a row that do not fit the caps.
+const MAX_REJECTED_CANDIDATES: usize = 48;
+/// How far along the ring a vertex looks for an edge to split.
+const MAX_SPLIT_OFFSET: usize = 128;
+const MAX_FREE_END_COUNT: usize = 48;
 
 /// Indices of members.
 type MemberList = SmallVec<[usize; 9]>;
@@ -51,9 +56,10 @@ impl NeighborGraph {
         for (vertex, index) in vertices.iter().zip(0..) {
             vertices_by_member[vertex.member_index as usize].push(index);
         }
-        let mut graph = Self { vertices, vertices_by_member };
-        graph.add_edges(max_degree, can_add_member);
-        graph
+        let mut builder = GraphBuilder { vertices, max_degree, can_add_member };
+        builder.connect_closest_pairs();
+        builder.fill_remaining_vertices();
+        Self { vertices: builder.vertices, vertices_by_member }
     }
 
     /// Returns the neighbors of member `host_index` that can follow `cell`, best first.
@@ -69,40 +75,105 @@ impl NeighborGraph {
         ranking.sort_by_key(|&(hash, _)| hash);
         ranking.into_iter().map(|(_, vertex)| vertex.member_index as usize)
     }
+}
 
+struct GraphBuilder<F> {
+    vertices: Vec<Vertex>,
+    max_degree: usize,
+    can_add_member: F,
+}
+
+impl<F: Fn(&[usize], usize) -> bool> GraphBuilder<F> {
     /// Connects each pair of vertices that both have room for the other, in order of distance.
-    fn add_edges(&mut self, max_degree: usize, can_add_member: impl Fn(&[usize], usize) -> bool) {
-        let positions: Vec<_> = self.vertices.iter().map(|vertex| vertex.position).collect();
-        let count = positions.len();
-        // The member of each vertex, followed by those of its neighbors.
-        let mut groups: Vec<_> = (self.vertices.iter())
-            .map(|vertex| MemberList::from_slice(&[vertex.member_index as usize]))
-            .collect();
-        let can_connect = |left: &[usize], right: &[usize]| {
-            left.len().max(right.len()) <= max_degree
-                && can_add_member(left, right[0])
-                && can_add_member(right, left[0])
-        };
-        // Groups only grow, so a pair that this search skips can never be connected.
-        let find_edge = |groups: &[MemberList], start: usize, min_offset: usize| {
-            let group = Some(&groups[start]).filter(|group| group.len() <= max_degree)?;
-            let offset = (min_offset..count)
-                .find(|offset| can_connect(group, &groups[(start + offset) % count]))?;
-            let distance = positions[(start + offset) % count].wrapping_sub(positions[start]);
-            Some(Reverse((distance, start, offset)))
-        };
+    fn connect_closest_pairs(&mut self) {
+        let count = self.vertices.len();
         let mut edges: BinaryHeap<_> =
-            (0..count).filter_map(|start| find_edge(&groups, start, 1)).collect();
+            (0..count).filter_map(|start| self.find_edge(start, 1)).collect();
         while let Some(Reverse((_, start, offset))) = edges.pop() {
             let end = (start + offset) % count;
-            if can_connect(&groups[start], &groups[end]) {
-                for (from, to) in [(start, end), (end, start)] {
-                    groups[from].push(self.vertices[to].member_index as usize);
-                    self.vertices[from].neighbors.push(to as u32);
-                }
+            if self.can_connect(start, end) {
+                self.connect_vertices(start, end);
             }
-            edges.extend(find_edge(&groups, start, offset + 1));
+            edges.extend(self.find_edge(start, offset + 1));
         }
+    }
+
+    /// Returns the distance, `start` and the offset of the next vertex that `start` can connect to.
+    fn find_edge(&self, start: usize, min_offset: usize) -> Option<Reverse<(u64, usize, usize)>> {
+        let count = self.vertices.len();
+        let offset = (min_offset..count)
+            .take_while(|_| self.count_free_edges(start) > 0)
+            .filter(|offset| self.count_free_edges((start + offset) % count) > 0)
+            .take(MAX_REJECTED_CANDIDATES)
+            .find(|offset| self.can_connect(start, (start + offset) % count))?;
+        let end_position = self.vertices[(start + offset) % count].position;
+        Some(Reverse((end_position.wrapping_sub(self.vertices[start].position), start, offset)))
+    }
+
+    /// Gives two vertices that still lack neighbors one end each of a nearby edge.
+    fn fill_remaining_vertices(&mut self) {
+        let mut free_ends: Vec<_> = (0..self.vertices.len())
+            .flat_map(|index| std::iter::repeat_n(index, self.count_free_edges(index)))
+            .collect();
+        // With so many, the domains are too uneven for any graph to use them.
+        if free_ends.len() > MAX_FREE_END_COUNT {
+            return;
+        }
+        while let Some(left) = free_ends.pop() {
+            let split = (0..free_ends.len())
+                .rev()
+                .find_map(|index| Some((index, self.find_edge_to_split(left, free_ends[index])?)));
+            let Some((right_index, (start, end))) = split else { continue };
+            for (index, old, new) in
+                [(start, end, left), (end, start, free_ends.remove(right_index))]
+            {
+                self.vertices[index].neighbors.retain(|neighbor| *neighbor as usize != old);
+                self.connect_vertices(index, new);
+            }
+        }
+    }
+
+    /// Returns the closest edge whose ends can take `left` and `right` instead of each other.
+    fn find_edge_to_split(&self, left: usize, right: usize) -> Option<(usize, usize)> {
+        (1..MAX_SPLIT_OFFSET)
+            .map(|offset| (left + offset) % self.vertices.len())
+            .filter(|&start| self.fits_caps(self.list_group(left), start))
+            .flat_map(|start| {
+                self.vertices[start].neighbors.iter().map(move |&end| (start, end as usize))
+            })
+            .find(|&(start, end)| {
+                self.fits_caps(self.list_group(start).filter(|&index| index != end), left)
+                    && self.fits_caps(self.list_group(end).filter(|&index| index != start), right)
+                    && self.fits_caps(
+                        self.list_group(right).chain((left == right).then_some(start)),
+                        end,
+                    )
+            })
+    }
+
+    fn count_free_edges(&self, index: usize) -> usize {
+        self.max_degree - self.vertices[index].neighbors.len()
+    }
+
+    fn can_connect(&self, left: usize, right: usize) -> bool {
+        self.count_free_edges(left).min(self.count_free_edges(right)) > 0
+            && self.fits_caps(self.list_group(left), right)
+            && self.fits_caps(self.list_group(right), left)
+    }
+
+    /// Returns the neighbors of vertex `index`, and that vertex.
+    fn list_group(&self, index: usize) -> impl Iterator<Item = usize> {
+        self.vertices[index].neighbors.iter().map(|&neighbor| neighbor as usize).chain([index])
+    }
+
+    fn fits_caps(&self, group: impl Iterator<Item = usize>, added: usize) -> bool {
+        let get_member = |index: usize| self.vertices[index].member_index as usize;
+        (self.can_add_member)(&group.map(get_member).collect::<MemberList>(), get_member(added))
+    }
+
+    fn connect_vertices(&mut self, left: usize, right: usize) {
+        self.vertices[left].neighbors.push(right as u32);
+        self.vertices[right].neighbors.push(left as u32);
     }
 }
 

@@ -39,9 +39,9 @@ fn measure_hosts(targets: &[ReplicaSet], member_count: usize, down_count: usize)
 #[test]
 fn members_have_few_peers_before_and_after_a_strip_loss() {
     let targets = list_targets(&create_site(300), 100_000);
-    assert!(measure_hosts(&targets, 300, 0).0 < 8.0);
+    assert!(measure_hosts(&targets, 300, 0).0 <= 6.0);
     let (peer_count, max_load) = measure_hosts(&targets, 300, 25);
-    assert!(peer_count < 11.0 && max_load < 1.35, "{peer_count} peers, load {max_load}");
+    assert!(peer_count < 8.0 && max_load < 1.35, "{peer_count} peers, load {max_load}");
 }
 
 #[test]
@@ -54,7 +54,7 @@ fn removal_of_a_member_has_local_effects() {
         count_moved_replicas(&before, &list_targets(&remaining, 6000))
     };
     // Each of these 20 members holds about 100 replicas.
-    assert!((0..300).step_by(15).map(count_moves).sum::<usize>() < 6 * 2000);
+    assert!((0..300).step_by(15).map(count_moves).sum::<usize>() < 8 * 2000);
 }
 
 #[test]

@@ -146,12 +146,16 @@ impl Replica {
         let target = context.environment.select_replicas(self.record.cell);
         let members = &self.record.config().members;
         self.maintenance.is_on_target = target == *members;
-        // A deleted cell has little to copy, and must reach its target to become dormant.
         self.maintenance.needs_move = target != *members
             && (target.first() != members.first()
                 || members.iter().all(|member| target.contains(member))
-                || self.record.header().status.is_deleted()
+                || self.needs_exact_target()
                 || context.environment.count_misplaced_members(members, &target) > 0);
+    }
+
+    /// Nodes look for a system cell at its target, and a deleted cell becomes dormant only there.
+    fn needs_exact_target(&self) -> bool {
+        self.record.header().name.is_system() || self.record.header().status.is_deleted()
     }
 
     fn start_optional_move(&mut self, context: &Context, budget: &mut MaintenanceBudget) {
@@ -388,8 +392,8 @@ impl Replica {
             return;
         }
         let is_current = |member| context.can_vote(member) && host.replication.is_current(member);
-        let is_minimal = self.maintenance.optional_move_deadline <= context.now
-            && !self.record.header().status.is_deleted();
+        let is_minimal =
+            self.maintenance.optional_move_deadline <= context.now && !self.needs_exact_target();
         let count_misplaced =
             |members: &[ReplicaId]| context.environment.count_misplaced_members(members, &target);
         if let Some(next) = plan_next_config(

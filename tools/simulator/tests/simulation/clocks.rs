@@ -140,18 +140,24 @@ fn start_clock_cell(seed: u64) -> (Simulation, usize) {
 
 #[test]
 pub fn calendar_time_is_monotonic_after_failover_to_a_lagging_host() {
-    for (seed, is_read_only) in (0..10).flat_map(|seed| [(seed, false), (seed, true)]) {
+    let cases = [(false, Duration::ZERO), (true, Duration::ZERO), (true, 3 * SECOND)];
+    for (seed, (is_read_only, lease_age)) in (0..10).flat_map(|seed| cases.map(|case| (seed, case)))
+    {
         let (mut simulation, host) = start_clock_cell(seed);
         // Peers with verified time do not adopt a lead of over 90 s.
         simulation.skew_clock(host, 600 * SECOND, 100);
         read_cell_time_ms(&mut simulation, host, is_read_only);
-        simulation.run_for(seed as u32 * SECOND);
+        simulation.run_for(lease_age);
         let previous_ms = read_cell_time_ms(&mut simulation, host, is_read_only);
         simulation.crash_node(host, Crash::PowerLoss);
         let ingress = simulation.list_other_nodes(&[host])[0];
         let unix_ms = read_cell_time_ms(&mut simulation, ingress, true);
         let node_ms = simulation.read_clock(ingress).calendar.unix_ms;
-        assert!(node_ms < previous_ms, "seed {seed}: node time {node_ms} reached {previous_ms}");
+        // Within seconds, the peers follow a host that owns their timeline.
+        assert!(
+            node_ms < previous_ms || !lease_age.is_zero(),
+            "seed {seed}: node time {node_ms} reached {previous_ms}"
+        );
         assert!(
             unix_ms >= previous_ms,
             "seed {seed}: time went back from {previous_ms} to {unix_ms}"

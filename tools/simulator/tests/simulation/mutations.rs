@@ -57,10 +57,17 @@ const CAUGHT_BY_SCENARIOS: [(&str, fn(), &str); 4] = [
         partitions::isolated_host_answers_nothing_from_local_state,
         "the isolated host answered",
     ),
-    ("skip_rollback_check", disks::replica_with_a_rolled_back_disk_does_not_vote, LOST_VOTE),
-    ("wipe_keeps_replica_id", disks::replica_with_a_corrupt_disk_does_not_vote, LOST_VOTE),
+    (
+        "skip_rollback_check",
+        disks::replica_with_a_rolled_back_disk_does_not_vote,
+        "the replica that lost its write voted",
+    ),
+    (
+        "wipe_keeps_replica_id",
+        disks::replica_with_a_corrupt_disk_does_not_vote,
+        "observed synced records that this data directory no longer holds",
+    ),
 ];
-const LOST_VOTE: &str = "the replica that lost its write voted";
 
 /// The tests of other crates that run mutations.
 const OTHER_TEST_PATHS: [&str; 2] = ["../../crates/protocol/tests", "../../crates/storage/tests"];
