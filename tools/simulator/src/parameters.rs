@@ -129,6 +129,8 @@ impl Parameters {
             }
             1 => parameters.load.cell_count = 60,
             2 => (parameters.replica_count, parameters.node_count) = (7, 9),
+            // Enough members for the placement to use neighbors.
+            3 | 4 => parameters.node_count = 14,
             _ => {}
         }
         parameters

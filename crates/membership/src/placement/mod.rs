@@ -26,6 +26,8 @@ use crate::MAX_WEIGHT;
 const RANKING_LENGTH: usize = 10;
 /// In a smaller swarm each member has few peers anyway.
 const MIN_MEMBER_COUNT_FOR_NEIGHBORS: usize = 13;
+/// The neighbors beyond one cell's followers. They spread a failed host's cells over more members.
+const SPARE_NEIGHBOR_COUNT: usize = 2;
 const POWER: usize = 0;
 const RACK: usize = 1;
 
@@ -84,11 +86,9 @@ pub struct Placement {
 impl Placement {
     pub fn new(members: &[PlacementMember], replica_count: usize) -> Self {
         let mut placement = Self::without_neighbors(members, replica_count);
-        let degree =
-            std::env::var("X_NEIGHBORS").map_or(replica_count + 1, |text| text.parse().unwrap());
-        if members.len() >= MIN_MEMBER_COUNT_FOR_NEIGHBORS && degree > 0 {
+        if members.len() >= MIN_MEMBER_COUNT_FOR_NEIGHBORS {
             let group_sizes = placement.caps.iter().map(|caps| caps.iter().sum::<usize>());
-            let degree = group_sizes.fold(degree + 1, usize::min) - 1;
+            let degree = group_sizes.fold(replica_count + SPARE_NEIGHBOR_COUNT, usize::min) - 1;
             let can_add = |selected: &[usize], index| {
                 placement.can_add_member(selected.iter().copied(), index, &[POWER, RACK])
             };

@@ -374,6 +374,8 @@ impl Replica {
 
     /// Catches up lagging followers and, if `may_move`, takes one step toward the target.
     pub fn start_repair(&mut self, context: &mut Context, may_move: bool) {
+        let is_minimal =
+            self.maintenance.optional_move_deadline <= context.now && !self.needs_exact_target();
         let Role::Host(host) = &mut self.role else { return };
         let config = self.record.config();
         for (rank, &member) in config.members.iter().enumerate() {
@@ -392,8 +394,6 @@ impl Replica {
             return;
         }
         let is_current = |member| context.can_vote(member) && host.replication.is_current(member);
-        let is_minimal =
-            self.maintenance.optional_move_deadline <= context.now && !self.needs_exact_target();
         let count_misplaced =
             |members: &[ReplicaId]| context.environment.count_misplaced_members(members, &target);
         if let Some(next) = plan_next_config(

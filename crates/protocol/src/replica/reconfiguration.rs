@@ -56,6 +56,10 @@ pub(super) fn plan_next_config(
             .filter(|(next, _)| has_quorum(next))
             .min_by_key(|(next, outgoing)| (count_misplaced(next), is_current(*outgoing)));
         let Some((next, _)) = best_replacement else { break };
+        // A cap is exceeded, until the next step, only if no progress is possible otherwise.
+        if members != current.members && count_misplaced(&next) > count_misplaced(&members) {
+            break;
+        }
         members = next;
     }
     members.sort_by_key(|member| {

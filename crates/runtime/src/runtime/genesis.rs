@@ -85,7 +85,7 @@ impl<E: Engine> Runtime<E> {
         context.local.swarm_id = Some(genesis.swarm_id);
         context.local.is_initialized = true;
         context.local.clock.join_swarm(context.local.now, genesis.creation_time);
-        context.membership.apply_genesis(genesis);
+        context.membership.apply_genesis(&genesis);
         let mut settings = cellswarm_protocol::Settings::new(
             context.replica,
             genesis.replica_count,

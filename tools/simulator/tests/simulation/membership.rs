@@ -67,3 +67,37 @@ fn second_node_with_the_same_name_exits_with_an_error() {
     simulation.destroy_node(duplicate);
     assert_eq!(simulation.verify_run().reconfiguration_count, 0);
 }
+
+#[test]
+fn lost_voters_are_replaced_at_once_and_valid_configs_move_slowly() {
+    let parameters =
+        Parameters { node_count: 18, grace_period: 5 * SECOND, ..Parameters::default() };
+    let (mut simulation, [lost_node, ingress, ..]) = start_swarm_with::<5>(parameters);
+    let cells: Vec<_> = (0..200).map(|index| create_cell_name(&format!("moved-{index}"))).collect();
+    let call_cells = |simulation: &mut Simulation, ingress, sequence| {
+        for cell in &cells {
+            let mut request =
+                create_sensor_request(sequence, "add", r#"{"key":"sensor","amount":1}"#);
+            request.cell = cell.clone();
+            simulation.execute_request(ingress, request).unwrap();
+        }
+    };
+    let count_cells_off_target = |simulation: &Simulation| {
+        let is_off_target = |cell: &&_| {
+            let replica = simulation.get_replica(simulation.list_members(cell)[0], cell);
+            replica.is_none_or(|replica| !replica.is_on_target)
+        };
+        cells.iter().filter(is_off_target).count()
+    };
+    call_cells(&mut simulation, ingress, 1);
+    simulation.destroy_node(lost_node);
+    let new_node = simulation.add_node(|_| {});
+    simulation.run_for(25 * SECOND);
+    assert!(cells.iter().all(|cell| !simulation.list_members(cell).contains(&lost_node)));
+    assert!(count_cells_off_target(&simulation) > 20);
+    // The new node has no routes.
+    call_cells(&mut simulation, new_node, 2);
+    simulation.run_for(90 * SECOND);
+    assert_eq!(count_cells_off_target(&simulation), 0);
+    simulation.verify_run();
+}
