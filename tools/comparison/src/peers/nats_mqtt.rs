@@ -1,8 +1,8 @@
 //! The device path on the MQTT listener of NATS, which acknowledges a publish once JetStream has
 //! stored it.
 //!
-//! NATS is spared the rest of the job: no handler runs, and nothing is delivered. One idle consumer
-//! keeps the messages in the stream, so that each cell's count can be verified.
+//! NATS is spared the rest of the job: no handler runs, and nothing is delivered. The stream keeps
+//! its messages without a consumer, so that each cell's count can be verified.
 
 use std::net::SocketAddr;
 
@@ -34,12 +34,11 @@ pub async fn prepare_broker(group: &Group) -> Result<()> {
             .await?;
     }
     let client = async_nats::connect(group.members[0].client_address.to_string()).await?;
-    let info = call_api(&client, &format!("STREAM.INFO.{STREAM_NAME}"), json!({})).await?;
+    let mut info = call_api(&client, &format!("STREAM.INFO.{STREAM_NAME}"), json!({})).await?;
     let replica_count = &info["config"]["num_replicas"];
     ensure!(*replica_count == group.members.len(), "{STREAM_NAME} has {replica_count} replicas");
-    let config = json!({"durable_name": "idle", "ack_policy": "explicit", "mem_storage": true});
-    let request = json!({"stream_name": STREAM_NAME, "config": config});
-    call_api(&client, &format!("CONSUMER.DURABLE.CREATE.{STREAM_NAME}.idle"), request).await?;
+    info["config"]["retention"] = "limits".into();
+    call_api(&client, &format!("STREAM.UPDATE.{STREAM_NAME}"), info["config"].take()).await?;
     Ok(())
 }
 
