@@ -2,19 +2,21 @@
 //!
 //! # Invariant
 //!
-//! One call of `run_handler` spends at most `Budget::INLINE` on the caller's thread, or waits a few
+//! One call of `run_handler` or `prepare_runs` spends at most `Budget::INLINE` on the caller's thread, or waits a few
 //! milliseconds for a script. It never compiles a module or starts a process, so
 //! no handler can stall the node's event loop.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use cellswarm_types::{CellId, DeploymentNumber, Engine, Invocation, RunOutcome, RunStatus};
 use rustc_hash::FxHashSet;
 
 use crate::inline_quota::InlineQuota;
+use crate::prepared_runs::PreparedRuns;
 use crate::read_log::divert_read_only_lines;
 use crate::registry::{CompiledCode, TypeRegistry};
-use crate::run::{Budget, FUEL_PER_NANOSECOND, Limits, Run, create_failed_outcome};
+use crate::run::{Budget, Limits, Run, create_failed_outcome};
 use crate::script::ScriptProcess;
 use crate::workers::Workers;
 
@@ -25,6 +27,7 @@ pub struct CellEngine {
     limits: Limits,
     workers: Workers,
     inline_quota: InlineQuota,
+    prepared_runs: PreparedRuns,
     /// Cells whose last run exhausted the inline budget while the workers were at capacity. Their
     /// retries skip the inline attempt, which would otherwise be repeated until a worker is free.
     refused_cells: FxHashSet<CellId>,
@@ -39,13 +42,18 @@ impl CellEngine {
         handle_outcome: impl Fn(u64, RunOutcome) + Send + Sync + 'static,
     ) -> Self {
         let workers = Workers::start(registry.clone(), Box::new(handle_outcome));
-        let (inline_quota, refused_cells) = Default::default();
-        Self { registry, limits, workers, inline_quota, refused_cells }
+        let (inline_quota, prepared_runs, refused_cells) = Default::default();
+        Self { registry, limits, workers, inline_quota, prepared_runs, refused_cells }
     }
 
     /// Returns `None` if the run needs a worker.
     fn try_run_inline(&mut self, run: &mut Run) -> Option<RunOutcome> {
-        if self.refused_cells.remove(&run.invocation.cell.id()) {
+        if let Some(outcome) = self.prepared_runs.take_outcome(run) {
+            count(0, 1);
+            return Some(outcome);
+        }
+        count(1, 1);
+        if !self.refused_cells.is_empty() && self.refused_cells.remove(&run.invocation.cell.id()) {
             return None;
         }
         let budget = self.inline_quota.grant_budget(run.invocation.time);
@@ -54,8 +62,10 @@ impl CellEngine {
             let (mut process, start_time) =
                 (self.workers.try_lock_script_process()?, Instant::now());
             let attempt = process.try_run_inline(run, &script, limits, budget.to_duration());
-            let duration = start_time.elapsed().min(2 * budget.to_duration());
-            self.inline_quota.charge_fuel(duration.as_nanos() as u64 * FUEL_PER_NANOSECOND);
+            self.inline_quota.charge_wait(start_time.elapsed(), budget, 1);
+            script
+                .is_slow
+                .store(attempt.as_ref().is_none_or(|attempt| attempt.is_exhausted), Relaxed);
             attempt?
         } else {
             run.execute_attempt(&mut ScriptProcess::default(), budget)
@@ -65,6 +75,7 @@ impl CellEngine {
     }
 
     fn defer_run(&mut self, run: Run) -> RunStatus {
+        count(2, 1);
         let (cell, is_compiled) =
             (run.invocation.cell.id(), run.deployment.compiled.get().is_some());
         if self.workers.try_submit_run(run) {
@@ -87,6 +98,41 @@ impl Engine for CellEngine {
         self.registry.get_deployment_revision()
     }
 
+    fn can_prepare_runs(&self, type_name: &str) -> bool {
+        cellswarm_types::get_switch!("X_BATCH", 1) == 1
+            && self.registry.find_fast_script(type_name).is_some()
+    }
+
+    fn prepare_runs(&mut self, invocations: Vec<Invocation>) {
+        let mut runs: Vec<Run> = Vec::with_capacity(invocations.len());
+        for invocation in invocations {
+            let deployment = match runs.last().filter(|run| run.invocation.cell == invocation.cell)
+            {
+                Some(previous) => Some(previous.deployment.clone()),
+                None => self.registry.find_fast_script(invocation.cell.type_name()),
+            };
+            let run = deployment.map(|deployment| Run {
+                deployment,
+                invocation,
+                limits: self.limits,
+                started_run: None,
+            });
+            runs.extend(run.filter(|run| !run.needs_migration()));
+        }
+        if let [first, _, ..] = &runs[..]
+            && let Some(mut process) = self.workers.try_lock_script_process()
+            && self.inline_quota.grant_budget(first.invocation.time).fuel == Budget::INLINE.fuel
+        {
+            let start_time = Instant::now();
+            let outcomes = process.run_batch(&runs, Budget::INLINE.to_duration());
+            self.inline_quota.charge_wait(start_time.elapsed(), Budget::INLINE, outcomes.len());
+            count(3, 1);
+            count(4, runs.len());
+            count(5, outcomes.len());
+            self.prepared_runs.store_batch(runs, outcomes);
+        }
+    }
+
     fn run_handler(&mut self, invocation: Invocation) -> RunStatus {
         let type_name = invocation.cell.type_name();
         let deployment = match self.registry.request_deployment(
@@ -106,5 +152,13 @@ impl Engine for CellEngine {
             }
             None => self.defer_run(run),
         }
+    }
+}
+
+fn count(index: usize, amount: usize) {
+    use std::sync::atomic::AtomicUsize;
+    static COUNTS: [AtomicUsize; 6] = [const { AtomicUsize::new(0) }; 6];
+    if COUNTS[index].fetch_add(amount, Relaxed) % 4000 == 3999 && index < 2 {
+        tracing::info!("XCOUNT hit/miss/deferred/batches/sent/done {COUNTS:?}");
     }
 }

@@ -10,6 +10,7 @@
 mod description;
 mod engine;
 mod inline_quota;
+mod prepared_runs;
 mod read_log;
 mod registry;
 mod run;

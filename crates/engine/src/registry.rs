@@ -6,6 +6,7 @@
 //! used types are evicted, and are reported as missing when a run needs them again.
 
 use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -38,6 +39,11 @@ pub(crate) struct Deployment {
 }
 
 impl Deployment {
+    /// Returns `None` for Wasm, and for a script that is not compiled yet.
+    pub fn get_script(&self) -> Option<&Arc<Script>> {
+        if let CompiledCode::Script(script) = self.compiled.get()? { Some(script) } else { None }
+    }
+
     fn estimate_memory_bytes(&self) -> usize {
         let compiled_bytes = self.compiled.get().map_or(0, |code| match code {
             CompiledCode::Wasm(module) => module.memory_bytes(),
@@ -119,6 +125,13 @@ impl TypeRegistry {
 
     pub fn get_deployment(&self, type_name: &str) -> Option<DeploymentNumber> {
         self.0.lock().entries.get(type_name).map(|entry| entry.deployment.number)
+    }
+
+    /// Returns the deployment of `type_name` if its runs are worth batching.
+    pub(crate) fn find_fast_script(&self, type_name: &str) -> Option<Arc<Deployment>> {
+        let registry = self.0.lock();
+        let deployment = &registry.entries.get(type_name)?.deployment;
+        (!deployment.get_script()?.is_slow.load(Relaxed)).then(|| deployment.clone())
     }
 
     /// Sets the function that receives the type name and minimum deployment of each run whose code

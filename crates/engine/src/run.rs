@@ -96,6 +96,14 @@ impl Run {
         }
     }
 
+    pub fn has_same_cell(&self, other: &Self) -> bool {
+        self.invocation.cell == other.invocation.cell
+    }
+
+    pub fn needs_migration(&self) -> bool {
+        self.invocation.get_migration_source(self.deployment.number).is_some()
+    }
+
     pub fn is_script(&self) -> bool {
         crate::Language::from_module(&self.deployment.module) == crate::Language::JavaScript
     }

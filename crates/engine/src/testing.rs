@@ -90,9 +90,7 @@ impl EngineDriver {
         let outcome = self.execute_invocation(invocation);
         if let (Ok(effects), false) = (&outcome.result, is_read_only) {
             self.state_deployment = outcome.deployment;
-            for (key, value) in &effects.writes {
-                self.state.set(key, value.clone());
-            }
+            effects.apply_writes(&mut self.state);
         }
         outcome
     }

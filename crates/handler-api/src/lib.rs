@@ -13,4 +13,5 @@ mod transaction;
 pub use local_time::{encode_local_time, get_utc_offset_ms};
 pub use manual_clock::ManualClock;
 pub use random::RandomSequence;
+pub use state::StateOverlay;
 pub use transaction::{Transaction, parse_destination};

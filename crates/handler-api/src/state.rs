@@ -2,85 +2,139 @@
 //!
 //! # Invariant
 //!
-//! `writes` holds a deletion only for a key of `committed`, so its size is bounded by the state
+//! `writes` holds a deletion only for a key that exists before the run, so its size is bounded by the state
 //! limits however many operations a run performs.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 
 use bytes::Bytes;
-use cellswarm_types::{CellError, ErrorCode, KeyState, Table};
+use cellswarm_types::{CellError, Effects, ErrorCode, RangeWrite, Table};
 
 use crate::limits::{MAX_KEY_BYTES, MAX_KEY_COUNT, check_limit};
 
-pub(crate) struct StateOverlay {
+/// A shorter value is written whole, and so is one with more edited ranges.
+const MIN_RANGE_WRITE_VALUE_BYTES: usize = 1024;
+const MAX_EDITED_RANGE_COUNT: usize = 16;
+
+struct Write {
+    value: Option<Vec<u8>>,
+    /// The only parts in which `value` differs from the value before the run, if they are known.
+    edited_ranges: Option<Vec<Range<usize>>>,
+}
+
+pub struct StateOverlay {
     committed: Table,
-    writes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    /// The writes of the earlier runs of a batch, which `committed` does not have yet.
+    earlier_writes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    writes: BTreeMap<Vec<u8>, Write>,
     byte_count: usize,
     key_count: usize,
     max_state_bytes: usize,
 }
 
 impl StateOverlay {
-    pub fn new(committed: Table, max_state_bytes: usize) -> Self {
+    pub(crate) fn new(committed: Table, max_state_bytes: usize) -> Self {
         let (byte_count, key_count) = (committed.byte_count(), committed.len());
-        Self { committed, writes: BTreeMap::new(), byte_count, key_count, max_state_bytes }
+        let (earlier_writes, writes) = Default::default();
+        Self { committed, earlier_writes, writes, byte_count, key_count, max_state_bytes }
     }
 
-    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        match self.writes.get(key) {
-            Some(value) => value.as_deref(),
-            None => self.committed.get(key),
-        }
+    pub(crate) fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        self.writes.get(key).map_or_else(|| self.get_original(key), |write| write.value.as_deref())
     }
 
-    pub fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), CellError> {
+    pub(crate) fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), CellError> {
         self.reserve_entry(key, value.len())?;
-        self.writes.insert(key.to_vec(), Some(value.to_vec()));
+        self.writes
+            .insert(key.to_vec(), Write { value: Some(value.to_vec()), edited_ranges: None });
         Ok(())
     }
 
-    pub fn write_range(&mut self, key: &[u8], offset: usize, data: &[u8]) -> Result<(), CellError> {
+    pub(crate) fn write_range(
+        &mut self,
+        key: &[u8],
+        offset: usize,
+        data: &[u8],
+    ) -> Result<(), CellError> {
         let length = self.get(key).map_or(0, <[u8]>::len);
         check_limit("the offset of a ranged write", offset, length)?;
         let end = offset + data.len();
         self.reserve_entry(key, length.max(end))?;
-        let copy_committed = || self.committed.get(key).map(|value| value.to_vec());
-        let value = self.writes.entry(key.to_vec()).or_insert_with(copy_committed);
-        let value = value.get_or_insert_default();
+        let write = self.writes.entry(key.to_vec()).or_insert_with(|| Write {
+            // From now on, only the presence of the earlier value is read, so it moves.
+            value: match self.earlier_writes.get_mut(key) {
+                Some(value) => value.as_mut().map(std::mem::take),
+                None => self.committed.get(key).map(<[u8]>::to_vec),
+            },
+            edited_ranges: (length >= MIN_RANGE_WRITE_VALUE_BYTES).then(Vec::new),
+        });
+        write.edited_ranges.take_if(|ranges| {
+            ranges.push(offset..end);
+            end > length
+                || ranges.len() > MAX_EDITED_RANGE_COUNT
+                || ranges.iter().map(|range| key.len() + range.len()).sum::<usize>() > length / 2
+        });
+        let value = write.value.get_or_insert_default();
         value.resize(length.max(end), 0);
         value[offset..end].copy_from_slice(data);
         Ok(())
     }
 
-    pub fn delete(&mut self, key: &[u8]) {
+    pub(crate) fn delete(&mut self, key: &[u8]) {
         let Some(value) = self.get(key) else { return };
         self.byte_count -= key.len() + value.len();
         self.key_count -= 1;
-        if self.committed.get(key).is_some() {
-            self.writes.insert(key.to_vec(), None);
+        if self.get_original(key).is_some() {
+            self.writes.insert(key.to_vec(), Write { value: None, edited_ranges: None });
         } else {
             self.writes.remove(key);
         }
     }
 
     /// Returns the keys with `prefix` in order, and the number of entries that were visited.
-    pub fn list_keys<'a>(&'a self, prefix: &'a [u8]) -> (Vec<&'a [u8]>, usize) {
+    pub(crate) fn list_keys<'a>(&'a self, prefix: &'a [u8]) -> (Vec<&'a [u8]>, usize) {
         let mut keys: Vec<&[u8]> = self.committed.scan_prefix(prefix).map(|(key, _)| key).collect();
-        let mut visited_count = keys.len();
-        keys.retain(|key| !self.writes.contains_key(*key));
-        let writes = self.writes.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
-        for (key, value) in writes.take_while(|(key, _)| key.starts_with(prefix)) {
-            visited_count += 1;
-            keys.extend(value.is_some().then_some(&key[..]));
-        }
-        // The stable sort merges the two ascending runs in linear time.
+        keys.extend(scan_keys(&self.earlier_writes, prefix).chain(scan_keys(&self.writes, prefix)));
+        let visited_count = keys.len();
+        // The stable sort merges the ascending runs in linear time.
         keys.sort();
+        keys.dedup();
+        keys.retain(|key| {
+            let written = self.writes.get(*key).map(|write| &write.value);
+            written.or_else(|| self.earlier_writes.get(*key)).is_none_or(Option::is_some)
+        });
         (keys, visited_count)
     }
 
-    pub fn into_writes(self) -> Vec<KeyState> {
-        self.writes.into_iter().map(|(key, value)| (key.into(), value.map(Bytes::from))).collect()
+    pub(crate) fn has_writes(&self) -> bool {
+        !self.writes.is_empty()
+    }
+
+    /// Moves the run's writes to `effects`. With `keeps_writes`, a further run sees them.
+    pub(crate) fn take_writes(&mut self, effects: &mut Effects, keeps_writes: bool) {
+        while let Some((key, Write { value, edited_ranges })) = self.writes.pop_first() {
+            if let Some((ranges, bytes)) = edited_ranges.zip(value.as_ref()) {
+                effects.range_writes.extend(ranges.into_iter().map(|range| RangeWrite {
+                    key: key.clone(),
+                    offset: range.start,
+                    data: bytes[range].to_vec(),
+                }));
+                self.earlier_writes.extend(keeps_writes.then_some((key, value)));
+                continue;
+            }
+            match self.earlier_writes.get_mut(&key) {
+                _ if !keeps_writes => {}
+                Some(earlier) => earlier.clone_from(&value),
+                None => _ = self.earlier_writes.insert(key.clone(), value.clone()),
+            }
+            effects.writes.push((key.into(), value.map(Bytes::from)));
+        }
+    }
+
+    /// Returns the value at `key` before the run.
+    fn get_original(&self, key: &[u8]) -> Option<&[u8]> {
+        self.earlier_writes.get(key).map_or_else(|| self.committed.get(key), Option::as_deref)
     }
 
     /// Accounts for `key` holding `value_length` bytes. A state that is already above the limit,
@@ -104,4 +158,12 @@ impl StateOverlay {
         (self.byte_count, self.key_count) = (byte_count, key_count);
         Ok(())
     }
+}
+
+fn scan_keys<'a, T>(
+    map: &'a BTreeMap<Vec<u8>, T>,
+    prefix: &'a [u8],
+) -> impl Iterator<Item = &'a [u8]> {
+    let entries = map.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
+    entries.map(|(key, _)| &key[..]).take_while(move |key| key.starts_with(prefix))
 }

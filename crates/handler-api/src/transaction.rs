@@ -67,8 +67,7 @@ impl Transaction {
 
     /// Returns the deployment that wrote the state, if it is earlier than the one that runs.
     pub fn get_migration_source(&self) -> Option<DeploymentNumber> {
-        let source = self.invocation.state_deployment;
-        (1..self.deployment).contains(&source).then_some(source)
+        self.invocation.get_migration_source(self.deployment)
     }
 
     /// Ends the migration phase, in which even a read-only run may write.
@@ -197,17 +196,40 @@ impl Transaction {
         ))
     }
 
-    /// Ends the run. A read-only invocation discards the effects of the migration hook.
+    /// True for a read-only invocation, which discards the effects of the migration hook.
+    pub fn discards_writes(&self) -> bool {
+        self.invocation.is_read_only
+    }
+
     pub fn finish(self, result: Result<(), CellError>) -> RunOutcome {
+        self.finish_in_batch(result, false).0
+    }
+
+    /// Replaces the invocation's state with the one that the previous run of a batch has left.
+    pub fn inherit_state(&mut self, state: StateOverlay) {
+        self.state = state;
+    }
+
+    /// Like [`Self::finish`]. With `has_successor`, also returns the state after the run's outcome is
+    /// applied, unless writes had to be discarded.
+    pub fn finish_in_batch(
+        mut self,
+        result: Result<(), CellError>,
+        has_successor: bool,
+    ) -> (RunOutcome, Option<StateOverlay>) {
         let result = match result {
-            Ok(()) if self.invocation.is_read_only => {
+            Ok(()) if self.discards_writes() => {
                 let Effects { reply, has_read_time, .. } = self.effects;
                 Ok(Effects { reply, has_read_time, ..Effects::default() })
             }
-            Ok(()) => Ok(Effects { writes: self.state.into_writes(), ..self.effects }),
+            Ok(()) => {
+                self.state.take_writes(&mut self.effects, has_successor);
+                Ok(self.effects)
+            }
             Err(error) => Err(error.code.with_message(truncate_text(&error.message))),
         };
-        RunOutcome { deployment: self.deployment, result, log_lines: self.log_lines }
+        let outcome = RunOutcome { deployment: self.deployment, result, log_lines: self.log_lines };
+        (outcome, (has_successor && !self.state.has_writes()).then_some(self.state))
     }
 
     fn check_writable(&self, operation: &str) -> Result<(), CellError> {

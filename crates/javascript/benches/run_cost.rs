@@ -1,5 +1,6 @@
 //! Measures the wall time, CPU time and memory of small TypeScript runs, with all threads and child
 //! processes, and checks every reply. Run it with `cargo bench -p cellswarm-javascript --bench run_cost`.
+//! A further argument selects the rows whose names contain it.
 
 use std::collections::HashMap;
 use std::fs;
@@ -17,6 +18,8 @@ const DURATION: Duration = Duration::from_secs(1);
 struct Workload {
     has_varying_key: bool,
     is_range_edit: bool,
+    is_reading: bool,
+    batch_size: usize,
     extra_type_count: usize,
     library_bytes: usize,
     pause: Duration,
@@ -27,17 +30,30 @@ fn main() {
     println!(
         "| Run on 64 KiB of state | Median µs | CPU µs | Script process KiB |\n| --- | --- | --- | --- |"
     );
-    let base = Workload::default();
+    let filter =
+        std::env::args().skip(1).find(|argument| argument != "--bench").unwrap_or_default();
+    let base = Workload { batch_size: 1, ..Workload::default() };
+    let reading = Workload { is_reading: true, ..base };
     let site = Workload { extra_type_count: 19, library_bytes: 150_000, ..base };
     for (name, workload) in [
         ("One of 1,024 keys, always the same", base),
         ("One of 1,024 keys, chosen by the payload", Workload { has_varying_key: true, ..base }),
         ("16 bytes of one value, and a counter", Workload { is_range_edit: true, ..base }),
+        ("A reading that updates statistics", reading),
+        ("The same, 4 runs per batch", Workload { batch_size: 4, ..reading }),
+        ("The same, 32 runs per batch", Workload { batch_size: 32, ..reading }),
+        (
+            "Keys from the payload, 32 per batch",
+            Workload { has_varying_key: true, batch_size: 32, ..base },
+        ),
+        ("Range edits, 32 per batch", Workload { is_range_edit: true, batch_size: 32, ..base }),
         ("With 150 KB of top-level code", Workload { extra_type_count: 0, ..site }),
         ("That type and 19 others in turn", site),
         ("The same at 400 runs/s", Workload { pause: Duration::from_micros(2500), ..site }),
     ] {
-        println!("| {name} | {} |", measure_workload(workload));
+        if name.contains(&filter) {
+            println!("| {name} | {} |", measure_workload(workload));
+        }
     }
 }
 
@@ -63,33 +79,58 @@ fn create_driver(workload: Workload) -> EngineDriver {
     driver
 }
 
+/// Returns the invocation of the run `index`, and the number of the counter that it increments.
+fn create_invocation(
+    driver: &mut EngineDriver,
+    workload: Workload,
+    index: usize,
+) -> (Invocation, usize) {
+    let key = if workload.has_varying_key { index * 389 % 1024 } else { 0 };
+    let (method, payload) = if workload.is_range_edit {
+        ("edit", format!(r#"{{"offset":{},"length":16}}"#, index % 60_000))
+    } else if workload.is_reading {
+        let (probe, fraction) = (index % 300, index % 97);
+        ("record", format!(r#"{{"probe":{probe},"temperature":21.{fraction},"timeMs":{index}}}"#))
+    } else {
+        ("add", format!(r#"{{"key":"{key:063}","amount":1}}"#))
+    };
+    let cell = format!("type-{}/a", index % (workload.extra_type_count + 1)).parse().unwrap();
+    let (calendar, state) = Default::default();
+    (Invocation { cell, calendar, state, ..driver.create_invocation(method, &payload) }, key)
+}
+
 fn measure_workload(workload: Workload) -> String {
     let (mut driver, mut counters) = (create_driver(workload), HashMap::new());
-    let mut time_run = |index: usize| {
-        let type_index = index % (workload.extra_type_count + 1);
-        let key = if workload.has_varying_key { index * 389 % 1024 } else { 0 };
-        let (method, payload) = if workload.is_range_edit {
-            ("edit", format!(r#"{{"offset":{},"length":16}}"#, index % 60_000))
-        } else {
-            ("add", format!(r#"{{"key":"{key:063}","amount":1}}"#))
-        };
-        let cell = format!("type-{type_index}/a").parse().unwrap();
-        let invocation = Invocation { cell, ..driver.create_invocation(method, &payload) };
+    let batch_size = workload.batch_size;
+    let mut time_run = |batch_index: usize| {
+        let indexes = batch_index * batch_size..(batch_index + 1) * batch_size;
+        let (invocations, keys): (Vec<_>, Vec<_>) =
+            indexes.map(|index| create_invocation(&mut driver, workload, index)).unzip();
         std::thread::sleep(workload.pause);
         let start_time = Instant::now();
-        let reply = driver.run_invocation(invocation).result.unwrap().reply;
+        if batch_size > 1 {
+            let add_state = |invocation| Invocation { state: driver.state.clone(), ..invocation };
+            driver.engine.prepare_runs(invocations.iter().cloned().map(add_state).collect());
+        }
+        let replies = Vec::from_iter(invocations.into_iter().map(|invocation| {
+            let invocation = Invocation { state: driver.state.clone(), ..invocation };
+            driver.run_invocation(invocation).result.unwrap().reply
+        }));
         let duration = start_time.elapsed();
-        let expected_count = counters.entry(key).and_modify(|count| *count += 1).or_insert(1);
-        assert_eq!(reply, format!(r#"{{"value":{expected_count}}}"#));
-        duration
+        for (key, reply) in keys.into_iter().zip(replies) {
+            let expected_count = counters.entry(key).and_modify(|count| *count += 1).or_insert(1);
+            assert_eq!(reply, format!(r#"{{"value":{expected_count}}}"#));
+        }
+        duration / batch_size as u32
     };
     (0..100).for_each(|index| _ = time_run(index));
     let processes: Vec<_> = list_children().chain(["/proc/self".into()]).collect();
     let (start_cpu_ns, start_time) = (read_cpu_nanoseconds(&processes), Instant::now());
     let mut samples: Vec<_> =
         (0..).take_while(|_| start_time.elapsed() < DURATION).map(time_run).collect();
-    let cpu_us =
-        (read_cpu_nanoseconds(&processes) - start_cpu_ns) as f64 / 1e3 / samples.len() as f64;
+    let cpu_us = (read_cpu_nanoseconds(&processes) - start_cpu_ns) as f64
+        / 1e3
+        / (samples.len() * batch_size) as f64;
     samples.sort();
     let median_us = samples[samples.len() / 2].as_secs_f64() * 1e6;
     let memory_kib: u64 =

@@ -11,14 +11,14 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellswarm_engine::script::protocol::{Command, Query, Slice};
+use cellswarm_engine::script::protocol::{Command, Slice};
 use cellswarm_handler_api::limits::{check_effect_payload, truncate_text};
 use cellswarm_handler_api::{encode_local_time, get_utc_offset_ms, parse_destination};
 use cellswarm_types::{CellError, CellSend, EmittedEvent, ErrorCode, TimerSchedule, TimerSetting};
-use rquickjs::{Ctx, Exception, FromJs, Function, Object, TypedArray, Value};
+use rquickjs::{CString, Ctx, Exception, FromJs, Function, Object, TypedArray, Value};
 
 use crate::channel::MAX_CALL_BYTES;
-use crate::json::{EncodeError, encode_value, format_value};
+use crate::json::{EncodeError, copy_json, encode_value, format_value};
 use crate::remote_transaction::RemoteTransaction;
 
 pub struct HostState {
@@ -66,14 +66,6 @@ pub fn send_command(
     call_host(context, state, |transaction| transaction.send_command(command))
 }
 
-fn send_query<T: serde::de::DeserializeOwned>(
-    context: &Ctx,
-    state: &SharedHostState,
-    query: Query,
-) -> rquickjs::Result<T> {
-    call_host(context, state, |transaction| transaction.send_query(query))
-}
-
 /// Fails the run if JSON would lose a part of `value`. `root` names `value` in that error.
 pub fn encode_json(
     state: &SharedHostState,
@@ -96,6 +88,11 @@ fn encode_payload(
     root: fmt::Arguments,
 ) -> rquickjs::Result<Vec<u8>> {
     if payload.is_undefined() { Ok(Vec::new()) } else { encode_json(state, payload, root) }
+}
+
+/// Fails for a lone surrogate.
+fn convert_to_text<'a>(text: &'a CString) -> rquickjs::Result<&'a str> {
+    Ok(str::from_utf8(text.as_bytes())?)
 }
 
 /// An offset or a length. The conversion to `usize` would accept NaN and fractions.
@@ -177,36 +174,42 @@ fn define_state_functions<'js>(
     host: &Object<'js>,
     state: &SharedHostState,
 ) -> rquickjs::Result<()> {
-    let decode_text = |bytes: Bytes| String::from_utf8_lossy(&bytes).into_owned();
     define_functions!(host, context, state, {
-        fn getValue(key: String) {
-            let json = call_host(context, state, |transaction| transaction.get_value(key))?;
-            json.map(|json| context.json_parse(decode_text(json))).transpose()
+        fn getValue(key: CString<'js>) {
+            let key = convert_to_text(&key)?;
+            let json = call_host(context, state, |transaction| {
+                Ok(transaction.get_value(key)?.map(copy_json))
+            })?;
+            json.map(|json| context.json_parse(json)).transpose()
         }
-        fn putValue(key: String, value: Value<'js>) {
+        fn putValue(key: CString<'js>, value: Value<'js>) {
+            let key = convert_to_text(&key)?;
             let json = encode_json(state, &value, format_args!("state[{key:?}]"))?;
-            send_command(context, state, Command::PutValue { key: &key, value: Slice(&json) })
+            send_command(context, state, Command::PutValue { key, value: Slice(&json) })
         }
-        fn deleteValue(key: String) {
-            send_command(context, state, Command::DeleteValue { key: &key })
+        fn deleteValue(key: CString<'js>) {
+            send_command(context, state, Command::DeleteValue { key: convert_to_text(&key)? })
         }
         fn listKeys(prefix: String) {
-            let keys: Vec<Bytes> = send_query(context, state, Query::Keys { prefix: &prefix })?;
-            Ok(keys.into_iter().map(decode_text).collect::<Vec<_>>())
+            call_host(context, state, |transaction| transaction.list_keys(&prefix))
         }
-        fn getLength(key: String) {
-            send_query::<Option<usize>>(context, state, Query::Length { key: &key })
+        fn getLength(key: CString<'js>) {
+            let key = convert_to_text(&key)?;
+            call_host(context, state, |transaction| transaction.get_length(key))
         }
-        fn readRange(key: String, offset: ByteCount, length: ByteCount) {
-            let query = Query::Value { key: &key, offset: offset.0, length: length.0 };
-            let bytes: Option<Bytes> = send_query(context, state, query)?;
+        fn readRange(key: CString<'js>, offset: ByteCount, length: ByteCount) {
+            let key = convert_to_text(&key)?;
+            let bytes = call_host(context, state, |transaction| {
+                transaction.read_range(key, offset.0, length.0)
+            })?;
             bytes.map(|bytes| TypedArray::new_copy(context.clone(), bytes)).transpose()
         }
-        fn writeRange(key: String, offset: ByteCount, data: TypedArray<'js, u8>) {
+        fn writeRange(key: CString<'js>, offset: ByteCount, data: TypedArray<'js, u8>) {
+            let key = convert_to_text(&key)?;
             call_host(context, state, |transaction| {
                 // SAFETY: no script code runs while the slice exists.
                 let data = Slice(unsafe { data.as_bytes() }.unwrap_or_default());
-                transaction.send_command(Command::WriteRange { key: &key, offset: offset.0, data })
+                transaction.send_command(Command::WriteRange { key, offset: offset.0, data })
             })
         }
     })
@@ -227,9 +230,9 @@ fn define_effect_functions<'js>(
         ) {
             let encode = |value: Value, role| -> rquickjs::Result<Bytes> {
                 Ok(if is_text {
-                    let text: rquickjs::CString = value.get()?;
+                    let text: CString = value.get()?;
                     call_host(context, state, |_| check_effect_payload(text.as_bytes()))?;
-                    Bytes::copy_from_slice(str::from_utf8(text.as_bytes())?.as_bytes())
+                    Bytes::copy_from_slice(convert_to_text(&text)?.as_bytes())
                 } else {
                     encode_json(state, &value, format_args!("event {name}: {role}"))?.into()
                 })

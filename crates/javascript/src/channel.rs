@@ -35,16 +35,20 @@ impl Channel {
         codec::encode_into(message, &mut self.output);
     }
 
-    /// Returns the length of the frame so far. Refuses a call that the node must not have to buffer.
-    pub fn append_call(&mut self, call: &HostCall) -> Result<usize, CellError> {
+    /// Refuses a call that the node must not have to buffer.
+    pub fn append_call(&mut self, call: &HostCall) -> Result<(), CellError> {
         let start = self.output.len();
         self.append_message(call);
         if self.output.len() - start <= MAX_CALL_BYTES {
-            return Ok(self.output.len());
+            return Ok(());
         }
         self.output.truncate(start);
         Err(ErrorCode::HandlerError
             .with_message(format!("the arguments of a cell call have over {MAX_CALL_BYTES} bytes")))
+    }
+
+    pub fn is_frame_full(&self) -> bool {
+        self.output.len() > RETAINED_BUFFER_BYTES
     }
 
     pub fn send_frame(&mut self) {

@@ -79,6 +79,17 @@ pub fn format_value(value: &Value) -> rquickjs::Result<String> {
     Ok(String::from_utf8_lossy(&encoder.output).into_owned())
 }
 
+/// Returns `json` as UTF-8, with capacity for the terminator that the parser appends.
+pub fn copy_json(json: &[u8]) -> Vec<u8> {
+    let mut text = Vec::with_capacity(json.len() + 1);
+    if json.is_ascii() {
+        text.extend(json)
+    } else {
+        text.extend(String::from_utf8_lossy(json).as_bytes())
+    }
+    text
+}
+
 struct Encoder<'js> {
     output: Vec<u8>,
     /// The arrays and objects that enclose the current position.

@@ -22,6 +22,7 @@ mod process_limits;
 mod promises;
 mod remote_transaction;
 mod sandbox;
+mod state_cache;
 mod test_runner;
 mod transpile;
 mod worker;

@@ -5,19 +5,19 @@
 //!
 //! Each cached entry is what the node would answer after it has applied the buffered commands.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cellswarm_engine::script::protocol::{
-    Command, Failure, HostCall, MAX_PREFETCHED_KEYS, Query, RunTask, Slice,
+    Command, Failure, HostCall, MAX_PREFETCHED_KEYS, Query, RunTask, get_range,
 };
 use cellswarm_handler_api::RandomSequence;
-use cellswarm_types::{CalendarTime, CellError, KeyState, codec};
+use cellswarm_types::{CalendarTime, CellError, ContentId, KeyState, codec};
 use serde::de::DeserializeOwned;
 
 use crate::channel::Channel;
+use crate::state_cache::StateCache;
 
-const MAX_BUFFERED_BYTES: usize = 128 << 10;
 /// The node keeps the keys that each method has read last, so long ones are omitted.
 const MAX_PREDICTED_KEY_BYTES: usize = 128;
 
@@ -37,35 +37,36 @@ pub struct RemoteTransaction {
     pub cell: String,
     pub calendar: CalendarTime,
     pub random: RandomSequence,
-    /// `None` means that the key is absent.
-    cache: BTreeMap<Bytes, Option<Bytes>>,
-    /// True if every key that is not in `cache` is absent.
-    is_cache_complete: bool,
-    read_keys: Vec<String>,
-    query_count: usize,
-    max_query_count: usize,
+    cache: StateCache,
+    next_state_id: ContentId,
+    /// The encoded keys that the run has read first.
+    read_keys: Vec<u8>,
+    read_count: usize,
+    has_missed_value: bool,
+    has_written_state: bool,
+    has_failed_query: bool,
     is_synchronous: bool,
     has_read_time: bool,
 }
 
 impl RemoteTransaction {
-    pub fn new(channel: Channel, task: &RunTask) -> Self {
-        let copy = |slice: Slice| Bytes::copy_from_slice(slice.0);
+    pub fn new(channel: Channel, task: &RunTask, zone: Arc<str>, cache: StateCache) -> Self {
         Self {
             channel,
             cell: task.cell.to_owned(),
-            calendar: task.calendar.clone(),
+            calendar: CalendarTime {
+                unix_ms: task.unix_ms,
+                is_verified: task.is_time_verified,
+                zone,
+            },
             random: RandomSequence::new(task.random_seed),
-            cache: task
-                .state
-                .entries
-                .iter()
-                .map(|(key, value)| (copy(*key), value.map(copy)))
-                .collect(),
-            is_cache_complete: task.state.is_complete,
-            read_keys: Vec::new(),
-            query_count: 0,
-            max_query_count: task.state.max_query_count,
+            cache,
+            next_state_id: task.next_state_id,
+            read_keys: Vec::with_capacity(MAX_PREDICTED_KEY_BYTES),
+            read_count: 0,
+            has_missed_value: false,
+            has_written_state: false,
+            has_failed_query: false,
             is_synchronous: task.is_synchronous,
             has_read_time: false,
         }
@@ -73,42 +74,64 @@ impl RemoteTransaction {
 
     /// The error may be that of an earlier command.
     pub fn send_command(&mut self, command: Command) -> Result<(), CellError> {
-        let copy = Bytes::copy_from_slice;
-        match command {
-            Command::PutValue { key, value } => {
-                _ = self.cache.insert(copy(key.as_bytes()), Some(copy(value.0)))
-            }
-            Command::DeleteValue { key } => _ = self.cache.remove(key.as_bytes()),
-            Command::WriteRange { key, .. } => {
-                self.cache.remove(key.as_bytes());
-                self.is_cache_complete = false;
-            }
-            _ => {}
+        let call = HostCall::Command(command);
+        self.channel.append_call(&call)?;
+        if let HostCall::Command(command) = &call
+            && command.writes_state()
+        {
+            self.has_written_state = true;
+            self.cache.apply_command(command);
         }
-        let buffered_bytes = self.channel.append_call(&HostCall::Command(command))?;
-        if self.is_synchronous || buffered_bytes > MAX_BUFFERED_BYTES {
+        if self.is_synchronous || self.channel.is_frame_full() {
             return self.send_query(Query::Status);
         }
         Ok(())
     }
 
-    pub fn send_query<T: DeserializeOwned>(&mut self, query: Query) -> Result<T, CellError> {
-        query_node(&mut self.channel, query)
+    pub fn get_value(&mut self, key: &str) -> Result<Option<&[u8]>, CellError> {
+        if self.read_count < MAX_PREFETCHED_KEYS && key.len() <= MAX_PREDICTED_KEY_BYTES {
+            self.read_count += 1;
+            codec::encode_into(key, &mut self.read_keys);
+        }
+        if !self.try_cache_entry(key)? {
+            self.has_missed_value = true;
+            let query = Query::Value { key, offset: 0, length: usize::MAX };
+            // Only present keys are cached, so the state's limits bound the cache.
+            if let Some(value) = self.send_query::<Option<Bytes>>(query)? {
+                self.cache.insert_entry(key.as_bytes(), Some(value.into()));
+            }
+        }
+        Ok(self.cache.get_entry(key).flatten())
     }
 
-    pub fn get_value(&mut self, key: String) -> Result<Option<Bytes>, CellError> {
-        let value = match self.cache.get(key.as_bytes()) {
-            Some(value) => value.clone(),
-            None if self.is_cache_complete => None,
-            None => self.fetch_value(&key)?,
-        };
-        if self.read_keys.len() < MAX_PREFETCHED_KEYS
-            && key.len() <= MAX_PREDICTED_KEY_BYTES
-            && !self.read_keys.contains(&key)
-        {
-            self.read_keys.push(key);
+    pub fn get_length(&mut self, key: &str) -> Result<Option<usize>, CellError> {
+        if !self.try_cache_entry(key)? {
+            return self.send_query(Query::Length { key });
         }
-        Ok(value)
+        Ok(self.cache.get_entry(key).flatten().map(<[u8]>::len))
+    }
+
+    pub fn read_range(
+        &mut self,
+        key: &str,
+        offset: usize,
+        length: usize,
+    ) -> Result<Option<Bytes>, CellError> {
+        if !self.try_cache_entry(key)? {
+            return self.send_query(Query::Value { key, offset, length });
+        }
+        let value = self.cache.get_entry(key).flatten();
+        Ok(value.map(|value| Bytes::copy_from_slice(get_range(value, offset, length))))
+    }
+
+    pub fn list_keys(&mut self, prefix: &str) -> Result<Vec<String>, CellError> {
+        let decode_key = |key: &[u8]| String::from_utf8_lossy(key).into_owned();
+        if let Some(keys) = self.cache.list_keys(prefix) {
+            return Ok(keys.map(decode_key).collect());
+        }
+        self.handle_miss()?;
+        let keys: Vec<Bytes> = self.send_query(Query::Keys { prefix })?;
+        Ok(keys.iter().map(|key| decode_key(key)).collect())
     }
 
     pub fn read_time(&mut self) -> Result<&CalendarTime, CellError> {
@@ -118,27 +141,40 @@ impl RemoteTransaction {
         Ok(&self.calendar)
     }
 
-    pub fn finish(mut self, result: Result<(), Failure>) -> Channel {
-        let read_keys =
-            self.read_keys.iter().filter(|_| self.query_count > 0).map(String::as_str).collect();
+    /// Also returns the state that the run leaves. If that is unknown, the batch must end.
+    pub fn finish(mut self, result: Result<(), Failure>) -> (Channel, Option<StateCache>) {
+        let (mut read_keys, mut encoded_keys) = (Vec::new(), &self.read_keys[..]);
+        while self.has_missed_value
+            && let Ok(key) = codec::decode_next(&mut encoded_keys)
+        {
+            read_keys.extend((!read_keys.contains(&key)).then_some(key));
+        }
+        let is_known = !self.has_failed_query && (result.is_ok() || !self.has_written_state);
+        if self.has_written_state {
+            self.cache.id = self.next_state_id;
+        }
         self.channel.append_message(&HostCall::Finish { result, read_keys });
-        self.channel.send_frame();
-        self.channel
+        (self.channel, is_known.then_some(self.cache))
     }
 
-    fn fetch_value(&mut self, key: &str) -> Result<Option<Bytes>, CellError> {
-        self.query_count += 1;
-        if self.query_count.is_multiple_of(self.max_query_count + 1) {
-            self.cache = self.send_query::<Vec<KeyState>>(Query::State)?.into_iter().collect();
-            self.is_cache_complete = true;
-            return Ok(self.cache.get(key.as_bytes()).cloned().flatten());
+    fn send_query<T: DeserializeOwned>(&mut self, query: Query) -> Result<T, CellError> {
+        query_node(&mut self.channel, query).inspect_err(|_| self.has_failed_query = true)
+    }
+
+    /// Returns false if the caller must ask the node about `key`.
+    fn try_cache_entry(&mut self, key: &str) -> Result<bool, CellError> {
+        Ok(self.cache.get_entry(key).is_some() || self.handle_miss()?)
+    }
+
+    /// Returns true if it has fetched the whole state.
+    fn handle_miss(&mut self) -> Result<bool, CellError> {
+        let needs_state = self.cache.record_miss();
+        if needs_state {
+            for (key, value) in self.send_query::<Vec<KeyState>>(Query::State)? {
+                self.cache.insert_entry(&key, value.map(Vec::from));
+            }
+            self.cache.mark_complete();
         }
-        let value: Option<Bytes> =
-            self.send_query(Query::Value { key, offset: 0, length: usize::MAX })?;
-        // Only present keys are cached, so the state's limits bound the cache.
-        if value.is_some() {
-            self.cache.insert(Bytes::copy_from_slice(key.as_bytes()), value.clone());
-        }
-        Ok(value)
+        Ok(needs_state)
     }
 }

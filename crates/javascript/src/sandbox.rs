@@ -21,10 +21,12 @@ use crate::cpu_timer::{has_cpu_timer_expired, set_cpu_timer};
 use crate::exception::{Failure, append_stack, create_memory_failure};
 use crate::exports::{Exports, FunctionPosition, read_exports};
 use crate::heap::{HeapImage, ImageBuilder, PoolAllocator, has_allocation_failed};
+use crate::json::copy_json;
 use crate::modules::{evaluate_module, install_files};
 use crate::payload_type::PayloadTypes;
 use crate::promises::{fail_on_unhandled_rejection, settle_value, track_rejections};
 use crate::remote_transaction::RemoteTransaction;
+use crate::state_cache::StateCache;
 
 /// Half of the process's stack limit.
 const MAX_STACK_BYTES: usize = 1 << 20;
@@ -102,10 +104,6 @@ impl Sandbox {
         })
     }
 
-    pub fn has_zone(&self, zone: &str) -> bool {
-        *self.state.borrow().zone == *zone
-    }
-
     pub fn count_resident_bytes(&self) -> usize {
         self.image.count_resident_bytes() + self.line_map.len()
     }
@@ -120,7 +118,11 @@ impl Sandbox {
         (description, self.exports.positions.clone())
     }
 
-    pub fn run_task(&self, task: &RunTask, transaction: RemoteTransaction) -> Channel {
+    pub fn run_task(
+        &self,
+        task: &RunTask,
+        transaction: RemoteTransaction,
+    ) -> (Channel, Option<StateCache>) {
         self.state.borrow_mut().transaction = Some(transaction);
         let call_method = || {
             self.context.with(|context| {
@@ -194,7 +196,7 @@ impl Sandbox {
                 rquickjs::String::from_str(context.clone(), text)?.into()
             }
             "" => Value::new_undefined(context.clone()),
-            json => match context.json_parse(json) {
+            json => match context.json_parse(copy_json(json.as_bytes())) {
                 Ok(value) => value,
                 Err(rquickjs::Error::Exception) => return catch_syntax_error(context).map(Err),
                 Err(error) => return Ok(Err(error.to_string())),

@@ -1,6 +1,8 @@
 //! The main loop of a script process, and its cache of loaded scripts.
 
 use std::io;
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_engine::script::protocol::{Failure, LOAD_CPU_TIME, Query, RunTask, Task};
@@ -9,12 +11,16 @@ use cellswarm_types::codec;
 
 use crate::channel::Channel;
 use crate::compile::{Prelude, compile_prelude, compile_script};
-use crate::cpu_timer::{install_cpu_timer_handler, set_cpu_timer};
+use crate::cpu_timer::{CpuDeadline, set_cpu_timer, start_cpu_ticks};
 use crate::process_limits::{
     DataLimit, apply_memory_limits, drop_capabilities, limit_compiler_memory,
 };
 use crate::remote_transaction::{RemoteTransaction, query_node};
 use crate::sandbox::Sandbox;
+use crate::state_cache::{RetainedCaches, StateCache};
+
+/// No run of a batch starts after this, so that the batch ends while the event loop still waits.
+const MAX_BATCH_CPU_TIME: Duration = Duration::from_micros(800);
 
 /// Serves tasks from standard input until the node closes it or exits.
 pub fn serve_requests() -> io::Result<()> {
@@ -22,31 +28,65 @@ pub fn serve_requests() -> io::Result<()> {
     std::panic::set_hook(Box::new(|_| std::process::abort()));
     apply_memory_limits()?;
     drop_capabilities()?;
-    install_cpu_timer_handler();
+    start_cpu_ticks();
     let mut cache = ScriptCache {
         prelude: compile_prelude().map_err(io::Error::other)?,
         scripts: Vec::new(),
+        zone: Arc::default(),
         data_limit: DataLimit::from_current_usage()?,
     };
     let (mut channel, mut frame) = (Channel::from_standard_streams()?, Vec::new());
+    let mut states = RetainedCaches::default();
     loop {
         channel.receive_frame(&mut frame);
-        match codec::decode(&frame).map_err(io::Error::other)? {
+        channel = execute_batch(&frame, channel, &mut cache, &mut states)?;
+        channel.send_frame();
+    }
+}
+
+/// Executes the first of the encoded `tasks`, and as many others as fit into the limits of a batch.
+fn execute_batch(
+    mut tasks: &[u8],
+    mut channel: Channel,
+    scripts: &mut ScriptCache,
+    states: &mut RetainedCaches,
+) -> io::Result<Channel> {
+    let (mut state, mut deadline) = (StateCache::default(), None);
+    loop {
+        let task = match codec::decode_next(&mut tasks).map_err(io::Error::other)? {
             Task::Compile { source } => {
                 limit_compiler_memory()?;
                 set_cpu_timer(Some(LOAD_CPU_TIME));
-                channel.append_message(&compile_script(source, &cache.prelude));
+                channel.append_message(&compile_script(source, &scripts.prelude));
                 set_cpu_timer(None);
-                channel.send_frame();
+                return Ok(channel);
             }
-            Task::Run(task) => {
-                let sandbox = cache.load_script(&task, &mut channel);
-                let transaction = RemoteTransaction::new(channel, &task);
-                channel = match sandbox {
-                    Ok(sandbox) => sandbox.run_task(&task, transaction),
-                    Err(failure) => transaction.finish(Err(failure)),
-                };
-            }
+            Task::Run(task) => task,
+        };
+        let deadline = (!tasks.is_empty()).then(|| {
+            deadline.get_or_insert_with(|| CpuDeadline::from_duration(MAX_BATCH_CPU_TIME))
+        });
+        if let Some(excerpt) = &task.state {
+            states.offer_cache(state);
+            state = states.take_cache(excerpt);
+        }
+        if *scripts.zone != *task.zone {
+            scripts.zone = task.zone.into();
+            // Top-level code may have used the time zone.
+            scripts.scripts.clear();
+        }
+        let (zone, sandbox) = (scripts.zone.clone(), scripts.load_script(&task, &mut channel));
+        let transaction = RemoteTransaction::new(channel, &task, zone, state);
+        let next_state;
+        (channel, next_state) = match sandbox {
+            Ok(sandbox) => sandbox.run_task(&task, transaction),
+            Err(failure) => (transaction.finish(Err(failure)).0, None),
+        };
+        let Some(next_state) = next_state else { return Ok(channel) };
+        state = next_state;
+        if deadline.is_none_or(CpuDeadline::has_passed) {
+            states.offer_cache(state);
+            return Ok(channel);
         }
     }
 }
@@ -55,6 +95,8 @@ struct ScriptCache {
     prelude: Prelude,
     /// By script ID, the least recently used first.
     scripts: Vec<(u64, Box<Sandbox>)>,
+    /// The time zone in which `scripts` were loaded.
+    zone: Arc<str>,
     data_limit: DataLimit,
 }
 
@@ -62,15 +104,14 @@ impl ScriptCache {
     fn load_script(&mut self, task: &RunTask, channel: &mut Channel) -> Result<&Sandbox, Failure> {
         let index = self.scripts.iter().rposition(|(id, _)| *id == task.script_id);
         let cached = index.map(|index| self.scripts.remove(index).1);
-        // Top-level code may have used the time zone.
-        let sandbox = match cached.filter(|sandbox| sandbox.has_zone(&task.calendar.zone)) {
+        let sandbox = match cached {
             Some(sandbox) => sandbox,
             None => {
                 // The new image, and as much for native buffers.
                 self.limit_memory(2 * MAX_MEMORY_BYTES);
                 let code: Bytes = query_node(channel, Query::Code)?;
                 set_cpu_timer(Some(LOAD_CPU_TIME));
-                let result = Sandbox::load_module(&self.prelude, &code, task.calendar.zone.clone());
+                let result = Sandbox::load_module(&self.prelude, &code, self.zone.clone());
                 set_cpu_timer(None);
                 Box::new(result?)
             }

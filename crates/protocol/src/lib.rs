@@ -25,6 +25,7 @@ mod protocol;
 mod record;
 mod replica;
 mod replica_table;
+mod run_forecast;
 mod scheduler;
 mod snapshot;
 mod statistics;

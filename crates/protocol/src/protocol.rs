@@ -17,6 +17,7 @@ use crate::message::{Message, Origin};
 use crate::record::Record;
 use crate::replica::Replica;
 use crate::replica_table::ReplicaTable;
+use crate::run_forecast::prepare_ready_cells;
 use crate::subscription::Subscriptions;
 use crate::{Environment, ReplicaSummary, RequestId, Settings, Statistics};
 
@@ -351,6 +352,7 @@ impl Components {
 
     /// Cells are polled last, so that one poll sees all the inputs that are waiting.
     fn process_ready_work(&mut self, context: &mut Context) {
+        let mut prepared_cell_count = 0;
         loop {
             if let Some(message) = context.node.local_messages.pop_front() {
                 self.dispatch_message(context, context.local_replica(), message);
@@ -363,9 +365,12 @@ impl Components {
                         host.handle_send_result(context, &cell, key, result);
                     }
                 });
+            } else if prepared_cell_count == 0 && context.node.scheduler.has_ready_cells() {
+                prepared_cell_count = prepare_ready_cells(context, &mut self.replicas).max(1);
             } else if let Some(cell) =
                 context.node.scheduler.pop_ready_cell(context.node.statistics.count_messages())
             {
+                prepared_cell_count -= 1;
                 self.replicas.poll_cell(context, cell);
             } else {
                 return;

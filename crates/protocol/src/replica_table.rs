@@ -21,6 +21,7 @@ use crate::host::Host;
 use crate::message::{Message, RegisterMessage, ReplyStatus};
 use crate::record::Record;
 use crate::replica::{Replica, request_snapshot, unpack_snapshot};
+use crate::run_forecast::RunForecast;
 use crate::subscription::Notice;
 
 /// Bounds the work of one eviction pass, in which every value may be in use.
@@ -229,6 +230,17 @@ impl ReplicaTable {
             }) {
                 self.update(context, cell, |_, _| {});
             }
+        }
+    }
+
+    pub fn forecast_runs(
+        &mut self,
+        context: &mut Context,
+        cell: CellId,
+        forecast: &mut RunForecast,
+    ) {
+        if let Some(entry) = self.entries.get_mut(&cell) {
+            entry.replica.forecast_runs(context, forecast);
         }
     }
 

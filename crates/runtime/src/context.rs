@@ -65,6 +65,14 @@ impl<E: Engine> Engine for Context<E> {
         self.engine.run_handler(invocation)
     }
 
+    fn can_prepare_runs(&self, type_name: &str) -> bool {
+        self.local.clock.is_ready() && self.engine.can_prepare_runs(type_name)
+    }
+
+    fn prepare_runs(&mut self, invocations: Vec<Invocation>) {
+        self.engine.prepare_runs(invocations);
+    }
+
     fn get_deployment(&self, type_name: &str) -> DeploymentNumber {
         self.engine.get_deployment(type_name)
     }

@@ -164,9 +164,7 @@ impl TestCell {
 
     fn commit_effects(&mut self, effects: Effects) {
         self.state_deployment = self.deployment;
-        for (key, value) in effects.writes {
-            self.state.set(&key, value);
-        }
+        effects.apply_writes(&mut self.state);
         for event in effects.events {
             self.events.push((event.name.clone(), convert_to_value(&event.payload)));
             self.clock.record_event(event);

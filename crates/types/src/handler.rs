@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CalendarTime, CellError, CellName, DeploymentNumber, SwarmTime, Table};
+use crate::{CalendarTime, CellError, CellName, ContentId, DeploymentNumber, SwarmTime, Table};
 
 /// The size limit of a message payload and of a reply.
 pub const MAX_PAYLOAD_BYTES: usize = 512 << 10;
@@ -15,6 +15,18 @@ pub const MAX_EFFECTS_PER_RUN: usize = 256;
 /// Runs handlers. A run has no side effects, so the protocol may repeat or discard it.
 pub trait Engine {
     fn run_handler(&mut self, invocation: Invocation) -> RunStatus;
+
+    /// True if [`Self::prepare_runs`] makes the runs of `type_name` cheaper.
+    fn can_prepare_runs(&self, _type_name: &str) -> bool {
+        false
+    }
+
+    /// Announces the probable next arguments of [`Self::run_handler`], which the engine may execute
+    /// together. A wrong forecast costs time, but changes no outcome.
+    ///
+    /// The invocations of one cell are consecutive. All have its present state, and stand for runs on
+    /// the state that the previous one leaves.
+    fn prepare_runs(&mut self, _invocations: Vec<Invocation>) {}
 
     /// Returns the latest deployment of `type_name` that is installed on this node, or 0.
     fn get_deployment(&self, _type_name: &str) -> DeploymentNumber {
@@ -69,9 +81,15 @@ impl Invocation {
             is_committed_work: false,
         }
     }
+
+    /// Returns the deployment that wrote the state, if it is earlier than `deployment`.
+    pub fn get_migration_source(&self, deployment: DeploymentNumber) -> Option<DeploymentNumber> {
+        (1..deployment).contains(&self.state_deployment).then_some(self.state_deployment)
+    }
 }
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "it is only returned, and nearly always `Finished`")]
 pub enum RunStatus {
     Finished(RunOutcome),
     /// The run continues outside the caller's thread. Exactly one outcome follows.
@@ -103,6 +121,7 @@ impl RunOutcome {
                         .iter()
                         .map(|event| event.payload.len() + get_length(&event.fallback)),
                 )
+                .chain(effects.range_writes.iter().map(|write| write.key.len() + write.data.len()))
                 .chain(effects.sends.iter().map(|send| send.payload.len()))
                 .chain(settings.map(|setting| setting.map_or(0, |setting| setting.payload.len())));
             lengths.fold(effects.reply.len(), |sum, length| sum + ITEM_BYTES + length)
@@ -118,12 +137,43 @@ impl RunOutcome {
 pub struct Effects {
     pub reply: Bytes,
     pub writes: Vec<KeyState>,
+    /// Edits of large values whose keys are not in `writes`.
+    pub range_writes: Vec<RangeWrite>,
+    /// The ID by which the engine recognizes the state after all writes.
+    pub state_id: Option<ContentId>,
     pub events: Vec<EmittedEvent>,
     pub sends: Vec<CellSend>,
     /// Pairs of timer name and new setting, applied in order. `None` cancels the timer.
     pub timers: Vec<(String, Option<TimerSetting>)>,
     /// True if the handler read `Invocation::calendar`, which must then be stored.
     pub has_read_time: bool,
+}
+
+impl Effects {
+    /// `state` must be that of the run.
+    pub fn apply_writes(&self, state: &mut Table) {
+        self.writes.iter().for_each(|(key, value)| drop(state.set(key, value.clone())));
+        self.range_writes.iter().for_each(|write| write.apply_to_table(state));
+        self.state_id.inspect(|&id| state.set_content_id(id));
+    }
+}
+
+/// Overwrites a part of an existing value, without changing its length.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RangeWrite {
+    pub key: Vec<u8>,
+    pub offset: usize,
+    pub data: Vec<u8>,
+}
+
+impl RangeWrite {
+    pub fn apply_to_table(&self, table: &mut Table) {
+        self.apply_to_value(table.get_mut(&self.key).expect("the run has edited this value"));
+    }
+
+    pub fn apply_to_value(&self, value: &mut [u8]) {
+        value[self.offset..][..self.data.len()].copy_from_slice(&self.data);
+    }
 }
 
 /// A key and its value. `None` means absent.

@@ -58,6 +58,11 @@ impl Page {
         (&self.keys[keys], &self.values[values])
     }
 
+    pub fn get_value_mut(&mut self, index: usize) -> &mut [u8] {
+        let (_, range) = self.get_byte_ranges(index..index + 1);
+        &mut self.values[range]
+    }
+
     pub fn iter_from(&self, index: usize) -> impl DoubleEndedIterator<Item = Entry<'_>> {
         (index..self.len()).map(|index| self.get_entry(index))
     }

@@ -28,7 +28,7 @@ impl WorkClass {
 }
 
 /// Chooses among the waiting classes by priority, with a floor for each.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct ClassSelector {
     skipped_turns: [u8; WorkClass::COUNT],
 }

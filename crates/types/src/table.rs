@@ -11,6 +11,8 @@
 use std::fmt;
 use std::ops::Bound;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -25,12 +27,44 @@ const ALLOCATION_OVERHEAD_BYTES: usize = 16;
 
 type Pages = SmallVec<[Page; 1]>;
 
+/// Identifies the contents of a [`Table`] within one process: tables with equal IDs have equal entries.
+/// The default is the ID of the empty table.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContentId(u64);
+
+impl ContentId {
+    pub fn allocate() -> Self {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(1);
+        Self(NEXT_ID.fetch_add(1, Relaxed))
+    }
+}
+
+struct Contents {
+    pages: Pages,
+    /// A [`ContentId`], or 0 if none was assigned since the last change.
+    id: AtomicU64,
+}
+
+impl Clone for Contents {
+    fn clone(&self) -> Self {
+        Self { pages: self.pages.clone(), id: 0.into() }
+    }
+}
+
+impl Contents {
+    fn get_pages_mut(self: &mut Arc<Self>) -> &mut Pages {
+        let contents = Arc::make_mut(self);
+        contents.id = 0.into();
+        &mut contents.pages
+    }
+}
+
 /// An ordered map of byte strings. A clone shares the entries until either copy changes.
 #[derive(Clone, Default)]
 pub struct Table {
     /// `None` when empty, because most sections of most cells are.
-    pages: Option<Arc<Pages>>,
-    // The counts are kept here because reading `pages` is a cache miss in every memory estimate.
+    contents: Option<Arc<Contents>>,
+    // The counts are kept here because reading `contents` is a cache miss in every memory estimate.
     entry_count: u32,
     byte_count: u32,
     overhead_bytes: u32,
@@ -45,7 +79,7 @@ impl Table {
 
     /// Stores `value` at `key`, or removes `key` if `value` is `None`. Returns the previous value.
     pub fn set(&mut self, key: &[u8], value: Option<Bytes>) -> Option<Bytes> {
-        let Some(pages) = self.pages.as_mut().map(Arc::make_mut) else {
+        let Some(pages) = self.contents.as_mut().map(Contents::get_pages_mut) else {
             *self = value.iter().map(|value| (key, &value[..])).collect();
             return None;
         };
@@ -82,6 +116,29 @@ impl Table {
             *self = Self::default();
         }
         previous
+    }
+
+    /// Returns the value at `key` for an edit in place.
+    pub fn get_mut(&mut self, key: &[u8]) -> Option<&mut [u8]> {
+        let pages = self.contents.as_mut()?.get_pages_mut();
+        let page_index = find_page(pages, key);
+        let index = pages[page_index].find_key(key).ok()?;
+        Some(pages[page_index].get_value_mut(index))
+    }
+
+    pub fn get_content_id(&self) -> ContentId {
+        let Some(contents) = &self.contents else { return ContentId::default() };
+        if contents.id.load(Relaxed) == 0 {
+            self.set_content_id(ContentId::allocate());
+        }
+        ContentId(contents.id.load(Relaxed))
+    }
+
+    /// `id` must never have been used for other entries than the present ones.
+    pub fn set_content_id(&self, id: ContentId) {
+        if let Some(contents) = &self.contents {
+            contents.id.store(id.0, Relaxed);
+        }
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&[u8], &[u8])> {
@@ -126,7 +183,7 @@ impl Table {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.pages.is_none()
+        self.contents.is_none()
     }
 
     /// The total length of all keys and values.
@@ -140,7 +197,7 @@ impl Table {
     }
 
     fn pages(&self) -> &[Page] {
-        self.pages.as_deref().map_or(&[], Pages::as_slice)
+        self.contents.as_ref().map_or(&[], |contents| &contents.pages)
     }
 }
 
@@ -188,7 +245,7 @@ fn merge_pages(pages: &mut Pages, index: usize) {
 fn count_overhead_bytes(pages: &Pages, entry_count: usize) -> u32 {
     let allocation_count = 2 + Page::ALLOCATION_COUNT * pages.len();
     // The `Arc` holds two reference counts.
-    let list_bytes = size_of::<([usize; 2], Pages)>() + size_of::<Page>() * pages.capacity();
+    let list_bytes = size_of::<([usize; 2], Contents)>() + size_of::<Page>() * pages.capacity();
     let offset_bytes = size_of::<EndOffsets>() * entry_count;
     (ALLOCATION_OVERHEAD_BYTES * allocation_count + list_bytes + offset_bytes) as u32
 }
@@ -209,7 +266,7 @@ impl<'a> FromIterator<(&'a [u8], &'a [u8])> for Table {
             entry_count: entries.len() as u32,
             byte_count: entries.iter().map(|(key, value)| (key.len() + value.len()) as u32).sum(),
             overhead_bytes: count_overhead_bytes(&pages, entries.len()),
-            pages: Some(Arc::new(pages)),
+            contents: Some(Arc::new(Contents { pages, id: 0.into() })),
         }
     }
 }

@@ -7,16 +7,17 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::PathBuf;
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use cellswarm_types::{CellError, ErrorCode};
+use cellswarm_types::{CellError, ErrorCode, codec};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, ioctl_fionbio};
 use rustix::process::Pid;
 
 use super::affinity::ChildAffinity;
 use super::protocol::{
-    HEADER_BYTES, RETAINED_BUFFER_BYTES, WORKER_SUBCOMMAND, describe_cpu_limit, encode_frame,
+    HEADER_BYTES, RETAINED_BUFFER_BYTES, WORKER_SUBCOMMAND, describe_cpu_limit, finish_frame,
+    start_frame,
 };
 
 /// A child that has a task and uses no CPU time in this many checks is stopped or deadlocked.
@@ -67,9 +68,14 @@ pub(super) struct Output {
 }
 
 impl Output {
-    pub fn send_message(&mut self, message: &impl serde::Serialize) {
-        encode_frame(message, &mut self.frame);
-        self.written_bytes = 0;
+    /// The messages that are appended before the next transfer form one frame.
+    pub fn append_message(&mut self, message: &impl serde::Serialize) {
+        if self.written_bytes == self.frame.len() {
+            start_frame(&mut self.frame);
+            self.written_bytes = 0;
+        }
+        codec::encode_into(message, &mut self.frame);
+        finish_frame(&mut self.frame);
     }
 }
 
@@ -80,7 +86,7 @@ pub(super) struct Connection {
     reader: ChildStdout,
     pub output: Output,
     input: Vec<u8>,
-    pub affinity: ChildAffinity,
+    affinity: ChildAffinity,
 }
 
 impl Connection {
@@ -115,8 +121,45 @@ impl Connection {
         result
     }
 
+    /// Handles frames until `handle_frame` returns a value. Returns `None` after twice `timeout`. A step
+    /// counts for at most `timeout`, so that one pause of the whole node, such as by a CPU quota, does
+    /// not end the wait.
+    pub fn try_exchange_frames<T>(
+        &mut self,
+        timeout: Duration,
+        mut handle_frame: impl FnMut(&[u8], &mut Output) -> io::Result<Option<T>>,
+    ) -> io::Result<Option<T>> {
+        let _pinned_thread = self.affinity.pin_to_current_cpu();
+        let (mut counted_time, mut step_time) = (Duration::ZERO, Instant::now());
+        while counted_time < 2 * timeout {
+            self.transfer_bytes(timeout)?;
+            if self.has_frame()
+                && let Some(value) = self.consume_frame(&mut handle_frame)?
+            {
+                return Ok(Some(value));
+            }
+            let start_time = std::mem::replace(&mut step_time, Instant::now());
+            counted_time += (step_time - start_time).min(timeout);
+        }
+        Ok(None)
+    }
+
+    /// Handles frames until `handle_frame` returns a value.
+    pub fn exchange_frames<T>(
+        &mut self,
+        mut handle_frame: impl FnMut(&[u8], &mut Output) -> io::Result<Option<T>>,
+    ) -> io::Result<T> {
+        self.affinity.unpin_child();
+        loop {
+            self.wait_for_frame()?;
+            if let Some(value) = self.consume_frame(&mut handle_frame)? {
+                return Ok(value);
+            }
+        }
+    }
+
     /// Writes or reads some bytes. Returns false if that was not possible within `timeout`.
-    pub fn transfer_bytes(&mut self, timeout: Duration) -> io::Result<bool> {
+    fn transfer_bytes(&mut self, timeout: Duration) -> io::Result<bool> {
         let timeout = timeout.try_into().map_err(io::Error::other)?;
         let wait_until_ready =
             |pipe: &dyn AsFd, flags| match poll(&mut [PollFd::new(&pipe, flags)], Some(&timeout)) {

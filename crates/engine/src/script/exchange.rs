@@ -3,13 +3,13 @@
 use std::io;
 use std::sync::Arc;
 
-use cellswarm_handler_api::Transaction;
-use cellswarm_types::{CellError, codec};
+use cellswarm_handler_api::{StateOverlay, Transaction};
+use cellswarm_types::{CellError, ContentId, Invocation, codec};
 
 use super::Script;
 use super::connection::Output;
 use super::protocol::{
-    Command, Failure, HostCall, Query, RunLimits, RunTask, Slice, StateExcerpt, Task,
+    Command, Failure, HostCall, Query, RunLimits, RunTask, Slice, StateExcerpt, Task, get_range,
 };
 use crate::run::{Attempt, Run};
 
@@ -20,97 +20,134 @@ const MAX_PREFETCHED_BYTES: usize = 4096;
 /// Sending this many entries costs about as much as one query.
 const ENTRIES_PER_QUERY: usize = 32;
 
+/// Returns the entries of its state that `invocation` will probably read.
+fn create_excerpt<'a>(
+    invocation: &'a Invocation,
+    predicted_keys: &'a [String],
+) -> StateExcerpt<'a> {
+    let state = &invocation.state;
+    let is_complete =
+        state.len() <= MAX_SMALL_STATE_KEYS && state.byte_count() <= MAX_SMALL_STATE_BYTES;
+    let entries = if is_complete {
+        state.iter().map(|(key, value)| (Slice(key), Some(Slice(value)))).collect()
+    } else {
+        let mut free_bytes = MAX_PREFETCHED_BYTES;
+        let read_entry = |key| {
+            let value = state.get(key);
+            free_bytes = free_bytes.checked_sub(value.map_or(0, <[u8]>::len))?;
+            Some((Slice(key), value.map(Slice)))
+        };
+        predicted_keys.iter().map(String::as_bytes).filter_map(read_entry).collect()
+    };
+    let max_query_count =
+        2 + state.len() / ENTRIES_PER_QUERY + state.byte_count() / MAX_PREFETCHED_BYTES;
+    StateExcerpt { id: state.get_content_id(), entries, is_complete, max_query_count }
+}
+
 pub(super) struct Exchange {
-    script: Arc<Script>,
-    transaction: Transaction,
+    pub script: Arc<Script>,
+    pub transaction: Transaction,
     pub limits: RunLimits,
-    is_synchronous: bool,
+    /// See [`RunTask::is_synchronous`].
+    pub is_synchronous: bool,
+    next_state_id: ContentId,
+    has_written_state: bool,
     first_error: Option<CellError>,
 }
 
 impl Exchange {
     pub fn new(run: &Run, script: Arc<Script>, limits: RunLimits) -> Self {
-        let transaction = run.create_transaction(script.method_names.clone());
-        Self { script, transaction, limits, is_synchronous: false, first_error: None }
+        Self {
+            transaction: run.create_transaction(script.method_names.clone()),
+            script,
+            limits,
+            is_synchronous: false,
+            next_state_id: ContentId::allocate(),
+            has_written_state: false,
+            first_error: None,
+        }
     }
 
-    pub fn send_task(&self, Run { invocation, .. }: &Run, output: &mut Output) {
-        let state = &invocation.state;
-        let predictions = self.script.predicted_keys.lock();
-        let is_complete =
-            state.len() <= MAX_SMALL_STATE_KEYS && state.byte_count() <= MAX_SMALL_STATE_BYTES;
-        let entries = if is_complete {
-            state.iter().map(|(key, value)| (Slice(key), Some(Slice(value)))).collect()
-        } else {
-            let keys =
-                predictions.get(&invocation.method).into_iter().flatten().map(String::as_bytes);
-            let mut free_bytes = MAX_PREFETCHED_BYTES;
-            let read_entry = |key| {
-                let value = state.get(key);
-                free_bytes = free_bytes.checked_sub(value.map_or(0, <[u8]>::len))?;
-                Some((Slice(key), value.map(Slice)))
-            };
-            keys.filter_map(read_entry).collect()
-        };
-        let max_query_count =
-            2 + state.len() / ENTRIES_PER_QUERY + state.byte_count() / MAX_PREFETCHED_BYTES;
-        output.send_message(&Task::Run(RunTask {
+    /// With `inherits_state`, the run continues from the state of the previous task in `output`.
+    pub fn append_task(
+        &self,
+        Run { invocation, .. }: &Run,
+        inherits_state: bool,
+        output: &mut Output,
+    ) {
+        let predictions = (!inherits_state).then(|| self.script.predicted_keys.lock());
+        let state = predictions.as_ref().map(|predictions| {
+            create_excerpt(
+                invocation,
+                predictions.get(&invocation.method).map_or(&[], Vec::as_slice),
+            )
+        });
+        output.append_message(&Task::Run(RunTask {
             script_id: self.script.id,
             cell: invocation.cell.as_str(),
             method: &invocation.method,
             payload: Slice(&invocation.payload),
             migration_source: self.transaction.get_migration_source(),
-            calendar: invocation.calendar.clone(),
+            unix_ms: invocation.calendar.unix_ms,
+            is_time_verified: invocation.calendar.is_verified,
+            zone: &invocation.calendar.zone,
             random_seed: invocation.random_seed,
-            state: StateExcerpt { entries, is_complete, max_query_count },
+            state,
+            next_state_id: self.next_state_id,
             limits: self.limits,
             is_synchronous: self.is_synchronous,
         }));
     }
 
-    /// Returns the result of the run, or else sends a frame to `output`.
-    pub fn handle_frame(
+    /// Consumes the run's calls from `frame`. Returns its result, or else sends a frame to `output`.
+    pub fn handle_calls(
         &mut self,
         run: &Run,
-        mut frame: &[u8],
+        frame: &mut &[u8],
         output: &mut Output,
     ) -> io::Result<Option<Result<(), Failure>>> {
         loop {
-            match codec::decode_next(&mut frame).map_err(io::Error::other)? {
-                HostCall::Command(_) if self.first_error.is_some() => continue,
+            match codec::decode_next(frame).map_err(io::Error::other)? {
+                HostCall::Command(_) if self.has_failed_command() => {}
                 HostCall::Command(command) => {
+                    self.has_written_state |= command.writes_state();
                     self.first_error = self.apply_command(command).err();
-                    continue;
                 }
-                HostCall::Query(query) => self.answer_query(query, output),
-                // Runs are deterministic, so a repetition fails at the same call, and has its stack.
-                HostCall::Finish { .. } if self.first_error.is_some() && !self.is_synchronous => {
-                    *self = Self {
-                        is_synchronous: true,
-                        ..Self::new(run, self.script.clone(), self.limits)
-                    };
-                    self.send_task(run, output);
+                HostCall::Query(query) => {
+                    self.answer_query(query, output);
+                    return Ok(None);
                 }
                 HostCall::Finish { result, read_keys } => {
                     if !read_keys.is_empty() {
                         let keys = read_keys.into_iter().map(str::to_owned).collect();
-                        self.script
-                            .predicted_keys
-                            .lock()
-                            .insert(run.invocation.method.clone(), keys);
+                        let method = run.invocation.method.clone();
+                        self.script.predicted_keys.lock().insert(method, keys);
                     }
                     return Ok(Some(result));
                 }
             }
-            return Ok(None);
         }
     }
 
-    pub fn finish_attempt(self, result: Result<(), Failure>) -> Attempt {
+    pub fn has_failed_command(&self) -> bool {
+        self.first_error.is_some()
+    }
+
+    /// See [`Transaction::finish_in_batch`].
+    pub fn finish_attempt(
+        self,
+        result: Result<(), Failure>,
+        has_successor: bool,
+    ) -> (Attempt, Option<StateOverlay>) {
         let is_exhausted = result.as_ref().is_err_and(|failure| failure.is_exhausted);
         let error = result.err().map(|failure| failure.error).or(self.first_error);
-        let outcome = self.transaction.finish(error.map_or(Ok(()), Err));
-        Attempt { outcome, is_exhausted, consumed_fuel: 0 }
+        let changes_state = self.has_written_state && !self.transaction.discards_writes();
+        let (mut outcome, state) =
+            self.transaction.finish_in_batch(error.map_or(Ok(()), Err), has_successor);
+        if let Ok(effects) = &mut outcome.result {
+            effects.state_id = changes_state.then_some(self.next_state_id);
+        }
+        (Attempt { outcome, is_exhausted, consumed_fuel: 0 }, state)
     }
 
     fn apply_command(&mut self, command: Command) -> Result<(), CellError> {
@@ -136,19 +173,17 @@ impl Exchange {
 
     fn answer_query(&self, query: Query, output: &mut Output) {
         fn send_answer(output: &mut Output, answer: impl serde::Serialize) {
-            output.send_message(&Ok::<_, CellError>(answer));
+            output.append_message(&Ok::<_, CellError>(answer));
         }
         let transaction = &self.transaction;
         let list_keys = |prefix| transaction.list_keys(prefix).0.into_iter();
         match query {
-            _ if let Some(error) = &self.first_error => output.send_message(&Err::<(), _>(error)),
+            _ if let Some(error) = &self.first_error => output.append_message(&Err::<(), _>(error)),
             Query::Status => send_answer(output, ()),
             Query::Code => send_answer(output, &self.script.code),
             Query::Value { key, offset, length } => {
-                let tail = transaction
-                    .get_value(key.as_bytes())
-                    .map(|value| value.get(offset..).unwrap_or_default());
-                send_answer(output, tail.map(|tail| Slice(&tail[..length.min(tail.len())])));
+                let value = transaction.get_value(key.as_bytes());
+                send_answer(output, value.map(|value| Slice(get_range(value, offset, length))));
             }
             Query::Length { key } => {
                 send_answer(output, transaction.get_value(key.as_bytes()).map(<[u8]>::len))

@@ -5,6 +5,7 @@
 //! `cellswarm-javascript` implements the child's side of [`protocol`].
 
 mod affinity;
+mod batch;
 mod connection;
 mod exchange;
 mod process;
@@ -12,7 +13,7 @@ pub mod protocol;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use cellswarm_types::{CellError, codec};
@@ -38,6 +39,8 @@ pub(crate) struct Script {
     method_names: Arc<[String]>,
     /// The keys that a recent run of each method has read. They are sent with its next task.
     predicted_keys: Mutex<FxHashMap<String, Vec<String>>>,
+    /// True if the latest run needed a worker. A batch would discard the work of such a run.
+    pub is_slow: AtomicBool,
 }
 
 impl Script {
@@ -57,6 +60,7 @@ impl From<CompiledScript> for Script {
             code,
             method_names,
             predicted_keys: Mutex::default(),
+            is_slow: false.into(),
         }
     }
 }
@@ -87,7 +91,7 @@ pub(crate) fn compile_script(source: &[u8]) -> Result<CompiledScript, CellError>
 
 fn run_compiler(source: &str) -> Result<Result<CompiledScript, CellError>, ProcessFailure> {
     let mut connection = Connection::spawn()?;
-    connection.output.send_message(&Task::Compile { source });
+    connection.output.append_message(&Task::Compile { source });
     match connection.wait_for_frame() {
         Ok(()) => Ok(connection
             .consume_frame(|frame, _| codec::decode(frame))

@@ -4,10 +4,11 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use cellswarm_types::ErrorCode;
+use cellswarm_types::{ErrorCode, RunOutcome};
 
 use super::Script;
-use super::connection::{Connection, ProcessFailure};
+use super::batch::Batch;
+use super::connection::{Connection, Output, ProcessFailure};
 use super::exchange::Exchange;
 use super::protocol::{Failure, RunLimits};
 use crate::run::{Attempt, Run};
@@ -24,51 +25,34 @@ pub(crate) struct StartedRun {
 impl StartedRun {
     fn new(mut connection: Connection, run: &Run, script: &Arc<Script>, limits: RunLimits) -> Self {
         let exchange = Exchange::new(run, script.clone(), limits);
-        exchange.send_task(run, &mut connection.output);
+        exchange.append_task(run, false, &mut connection.output);
         Self { connection, exchange }
     }
+}
 
-    fn handle_frame(&mut self, run: &Run) -> io::Result<Option<Result<(), Failure>>> {
-        self.connection
-            .consume_frame(|frame, output| self.exchange.handle_frame(run, frame, output))
+/// Returns the result of `run`, or else sends a frame to `output`.
+fn handle_frame(
+    exchange: &mut Exchange,
+    run: &Run,
+    mut frame: &[u8],
+    output: &mut Output,
+) -> io::Result<Option<Result<(), Failure>>> {
+    let result = exchange.handle_calls(run, &mut frame, output)?;
+    // Runs are deterministic, so a repetition fails at the same call, and has its stack.
+    if result.is_some() && exchange.has_failed_command() && !exchange.is_synchronous {
+        *exchange = Exchange::new(run, exchange.script.clone(), exchange.limits);
+        exchange.is_synchronous = true;
+        exchange.append_task(run, false, output);
+        return Ok(None);
     }
-
-    /// Returns `None` after twice `timeout`. A step counts for at most `timeout`, so that one pause
-    /// of the whole node, such as by a CPU quota, does not end the wait.
-    fn try_finish(
-        &mut self,
-        run: &Run,
-        timeout: Duration,
-    ) -> io::Result<Option<Result<(), Failure>>> {
-        let _pinned_thread = self.connection.affinity.pin_to_current_cpu();
-        let mut counted_time = Duration::ZERO;
-        while counted_time < 2 * timeout {
-            let start_time = Instant::now();
-            self.connection.transfer_bytes(timeout)?;
-            if self.connection.has_frame()
-                && let Some(result) = self.handle_frame(run)?
-            {
-                return Ok(Some(result));
-            }
-            counted_time += start_time.elapsed().min(timeout);
-        }
-        Ok(None)
-    }
-
-    fn wait_for_result(&mut self, run: &Run) -> io::Result<Result<(), Failure>> {
-        self.connection.affinity.unpin_child();
-        loop {
-            self.connection.wait_for_frame()?;
-            if let Some(result) = self.handle_frame(run)? {
-                return Ok(result);
-            }
-        }
-    }
+    Ok(result)
 }
 
 #[derive(Default)]
 pub(crate) struct ScriptProcess {
     connection: Option<Connection>,
+    /// Replaces `connection` while the child executes a batch for which the event loop no longer waits.
+    busy_connection: Option<Connection>,
     /// When a child and its replacement last failed, unless a run has finished since.
     failure_time: Option<Instant>,
     was_used: bool,
@@ -85,11 +69,28 @@ impl ScriptProcess {
         timeout: Duration,
     ) -> Option<Attempt> {
         let mut started = StartedRun::new(self.connection.take()?, run, script, limits);
-        if let Ok(Some(result)) = started.try_finish(run, timeout) {
+        let result = started.connection.try_exchange_frames(timeout, |frame, output| {
+            handle_frame(&mut started.exchange, run, frame, output)
+        });
+        if let Ok(Some(result)) = result {
             return Some(self.finish_run(started, result));
         }
         run.started_run = Some(Box::new(started));
         None
+    }
+
+    /// Returns the outcomes of as many of `runs` as finish within twice `timeout`. See [`Batch`].
+    pub fn run_batch(&mut self, runs: &[Run], timeout: Duration) -> Vec<RunOutcome> {
+        let Some(connection) = &mut self.connection else { return Vec::new() };
+        let mut batch = Batch::send_tasks(runs, &mut connection.output);
+        match connection
+            .try_exchange_frames(timeout, |frame, output| batch.handle_frame(frame, output))
+        {
+            Ok(Some(())) => self.was_used = true,
+            Ok(None) => self.busy_connection = self.connection.take(),
+            Err(_) => self.connection = None,
+        }
+        batch.outcomes
     }
 
     /// Continues `run` if it has started.
@@ -110,7 +111,7 @@ impl ScriptProcess {
     /// Stops the child if no run has finished since the previous call.
     pub fn stop_if_unused(&mut self) {
         if !std::mem::take(&mut self.was_used) {
-            self.connection = None;
+            (self.connection, self.busy_connection) = (None, None);
         }
     }
 
@@ -142,6 +143,11 @@ impl ScriptProcess {
         script: &Arc<Script>,
         limits: RunLimits,
     ) -> Result<Attempt, ProcessFailure> {
+        if let Some(mut connection) = self.busy_connection.take() {
+            let result = connection
+                .exchange_frames(|frame, output| Batch::default().handle_frame(frame, output));
+            self.connection = result.is_ok().then_some(connection);
+        }
         let mut started = match run.started_run.take() {
             Some(started) => *started,
             None => {
@@ -149,7 +155,10 @@ impl ScriptProcess {
                 StartedRun::new(connection, run, script, limits)
             }
         };
-        match started.wait_for_result(run) {
+        let result = started.connection.exchange_frames(|frame, output| {
+            handle_frame(&mut started.exchange, run, frame, output)
+        });
+        match result {
             Ok(result) => Ok(self.finish_run(started, result)),
             Err(error) => {
                 Err(started.connection.diagnose_failure(error, started.exchange.limits.cpu_time))
@@ -158,7 +167,7 @@ impl ScriptProcess {
     }
 
     fn finish_run(&mut self, started: StartedRun, result: Result<(), Failure>) -> Attempt {
-        *self = Self { connection: Some(started.connection), failure_time: None, was_used: true };
-        started.exchange.finish_attempt(result)
+        *self = Self { connection: Some(started.connection), was_used: true, ..Self::default() };
+        started.exchange.finish_attempt(result, false).0
     }
 }

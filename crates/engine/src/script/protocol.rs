@@ -1,15 +1,16 @@
 //! The messages between a node and its script processes: length-prefixed postcard frames over the
 //! child's standard input and output.
 //!
-//! The node owns the transaction of a run. It sends a [`RunTask`], and the child sends frames of
-//! [`HostCall`]s. The last call of a frame is a query, which the node answers, or ends the run.
+//! The node owns the transaction of a run. It sends a frame with a batch of [`RunTask`]s, and the
+//! child sends frames of [`HostCall`]s. The last call of a frame is a query, which the node answers,
+//! or else it ends a run and the batch. The child may end the batch after any of its runs.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellswarm_types::codec::{self, serialize_bytes};
+use cellswarm_types::codec::serialize_bytes;
 use cellswarm_types::{
-    CalendarTime, CellError, CellSend, DeploymentNumber, EmittedEvent, TimerSetting,
+    CellError, CellSend, ContentId, DeploymentNumber, EmittedEvent, TimerSetting,
 };
 use serde::{Deserialize, Serialize};
 
@@ -48,9 +49,14 @@ pub struct RunTask<'a> {
     pub method: &'a str,
     pub payload: Slice<'a>,
     pub migration_source: Option<DeploymentNumber>,
-    pub calendar: CalendarTime,
+    pub unix_ms: u64,
+    pub is_time_verified: bool,
+    pub zone: &'a str,
     pub random_seed: u64,
-    pub state: StateExcerpt<'a>,
+    /// `None` selects the state that the previous run of the batch has left.
+    pub state: Option<StateExcerpt<'a>>,
+    /// The ID of the state after the run, if the run writes and succeeds.
+    pub next_state_id: ContentId,
     pub limits: RunLimits,
     /// If true, the child waits for the result of each call, so that an error has its stack.
     pub is_synchronous: bool,
@@ -59,12 +65,13 @@ pub struct RunTask<'a> {
 /// The entries that the run will probably read.
 #[derive(Serialize, Deserialize)]
 pub struct StateExcerpt<'a> {
+    pub id: ContentId,
     /// `None` means that the key is absent.
     #[serde(borrow)]
     pub entries: Vec<(Slice<'a>, Option<Slice<'a>>)>,
     /// True if every other key is absent.
     pub is_complete: bool,
-    /// After this many [`Query::Value`], one [`Query::State`] is cheaper than more of them.
+    /// After this many other queries, one [`Query::State`] is cheaper than more of them.
     pub max_query_count: usize,
 }
 
@@ -102,6 +109,12 @@ pub enum Command<'a> {
     WriteLog(&'a str),
     SetReply(Slice<'a>),
     RejectUnknownMethod,
+}
+
+impl Command<'_> {
+    pub fn writes_state(&self) -> bool {
+        matches!(self, Self::PutValue { .. } | Self::WriteRange { .. } | Self::DeleteValue { .. })
+    }
 }
 
 /// The answer is a `Result` of `CellError` and the type that each variant names.
@@ -154,12 +167,12 @@ pub fn finish_frame(frame: &mut [u8]) {
     frame[..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
 }
 
-pub fn encode_frame(message: &impl Serialize, frame: &mut Vec<u8>) {
-    start_frame(frame);
-    codec::encode_into(message, frame);
-    finish_frame(frame);
-}
-
 pub fn describe_cpu_limit(limit: Duration) -> String {
     format!("exceeded the CPU time limit of {limit:?}; check it for an infinite loop")
+}
+
+/// Returns the answer to [`Query::Value`] for `value`.
+pub fn get_range(value: &[u8], offset: usize, length: usize) -> &[u8] {
+    let tail = value.get(offset..).unwrap_or_default();
+    &tail[..length.min(tail.len())]
 }

@@ -242,9 +242,7 @@ impl TestCell {
 
     fn commit_effects(&mut self, effects: Effects, response: &mut Response) {
         self.state_deployment = self.deployment.1;
-        for (key, value) in effects.writes {
-            self.state.set(&key, value);
-        }
+        effects.apply_writes(&mut self.state);
         for (name, setting) in effects.timers {
             self.clock.set_timer(name, setting);
         }

@@ -1,6 +1,7 @@
 //! Tests of JavaScript and TypeScript cells, through the engine and a real script process.
 
 mod api;
+mod batches;
 mod bundler;
 mod compilation;
 mod deploy;

@@ -113,7 +113,7 @@ impl Transaction<'_> {
     }
 
     /// True if the message `sequence` of the sender of `id` can no longer take effect.
-    fn is_sequence_settled(&mut self, id: &MessageId, sequence: u64) -> bool {
+    pub(super) fn is_sequence_settled(&mut self, id: &MessageId, sequence: u64) -> bool {
         self.load_sender_entry(id)
             .is_some_and(|index| self.senders.0[index].entry.is_settled(sequence))
     }

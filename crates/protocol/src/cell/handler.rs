@@ -19,6 +19,17 @@ impl Transaction<'_> {
         min_deployment: DeploymentNumber,
     ) -> Invocation {
         self.store_inherited_limit();
+        self.describe_invocation(method, payload, is_read_only, min_deployment)
+    }
+
+    /// Returns what [`Self::create_invocation`] would, and changes nothing.
+    pub(super) fn describe_invocation(
+        &self,
+        method: &str,
+        payload: &Bytes,
+        is_read_only: bool,
+        min_deployment: DeploymentNumber,
+    ) -> Invocation {
         Invocation {
             state: self.value[Section::State].clone(),
             is_read_only,
@@ -58,6 +69,8 @@ impl Transaction<'_> {
 
         self.set_metadata(MetadataKey::StateDeployment, outcome.deployment);
         effects.writes.into_iter().for_each(|(key, entry)| self.set(Section::State, &key, entry));
+        effects.range_writes.iter().for_each(|write| self.write_range(write));
+        effects.state_id.inspect(|&id| self.value[Section::State].set_content_id(id));
         effects.events.into_iter().for_each(|event| self.publish_event(event));
         std::iter::zip(effects.sends, refusals)
             .for_each(|(send, error)| self.enqueue_send(send, error));

@@ -28,7 +28,7 @@ type StoredOutcome = Result<Bytes, (ErrorCode, String)>;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct InboxEntry {
     /// Every send of the source up to this one has an outcome.
-    highest_sequence: u64,
+    pub highest_sequence: u64,
     /// The version that the send `highest_sequence` created.
     pub last_version: Version,
     pub source: CellName,

@@ -12,6 +12,7 @@ pub(crate) mod directory;
 pub(crate) mod error_log;
 mod event_buffer;
 mod events;
+mod forecast;
 mod handler;
 pub(crate) mod inbox;
 mod operations;
@@ -31,8 +32,8 @@ use backup_snapshot::SnapshotState;
 use bytes::Bytes;
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::{
-    BackupNumber, CellName, ClockReading, DeltaBuilder, ErrorSource, RecordHeader, Section,
-    SwarmTime, UnixTime, Value, Version,
+    BackupNumber, CellName, ClockReading, DeltaBuilder, ErrorSource, RangeWrite, RecordHeader,
+    Section, SwarmTime, UnixTime, Value, Version,
 };
 pub(crate) use deduplication::SenderCache;
 pub(crate) use operations::{Answer, Step};
@@ -187,6 +188,16 @@ impl<'a> Transaction<'a> {
             self.log_change(section, key, entry.as_deref());
         }
         self.changes.set(self.value, section, key, entry);
+        self.is_changed = true;
+    }
+
+    fn write_range(&mut self, write: &RangeWrite) {
+        if self.snapshot_state == SnapshotState::Logging {
+            let mut entry = self.value[Section::State].get(&write.key).unwrap_or_default().to_vec();
+            write.apply_to_value(&mut entry);
+            return self.set(Section::State, &write.key, Some(entry.into()));
+        }
+        self.changes.write_range(self.value, write);
         self.is_changed = true;
     }
 

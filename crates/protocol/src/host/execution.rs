@@ -57,6 +57,25 @@ impl Host {
         continue_at
     }
 
+    /// Returns how many requests of `queue` the next [`Self::execute`] will probably start.
+    pub fn count_startable_requests(
+        &self,
+        context: &Context,
+        record: &Record,
+        queue: &VecDeque<Delivery>,
+    ) -> usize {
+        let is_runnable = !queue.is_empty()
+            && self.deferred_job.is_none()
+            && self.pending_work.is_some()
+            && record.get_value().is_some()
+            && record.get_next_config().is_none()
+            && self.replication.count_uncommitted_bytes() <= MAX_UNCOMMITTED_BYTES
+            && self.gate.byte_count() <= MAX_CELL_ANSWER_BYTES
+            && !self.is_paused(context.now)
+            && !self.is_timer_due(context, record);
+        if is_runnable { queue.len().min(context.node.scheduler.get_step_limit()) } else { 0 }
+    }
+
     /// No budget covers an outcome that cannot be applied at once, so its job runs again later.
     fn discard_blocked_outcome(&mut self, queue: &mut VecDeque<Delivery>) {
         let Some(deferred) = self.deferred_job.take_if(|deferred| deferred.outcome.is_some())
@@ -296,7 +315,7 @@ impl Host {
     }
 
     /// Runs `body` on the resident value, and updates the state that derives from the value.
-    pub(super) fn transact<T>(
+    pub fn transact<T>(
         &mut self,
         context: &mut Context,
         record: &mut Record,

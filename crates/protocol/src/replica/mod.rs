@@ -28,6 +28,7 @@ use crate::delivery::{Delivery, get_request_cost};
 use crate::host::Host;
 use crate::message::{Message, RegisterMessage, ReplyStatus};
 use crate::record::{Record, VoteSet};
+use crate::run_forecast::RunForecast;
 use crate::transitions::ResignationReason;
 
 /// Committed work passes only calls that have waited for less than this.
@@ -140,6 +141,25 @@ impl Replica {
         } else {
             self.queue.push_back(delivery);
         }
+    }
+
+    /// Adds the runs that the next poll will probably start to `forecast`.
+    pub fn forecast_runs(&mut self, context: &mut Context, forecast: &mut RunForecast) {
+        let Role::Host(host) = &mut self.role else { return };
+        let request_count = host.count_startable_requests(context, &self.record, &self.queue);
+        if request_count > 0
+            && context.environment.can_prepare_runs(self.record.header().name.type_name())
+        {
+            let requests =
+                self.queue.iter().take(request_count).map(|delivery| &delivery.forwarded.request);
+            host.transact(context, &mut self.record, |transaction| {
+                forecast.add_requests(transaction, requests)
+            });
+        }
+    }
+
+    pub fn count_queued_requests(&self) -> usize {
+        self.queue.len()
     }
 
     /// Returns the class of the work that the next poll does.

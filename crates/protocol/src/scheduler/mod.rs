@@ -64,7 +64,7 @@ impl Scheduler {
     }
 
     pub fn get_step_limit(&self) -> usize {
-        self.step_limit.0
+        self.step_limit.0.max(cellswarm_types::get_switch!("X_STEP", 32))
     }
 
     pub fn push_ready_cell(&mut self, now: Timestamp, class: WorkClass, cell: CellId) {
@@ -79,6 +79,20 @@ impl Scheduler {
         let class =
             self.selector.select_class(|class| !self.ready_cells[class as usize].is_empty())?;
         self.ready_cells[class as usize].pop_front().map(|(_, cell)| cell)
+    }
+
+    /// Iterates in the order of [`Self::pop_ready_cell`].
+    pub fn iter_ready_cells(&self) -> impl Iterator<Item = CellId> {
+        let (mut selector, mut queues) =
+            (self.selector.clone(), self.ready_cells.each_ref().map(VecDeque::iter));
+        std::iter::from_fn(move || {
+            let class = selector.select_class(|class| queues[class as usize].len() > 0)?;
+            queues[class as usize].next().map(|&(_, cell)| cell)
+        })
+    }
+
+    pub fn count_remaining_runs(&self, message_count: u64) -> usize {
+        self.turn_end_count.saturating_sub(message_count) as usize
     }
 
     pub fn has_ready_cells(&self) -> bool {

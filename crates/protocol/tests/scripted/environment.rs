@@ -20,6 +20,8 @@ pub struct TestEnvironment {
     pub evicted_count: usize,
     pub has_disk_failure: bool,
     pub is_engine_busy: bool,
+    /// The concatenated payloads of the latest forecast.
+    pub forecast_payloads: Vec<u8>,
     /// The IDs of the runs of the method `defer`. The test supplies their outcomes.
     pub deferred_run_ids: Vec<u64>,
     /// A run with one of these payloads fails.
@@ -87,6 +89,14 @@ impl Engine for TestEnvironment {
 
     fn get_catalog_revision(&self) -> u64 {
         0
+    }
+
+    fn can_prepare_runs(&self, _: &str) -> bool {
+        true
+    }
+
+    fn prepare_runs(&mut self, invocations: Vec<Invocation>) {
+        self.forecast_payloads = invocations.into_iter().flat_map(|run| run.payload).collect();
     }
 
     fn run_handler(&mut self, invocation: Invocation) -> RunStatus {

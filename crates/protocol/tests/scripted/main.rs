@@ -19,6 +19,7 @@ mod register;
 mod relay;
 mod repair;
 mod reply_memory;
+mod run_forecast;
 mod sends;
 mod session_quota;
 mod subscriber;

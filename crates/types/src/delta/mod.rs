@@ -22,7 +22,7 @@ use smallvec::SmallVec;
 
 use crate::codec::{DecodeError, LengthField, decode_next, encode_into};
 use crate::patch::{apply_patch, create_patch};
-use crate::{Section, Table, Value};
+use crate::{RangeWrite, Section, Table, Value};
 
 const KEY_LENGTH: LengthField = LengthField { shift: 5, max_value: 7 };
 const SECTION_MASK: u8 = 7;
@@ -51,6 +51,14 @@ impl DeltaBuilder {
     pub fn set(&mut self, value: &mut Value, section: Section, key: &[u8], entry: Option<Bytes>) {
         let previous = value[section].set(key, entry);
         self.originals.entry((section, Key::from_slice(key))).or_insert(previous);
+    }
+
+    /// Applies `write` to the state of `value`, and records the change.
+    pub fn write_range(&mut self, value: &mut Value, write: &RangeWrite) {
+        let state = &mut value[Section::State];
+        let original = self.originals.entry((Section::State, Key::from_slice(&write.key)));
+        original.or_insert_with(|| state.get(&write.key).map(Bytes::copy_from_slice));
+        write.apply_to_table(state);
     }
 
     /// Returns the delta of all changes to `value` since the previous call.

@@ -1,0 +1,100 @@
+//! Runs that are prepared in a batch have the outcomes that they would have alone.
+
+use cellswarm_engine::testing::EngineDriver;
+use cellswarm_handler_api::RandomSequence;
+use cellswarm_types::{Engine, Invocation, RunOutcome};
+use serde_json::json;
+
+use crate::create_driver;
+
+/// The log shows the random seed, and so whether the outcome is that of the prepared run.
+const SCRIPT: &str = "let runCount = 0;
+    const operations = [
+      ({ state }, key, digit) => state.put(key, digit),
+      ({ state }, key, digit) => state.put(key, (state.get(key) ?? 0) + digit),
+      ({ state }, key) => state.delete(key),
+      ({ state }, key) => state.get(key),
+      ({ state }, key) => state.listKeys(key[0]).join(),
+      ({ state }, key, digit) => state.writeRange('blob', digit * 300, Uint8Array.of(key, digit)),
+      ({ state }, key, digit) => [state.getLength('blob'), ...state.readRange('blob', digit * 300, 2)],
+      ({ state }, key) => state.writeRange('blob', state.getLength('blob'), Uint8Array.of(key)),
+      ({ state }) => { state.delete('blob'); state.writeRange('blob', 0, new Uint8Array(5000)); },
+      (cell, key, digit) => cell.emit(digit ? 'valid' : 'not valid', Date.now()),
+      (cell, key, digit) => { if (digit < 2) throw new Error(key); },
+    ];
+    export const migrate = ({ state }, source) => state.put('source', source);
+    export default { run(cell, steps: [number, number, number][]) {
+      cell.log(Math.random());
+      return [runCount++, ...steps.map(([kind, key, digit]) => operations[kind](cell, `${key}`, digit) ?? null)];
+    } };";
+
+fn generate_payload(random: &mut RandomSequence) -> String {
+    let step_count = random.generate_number() % 5;
+    let steps = (0..step_count).map(|_| [11, 30, 10].map(|limit| random.generate_number() % limit));
+    if step_count == 0 { "[[true]]".into() } else { json!(Vec::from_iter(steps)).to_string() }
+}
+
+/// Returns the outcome without the parts that may differ, and its log lines.
+fn run_invocation(driver: &mut EngineDriver, invocation: Invocation) -> (RunOutcome, Vec<String>) {
+    let mut outcome = driver.run_invocation(invocation);
+    outcome.result.iter_mut().for_each(|effects| effects.state_id = None);
+    let log_lines = std::mem::take(&mut outcome.log_lines);
+    (outcome, log_lines)
+}
+
+#[test]
+fn outcomes_are_those_of_single_runs_whatever_the_forecast() {
+    let (mut driver, mut reference) = (create_driver(SCRIPT), create_driver(SCRIPT));
+    let (mut random, mut prepared_count) = (RandomSequence::new(1), 0);
+    driver.state.set(b"blob", Some(vec![0; 5000].into()));
+    let create_invocation = |driver: &mut EngineDriver, payload: &str, random_seed| Invocation {
+        calendar: Default::default(),
+        random_seed,
+        ..driver.create_invocation("run", payload)
+    };
+    for round in 0..300 {
+        let payloads = Vec::from_iter((0..8).map(|_| generate_payload(&mut random)));
+        let mut forecast = Vec::from_iter(
+            payloads.iter().map(|payload| create_invocation(&mut driver, payload, 1)),
+        );
+        forecast
+            .insert(0, Invocation { cell: "test/other".parse().unwrap(), ..forecast[0].clone() });
+        driver.engine.prepare_runs(forecast);
+        if round % 100 == 50 {
+            let script = format!("{SCRIPT} runCount = {round};");
+            [&driver, &reference].iter().for_each(|driver| driver.deploy_module(&script));
+        }
+        for payload in &payloads {
+            let deviation = random.generate_number() % 40;
+            match deviation {
+                0 => continue,
+                1 => _ = driver.state.set(b"1", Some(round.to_string().into())),
+                _ => {}
+            }
+            // The script process has no cache of a new table.
+            reference.state = driver.state.iter().collect();
+            let [actual, expected] = [&mut driver, &mut reference].map(|driver| {
+                let mut invocation = create_invocation(driver, payload, 2);
+                invocation.is_read_only = deviation == 2;
+                invocation.calendar.unix_ms = u64::from(deviation == 3);
+                run_invocation(driver, invocation)
+            });
+            assert_eq!(actual.0, expected.0, "round {round}, payload {payload}");
+            assert_eq!(driver.state, reference.state);
+            prepared_count += usize::from(actual.1 != expected.1);
+        }
+    }
+    assert!(prepared_count > 0, "no prepared outcome was used");
+}
+
+#[test]
+fn range_writes_carry_only_the_edited_bytes() {
+    let mut driver = create_driver(SCRIPT);
+    let mut expected = vec![0; 5000];
+    driver.state.set(b"blob", Some(expected.clone().into()));
+    let effects = driver.run_method("run", "[[5,7,1],[5,8,9],[5,6,1]]").result.unwrap();
+    assert_eq!((effects.writes.len(), effects.range_writes.len()), (0, 3));
+    expected[300..302].copy_from_slice(&[6, 1]);
+    expected[2700..2702].copy_from_slice(&[8, 9]);
+    assert_eq!(driver.state.get(b"blob"), Some(&expected[..]));
+}
