@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use cellswarm_engine::script::set_worker_program;
 use cellswarm_engine::testing::EngineDriver;
-use cellswarm_types::Invocation;
+use cellswarm_types::{Engine, Invocation};
 
 const SCRIPT: &str = include_str!("cell.ts");
 const DURATION: Duration = Duration::from_secs(1);

@@ -183,9 +183,11 @@ impl Host {
             if let Some((firing, invocation)) = run {
                 return self.start_job(context, record, queue, Job::Timer(firing), invocation);
             } else if self.version == previous_version
-                && let Some(PendingWork { timers: Some(timer_queue), .. }) = &mut self.pending_work
+                && let Some(PendingWork { timers: Some(timer_queue), timers_id, .. }) =
+                    &mut self.pending_work
             {
                 timer_queue.postpone(context.now);
+                *timers_id = Default::default();
             }
         } else if let Some(delivery) = queue.pop_front() {
             self.was_last_job_timer = false;
@@ -347,7 +349,7 @@ impl Host {
         if transaction.version() > self.version || self.pending_work.is_none() {
             self.version = transaction.version();
             context.node.latest_backup = context.node.latest_backup.max(get_backup_number(value));
-            let work = PendingWork::from_value(value);
+            let work = PendingWork::from_value(value, self.pending_work.take());
             // A seal or `recover` stores an approximate status, which only a new version can correct.
             if !self.has_unproposed_changes() && !work.matches_status(&header.status) {
                 self.version += 1;

@@ -1,15 +1,18 @@
 //! What a host keeps in memory of its value, which may be on disk.
 
-use cellswarm_types::{FailureSummary, Section, UnixTime, Value, ValueStatus};
+use cellswarm_types::{ContentId, FailureSummary, Section, UnixTime, Value, ValueStatus};
 
 use super::Host;
 use crate::cell::deletion::is_deleted;
 use crate::cell::error_log::get_last_error_time;
+use crate::cell::restoration::is_suspended;
 use crate::cell::timers::TimerQueue;
 
 #[derive(Default)]
 pub(super) struct PendingWork {
     pub timers: Option<Box<TimerQueue>>,
+    /// The section from which `timers` was computed, unless it has been adjusted since.
+    pub timers_id: ContentId,
     pub has_sends: bool,
     last_error_time: Option<UnixTime>,
     is_deleted: bool,
@@ -18,10 +21,17 @@ pub(super) struct PendingWork {
 }
 
 impl PendingWork {
-    pub fn from_value(value: &Value) -> Self {
+    /// Takes the timers from `previous` if they are unchanged, instead of decoding them all.
+    pub fn from_value(value: &Value, previous: Option<Self>) -> Self {
+        let timers_id = value[Section::Timers].get_content_id();
+        let unchanged_timers =
+            previous.filter(|work| work.timers_id == timers_id).and_then(|work| work.timers);
         let is_deleted = is_deleted(value);
         Self {
-            timers: TimerQueue::from_value(value),
+            timers: unchanged_timers
+                .filter(|_| !is_suspended(value))
+                .or_else(|| TimerQueue::from_value(value)),
+            timers_id,
             has_sends: !value[Section::Outbox].is_empty(),
             last_error_time: get_last_error_time(value),
             is_deleted,
