@@ -105,6 +105,11 @@ impl Subscriber {
         poll_fn(|context| self.poll_update(context)).await
     }
 
+    /// Returns the updates that have left the node's queues, and are not yet taken.
+    pub fn get_received_updates(&self) -> &VecDeque<Update> {
+        &self.updates
+    }
+
     /// Returns the next update if it arrived together with the last one.
     pub fn take_received_update(&mut self) -> Option<Update> {
         while let Some(update) = self.updates.pop_front() {

@@ -14,8 +14,8 @@ use crate::session_store::{EntryKey, RecordWriter, decode_value};
 
 /// Bounds the size of a session's record.
 const MAX_STORED_COUNT: usize = 8192;
-/// The limit while the record's cell refuses writes because it is full.
-const MAX_STORED_COUNT_OVER_QUOTA: usize = 256;
+/// Applies while the record's cell refuses writes because it is full.
+const OVER_QUOTA_DIVISOR: usize = 32;
 
 /// The commands of one cell that one feed has passed. This format is stored.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -91,27 +91,27 @@ impl Cursors {
             return;
         }
         (cursor.last, cursor.time) = (cursor.last.max(token), cursor.time.max(command.swarm_time));
-        let Some(record) = record else { return };
-        if *is_stored || self.stored_count < MAX_STORED_COUNT {
+        if let Some(record) = record {
             self.stored_count += usize::from(!std::mem::replace(is_stored, true));
             record.put_entry(EntryKey::Cursor(cell, source_hash), cursor);
-        } else {
-            raise_overflow_time(&mut self.overflow_time, cursor.time, record);
         }
     }
 
-    /// Otherwise the cursors could block the commands whose delivery makes them obsolete.
+    /// Replaces too many stored cursors with their latest time. In a full record they would block
+    /// the commands whose delivery makes them obsolete.
     pub fn shrink_record(&mut self, record: &mut RecordWriter) {
-        if !record.is_over_quota() || self.stored_count <= MAX_STORED_COUNT_OVER_QUOTA {
+        let divisor = if record.is_over_quota() { OVER_QUOTA_DIVISOR } else { 1 };
+        if self.stored_count <= MAX_STORED_COUNT / divisor {
             return;
         }
-        self.stored_count = 0;
         for (&(cell, source_hash), (cursor, is_stored)) in &mut self.entries {
             if std::mem::take(is_stored) {
                 record.delete_entry(EntryKey::Cursor(cell, source_hash));
-                raise_overflow_time(&mut self.overflow_time, cursor.time, record);
+                self.overflow_time = self.overflow_time.max(Some(cursor.time));
             }
         }
+        self.stored_count = 0;
+        record.put_entry(EntryKey::CursorOverflow, &self.overflow_time.unwrap_or_default());
     }
 
     /// `min_time` is the earliest position of a cross-cell feed. Returns true if `record` changed.
@@ -136,15 +136,5 @@ impl Cursors {
 
     pub fn count_bytes(&self) -> usize {
         self.entries.len() * size_of::<((CellId, u64), (Cursor, bool))>()
-    }
-}
-
-fn raise_overflow_time(
-    current: &mut Option<SwarmTime>,
-    time: SwarmTime,
-    record: &mut RecordWriter,
-) {
-    if *current < Some(time) {
-        record.put_entry(EntryKey::CursorOverflow, current.insert(time));
     }
 }

@@ -4,8 +4,8 @@ use std::num::NonZeroU32;
 
 use cellswarm_node::Subscriber;
 use cellswarm_types::{
-    CalendarStart, CellId, CellSelector, Event, EventPosition, FencingToken, Interest,
-    SubscriptionId, SwarmTime,
+    CalendarStart, CellSelector, Event, EventPosition, FencingToken, Interest, SubscriptionId,
+    SwarmTime,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -31,6 +31,7 @@ pub fn hash_event_name(name: &str) -> EventNameHash {
 }
 
 /// An idle filter must be small, so the [`Source`] is not kept: the filters determine it.
+#[derive(Clone, Copy)]
 pub struct Feed {
     pub subscription: SubscriptionId,
     pub state: FeedState,
@@ -46,10 +47,6 @@ pub struct Feed {
     /// True if it has skipped commands, because they were stalled and values must pass them. The
     /// position then stays, and the feed restarts once commands can continue.
     pub is_behind: bool,
-}
-
-pub fn get_position_key(selector_id: CellId) -> EntryKey {
-    EntryKey::Position(selector_id.0)
 }
 
 pub fn subscribe_source(
@@ -75,7 +72,6 @@ impl Feed {
         stored_position: Option<EventPosition>,
         time: SwarmTime,
         calendar_start: Option<CalendarStart>,
-        min_replay_number: u32,
     ) -> Self {
         let start = stored_position.unwrap_or(EventPosition::Now);
         let mut feed = Self {
@@ -85,7 +81,7 @@ impl Feed {
             event_name_hash: source.event_name.as_deref().map(hash_event_name),
             position_number: time,
             position_index: None,
-            min_replay_number,
+            min_replay_number: 0,
             is_catching_up: stored_position.is_some(),
             is_behind: false,
         };
@@ -111,32 +107,8 @@ impl Feed {
         };
     }
 
-    pub fn get_position_key(&self) -> EntryKey {
-        get_position_key(self.subscription.selector_id())
-    }
-
     pub fn hash_source(&self) -> u64 {
         self.subscription.selector_id().0 ^ self.event_name_hash.map_or(0, |hash| hash.get().into())
-    }
-
-    pub fn restart_subscription(
-        &mut self,
-        subscriber: &mut Subscriber,
-        source: &Source,
-        calendar_start: Option<CalendarStart>,
-    ) {
-        self.event_name_hash = source.event_name.as_deref().map(hash_event_name);
-        subscriber.unsubscribe(self.subscription);
-        self.is_catching_up |= self.is_behind;
-        let start;
-        (self.state, start) = match self.state {
-            FeedState::New if !self.is_behind => (FeedState::New, EventPosition::Now),
-            FeedState::Running if !self.is_behind => (FeedState::Restarting, self.get_position()),
-            FeedState::Restarting => (FeedState::Restarting, self.get_position()),
-            _ => (FeedState::Resuming, self.get_position()),
-        };
-        (self.subscription, self.is_behind) =
-            (subscribe_source(subscriber, source, start, calendar_start), false);
     }
 
     pub fn is_after_position(&self, event: &Event) -> bool {
@@ -166,9 +138,11 @@ impl Feed {
 
     /// Does nothing before the record is loaded, because that may hold an earlier position.
     pub fn store_position(&self, record: &mut RecordWriter) -> Revision {
-        match record.is_persistent() && record.is_loaded() {
-            true => record.put_entry(self.get_position_key(), &self.get_position()),
-            false => Revision::default(),
+        let key = EntryKey::Position(self.subscription.selector_id().0);
+        if record.is_loaded() {
+            record.put_entry(key, &self.get_position())
+        } else {
+            Revision::default()
         }
     }
 }

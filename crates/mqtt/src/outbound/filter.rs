@@ -125,15 +125,10 @@ pub fn match_event<'a>(
                 continue;
             };
             let FilterOptions { qos, retains_as_published, .. } = options;
-            match matches.iter_mut().find(|other| other.topic == topic) {
-                None => matches.push(TopicMatch {
-                    route,
-                    topic,
-                    qos,
-                    retains_as_published,
-                    replay_number,
-                    start_time,
-                }),
+            let matched =
+                TopicMatch { route, topic, qos, retains_as_published, replay_number, start_time };
+            match matches.iter_mut().find(|other| other.topic == matched.topic) {
+                None => matches.push(matched),
                 Some(other) => {
                     other.qos = other.qos.max(qos);
                     other.retains_as_published |= retains_as_published;

@@ -18,14 +18,13 @@ mod subscriptions;
 mod topics;
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
 use std::task::{Context, Poll};
 
 use backlog::Backlog;
 use bytes::Bytes;
 use cellswarm_node::NodeHandle;
 use cellswarm_types::{
-    CellError, CellName, CellSelector, Event, EventBatch, EventPosition, SwarmTime, Update,
+    CellError, CellId, CellName, CellSelector, Event, EventBatch, EventPosition, SwarmTime, Update,
     UpdateKind,
 };
 use cursors::Cursors;
@@ -60,8 +59,6 @@ pub struct Outbound {
     pub subscriptions: Subscriptions,
     pub deliveries: DeliveryQueue,
     cursors: Cursors,
-    /// These follow `backlog`.
-    updates: VecDeque<Update>,
     backlog: Option<Box<Backlog>>,
     verifications: Vec<Verification>,
 }
@@ -72,7 +69,6 @@ impl Outbound {
             subscriptions: Subscriptions::new(&link.session),
             deliveries: DeliveryQueue::default(),
             cursors: Cursors::default(),
-            updates: VecDeque::new(),
             backlog: None,
             verifications: Vec::new(),
         }
@@ -88,8 +84,11 @@ impl Outbound {
             match key {
                 EntryKey::Filter(text) => filters.push((text, decode_value(&value)?)),
                 EntryKey::Delivery(id) => deliveries.push((id, decode_value(&value)?)),
-                EntryKey::Position(_) => {
-                    self.subscriptions.load_position(key, decode_value(&value)?)
+                EntryKey::Position(id) => {
+                    _ = self
+                        .subscriptions
+                        .stored_positions
+                        .insert(CellId(id), decode_value(&value)?)
                 }
                 EntryKey::Cursor(cell, hash) => self.cursors.load_cursor((cell, hash), &value)?,
                 EntryKey::CursorOverflow => self.cursors.load_overflow_time(decode_value(&value)?),
@@ -114,8 +113,11 @@ impl Outbound {
     }
 
     pub fn store_positions(&self, link: &mut Link) {
-        for feed in self.subscriptions.feeds.iter().filter(|feed| feed.state != FeedState::New) {
-            feed.store_position(&mut link.record);
+        let Subscriptions { feeds, stored_positions, .. } = &self.subscriptions;
+        for feed in feeds.iter().filter(|feed| feed.state != FeedState::New) {
+            if !stored_positions.contains_key(&feed.subscription.selector_id()) {
+                feed.store_position(&mut link.record);
+            }
         }
     }
 
@@ -135,7 +137,8 @@ impl Outbound {
 
     /// Returns the memory that depends on the connection's events.
     pub fn count_bytes(&self) -> usize {
-        let batches = self.updates.iter().filter_map(|update| match &update.kind {
+        let updates = self.subscriptions.subscriber.get_received_updates();
+        let batches = updates.iter().filter_map(|update| match &update.kind {
             UpdateKind::Batch(batch) => Some(batch),
             _ => None,
         });
@@ -143,7 +146,7 @@ impl Outbound {
             .flat_map(|batch| batch.events.iter().chain(batch.current_values.iter().flatten()))
             .chain(self.backlog.iter().flat_map(|backlog| backlog.list_events()));
         events.map(|event| size_of::<Event>() + count_event_bytes(event)).sum::<usize>()
-            + self.updates.capacity() * size_of::<Update>()
+            + updates.capacity() * size_of::<Update>()
             + self.cursors.count_bytes()
             + self.deliveries.count_bytes()
     }
@@ -183,12 +186,8 @@ impl Outbound {
     fn poll_step(&mut self, context: &mut Context, link: &mut Link) -> Result<bool, CloseReason> {
         if let Some(backlog) = self.backlog.take() {
             return Ok(self.advance_backlog(link, backlog));
-        } else if let Some(update) = self.updates.pop_front() {
-            return self.handle_update(link, update).map(|()| true);
         }
-        let subscriber = &mut self.subscriptions.subscriber;
-        let polled = subscriber.poll_update(context)?;
-        self.updates = std::iter::from_fn(|| subscriber.take_received_update()).collect();
+        let polled = self.subscriptions.subscriber.poll_update(context)?;
         let Poll::Ready(update) = polled else { return Ok(false) };
         self.handle_update(link, update).map(|()| true)
     }

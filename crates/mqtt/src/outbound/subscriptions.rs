@@ -13,7 +13,7 @@ use rmqtt_codec::v5::{
     Unsubscribe, UnsubscribeAck, UnsubscribeAckReason,
 };
 
-use super::feed::{Feed, FeedState, get_position_key, hash_event_name};
+use super::feed::{Feed, FeedState, hash_event_name};
 use super::filter::{Filter, FilterOptions, Source, resolve_sources};
 use super::filter_list::FilterList;
 use crate::connection::Link;
@@ -42,7 +42,7 @@ pub struct Subscriptions {
     change_number: u32,
     has_changes: bool,
     /// The positions of a resumed session, until its feeds exist.
-    stored_positions: BTreeMap<EntryKey, EventPosition>,
+    pub stored_positions: BTreeMap<CellId, EventPosition>,
     /// SUBACK and UNSUBACK packets, which wait for new feeds to start and for `revision`.
     acknowledgements: VecDeque<Packet>,
     pub revision: Revision,
@@ -149,9 +149,9 @@ impl Subscriptions {
             _ => previous.as_ref().map_or(0, |filter| filter.replay_number),
         };
         let has_position = |source: &Source| {
-            let key = get_position_key(source.cells.compute_id());
-            self.stored_positions.contains_key(&key)
-                || self.feeds.iter().any(|feed| feed.get_position_key() == key)
+            let id = source.cells.compute_id();
+            self.stored_positions.contains_key(&id)
+                || self.feeds.iter().any(|feed| feed.subscription.selector_id() == id)
         };
         let start_time = match &previous {
             Some(filter) => filter.start_time,
@@ -214,17 +214,6 @@ impl Subscriptions {
         (self.filters, self.has_changes) = (FilterList::encode(&filters), true);
     }
 
-    pub fn load_position(&mut self, key: EntryKey, position: EventPosition) {
-        match self.feeds.iter_mut().find(|feed| feed.get_position_key() == key) {
-            Some(feed) => {
-                feed.set_position(position);
-                (feed.state, feed.is_behind) = (FeedState::Resuming, true);
-            }
-            None => _ = self.stored_positions.insert(key, position),
-        }
-        self.has_changes = true;
-    }
-
     /// Adopts the current routes. A filter that a new route serves gets its current values.
     pub fn refresh_routes(&mut self, session: &Session) {
         let previous = std::mem::replace(&mut self.routes, session.server.get_routes());
@@ -251,46 +240,50 @@ impl Subscriptions {
             return;
         }
         let sources = self.merge_sources(&link.session);
-        let mut previous_feeds =
-            std::mem::replace(&mut self.feeds, Vec::with_capacity(sources.len()));
+        let previous_feeds = std::mem::replace(&mut self.feeds, Vec::with_capacity(sources.len()));
         for (source, is_replayed) in sources {
-            let key = get_position_key(source.cells.compute_id());
+            let id = source.cells.compute_id();
             let calendar_start = self.record_calendar_start(link, &source.cells);
-            let feed = match previous_feeds.iter().position(|feed| feed.get_position_key() == key) {
-                None => {
-                    let (position, time) =
-                        (self.stored_positions.remove(&key), link.session.server.get_swarm_time());
-                    Feed::start(
-                        &mut self.subscriber,
-                        &source,
-                        position,
-                        time,
-                        calendar_start,
-                        self.change_number,
-                    )
-                }
-                Some(index) => {
-                    let mut feed = previous_feeds.swap_remove(index);
-                    let name_hash = source.event_name.as_deref().map(hash_event_name);
-                    if is_replayed || may_catch_up(&feed) || feed.event_name_hash != name_hash {
-                        feed.min_replay_number = feed.min_replay_number.min(self.change_number);
-                        feed.restart_subscription(&mut self.subscriber, &source, calendar_start);
-                    }
-                    feed
-                }
+            let stored_position = self.stored_positions.remove(&id);
+            let previous = previous_feeds.iter().find(|feed| feed.subscription.selector_id() == id);
+            let is_unchanged = |feed: &&Feed| {
+                feed.event_name_hash == source.event_name.as_deref().map(hash_event_name)
+                    && !(is_replayed || may_catch_up(feed) || stored_position.is_some())
             };
+            if let Some(feed) = previous.filter(is_unchanged) {
+                self.feeds.push(*feed);
+                continue;
+            }
+            let started = previous.filter(|feed| feed.state != FeedState::New || feed.is_behind);
+            let position = stored_position.or(started.map(Feed::get_position));
+            let time = link.session.server.get_swarm_time();
+            let mut feed =
+                Feed::start(&mut self.subscriber, &source, position, time, calendar_start);
+            let min_replay_number = previous.map_or(u32::MAX, |feed| feed.min_replay_number);
+            feed.min_replay_number = min_replay_number.min(self.change_number);
+            if let Some(started) =
+                started.filter(|feed| !feed.is_behind && stored_position.is_none())
+            {
+                feed.is_catching_up = started.is_catching_up;
+                if matches!(started.state, FeedState::Running | FeedState::Restarting) {
+                    feed.state = FeedState::Restarting;
+                }
+            }
             self.feeds.push(feed);
         }
-        for feed in previous_feeds {
-            self.subscriber.unsubscribe(feed.subscription);
-            let selector_id = feed.subscription.selector_id();
-            if self.calendar_starts.remove(&selector_id).is_some() {
-                link.record.delete_entry(EntryKey::CalendarStart(selector_id));
+        let mut unused_ids = Vec::from_iter(std::mem::take(&mut self.stored_positions).into_keys());
+        for Feed { subscription, .. } in previous_feeds {
+            if self.find_feed_index(subscription).is_none() {
+                self.subscriber.unsubscribe(subscription);
+                unused_ids.push(subscription.selector_id());
             }
-            self.revision = link.record.delete_entry(feed.get_position_key());
         }
-        for key in std::mem::take(&mut self.stored_positions).into_keys() {
-            link.record.delete_entry(key);
+        unused_ids
+            .retain(|&id| self.feeds.iter().all(|feed| feed.subscription.selector_id() != id));
+        for id in unused_ids {
+            self.calendar_starts.remove(&id);
+            link.record.delete_entry(EntryKey::CalendarStart(id));
+            self.revision = link.record.delete_entry(EntryKey::Position(id.0));
         }
         self.change_number = self.change_number.saturating_add(1);
     }
