@@ -22,13 +22,6 @@ pub enum DiskHealth {
     Failed,
 }
 
-/// One commit of the log, from the end of the previous one or from its first record.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct CommitSample {
-    pub duration: Duration,
-    pub record_count: u32,
-}
-
 pub(crate) struct DiskQueue {
     pub commands: Vec<Command>,
     appended_position: LogPosition,
@@ -36,7 +29,6 @@ pub(crate) struct DiskQueue {
     unsynced_sizes: VecDeque<usize>,
     unsynced_bytes: usize,
     sync_progress_time: Timestamp,
-    last_commit: CommitSample,
     pending_load_count: usize,
     load_progress_time: Timestamp,
     failure: Option<DiskHealth>,
@@ -50,7 +42,6 @@ impl DiskQueue {
             unsynced_sizes: VecDeque::new(),
             unsynced_bytes: 0,
             sync_progress_time: Timestamp::default(),
-            last_commit: CommitSample::default(),
             pending_load_count: 0,
             load_progress_time: Timestamp::default(),
             failure: None,
@@ -82,10 +73,6 @@ impl DiskQueue {
         let remaining_count = (self.appended_position - position) as usize;
         let synced_count = self.unsynced_sizes.len() - remaining_count;
         self.unsynced_bytes -= self.unsynced_sizes.drain(..synced_count).sum::<usize>();
-        self.last_commit = CommitSample {
-            duration: now - self.sync_progress_time,
-            record_count: synced_count as u32,
-        };
         self.sync_progress_time = now;
     }
 
@@ -106,11 +93,6 @@ impl DiskQueue {
 
     pub fn get_appended_position(&self) -> LogPosition {
         self.appended_position
-    }
-
-    /// Returns the last commit, if another one is in progress.
-    pub fn get_last_commit(&self) -> Option<CommitSample> {
-        (self.unsynced_bytes > 0).then_some(self.last_commit)
     }
 
     pub fn get_unsynced_bytes(&self) -> usize {

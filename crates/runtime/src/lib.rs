@@ -22,7 +22,7 @@ pub use calls::{CallId, IncomingCall, MAX_CALL_BYTES, PeerCall};
 pub use clock::{
     CalendarSource, ClockStatus, SystemBoot, TimeSettings, WallClockOrigin, WallClockSample,
 };
-pub use disk::{CommitSample, DiskHealth};
+pub use disk::DiskHealth;
 pub use event::{Event, Statistics, StopReason};
 pub use runtime::Runtime;
 pub use startup::{Settings, StateFile, StoredState, open_store};

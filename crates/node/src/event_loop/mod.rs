@@ -32,6 +32,7 @@ use crate::shared::{Job, Receivers, Responder, Shared, Submission};
 use crate::socket::DatagramPort;
 use crate::wall_clock::WallClockSampler;
 use crate::{NodeConfig, NodeError, NodeStatistics};
+use pause::PausePolicy;
 use shutdown::Shutdown;
 use subscribers::Subscribers;
 
@@ -58,6 +59,7 @@ pub struct EventLoop {
     /// The instant of `Timestamp(0)`.
     start_time: Instant,
     timer: Pin<Box<Sleep>>,
+    pause_policy: PausePolicy,
     submissions: Vec<Submission>,
     next_request_id: u64,
     responders: FxHashMap<u64, Responder>,
@@ -106,6 +108,7 @@ impl EventLoop {
             completions,
             start_time: Instant::now(),
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
+            pause_policy: PausePolicy::default(),
             submissions: Vec::new(),
             next_request_id: 0,
             responders: FxHashMap::default(),
@@ -129,7 +132,17 @@ impl EventLoop {
         receivers: &mut Receivers,
     ) -> Result<(), StopReason> {
         while !self.is_stopped() {
-            poll_fn(|context| self.run_iteration(context, port, receivers)).await;
+            let mut is_deferred = false;
+            poll_fn(|context| {
+                // The connections of the same wake-up run first, so one iteration serves them too.
+                is_deferred = !is_deferred;
+                if is_deferred {
+                    context.waker().wake_by_ref();
+                    return Poll::Pending;
+                }
+                self.run_iteration(context, port, receivers)
+            })
+            .await;
             tokio::task::yield_now().await;
         }
         let stop_reason = self.runtime.get_stop_reason().filter(|_| self.shutdown.is_none());
@@ -164,7 +177,16 @@ impl EventLoop {
         let batch_time = self.start_batch();
         while let Poll::Ready(Some(completion)) = self.completions.poll_recv(context) {
             match completion {
-                Completion::Storage(event, _permit) => self.runtime.handle_storage_event(*event),
+                Completion::Storage(event, _permit) => {
+                    if let StorageEvent::Synced { position, duration } = *event {
+                        self.pause_policy.record_sync(
+                            self.to_timestamp(batch_time),
+                            position,
+                            duration,
+                        );
+                    }
+                    self.runtime.handle_storage_event(*event)
+                }
                 Completion::Job(job) => job(self),
             }
         }
@@ -183,11 +205,11 @@ impl EventLoop {
         port.send_datagrams(context, now, |datagram| self.runtime.poll_transmit(datagram));
         self.dispatch_events();
         self.deliver_updates(batch_time);
-        pause::schedule_pause(batch_time, now, port, self.runtime.get_last_commit());
+        self.pause_policy.schedule_pause(batch_time, now, port);
         if has_more_requests || has_more_datagrams || self.is_stopped() {
             return Poll::Ready(());
         }
-        self.poll_timer(context)
+        self.poll_timer(context, port, batch_time)
     }
 
     /// Returns true if more submissions may be waiting.
@@ -246,12 +268,20 @@ impl EventLoop {
     }
 
     /// The timer is never postponed: one early wake-up costs less than a reset in each iteration.
-    fn poll_timer(&mut self, context: &mut Context<'_>) -> Poll<()> {
+    fn poll_timer(
+        &mut self,
+        context: &mut Context<'_>,
+        port: &DatagramPort,
+        batch_time: Instant,
+    ) -> Poll<()> {
         let mut deadline = self.start_time + (self.runtime.get_next_timeout() - Timestamp(0));
         if let Some(shutdown) = &self.shutdown {
             deadline = deadline.min(shutdown.next_check_time);
         }
-        if self.timer.is_elapsed() || deadline < self.timer.deadline().into_std() {
+        if deadline <= batch_time && !port.has_unsent_datagrams() {
+            // The timer would round up to the next millisecond, and the thread would pause.
+            return Poll::Ready(());
+        } else if self.timer.is_elapsed() || deadline < self.timer.deadline().into_std() {
             self.timer.as_mut().reset(deadline.into());
         }
         self.timer.as_mut().poll(context)
@@ -271,10 +301,13 @@ impl EventLoop {
     }
 }
 
-/// Returns a function that blocks until the completion queue has room for a number of bytes.
+/// Returns a function that blocks until the completion queue has room for a number of bytes. It
+/// also ends the calling thread's pause, because requests wait for such a completion.
 fn create_completion_budget() -> impl Fn(usize) -> Option<OwnedSemaphorePermit> + Clone {
     let (budget, executor) = (Arc::new(Semaphore::new(LOADED_VALUE_BYTES)), Handle::current());
+    let event_thread = std::thread::current();
     move |byte_count| {
+        event_thread.unpark();
         let byte_count = byte_count.min(LOADED_VALUE_BYTES) as u32;
         executor.block_on(budget.clone().acquire_many_owned(byte_count)).ok()
     }

@@ -30,10 +30,7 @@ use crate::disk::DiskQueue;
 use crate::handshake::LocalState;
 
 use crate::witness::WitnessTable;
-use crate::{
-    CallId, CommitSample, Event, IncomingCall, PeerCall, Settings, Statistics, StopReason,
-    StoredState,
-};
+use crate::{CallId, Event, IncomingCall, PeerCall, Settings, Statistics, StopReason, StoredState};
 use genesis::GenesisState;
 use gossip::GossipState;
 use persistence::FileSchedule;
@@ -199,11 +196,6 @@ impl<E: Engine> Runtime<E> {
 
     pub fn set_keys(&mut self, primary_key: SwarmKey, other_keys: &[SwarmKey]) {
         self.context.transport.set_keys(primary_key, other_keys);
-    }
-
-    /// Returns the last commit of the log, if another one is in progress.
-    pub fn get_last_commit(&self) -> Option<CommitSample> {
-        self.context.disk.get_last_commit()
     }
 
     /// Runs the timers that are due, and sends the proposals of the batch.
