@@ -78,3 +78,14 @@ builds (load average 45 to 49). The data is `bench --cells 2000 --state-kb 8`: a
 
 The command's peak resident memory was below 18 MiB in each. A backup of the restored swarm had
 the same bytes in all 2,000 values. Nothing was measured on capped links.
+
+## Site settings (format 3)
+
+A restore of format 2 dropped the floating addresses and time sources, and `doctor` found no problem.
+With them, the file has every setting in the catalog but the swarm keys. They come from the quorum read
+that starts the backup: `GET /v1/time` answers from one node's copy, which can be stale.
+
+The destination may lack the named nodes or the subnet. Refusing such a restore would block a recovery
+on other hardware, and skipping the settings would repeat the fault. So they are stored, and `doctor`
+reports them until they fit. Only an address that another machine answers for is left out, with exit
+status 1, because claiming it would disconnect that machine.

@@ -29,3 +29,14 @@ A change commits in its shard first and in the main shard second. If the node cr
 Admin tokens stay in the main shard, so `init` and `recover` need no further cell. Tokens from 0.2.0 stay there too, and need no migration.
 
 An announcement carries up to 8 changed entries. A larger batch would send its whole size to 300 members over one link, so members fetch those shards from each other, in random order.
+
+## What a narrow token could learn
+
+`/v1/errors` filtered a page after building it, so `next`, `cell_count` and `is_complete` described other
+cells. Reading every route found one more case: the cursor of `/v1/cells` could be the unkeyed hash of a
+hidden name. Both now filter before they count. The test compares whole responses before and after 52
+hidden cells are created.
+
+1b72a66 also removed the destination from the record of a failed send. Its test then found the same text
+in the cell's own `send_failed` event, and `onError` can copy it anywhere, so the removal protected nothing
+and was reverted. The totals of `/v1/status` stay too: `/metrics` gives them without a token.

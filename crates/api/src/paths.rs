@@ -34,8 +34,9 @@ pub const TYPES: &str = "/v1/types";
 pub const TYPE: &str = "/v1/types/{type}";
 /// `GET` returns [`crate::DeploymentList`].
 pub const TYPE_DEPLOYMENTS: &str = "/v1/types/{type}/deployments";
-/// `POST` with [`crate::RollbackRequest`] returns [`crate::DeploymentInfo`].
+/// `PUT` and `DELETE` make only the checks of [`TYPE`]. `PUT` returns a list of [`crate::MethodInfo`].
 pub const TYPE_DRY_RUN: &str = "/v1/types/{type}/dry-run";
+/// `POST` with [`crate::RollbackRequest`] returns [`crate::DeploymentInfo`].
 pub const TYPE_ROLLBACK: &str = "/v1/types/{type}/rollback";
 /// `GET` returns [`crate::SwarmStatus`].
 pub const STATUS: &str = "/v1/status";

@@ -12,8 +12,8 @@ use cellswarm_api::{
 };
 use cellswarm_calendar::{format_unix_time, parse_past_time};
 use cellswarm_types::{
-    CellDescription, CellError, CellName, ErrorCode, ErrorRecord, ErrorSource, FailureSummary,
-    Operation, ReplicaId, UnixTime,
+    CellDescription, CellError, CellName, ErrorCode, ErrorRecord, FailureSummary, Operation,
+    ReplicaId, UnixTime,
 };
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -88,12 +88,7 @@ fn has_failed_timers(summary: &FailureSummary) -> bool {
     summary.failing_timer_count + summary.parked_timer_count > 0
 }
 
-/// Omits the destination of a send, and its error message, unless `credential` covers that cell.
-pub fn describe_error(mut record: ErrorRecord, credential: &Credential) -> ErrorInfo {
-    let is_hidden = |target: &mut String| !credential.covers_cell_text(target);
-    if record.source == ErrorSource::Send && record.target.take_if(is_hidden).is_some() {
-        record.message = "the send failed at a cell that this token does not cover".into();
-    }
+pub fn describe_error(record: ErrorRecord) -> ErrorInfo {
     ErrorInfo {
         source: record.source.as_str().to_owned(),
         method: record.method,
@@ -152,7 +147,7 @@ impl Control {
         for (name, summary) in report.cells.into_values() {
             // During a handover, two nodes can report one cell with different sort keys.
             if listed_cells.insert(name.id()) {
-                reads.push(self.read_errors(name, summary, query.since, credential, read_deadline));
+                reads.push(self.read_errors(name, summary, query.since, read_deadline));
             }
         }
         list.cell_count += reads.len() as u64;
@@ -189,7 +184,6 @@ impl Control {
         name: CellName,
         summary: FailureSummary,
         since: UnixTime,
-        credential: &Credential,
         deadline: Deadline,
     ) -> Result<FailingCell, CellError> {
         let response = self.submit_operation(name.clone(), Operation::Inspect, deadline).await?;
@@ -203,7 +197,7 @@ impl Control {
             cell: name.to_string(),
             failing_timer_count: summary.failing_timer_count,
             parked_timer_count: summary.parked_timer_count,
-            errors: errors.into_iter().map(|record| describe_error(record, credential)).collect(),
+            errors: errors.into_iter().map(describe_error).collect(),
         })
     }
 

@@ -105,7 +105,9 @@ function parseEvent(message) {
       .join("\n");
   const [token, name, time, payload] = ["id", "event", "time", "data"].map(getField);
   const expiryTime = performance.now() + Number(getField("expires_in_ms") || Infinity);
-  return { token, name, time, payload, expiryTime, isFallback: getField("is_fallback") === "true" };
+  const fallback = getField("fallback") || getField("fallback_base64");
+  const isFallback = getField("is_fallback") === "true";
+  return { token, name, time, payload, expiryTime, fallback, isFallback };
 }
 
 /**

@@ -83,11 +83,13 @@ function clearValue(placeholder) {
   for (const id of VALUE_TABLE_IDS) renderTable(id, [], [], placeholder);
 }
 
-function describeExpiry({ expiryTime, isFallback }) {
-  if (isFallback) return "fallback of an expired event";
+/** The stream sends nothing when a delivered event expires, so its row names the fallback. */
+function describeExpiry({ expiryTime, fallback, isFallback }) {
+  if (isFallback) return "fallback of an earlier event";
   if (expiryTime === Infinity) return "";
   const remainingSeconds = Math.ceil((expiryTime - performance.now()) / 1000);
-  return remainingSeconds > 0 ? `in ${formatNumber(remainingSeconds)} s` : "expired";
+  const status = remainingSeconds > 0 ? `in ${formatNumber(remainingSeconds)} s` : "expired";
+  return fallback ? `${status}, then ${truncateText(fallback)}` : status;
 }
 
 function formatEventRow(event, hasNames) {

@@ -44,8 +44,14 @@ export async function refreshFailingCells(signal) {
     const list = await requestJson(`/v1/errors?order=recent&limit=${MAX_SHOWN_CELLS}`, { signal });
     const rows = list.cells.filter(({ errors }) => errors.length).map(formatFailingCell);
     if (list.cell_count > list.cells.length)
-      rows.push(["…", "", "", `"cellswarm errors" lists all ${formatNumber(list.cell_count)}.`]);
-    if (!list.is_complete) rows.push(["…", "", "", "Some nodes did not answer."]);
+      rows.push([
+        "…",
+        "",
+        "",
+        "",
+        `"cellswarm errors" lists all ${formatNumber(list.cell_count)}.`,
+      ]);
+    if (!list.is_complete) rows.push(["…", "", "", "", "Some nodes did not answer."]);
     renderTable("failing-cells", ["Cell", "Timers", ...HEADER], rows);
   } catch (error) {
     if (signal.aborted) nextQueryTime = 0;

@@ -106,7 +106,11 @@ async fn checks_everything_before_the_first_change() {
         (changed.replace("Denver", "Atlantis"), "", "invalid time_zone"),
         (changed.replace("probe = ", "other = "), "", "unknown_type"),
         ("time_zone = 'UTC'\n[types]".into(), "", "used by the route"),
-        (changed.clone() + &format_route("a", "pump") + &format_route("b", "pump"), "", "conflict"),
+        (
+            changed.clone() + &format_route("a", "pump") + &format_route("b", "pump"),
+            "",
+            "events of two cells",
+        ),
         (changed.clone() + &many_routes, "", "at most 256 routes"),
     ] {
         assert_refusal(&text, flags, expected_message).await;

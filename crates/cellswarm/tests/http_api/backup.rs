@@ -125,7 +125,7 @@ async fn refuses_damaged_files_and_keeps_the_previous_backup_after_a_failure() {
     let backup = create_backup(&swarm);
     let flip_byte = |index: usize| {
         let mut contents = backup.clone();
-        contents[index] ^= 2;
+        contents[index] ^= 3;
         contents
     };
     for (contents, expected_message) in [

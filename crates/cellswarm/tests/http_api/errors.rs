@@ -104,8 +104,8 @@ async fn a_narrow_token_learns_nothing_about_other_cells() {
     let swarm = Swarm::start(3).await;
     swarm.deploy_script("sensor", SENSOR);
     swarm.deploy_script("probe", SENSOR);
-    swarm.run_command("call sensor/own forward").unwrap();
-    wait_until(|| swarm.run_command("errors").unwrap()["cell_count"] == 2);
+    report_reading(&swarm, "sensor/own", 15);
+    report_reading(&swarm, "probe/other", 30);
     let (_, token) = swarm.create_token("--scope read --cell sensor/own");
     let fetch_json = |path: &str| {
         swarm.build_request(0, &format!("GET {path}")).with_token(&token).send().expect_json()

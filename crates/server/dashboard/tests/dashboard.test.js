@@ -226,7 +226,7 @@ test("the events of a cell mention those that have expired", async () => {
   await waitForText("#events", /(OFF.*){3}/);
   await waitForText("#cell p.hint", "Events that expired");
   await client.call("relay/doser", "pulse", { expiresInMs: 3000, fallback: "OFF" });
-  await waitForText("#events", /OFFfallback of an expired event.*ONexpired/);
+  await waitForText("#events", "ONexpired, then OFF");
   assert.doesNotMatch(await page.locator("#cell").innerText(), /Invalid Date/);
   await saveScreenshot("events");
   await assertFitsPhone();

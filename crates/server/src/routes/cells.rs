@@ -113,11 +113,7 @@ async fn inspect_cell(
             .map(|(lifetime, event)| describe_event(event, *lifetime))
             .collect(),
         timers: description.timers.into_iter().map(describe_timer).collect(),
-        errors: description
-            .errors
-            .into_iter()
-            .map(|record| describe_error(record, &caller.credential))
-            .collect(),
+        errors: description.errors.into_iter().map(describe_error).collect(),
     }))
 }
 
