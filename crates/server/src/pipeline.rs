@@ -17,7 +17,7 @@ use cellswarm_api::frame::{
 };
 use cellswarm_api::headers::MAX_TIMEOUT_MS;
 use cellswarm_control::{Call, Control, Credential, Deadline, Reservation};
-use cellswarm_node::{ConnectionWindow, TaggedResult};
+use cellswarm_node::TaggedResult;
 use cellswarm_types::{CellError, CellResult, ErrorCode, Operation, Request};
 use futures_util::future::{Fuse, FusedFuture, FutureExt};
 use slab::Slab;
@@ -34,7 +34,7 @@ const UNRESERVED_BYTES: usize = 4 * READ_BUFFER_BYTES;
 const BACKPRESSURE_BYTES: usize = 64 << 10;
 /// This many response bytes fill a packet, so they do not wait for the end of a pause.
 const FULL_PACKET_BYTES: usize = 1300;
-const MAX_RESULTS_PER_BATCH: usize = 256;
+const MAX_RESULTS_PER_BATCH: usize = 32;
 
 pub struct Session {
     state: Arc<ServerState>,
@@ -44,7 +44,6 @@ pub struct Session {
     response_codec: ResponseCodec,
     /// Indexed by the tag that is passed to the node.
     requests: Slab<PendingRequest>,
-    window: ConnectionWindow,
     payload_bytes: usize,
     request_memory: Reservation,
     response_memory: Reservation,
@@ -65,7 +64,6 @@ impl Session {
         let (result_sender, results) = mpsc::unbounded_channel();
         let memory = credential.memory.create_share();
         Self {
-            window: state.control.node().create_connection_window(),
             state,
             credential,
             input: Vec::new(),
@@ -115,8 +113,10 @@ impl Session {
         writer.shutdown().await
     }
 
-    fn can_accept_request(&self) -> bool {
-        self.requests.len() < MAX_IN_FLIGHT_REQUESTS && self.output.len() < BACKPRESSURE_BYTES
+    fn can_accept_request(&mut self) -> bool {
+        self.response_memory.try_resize(self.output.len())
+            && self.requests.len() < MAX_IN_FLIGHT_REQUESTS
+            && self.output.len() < BACKPRESSURE_BYTES
     }
 
     /// Starts the complete requests in `input`, as far as the limits allow.
@@ -127,10 +127,9 @@ impl Session {
         while self.can_accept_request()
             && let Some(frame) = codec.decode_frame(&mut remainder).map_err(io::Error::other)?
         {
-            if let Some(refusal) =
-                self.window.check_request(start_time, frame.cell, self.requests.len())
-            {
-                self.response_codec.encode_error(frame.tag, refusal, &mut self.output);
+            if !self.state.control.node().get_request_gate().admit_request(frame.cell, |refusal| {
+                self.response_codec.encode_error(frame.tag, refusal, &mut self.output)
+            }) {
                 refusal_count += 1;
                 continue;
             }
@@ -145,8 +144,9 @@ impl Session {
         let decoded_bytes = input.len() - remainder.len();
         remove_prefix(&mut input, decoded_bytes);
         self.input = input;
-        // Error responses may exceed the reservation, but `BACKPRESSURE_BYTES` bounds them.
-        self.response_memory.try_resize(self.output.len());
+        if self.requests.is_empty() && self.count_table_bytes() > READ_BUFFER_BYTES {
+            self.requests = Slab::new();
+        }
         if !self.reserve_request_bytes(0) && self.input.len() > UNRESERVED_BYTES {
             return Err(io::Error::other("no memory is available for the rest of a frame"));
         }
@@ -188,7 +188,6 @@ impl Session {
     fn queue_response(&mut self, now: Instant, tag: u64, mut result: CellResult) {
         let request = self.requests.remove(tag as usize);
         self.payload_bytes -= request.payload_bytes;
-        self.window.record_result(now, &result, self.requests.len());
         if let Ok(response) = &result
             && !self.response_memory.try_resize(self.output.len() + response.body.len())
         {
@@ -205,7 +204,12 @@ impl Session {
 
     /// Makes the reservation cover the current use plus `additional_bytes`, if the budget allows.
     fn reserve_request_bytes(&mut self, additional_bytes: usize) -> bool {
-        self.request_memory.try_resize(self.input.len() + self.payload_bytes + additional_bytes)
+        let used_bytes = self.input.len() + self.payload_bytes + self.count_table_bytes();
+        self.request_memory.try_resize(used_bytes + additional_bytes)
+    }
+
+    fn count_table_bytes(&self) -> usize {
+        self.requests.capacity() * size_of::<PendingRequest>()
     }
 }
 

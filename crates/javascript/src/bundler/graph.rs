@@ -126,7 +126,7 @@ impl Graph<'_> {
         entry.assigns_class_fields = defines_fields == Some(false);
         entry.keeps_unused_imports = is_javascript || options.verbatim_module_syntax == Some(true);
         let mut file = SourceFile { source, ..entry.clone() };
-        normalize_source(&mut file).map_err(Error::msg)?;
+        normalize_source(&mut file);
         let specifiers = transpile_source(&file).map_err(Error::msg)?.imports;
         let allocator = Allocator::default();
         let parsed = parse_source(&allocator, &file);
@@ -169,7 +169,7 @@ impl Graph<'_> {
                 requests.push((specifier, self.commonjs_indexes.contains(&target_index)));
             }
         }
-        Ok(wrap_code(&code, &requests))
+        Ok(wrap_code(&code, &requests, is_in_package(path)))
     }
 
     fn add_imports(
