@@ -7,9 +7,10 @@
 //! no handler can stall the node's event loop.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
 
-use cellswarm_types::{CellId, DeploymentNumber, Engine, Invocation, RunOutcome, RunStatus};
+use cellswarm_types::{
+    CellId, DeploymentNumber, Engine, Invocation, RunCost, RunOutcome, RunStatus,
+};
 use rustc_hash::FxHashSet;
 
 use crate::inline_quota::InlineQuota;
@@ -21,6 +22,8 @@ use crate::script::ScriptProcess;
 use crate::workers::Workers;
 
 const MAX_REFUSED_CELLS: usize = 4096;
+/// About 250 µs.
+const MAX_FAST_RUN_FUEL: u64 = Budget::INLINE.fuel / 4;
 
 pub struct CellEngine {
     registry: TypeRegistry,
@@ -59,19 +62,20 @@ impl CellEngine {
         let budget = self.inline_quota.grant_budget(run.invocation.time);
         let attempt = if let CompiledCode::Script(script) = run.deployment.compiled.get()? {
             let (script, limits) = (script.clone(), run.get_script_limits(Budget::SHORT));
-            let (mut process, start_time) =
-                (self.workers.try_lock_script_process()?, Instant::now());
-            let attempt = process.try_run_inline(run, &script, limits, budget.to_duration());
-            self.inline_quota.charge_wait(start_time.elapsed(), budget, 1);
-            script
-                .is_slow
-                .store(attempt.as_ref().is_none_or(|attempt| attempt.is_exhausted), Relaxed);
-            attempt?
+            let mut process = self.workers.try_lock_script_process()?;
+            process.try_run_inline(run, &script, limits, budget.to_duration())
         } else {
-            run.execute_attempt(&mut ScriptProcess::default(), budget)
+            Some(run.execute_attempt(&mut ScriptProcess::default(), budget))
         };
-        self.inline_quota.charge_fuel(attempt.consumed_fuel);
-        (!attempt.is_exhausted).then_some(attempt.outcome)
+        let consumed_fuel =
+            attempt.as_ref().map_or(2 * budget.fuel, |attempt| attempt.consumed_fuel);
+        self.inline_quota.charge_fuel(consumed_fuel, 1);
+        let outcome =
+            attempt.filter(|attempt| !attempt.is_exhausted).map(|attempt| attempt.outcome);
+        run.deployment
+            .is_fast
+            .store(outcome.is_some() && consumed_fuel <= MAX_FAST_RUN_FUEL, Relaxed);
+        outcome
     }
 
     fn defer_run(&mut self, run: Run) -> RunStatus {
@@ -98,9 +102,17 @@ impl Engine for CellEngine {
         self.registry.get_deployment_revision()
     }
 
-    fn can_prepare_runs(&self, type_name: &str) -> bool {
-        cellswarm_types::get_switch!("X_BATCH", 1) == 1
-            && self.registry.find_fast_script(type_name).is_some()
+    fn get_run_cost(&self, type_name: &str) -> RunCost {
+        match self.registry.find_fast_deployment(type_name) {
+            Some(deployment)
+                if cellswarm_types::get_switch!("X_BATCH", 1) == 1
+                    && deployment.get_script().is_some() =>
+            {
+                RunCost::Batchable
+            }
+            Some(_) => RunCost::Low,
+            None => RunCost::High,
+        }
     }
 
     fn prepare_runs(&mut self, invocations: Vec<Invocation>) {
@@ -109,7 +121,7 @@ impl Engine for CellEngine {
             let deployment = match runs.last().filter(|run| run.invocation.cell == invocation.cell)
             {
                 Some(previous) => Some(previous.deployment.clone()),
-                None => self.registry.find_fast_script(invocation.cell.type_name()),
+                None => self.registry.find_fast_deployment(invocation.cell.type_name()),
             };
             let run = deployment.map(|deployment| Run {
                 deployment,
@@ -117,15 +129,16 @@ impl Engine for CellEngine {
                 limits: self.limits,
                 started_run: None,
             });
-            runs.extend(run.filter(|run| !run.needs_migration()));
+            runs.extend(
+                run.filter(|run| run.deployment.get_script().is_some() && !run.needs_migration()),
+            );
         }
         if let [first, _, ..] = &runs[..]
             && let Some(mut process) = self.workers.try_lock_script_process()
             && self.inline_quota.grant_budget(first.invocation.time).fuel == Budget::INLINE.fuel
         {
-            let start_time = Instant::now();
-            let outcomes = process.run_batch(&runs, Budget::INLINE.to_duration());
-            self.inline_quota.charge_wait(start_time.elapsed(), Budget::INLINE, outcomes.len());
+            let (outcomes, consumed_fuel) = process.run_batch(&runs, Budget::INLINE.to_duration());
+            self.inline_quota.charge_fuel(consumed_fuel, outcomes.len());
             count(3, 1);
             count(4, runs.len());
             count(5, outcomes.len());

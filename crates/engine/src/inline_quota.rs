@@ -3,11 +3,9 @@
 //! The inline budget bounds one run, but a batch of a thousand runs just below it would still
 //! stall the loop for a second. A token bucket sends the excess to the workers.
 
-use std::time::Duration;
-
 use cellswarm_types::SwarmTime;
 
-use crate::run::{Budget, FUEL_PER_NANOSECOND};
+use crate::run::Budget;
 
 /// A run that needs at most this much fuel always executes inline, and is not charged.
 const UNMETERED_FUEL: u64 = 200_000;
@@ -33,16 +31,9 @@ impl InlineQuota {
         }
     }
 
-    /// Charges a wait for the script process, in which it finished `run_count` runs.
-    pub fn charge_wait(&mut self, duration: Duration, budget: Budget, run_count: usize) {
-        let fuel = (duration.as_nanos() as u64 * FUEL_PER_NANOSECOND).min(2 * budget.fuel);
+    /// `fuel` is the total of `run_count` runs.
+    pub fn charge_fuel(&mut self, fuel: u64, run_count: usize) {
         if fuel > UNMETERED_FUEL * run_count as u64 {
-            self.charge_fuel(fuel);
-        }
-    }
-
-    pub fn charge_fuel(&mut self, fuel: u64) {
-        if fuel > UNMETERED_FUEL {
             self.charged_fuel += fuel;
         }
     }

@@ -5,8 +5,8 @@
 //! The estimated memory of all entries stays within [`MAX_REGISTRY_BYTES`]. The least recently
 //! used types are evicted, and are reported as missing when a run needs them again.
 
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -36,6 +36,8 @@ pub(crate) struct Deployment {
     pub compiled: OnceLock<CompiledCode>,
     /// The memory of its runs that are queued or executing.
     pub pending_bytes: AtomicUsize,
+    /// True if its latest single run was short. A batch would discard the work of a long one.
+    pub is_fast: AtomicBool,
 }
 
 impl Deployment {
@@ -91,6 +93,7 @@ impl TypeRegistry {
             module,
             compiled: OnceLock::new(),
             pending_bytes: 0.into(),
+            is_fast: false.into(),
         });
         let entry = Entry { deployment, last_use: registry.use_count };
         registry.entries.insert(type_name.to_owned(), entry);
@@ -127,11 +130,10 @@ impl TypeRegistry {
         self.0.lock().entries.get(type_name).map(|entry| entry.deployment.number)
     }
 
-    /// Returns the deployment of `type_name` if its runs are worth batching.
-    pub(crate) fn find_fast_script(&self, type_name: &str) -> Option<Arc<Deployment>> {
+    pub(crate) fn find_fast_deployment(&self, type_name: &str) -> Option<Arc<Deployment>> {
         let registry = self.0.lock();
         let deployment = &registry.entries.get(type_name)?.deployment;
-        (!deployment.get_script()?.is_slow.load(Relaxed)).then(|| deployment.clone())
+        deployment.is_fast.load(Relaxed).then(|| deployment.clone())
     }
 
     /// Sets the function that receives the type name and minimum deployment of each run whose code

@@ -15,7 +15,11 @@ use crate::script::protocol::RunLimits;
 use crate::script::{ScriptProcess, StartedRun};
 
 /// Converts a fuel budget to the CPU time limit of a script.
-pub(crate) const FUEL_PER_NANOSECOND: u64 = 2;
+const FUEL_PER_NANOSECOND: u64 = 2;
+
+pub(crate) fn convert_to_fuel(cpu_time: Duration) -> u64 {
+    cpu_time.as_nanos() as u64 * FUEL_PER_NANOSECOND
+}
 
 /// The limits that an operator can configure. All nodes of a swarm should use the same values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +63,6 @@ pub(crate) struct Attempt {
     pub outcome: RunOutcome,
     /// True if the attempt ran out of fuel or memory, so a larger budget may change the outcome.
     pub is_exhausted: bool,
-    /// Zero for a script.
     pub consumed_fuel: u64,
 }
 

@@ -3,11 +3,14 @@
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::os::fd::AsFd;
+use std::time::Duration;
 
 use cellswarm_engine::script::protocol::{
     HEADER_BYTES, HostCall, RETAINED_BUFFER_BYTES, finish_frame, start_frame,
 };
 use cellswarm_types::{CellError, ErrorCode, codec};
+
+use crate::cpu_timer::read_cpu_clock;
 
 /// Above every limit of a transaction, whose errors are more specific.
 pub const MAX_CALL_BYTES: usize = 2 << 20;
@@ -17,6 +20,8 @@ pub struct Channel {
     writer: File,
     /// The frame to which messages are appended.
     output: Vec<u8>,
+    /// The CPU clock when the latest frame was sent.
+    pub sent_cpu_time: Duration,
 }
 
 impl Channel {
@@ -26,6 +31,7 @@ impl Channel {
             reader,
             writer: io::stdout().as_fd().try_clone_to_owned()?.into(),
             output: Vec::new(),
+            sent_cpu_time: Duration::ZERO,
         };
         start_frame(&mut channel.output);
         Ok(channel)
@@ -52,6 +58,9 @@ impl Channel {
     }
 
     pub fn send_frame(&mut self) {
+        let previous_time = std::mem::replace(&mut self.sent_cpu_time, read_cpu_clock());
+        let cpu_time_us = u32::try_from((self.sent_cpu_time - previous_time).as_micros());
+        self.output.extend(cpu_time_us.unwrap_or(u32::MAX).to_le_bytes());
         finish_frame(&mut self.output);
         exit_on_error(self.writer.write_all(&self.output));
         start_frame(&mut self.output);

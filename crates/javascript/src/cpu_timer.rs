@@ -61,8 +61,9 @@ pub struct CpuDeadline {
 }
 
 impl CpuDeadline {
-    pub fn from_duration(duration: Duration) -> Self {
-        Self { cpu_time: read_cpu_clock() + duration, earliest_time: Instant::now() + duration }
+    /// `start_cpu_time` is a reading of the CPU clock after which the process has only waited.
+    pub fn new(start_cpu_time: Duration, duration: Duration) -> Self {
+        Self { cpu_time: start_cpu_time + duration, earliest_time: Instant::now() + duration }
     }
 
     pub fn has_passed(&mut self) -> bool {
@@ -74,6 +75,6 @@ impl CpuDeadline {
     }
 }
 
-fn read_cpu_clock() -> Duration {
+pub fn read_cpu_clock() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

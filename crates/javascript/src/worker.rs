@@ -51,7 +51,8 @@ fn execute_batch(
     scripts: &mut ScriptCache,
     states: &mut RetainedCaches,
 ) -> io::Result<Channel> {
-    let (mut state, mut deadline) = (StateCache::default(), None);
+    let mut state = StateCache::default();
+    let mut deadline = CpuDeadline::new(channel.sent_cpu_time, MAX_BATCH_CPU_TIME);
     loop {
         let task = match codec::decode_next(&mut tasks).map_err(io::Error::other)? {
             Task::Compile { source } => {
@@ -63,9 +64,6 @@ fn execute_batch(
             }
             Task::Run(task) => task,
         };
-        let deadline = (!tasks.is_empty()).then(|| {
-            deadline.get_or_insert_with(|| CpuDeadline::from_duration(MAX_BATCH_CPU_TIME))
-        });
         if let Some(excerpt) = &task.state {
             states.offer_cache(state);
             state = states.take_cache(excerpt);
@@ -84,7 +82,7 @@ fn execute_batch(
         };
         let Some(next_state) = next_state else { return Ok(channel) };
         state = next_state;
-        if deadline.is_none_or(CpuDeadline::has_passed) {
+        if tasks.is_empty() || deadline.has_passed() {
             states.offer_cache(state);
             return Ok(channel);
         }

@@ -1,7 +1,7 @@
 //! Tells the engine which runs the next ready cells will probably start, so that it can execute them
 //! in one batch. Hosts still run their requests one by one. See journal/run-batching.md.
 
-use cellswarm_types::{Invocation, Request};
+use cellswarm_types::{Invocation, Request, RunCost};
 
 use crate::cell::Transaction;
 use crate::context::Context;
@@ -44,7 +44,7 @@ pub(crate) fn prepare_ready_cells(context: &mut Context, replicas: &mut ReplicaT
         }
         let queued_count = replicas.get(cell).map_or(0, |replica| replica.count_queued_requests());
         busy_cells.extend((queued_count > 0).then_some(cell));
-        request_count += queued_count.min(scheduler.get_step_limit());
+        request_count += queued_count.min(scheduler.get_step_limit(RunCost::Batchable));
         cell_count += 1;
     }
     if request_count > 1 {

@@ -8,7 +8,7 @@ use cellswarm_protocol::{Environment, RequestId};
 use cellswarm_transport::{SendError, Transport};
 use cellswarm_types::{
     CellId, CellResult, ClockReading, DeploymentNumber, Engine, Invocation, LogPosition, LogRecord,
-    PeerStatus, Priority, ReplicaId, ReplicaSet, RunStatus, SwarmTime, Timestamp,
+    PeerStatus, Priority, ReplicaId, ReplicaSet, RunCost, RunStatus, SwarmTime, Timestamp,
 };
 
 use crate::disk::DiskQueue;
@@ -65,8 +65,12 @@ impl<E: Engine> Engine for Context<E> {
         self.engine.run_handler(invocation)
     }
 
-    fn can_prepare_runs(&self, type_name: &str) -> bool {
-        self.local.clock.is_ready() && self.engine.can_prepare_runs(type_name)
+    fn get_run_cost(&self, type_name: &str) -> RunCost {
+        if self.local.clock.is_ready() {
+            self.engine.get_run_cost(type_name)
+        } else {
+            RunCost::High
+        }
     }
 
     fn prepare_runs(&mut self, invocations: Vec<Invocation>) {

@@ -16,9 +16,9 @@ pub const MAX_EFFECTS_PER_RUN: usize = 256;
 pub trait Engine {
     fn run_handler(&mut self, invocation: Invocation) -> RunStatus;
 
-    /// True if [`Self::prepare_runs`] makes the runs of `type_name` cheaper.
-    fn can_prepare_runs(&self, _type_name: &str) -> bool {
-        false
+    /// Judges by the latest run of `type_name`.
+    fn get_run_cost(&self, _type_name: &str) -> RunCost {
+        RunCost::High
     }
 
     /// Announces the probable next arguments of [`Self::run_handler`], which the engine may execute
@@ -35,6 +35,16 @@ pub trait Engine {
 
     /// Returns a revision of the catalog that has every deployment that this node knows.
     fn get_catalog_revision(&self) -> u64;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RunCost {
+    /// Also if it is unknown.
+    High,
+    /// A fraction of a millisecond.
+    Low,
+    /// Low, and lower still with [`Engine::prepare_runs`].
+    Batchable,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -86,6 +86,7 @@ pub(super) struct Connection {
     reader: ChildStdout,
     pub output: Output,
     input: Vec<u8>,
+    reported_cpu_time: Duration,
     affinity: ChildAffinity,
 }
 
@@ -102,8 +103,15 @@ impl Connection {
             .spawn()?;
         let (writer, reader) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
         let affinity = ChildAffinity::new(Pid::from_child(&child));
-        let connection =
-            Self { child, writer, reader, output: Output::default(), input: Vec::new(), affinity };
+        let connection = Self {
+            child,
+            writer,
+            reader,
+            output: Output::default(),
+            input: Vec::new(),
+            reported_cpu_time: Duration::ZERO,
+            affinity,
+        };
         ioctl_fionbio(&connection.writer, true)?;
         ioctl_fionbio(&connection.reader, true)?;
         Ok(connection)
@@ -113,9 +121,18 @@ impl Connection {
         self.get_body_length().is_some_and(|length| self.input.len() - HEADER_BYTES >= length)
     }
 
+    /// Returns the CPU time that the child has used for the frames since the previous call. Unlike the
+    /// time of the wait, it excludes pauses by a CPU quota.
+    pub fn take_cpu_time(&mut self) -> Duration {
+        std::mem::take(&mut self.reported_cpu_time)
+    }
+
     /// Passes the body of the received frame to `handle_frame`, and then discards it.
     pub fn consume_frame<T>(&mut self, handle_frame: impl FnOnce(&[u8], &mut Output) -> T) -> T {
-        let result = handle_frame(&self.input[HEADER_BYTES..], &mut self.output);
+        let (body, trailer) =
+            self.input[HEADER_BYTES..].split_last_chunk().unwrap_or((&[], &[0; 4]));
+        self.reported_cpu_time += Duration::from_micros(u32::from_le_bytes(*trailer).into());
+        let result = handle_frame(body, &mut self.output);
         self.input.clear();
         self.input.shrink_to(RETAINED_BUFFER_BYTES);
         result

@@ -13,7 +13,7 @@ pub mod protocol;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use cellswarm_types::{CellError, codec};
@@ -39,8 +39,6 @@ pub(crate) struct Script {
     method_names: Arc<[String]>,
     /// The keys that a recent run of each method has read. They are sent with its next task.
     predicted_keys: Mutex<FxHashMap<String, Vec<String>>>,
-    /// True if the latest run needed a worker. A batch would discard the work of such a run.
-    pub is_slow: AtomicBool,
 }
 
 impl Script {
@@ -60,7 +58,6 @@ impl From<CompiledScript> for Script {
             code,
             method_names,
             predicted_keys: Mutex::default(),
-            is_slow: false.into(),
         }
     }
 }

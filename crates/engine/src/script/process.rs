@@ -11,7 +11,7 @@ use super::batch::Batch;
 use super::connection::{Connection, Output, ProcessFailure};
 use super::exchange::Exchange;
 use super::protocol::{Failure, RunLimits};
-use crate::run::{Attempt, Run};
+use crate::run::{Attempt, Run, convert_to_fuel};
 
 /// After a replacement has failed too, runs fail at once for this long.
 const RESTART_DELAY: Duration = Duration::from_millis(500);
@@ -79,18 +79,22 @@ impl ScriptProcess {
         None
     }
 
-    /// Returns the outcomes of as many of `runs` as finish within twice `timeout`. See [`Batch`].
-    pub fn run_batch(&mut self, runs: &[Run], timeout: Duration) -> Vec<RunOutcome> {
-        let Some(connection) = &mut self.connection else { return Vec::new() };
+    /// Returns the outcomes of as many of `runs` as finish within twice `timeout`, and the consumed fuel.
+    /// See [`Batch::send_tasks`].
+    pub fn run_batch(&mut self, runs: &[Run], timeout: Duration) -> (Vec<RunOutcome>, u64) {
+        let Some(connection) = &mut self.connection else { return Default::default() };
         let mut batch = Batch::send_tasks(runs, &mut connection.output);
         match connection
             .try_exchange_frames(timeout, |frame, output| batch.handle_frame(frame, output))
         {
-            Ok(Some(())) => self.was_used = true,
+            Ok(Some(())) => {
+                self.was_used = true;
+                return (batch.outcomes, convert_to_fuel(connection.take_cpu_time()));
+            }
             Ok(None) => self.busy_connection = self.connection.take(),
             Err(_) => self.connection = None,
         }
-        batch.outcomes
+        (batch.outcomes, convert_to_fuel(2 * timeout))
     }
 
     /// Continues `run` if it has started.
@@ -166,8 +170,9 @@ impl ScriptProcess {
         }
     }
 
-    fn finish_run(&mut self, started: StartedRun, result: Result<(), Failure>) -> Attempt {
+    fn finish_run(&mut self, mut started: StartedRun, result: Result<(), Failure>) -> Attempt {
+        let consumed_fuel = convert_to_fuel(started.connection.take_cpu_time());
         *self = Self { connection: Some(started.connection), was_used: true, ..Self::default() };
-        started.exchange.finish_attempt(result, false).0
+        Attempt { consumed_fuel, ..started.exchange.finish_attempt(result, false).0 }
     }
 }

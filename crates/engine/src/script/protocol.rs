@@ -4,6 +4,8 @@
 //! The node owns the transaction of a run. It sends a frame with a batch of [`RunTask`]s, and the
 //! child sends frames of [`HostCall`]s. The last call of a frame is a query, which the node answers,
 //! or else it ends a run and the batch. The child may end the batch after any of its runs.
+//!
+//! Each frame of the child ends with its CPU time since the previous one: microseconds, as a `u32`.
 
 use std::time::Duration;
 

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use cellswarm_types::memory::WITHHELD_REPLY_BYTES;
-use cellswarm_types::{Invocation, Operation, RunOutcome, RunStatus, Timestamp, fits_share};
+use cellswarm_types::{
+    Invocation, Operation, RunCost, RunOutcome, RunStatus, Timestamp, fits_share,
+};
 
 use super::{Host, PendingWork};
 use crate::cell::backup_snapshot::get_backup_number;
@@ -73,7 +75,11 @@ impl Host {
             && self.gate.byte_count() <= MAX_CELL_ANSWER_BYTES
             && !self.is_paused(context.now)
             && !self.is_timer_due(context, record);
-        if is_runnable { queue.len().min(context.node.scheduler.get_step_limit()) } else { 0 }
+        if is_runnable {
+            queue.len().min(context.node.scheduler.get_step_limit(RunCost::Batchable))
+        } else {
+            0
+        }
     }
 
     /// No budget covers an outcome that cannot be applied at once, so its job runs again later.
@@ -96,7 +102,13 @@ impl Host {
         record: &mut Record,
         queue: &mut VecDeque<Delivery>,
     ) -> Option<Timestamp> {
-        for _ in 0..context.node.scheduler.get_step_limit() {
+        for step_count in 0..context.node.scheduler.get_step_limit(RunCost::Low) {
+            if step_count >= context.node.scheduler.get_step_limit(RunCost::High)
+                && context.environment.get_run_cost(record.header().name.type_name())
+                    == RunCost::High
+            {
+                break;
+            }
             if !self.has_runnable_step(context, record, queue) {
                 return self
                     .deferred_job

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use candidate::{CampaignReason, Candidate};
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{Ballot, Epoch, ReplicaId, Timestamp, WorkClass};
+use cellswarm_types::{Ballot, Epoch, ReplicaId, RunCost, Timestamp, WorkClass};
 pub(crate) use maintenance::MaintenanceBudget;
 use maintenance::MaintenanceState;
 use pre_vote::Election;
@@ -148,7 +148,8 @@ impl Replica {
         let Role::Host(host) = &mut self.role else { return };
         let request_count = host.count_startable_requests(context, &self.record, &self.queue);
         if request_count > 0
-            && context.environment.can_prepare_runs(self.record.header().name.type_name())
+            && context.environment.get_run_cost(self.record.header().name.type_name())
+                == RunCost::Batchable
         {
             let requests =
                 self.queue.iter().take(request_count).map(|delivery| &delivery.forwarded.request);

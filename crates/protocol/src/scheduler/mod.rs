@@ -13,11 +13,14 @@ mod usage;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellswarm_types::{CellId, ClassSelector, Timestamp, WorkClass};
+use cellswarm_types::{CellId, ClassSelector, RunCost, Timestamp, WorkClass};
 pub(crate) use load::{CONTROL_INTERVAL, LoadMonitor, TARGET_DELAY};
 pub(crate) use pool::RequestMemory;
 pub use pool::SharedPool;
 pub use usage::UsageTracker;
+
+/// With fewer steps per poll, the fixed cost of a turn would limit a hot cell, and add to the delay.
+const MIN_FAST_STEP_COUNT: usize = 32;
 
 /// A limit on the work of a turn. The protocol reads no clock during a turn, so it finds the amount
 /// that keeps turns short from the delay that they cause.
@@ -63,8 +66,12 @@ impl Scheduler {
         self.hosted_usage.decay_usage(now);
     }
 
-    pub fn get_step_limit(&self) -> usize {
-        self.step_limit.0.max(cellswarm_types::get_switch!("X_STEP", 32))
+    pub fn get_step_limit(&self, cost: RunCost) -> usize {
+        if cost == RunCost::High {
+            self.step_limit.0
+        } else {
+            self.step_limit.0.max(cellswarm_types::get_switch!("X_STEP", MIN_FAST_STEP_COUNT))
+        }
     }
 
     pub fn push_ready_cell(&mut self, now: Timestamp, class: WorkClass, cell: CellId) {

@@ -92,8 +92,8 @@ impl Engine for TestEnvironment {
         0
     }
 
-    fn can_prepare_runs(&self, _: &str) -> bool {
-        true
+    fn get_run_cost(&self, _: &str) -> RunCost {
+        RunCost::Batchable
     }
 
     fn prepare_runs(&mut self, invocations: Vec<Invocation>) {
