@@ -9,8 +9,6 @@ use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_gettime};
-
 /// No kernel has a longer timer interrupt period, so no tick is lost.
 const TICK_MICROSECONDS: u32 = 10_000;
 const GRACE_TICK_COUNT: i32 = 2;
@@ -76,5 +74,8 @@ impl CpuDeadline {
 }
 
 pub fn read_cpu_clock() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+    let mut time = libc::timespec::default();
+    // SAFETY: `time` is valid for writes.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    Duration::new(time.tv_sec as _, time.tv_nsec as _)
 }

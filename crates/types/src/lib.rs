@@ -49,11 +49,3 @@ pub use subscription::*;
 pub use table::*;
 pub use time::*;
 pub use value::*;
-
-#[macro_export]
-macro_rules! get_switch {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |text| text.parse().unwrap()))
-    }};
-}

@@ -28,15 +28,6 @@ impl ChildAffinity {
     /// Pins the child and the calling thread to the current CPU.
     pub fn pin_to_current_cpu(&mut self) -> Option<PinnedThread> {
         let cpu = Some(sched_getcpu()).filter(|cpu| *cpu < CpuSet::MAX_CPU)?;
-        let mode = cellswarm_types::get_switch!("X_PIN", 0);
-        if mode > 0 {
-            let mut cpus = CpuSet::new();
-            cpus.set(cpu);
-            if mode == 1 && self.pinned_cpu.replace(cpu) != Some(cpu) {
-                let _ = sched_setaffinity(Some(self.pid), &cpus);
-            }
-            return None;
-        }
         let allowed_cpus = sched_getaffinity(None).ok().filter(|cpus| cpus.count() > 1)?;
         let mut cpus = CpuSet::new();
         cpus.set(cpu);

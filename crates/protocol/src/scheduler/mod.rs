@@ -70,7 +70,7 @@ impl Scheduler {
         if cost == RunCost::High {
             self.step_limit.0
         } else {
-            self.step_limit.0.max(cellswarm_types::get_switch!("X_STEP", MIN_FAST_STEP_COUNT))
+            self.step_limit.0.max(MIN_FAST_STEP_COUNT)
         }
     }
 
