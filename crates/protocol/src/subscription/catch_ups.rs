@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use cellswarm_types::{CellId, CellName, EventPosition, SubscriptionId, Timestamp, Version};
+use cellswarm_types::{
+    CellId, CellName, EventPosition, SubscriberId, SubscriptionId, Timestamp, Version,
+};
 
 use super::queues::SharedBatch;
 
@@ -22,7 +24,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 pub(super) type CatchUpKey = (SubscriptionId, CellId);
 
 #[derive(Clone, Copy, PartialEq)]
-enum State {
+pub(super) enum State {
     Queued,
     /// With the ID of the read.
     Running(u64),
@@ -45,7 +47,7 @@ pub(super) struct CatchUp {
     pub failing_since: Option<Timestamp>,
     pub is_reported_unavailable: bool,
     created_at: Timestamp,
-    state: State,
+    pub state: State,
 }
 
 impl CatchUp {
@@ -83,8 +85,8 @@ impl CatchUps {
     }
 
     /// Also discards the result of any running read.
-    pub fn remove_entry(&mut self, key: CatchUpKey) -> Option<CatchUp> {
-        self.entries.remove(&key)
+    pub fn remove_entry(&mut self, key: CatchUpKey) {
+        self.entries.remove(&key);
     }
 
     pub fn get_max_age(&self, now: Timestamp, id: SubscriptionId) -> Duration {
@@ -118,19 +120,12 @@ impl CatchUps {
         catch_up
     }
 
-    /// Discards the result of any running read of `key`, and starts none before `resume_reads`.
-    pub fn pause_reads(&mut self, key: CatchUpKey) {
-        if let Some(catch_up) = self.entries.get_mut(&key) {
-            (catch_up.state, catch_up.segments) = (State::Paused, Vec::new());
-        }
-    }
-
-    pub fn resume_reads(&mut self, key: CatchUpKey) {
-        if let Some(catch_up) = self.entries.get_mut(&key)
-            && catch_up.state == State::Paused
-        {
-            catch_up.state = State::Queued;
-            self.queue.push_back(key);
+    pub fn resume_reads(&mut self, subscriber: SubscriberId) {
+        for (&key @ (id, _), catch_up) in &mut self.entries {
+            if id.subscriber() == subscriber && catch_up.state == State::Paused {
+                catch_up.state = State::Queued;
+                self.queue.push_back(key);
+            }
         }
     }
 

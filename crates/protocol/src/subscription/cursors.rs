@@ -14,7 +14,7 @@ use cellswarm_types::{
 };
 
 use super::Subscriptions;
-use super::catch_ups::{CatchUp, CatchUpKey};
+use super::catch_ups::{CatchUp, CatchUpKey, State};
 use super::queues::{PreviousPosition, QueuedBatch, SharedBatch};
 use crate::context::Context;
 use crate::ingress::{Caller, Submission};
@@ -26,8 +26,6 @@ const READ_TIMEOUT: Duration = Duration::from_secs(4);
 /// only after the cursor has not moved for this long.
 const GAP_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SEGMENTS_PER_READ: usize = 256;
-/// The reads of a subscriber with more queued updates wait until it has taken them.
-const MAX_UPDATES_FOR_READ: usize = 4096;
 /// With more catch-ups, a failed read of a pattern returns to its unread cells.
 const MAX_RETRYING_CATCH_UPS: usize = 4096;
 
@@ -83,10 +81,6 @@ impl Subscriptions {
     pub(super) fn start_reads(&mut self, context: &mut Context) {
         while let Some(key @ (id, cell)) = self.poll_read(context.now) {
             let Some(filter) = self.registry.get_filter(id) else { continue };
-            if self.queues.count_updates(id) > MAX_UPDATES_FOR_READ {
-                self.pause_reads(key);
-                continue;
-            }
             let (read_id, catch_up) = self.catch_ups.start_read(context.now, key);
             let (start, mut current_values) = match self.registry.get_cursor(id, cell) {
                 Some(cursor) => {
@@ -170,19 +164,19 @@ impl Subscriptions {
                     continue;
                 }
                 let cell = &batch.value.cell;
-                let catch_up = self.catch_ups.request_read(now, id, cell);
-                let cursor = match previous {
-                    PreviousPosition::Start(start) => {
-                        catch_up.start = start;
-                        None
-                    }
-                    PreviousPosition::Cursor(version) => Some(version),
+                let (start, cursor) = match previous {
+                    PreviousPosition::Start(start) => (start, None),
+                    PreviousPosition::Cursor(version) => (EventPosition::Now, Some(version)),
                 };
-                catch_up.gap_deadline = cursor.map(|version| (version, now));
                 if !is_mutation_active("evict_without_rewind") {
                     self.registry.set_cursor(id, cell.id(), cursor);
                 }
-                self.pause_reads((id, cell.id()));
+                self.catch_ups.remove_entry((id, cell.id()));
+                if !self.defer_pattern_read((id, cell.id()), start) {
+                    let catch_up = self.catch_ups.request_read(now, id, cell);
+                    (catch_up.start, catch_up.state) = (start, State::Paused);
+                    catch_up.gap_deadline = cursor.map(|version| (version, now));
+                }
             }
         }
     }
@@ -234,17 +228,6 @@ impl Subscriptions {
         let cursor = self.registry.get_cursor(id, cell);
         if cursor.is_some_and(|cursor| cursor < catch_up.committed_version) {
             self.catch_ups.request_read(now, id, &catch_up.name);
-        }
-    }
-
-    fn pause_reads(&mut self, key: CatchUpKey) {
-        if self.registry.patterns.contains_key(&key.0)
-            && let Some(catch_up) = self.catch_ups.remove_entry(key)
-        {
-            self.defer_pattern_read(key, catch_up.start);
-        } else {
-            self.catch_ups.pause_reads(key);
-            self.queues.record_paused_read(key);
         }
     }
 }

@@ -142,7 +142,7 @@ impl Subscriptions {
         if std::mem::take(&mut self.registry.links.has_new_failure) {
             self.read_unreachable_cells(context);
         }
-        self.deliver_updates();
+        self.queues.deliver_updates(&mut self.deliveries, &mut self.catch_ups);
         self.enforce_budget(context.now);
         self.start_reads(context);
         let links = &self.registry.links;
@@ -167,12 +167,6 @@ impl Subscriptions {
     fn end_subscriptions(&mut self, subscriber: SubscriberId) {
         for id in self.registry.list_subscriptions(subscriber) {
             self.unsubscribe(id);
-        }
-    }
-
-    fn deliver_updates(&mut self) {
-        for key in self.queues.deliver_updates(&mut self.deliveries) {
-            self.catch_ups.resume_reads(key);
         }
     }
 

@@ -12,7 +12,7 @@ use cellswarm_types::{
     Timestamp, Update, UpdateKind, UpdateResult, Version,
 };
 
-use super::catch_ups::CatchUpKey;
+use super::catch_ups::CatchUps;
 use super::registry::Filter;
 
 /// One delivery takes updates until it has this size.
@@ -50,7 +50,6 @@ enum Entry {
 #[derive(Default)]
 struct Queue {
     entries: VecDeque<Entry>,
-    paused_reads: BTreeSet<CatchUpKey>,
     /// True if batches have been evicted since the queue was last empty.
     has_overflowed: bool,
     is_refused: bool,
@@ -58,7 +57,7 @@ struct Queue {
 
 #[derive(Default)]
 pub(super) struct Queues {
-    /// A subscriber has a queue only while it has updates or paused reads.
+    /// A subscriber has a queue only while it has updates or has overflowed.
     queues: BTreeMap<SubscriberId, Queue>,
     waiting_subscribers: BTreeSet<SubscriberId>,
     /// The waiting subscribers that may have a queue.
@@ -136,10 +135,6 @@ impl Queues {
         self.entry_count -= std::mem::replace(self.open_queue(subscriber), refusal).entries.len();
     }
 
-    pub fn record_paused_read(&mut self, key: CatchUpKey) {
-        self.open_queue(key.0.subscriber()).paused_reads.insert(key);
-    }
-
     pub fn request_updates(&mut self, subscriber: SubscriberId) {
         self.waiting_subscribers.insert(subscriber);
         self.ready_subscribers.insert(subscriber);
@@ -150,12 +145,12 @@ impl Queues {
         self.entry_count -= self.queues.remove(&subscriber).map_or(0, |queue| queue.entries.len());
     }
 
-    /// Adds the updates of waiting subscribers to `deliveries`. Returns the reads to resume.
+    /// Adds the updates of waiting subscribers to `deliveries`, and resumes their paused reads.
     pub fn deliver_updates(
         &mut self,
         deliveries: &mut Vec<(SubscriberId, UpdateResult)>,
-    ) -> Vec<CatchUpKey> {
-        let mut resumed_reads = Vec::new();
+        catch_ups: &mut CatchUps,
+    ) {
         while let Some(subscriber) = self.ready_subscribers.pop_first() {
             let Some(queue) = self.queues.get_mut(&subscriber) else { continue };
             let (mut updates, mut byte_count, is_refused) = (Vec::new(), 0, queue.is_refused);
@@ -170,7 +165,9 @@ impl Queues {
                 });
             }
             if queue.entries.is_empty() {
-                resumed_reads.extend(&queue.paused_reads);
+                if queue.has_overflowed {
+                    catch_ups.resume_reads(subscriber);
+                }
                 self.queues.remove(&subscriber);
             }
             if !updates.is_empty() || is_refused {
@@ -181,7 +178,6 @@ impl Queues {
                 deliveries.push((subscriber, refusal.map_or(Ok(updates), Err)));
             }
         }
-        resumed_reads
     }
 
     pub fn is_over_budget(&self) -> bool {
