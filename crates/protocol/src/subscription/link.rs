@@ -64,7 +64,7 @@ impl Link {
             boot_count: context.environment.get_boot_count(peer),
             partitioned_poll_count: 0,
             channel: Channel::default(),
-            local_session: (context.settings.boot_count, 0),
+            local_session: (context.settings.boot_count, context.now.0),
             remote_session: None,
             timeout_count: 0,
         }

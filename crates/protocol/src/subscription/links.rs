@@ -21,49 +21,57 @@ pub(super) type LinkIndex = u16;
 
 #[derive(Default)]
 pub(super) struct Links {
-    links: Vec<Link>,
+    links: BTreeMap<LinkIndex, Link>,
     indexes: BTreeMap<ReplicaId, LinkIndex>,
     /// The links that may have a frame to send.
     active_indexes: BTreeSet<LinkIndex>,
-    last_probed_index: usize,
+    next_probe_index: LinkIndex,
     /// Set when a link becomes unresponsive.
     pub has_new_failure: bool,
 }
 
 impl Links {
     pub fn iter(&self) -> impl Iterator<Item = (LinkIndex, &Link)> {
-        (0..).zip(&self.links)
+        self.links.iter().map(|(&index, link)| (index, link))
     }
 
     pub fn get(&self, index: LinkIndex) -> &Link {
-        &self.links[usize::from(index)]
+        &self.links[&index]
     }
 
     pub fn get_mut(&mut self, index: LinkIndex) -> &mut Link {
         self.active_indexes.insert(index);
-        &mut self.links[usize::from(index)]
+        self.links.get_mut(&index).expect("a link stays while a subscription refers to it")
     }
 
     pub fn open_link(&mut self, context: &Context, peer: ReplicaId) -> LinkIndex {
         *self.indexes.entry(peer).or_insert_with(|| {
-            let index = self.links.len().try_into().expect("a node has fewer than 65,536 peers");
-            self.links.push(Link::new(context, peer));
+            let index = (0..LinkIndex::MAX).find(|index| !self.links.contains_key(index));
+            let index = index.expect("a swarm has fewer than 65,535 members");
+            self.links.insert(index, Link::new(context, peer));
             self.active_indexes.insert(index);
             index
         })
     }
 
+    pub fn remove_link(&mut self, index: LinkIndex) {
+        self.links.remove(&index);
+        self.indexes.retain(|_, other| *other != index);
+    }
+
     /// Probes the next `count` links, in cyclic order.
     pub fn probe_links(&mut self, count: usize) {
         for _ in 0..count.min(self.links.len()) {
-            self.last_probed_index = (self.last_probed_index + 1) % self.links.len();
-            self.get_mut(self.last_probed_index as LinkIndex).start_probe();
+            let mut links = self.links.range(self.next_probe_index..).chain(&self.links);
+            let Some((&index, _)) = links.next() else { return };
+            self.next_probe_index = index + 1;
+            self.get_mut(index).start_probe();
         }
     }
 
     /// Follows gossip, and retries the unresponsive links to reachable peers. Call it once per poll.
     pub fn maintain_links(&mut self, context: &Context) {
-        for (index, link) in (0..).zip(&mut self.links) {
+        for (&index, link) in &mut self.links {
             let boot_count = context.environment.get_boot_count(link.peer);
             let has_restarted = std::mem::replace(&mut link.boot_count, boot_count) != boot_count;
             let is_alive = context.is_alive(link.peer);
@@ -87,7 +95,7 @@ impl Links {
     ) -> Vec<(ReplicaId, SubscriptionMessage)> {
         let (mut messages, mut failure_count) = (Vec::new(), 0);
         self.active_indexes.retain(|&index| {
-            let link = &mut self.links[usize::from(index)];
+            let Some(link) = self.links.get_mut(&index) else { return false };
             let (peer, was_unresponsive) = (link.peer, link.is_unresponsive());
             let Some(frame) = link.poll_frame(context) else {
                 return link.get_resend_time().is_some();

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 /// Neither request counters nor their complements reach this key.
 pub(crate) const TRANSFER_KEY: u64 = 1 << 62;
 
-/// A node's boot count, and the number of times that it has discarded its end of the link since.
+/// A node's boot count, and a number that rises each time it discards its end of the link.
 pub(super) type Session = (u64, u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

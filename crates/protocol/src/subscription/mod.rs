@@ -263,7 +263,7 @@ impl Subscriptions {
         links.maintain_links(context);
         let timed_out = links.iter().filter(|(_, link)| link.has_session_timed_out(context.now));
         for index in Vec::from_iter(timed_out.map(|(index, _)| index)) {
-            links.get_mut(index).start_session();
+            self.registry.reset_link(context, index);
             self.publisher.remove_interests(index);
         }
         if self.poll_count.is_multiple_of(POLLS_PER_HOST_CHECK) {

@@ -9,8 +9,8 @@ use std::ops::Bound;
 
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::{
-    CalendarStart, CellId, CellName, CellPattern, EventPosition, EventStream, Interest, ReplicaId,
-    SubscriberId, SubscriptionId, SwarmTime, Timestamp, Version,
+    CalendarStart, CellId, CellName, CellPattern, EventPosition, EventStream, Interest, PeerStatus,
+    ReplicaId, SubscriberId, SubscriptionId, SwarmTime, Timestamp, Version,
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -232,6 +232,18 @@ impl Registry {
     pub fn broadcast_change(&mut self, create_change: impl Fn() -> InterestChange) {
         for index in Vec::from_iter(self.links.iter().map(|(index, _)| index)) {
             self.links.get_mut(index).send_change(create_change());
+        }
+    }
+
+    /// Starts a new session, or removes the link if it is unused and its peer is no member.
+    pub fn reset_link(&mut self, context: &Context, index: LinkIndex) {
+        self.patterns.values_mut().for_each(|pattern| _ = pattern.unlisted_peers.remove(&index));
+        if context.get_status(self.links.get(index).peer) == PeerStatus::Unknown
+            && !self.cells.iter().any(|(_, cell)| cell.location.replicas().contains(&index))
+        {
+            self.links.remove_link(index);
+        } else {
+            self.links.get_mut(index).start_session();
         }
     }
 

@@ -141,6 +141,23 @@ fn host_that_restarts_before_it_is_suspected_gets_the_registrations_again() {
 }
 
 #[test]
+fn link_to_a_former_member_is_removed() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let mut subscriber = subscribe(&mut cluster, "test/*");
+    cluster.nodes[9].is_running = false;
+    cluster.set_status(9, PeerStatus::Unknown);
+    cluster.run_for(17_000);
+    cluster.set_filter(|_, to, message| {
+        assert_ne!(to, 9, "{message:?}");
+        Action::Deliver
+    });
+    cluster.run_for(17_000);
+    cluster.call(0, "emit", "off").unwrap();
+    subscriber.read_for(&mut cluster, 100);
+    assert_eq!(subscriber.list_payloads(), ["off"]);
+}
+
+#[test]
 fn subscriber_beside_an_isolated_idle_host_is_told_and_recovers() {
     for cells in SELECTORS {
         let mut cluster = ScriptedCluster::with_active_host();
