@@ -1,7 +1,7 @@
 //! The one place where requests wait for capacity, and where they are refused as `overloaded`.
 //!
 //! A request needs room in the node's [`Window`], and at times a credit of its cell's [`Flow`].
-//! Committed work goes first. Among calls, the cell and sender that were served least go first, so
+//! Committed work and calls take turns. The cell and sender that were served least go first, so
 //! one that asks for less than its fair share does not wait behind a flood.
 //!
 //! # Invariant
@@ -11,7 +11,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cellswarm_types::{CellId, CellResult, ClassSelector, ErrorCode, Timestamp, WorkClass};
+use cellswarm_types::{CellId, CellResult, ErrorCode, RateBucket, Timestamp, WorkClass};
 use rustc_hash::FxHashMap;
 
 use super::flow::{Flow, FlowOutcome, STALL_TIMEOUT, WaitingRequest};
@@ -38,12 +38,32 @@ const MAX_QUIET_WAITING_WINDOWS: usize = 4;
 const BUSY_TIME_PER_RETRY_DELAY: u32 = 8;
 /// A request that has used half of its timeout is not sent with less than this left for the answer.
 const MIN_ANSWER_TIME: Duration = Duration::from_millis(250);
+/// Callers that follow [`QueueCapacity`] get about one window of refusals in this time.
+const REFUSAL_INTERVAL_PER_WINDOW: Duration = Duration::from_millis(100);
+/// They keep this many windows of requests waiting.
+const QUEUED_WINDOWS: u32 = 2;
+
+/// How many more requests it is useful to submit during overload.
+#[derive(Clone, Copy, Debug)]
+pub struct QueueCapacity {
+    pub request_count: usize,
+    /// The higher limit for cells within their fair share.
+    pub quiet_request_count: usize,
+    /// True if a request has just been refused.
+    pub has_refused: bool,
+    pub retry_delay: Duration,
+}
+
+/// The usage of a cell and of its next request's sender, and then that request's counter.
+type ReadyKey = (u64, u64);
 
 #[derive(Default)]
 struct FlowEntry {
     flow: Flow,
     /// The flow's position in `ready_cells`.
-    ready_key: Option<(WorkClass, u64)>,
+    ready_key: Option<(WorkClass, ReadyKey)>,
+    /// The flow's part of `ready_request_count`.
+    ready_request_count: usize,
     wake_at: Option<Timestamp>,
 }
 
@@ -60,8 +80,13 @@ pub(super) struct Admission {
     pub window: Window,
     flows: FxHashMap<CellId, Box<FlowEntry>>,
     /// The cells that wait only for the window, by class, in order of their recent usage.
-    ready_cells: [BTreeSet<(u64, CellId)>; WorkClass::COUNT],
-    selector: ClassSelector,
+    ready_cells: [BTreeSet<(ReadyKey, CellId)>; WorkClass::COUNT],
+    /// The requests that wait only for the window, and that may be refused.
+    ready_request_count: usize,
+    refusals: RateBucket,
+    refused_at: Option<Timestamp>,
+    /// After a heal, the reads of sessions and subscriptions alone fill the window for seconds.
+    was_last_committed: bool,
     /// Since when a cell has always been waiting for the window.
     busy_since: Option<Timestamp>,
     busy_duration: Duration,
@@ -85,6 +110,12 @@ impl Admission {
             if self.window.has_capacity() { now } else { self.window.get_adjustment_time() }
         });
         window_time.into_iter().chain(self.flow_schedule.get_next_time()).min()
+    }
+
+    pub fn record_refusal(&mut self, now: Timestamp) {
+        let cost = REFUSAL_INTERVAL_PER_WINDOW / self.window.get_size();
+        self.refusals.try_charge_cost(now, cost, REFUSAL_INTERVAL_PER_WINDOW * QUEUED_WINDOWS);
+        self.refused_at = Some(now);
     }
 
     /// Takes the request with `permit` out of the window if it is too old.
@@ -140,17 +171,24 @@ impl Admission {
     /// Brings the position and the timer of the flow of `cell` up to date, or removes the flow.
     fn update_flow(&mut self, now: Timestamp, cell: CellId) {
         let Some(entry) = self.flows.get_mut(&cell) else { return };
-        if let Some((class, usage)) = entry.ready_key.take() {
-            self.ready_cells[class as usize].remove(&(usage, cell));
+        if let Some((class, key)) = entry.ready_key.take() {
+            self.ready_cells[class as usize].remove(&(key, cell));
+            self.ready_request_count -= entry.ready_request_count;
         }
         if let Some((class, request)) = entry.flow.peek_request(now) {
             // Credits already pace a backlog. Its cell competes for the window like any other.
             let class = class.min(WorkClass::New);
             let usages =
                 [self.cell_usage.get_usage(cell.0), self.sender_usage.get_usage(request.sender)];
-            let usage = usages.map(|usage| u64::from(usage + request.cost)).iter().product();
-            entry.ready_key = Some((class, usage));
-            self.ready_cells[class as usize].insert((usage, cell));
+            let key = (
+                usages.map(|usage| u64::from(usage + request.cost)).iter().product(),
+                request.counter,
+            );
+            entry.ready_key = Some((class, key));
+            entry.ready_request_count =
+                if request.is_ordered { 0 } else { entry.flow.count_new_requests() };
+            self.ready_request_count += entry.ready_request_count;
+            self.ready_cells[class as usize].insert((key, cell));
         } else if entry.flow.is_idle(now) {
             self.flows.remove(&cell);
         } else if let Some(time) = entry.flow.get_wake_time(now)
@@ -186,6 +224,21 @@ impl Admission {
 }
 
 impl Ingress {
+    pub fn get_queue_capacity(&self, now: Timestamp) -> QueueCapacity {
+        let admission = &self.admission;
+        let window_size = admission.window.get_size();
+        let refused_windows =
+            admission.refusals.get_debt(now).div_duration_f32(REFUSAL_INTERVAL_PER_WINDOW);
+        let queue_size = (window_size as f32 * (QUEUED_WINDOWS as f32 - refused_windows)) as usize;
+        let request_count = queue_size.saturating_sub(admission.ready_request_count).max(1);
+        QueueCapacity {
+            request_count,
+            quiet_request_count: request_count + window_size as usize,
+            has_refused: admission.refused_at == Some(now),
+            retry_delay: admission.busy_duration / BUSY_TIME_PER_RETRY_DELAY,
+        }
+    }
+
     /// Sends the new request `counter`, or makes it wait.
     pub(super) fn admit_request(
         &mut self,
@@ -301,8 +354,11 @@ impl Ingress {
         replicas: &ReplicaTable,
     ) -> Option<()> {
         let is_shedding = self.admission.is_shedding();
-        let Admission { selector, ready_cells, flows, .. } = &mut self.admission;
-        let class = selector.select_class(|class| !ready_cells[class as usize].is_empty())?;
+        let Admission { was_last_committed, ready_cells, flows, .. } = &mut self.admission;
+        let mut classes =
+            WorkClass::ALL.into_iter().filter(|&class| !ready_cells[class as usize].is_empty());
+        let class = if *was_last_committed { classes.next_back() } else { classes.next() }?;
+        *was_last_committed = class == WorkClass::Committed;
         let (now, &(_, cell)) = (context.now, ready_cells[class as usize].first()?);
         let flow = &mut flows.get_mut(&cell).expect("a ready cell has a flow").flow;
         if let Some((counter, uses_credit)) = flow.pop_request(now)
@@ -362,7 +418,10 @@ impl Ingress {
         pending.permit = Some(Permit { released_at: context.now, uses_credit, window_cost });
         self.admission.window.in_flight_cost += window_cost;
         self.admission.cell_usage.record_usage(pending.cell.0, window_cost);
-        self.admission.sender_usage.record_usage(pending.sender, window_cost);
+        // The node's own requests have no sender, like a client's reads, and must not delay those.
+        if pending.class == WorkClass::New || pending.sender != 0 {
+            self.admission.sender_usage.record_usage(pending.sender, window_cost);
+        }
         self.route_request(context, replicas, counter);
     }
 }
