@@ -179,8 +179,14 @@ fn subscriber_beside_an_isolated_idle_host_is_told_and_recovers() {
 
 #[test]
 fn events_are_relayed_around_a_broken_link_to_the_host() {
+    // The link breaks in each phase of the subscriber's cycle of probes.
+    (0..5).for_each(check_broken_link_after);
+}
+
+fn check_broken_link_after(idle_seconds: u64) {
     let mut cluster = ScriptedCluster::with_active_host();
     let mut subscriber = subscribe(&mut cluster, CELL);
+    cluster.run_for(1000 * idle_seconds);
     cluster.set_filter(|from, to, _| match (from, to) {
         (0, 8) | (8, 0) => Action::Drop,
         _ => Action::Deliver,

@@ -95,6 +95,11 @@ impl Simulation {
         self.clients.parameters.mean_message_interval = mean_interval;
     }
 
+    /// True if every subscriber to `cell` has received the event `id`.
+    pub fn has_delivered_event(&self, cell: &CellName, id: u64) -> bool {
+        self.subscribers.has_received(cell, id)
+    }
+
     pub fn get_history(&self) -> &History {
         &self.clients.history
     }

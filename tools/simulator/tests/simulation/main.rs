@@ -16,3 +16,4 @@ mod overload;
 mod partitions;
 mod script;
 mod seeds;
+mod subscriptions;
