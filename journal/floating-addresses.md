@@ -43,6 +43,9 @@ Closed ones are never reported: tickling them is harmless, and the copy starts a
 The first LAN test passed power loss and both cuts, and failed on the fault that seemed easiest. After SIGKILL the kernel closes the sockets with a FIN, without TLS's `close_notify`, and `mosquitto_sub` exited instead of reconnecting.
 TLS sockets now linger for 0 s, so a dying process resets them, and every orderly close sends `close_notify`.
 
+A node that stopped closed its connections and released its addresses at once. A device that reconnected before the standby's next probe was refused, and ESPHome or Tasmota then wait 5 or 10 s.
+A leaving node now answers probes as if it held nothing, and releases an address when a standby's probe lists it. This needs no new message.
+
 ## Result
 
 With 30 boards, a relay has its command 1.74 to 2.00 s after a power loss or a cut, of which 1 s is its own reconnect delay. Three earlier runs, before the MQTT server was rewritten, gave 1.75 to 2.06 s.
