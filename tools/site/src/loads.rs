@@ -77,6 +77,7 @@ impl Load {
         let devices = 0..self.devices_per_board * addresses.len();
         DeviceSettings {
             use_qos_0: self.use_qos_0,
+            use_gateways: self.use_gateways,
             use_message_ids: self.use_message_ids,
             http_sender_count: self.http_sender_count,
             ..DeviceSettings::new(addresses, devices, config.token.clone())

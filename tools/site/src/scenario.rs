@@ -105,6 +105,7 @@ pub struct Load {
     /// Above 0, the load takes the device path, with this many MQTT connections per board.
     pub devices_per_board: usize,
     pub use_qos_0: bool,
+    pub use_gateways: bool,
     pub use_message_ids: bool,
     pub http_sender_count: usize,
 }
@@ -130,6 +131,7 @@ impl Default for Load {
             use_direct_routing: true,
             devices_per_board: 0,
             use_qos_0: false,
+            use_gateways: false,
             use_message_ids: false,
             http_sender_count: 0,
         }

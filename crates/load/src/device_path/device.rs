@@ -22,9 +22,10 @@ use super::DeviceSettings;
 use super::connection::{KEEP_ALIVE_SECONDS, MqttStream, build_publish, open_mqtt_stream};
 use super::relay_log::RelayLog;
 
-/// The requests that wait for the connection, and those that wait for their acknowledgement.
+/// The requests that wait for the connection.
 const MAX_QUEUE_LENGTH: usize = 256;
 const MAX_UNACKNOWLEDGED_COUNT: usize = 64;
+const MAX_GATEWAY_UNACKNOWLEDGED_COUNT: usize = 1024;
 /// A publish that cannot be written within this time is discarded, as a sensor's old reading is.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
 const LIVENESS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -134,6 +135,11 @@ impl Device {
         for (&packet_id, request) in requests {
             stream.feed(self.build_packet(request.action.clone(), packet_id)).await?;
         }
+        let max_unacknowledged_count = if self.settings.use_gateways {
+            MAX_GATEWAY_UNACKNOWLEDGED_COUNT
+        } else {
+            MAX_UNACKNOWLEDGED_COUNT
+        };
         let mut liveness_checks = interval(LIVENESS_CHECK_INTERVAL);
         liveness_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut silence_start, mut is_ping_pending) = (Instant::now(), false);
@@ -144,7 +150,7 @@ impl Device {
                 last_write_time = Instant::now();
             }
             let is_waiting = is_ping_pending || !self.unacknowledged.is_empty();
-            let has_capacity = self.unacknowledged.len() < MAX_UNACKNOWLEDGED_COUNT;
+            let has_capacity = self.unacknowledged.len() < max_unacknowledged_count;
             tokio::select! {
                 biased;
                 packet = stream.next() => {

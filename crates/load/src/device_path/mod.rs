@@ -82,6 +82,8 @@ pub struct DeviceSettings {
     pub token: String,
     /// Publishes at QoS 0 instead of 1.
     pub use_qos_0: bool,
+    /// Lets each connection have 1,024 unacknowledged publishes instead of 64.
+    pub use_gateways: bool,
     /// Puts a message ID in each topic, and resends unacknowledged publishes after a reconnect.
     pub use_message_ids: bool,
     /// How many of the first cell's senders use HTTP instead of MQTT.
@@ -98,6 +100,7 @@ impl DeviceSettings {
             devices,
             token,
             use_qos_0: false,
+            use_gateways: false,
             use_message_ids: false,
             http_sender_count: 0,
             has_relays: true,
