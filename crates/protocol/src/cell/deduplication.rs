@@ -15,13 +15,12 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::sender_compaction::{EvictionClass, SenderKey, get_sender_key};
 use super::sender_entry::{PayloadHash, SenderEntry};
-use super::{Answer, Step, Transaction};
+use super::{Answer, MetadataKey, Step, Transaction};
 
 /// A longer reply is stored at once, so that compaction keeps the section's size bounded.
 const MAX_CACHED_REPLY_BYTES: usize = 1024;
 
-/// The decoded entries of one run of requests. Decoding and encoding for each request would cost
-/// time in proportion to its sender's requests in flight, and so turn a backlog into a collapse.
+/// The decoded entries of one run of requests, so that each is decoded and encoded once.
 ///
 /// [`Transaction::store_sender_entries`] must empty it before the value is proposed.
 #[derive(Default)]
@@ -114,8 +113,11 @@ impl Transaction<'_> {
 
     /// True if the message `sequence` of the sender of `id` can no longer take effect.
     fn is_sequence_settled(&mut self, id: &MessageId, sequence: u64) -> bool {
-        self.load_sender_entry(id)
-            .is_some_and(|index| self.senders.0[index].entry.is_settled(sequence))
+        self.load_sender_entry(id).is_some_and(|index| {
+            let CachedEntry { key, entry, .. } = &self.senders.0[index];
+            entry.is_settled(sequence)
+                || self.find_block_reply(key, entry.blocks, sequence).is_some()
+        })
     }
 
     /// Returns the answer for a message that must not run, or `None` for a new message.
@@ -135,7 +137,8 @@ impl Transaction<'_> {
             Some(index) => &self.senders.0[index].entry,
             None => &self.create_sender_entry(id),
         };
-        let (code, reason) = match entry.find_reply(id.sequence) {
+        let block_reply = self.find_block_reply(&get_sender_key(id), entry.blocks, id.sequence);
+        let (code, reason) = match entry.find_reply(id.sequence).or(block_reply.as_ref()) {
             Some(reply) if reply.payload_hash == payload_hash => return Some(reply.to_answer()),
             Some(_) => (
                 ErrorCode::SequenceReused,
@@ -189,10 +192,19 @@ impl Transaction<'_> {
         let now_s = self.get_time_s();
         let CachedEntry { key, entry, is_changed } = &mut self.senders.0[index];
         let previous_class = stored_index.and(EvictionClass::from_entry(key, entry));
+        // MQTT passes no reply on to its client.
+        let is_mqtt = matches!(id.kind, SenderKind::Connection { .. } | SenderKind::Session { .. });
+        let result = if is_mqtt && result.is_ok() { &Ok(Bytes::new()) } else { result };
         entry.add_reply(id, self.new_version, now_s, payload_hash, result);
         (*is_changed, self.is_changed) = (true, true);
 
         let class = EvictionClass::from_entry(key, entry);
+        let has_retry_window = id.retry_window.is_some();
+        if entry.needs_block() || (has_retry_window && entry.blocks.count > 0) {
+            let (key, mut entry) = (key.clone(), std::mem::take(entry));
+            self.archive_replies(&key, &mut entry, has_retry_window);
+            self.senders.0[index].entry = entry;
+        }
         if class != previous_class {
             self.adjust_sender_count(previous_class, -1);
             self.adjust_sender_count(class, 1);
@@ -223,9 +235,12 @@ impl Transaction<'_> {
 
     fn adjust_sender_count(&mut self, class: Option<EvictionClass>, difference: isize) {
         if let Some(class) = class {
-            let count: usize = self.get_metadata(class.count_key());
-            self.set_metadata(class.count_key(), count.saturating_add_signed(difference));
+            self.adjust_count(class.count_key(), difference);
         }
+    }
+
+    pub(super) fn adjust_count(&mut self, key: MetadataKey, difference: isize) {
+        self.set_metadata(key, self.get_metadata::<usize>(key).saturating_add_signed(difference));
     }
 
     fn create_sender_entry(&self, id: &MessageId) -> SenderEntry {

@@ -17,6 +17,7 @@ pub(crate) mod inbox;
 mod operations;
 pub(crate) mod outbox;
 mod outbox_quota;
+mod reply_blocks;
 pub(crate) mod restoration;
 mod sender_compaction;
 mod sender_entry;
@@ -69,6 +70,8 @@ enum MetadataKey {
     EndedValue = 26,
     /// The first byte of the key of each error record.
     Errors = 16,
+    /// The number of keys of [`Section::Senders`] that are blocks of replies.
+    ReplyBlockCount = 31,
     TransientSenderCount = 32,
     TransientSenderHorizon = 33,
     SessionSenderCount = 34,

@@ -156,7 +156,7 @@ impl Transaction<'_> {
             deployment: self.get_metadata(MetadataKey::Deployment),
             key_count: state.len() as u64,
             state_bytes: state.byte_count() as u64,
-            sender_count: senders.len() as u64,
+            sender_count: self.count_all_senders() as u64,
             sender_bytes: senders.byte_count() as u64,
             outbox_count: self.value[Section::Outbox].len() as u64,
             is_deleted: is_deleted(self.value),

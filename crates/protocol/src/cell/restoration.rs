@@ -18,7 +18,7 @@ use cellswarm_types::{
 use super::backup_snapshot::is_snapshot_key;
 use super::deletion::is_deleted;
 use super::outbox::{OutboxContent, OutboxEntry};
-use super::sender_compaction::EvictionClass;
+use super::sender_compaction::{EvictionClass, list_sender_entries};
 use super::sender_entry::{Activity, SenderEntry};
 use super::validation::decode_untrusted_value;
 use super::{MetadataKey, Transaction, decode_entry};
@@ -97,12 +97,13 @@ impl Transaction<'_> {
     /// Drops the nodes and connections of the other swarm, and the times on its clock.
     fn adapt_imported_senders(&mut self) {
         use EvictionClass::{Session, Transient};
-        for (key, bytes) in self.value[Section::Senders].clone().iter() {
+        for (key, bytes) in list_sender_entries(&self.value[Section::Senders].clone()) {
             let mut entry = SenderEntry::decode_stored(bytes);
             entry.activity = Activity::new(self.get_time_s());
-            let is_client =
-                !matches!(EvictionClass::from_entry(key, &entry), Some(Transient | Session));
-            self.set(Section::Senders, key, is_client.then(|| entry.encode()));
+            match EvictionClass::from_entry(key, &entry) {
+                Some(Transient | Session) => self.remove_sender(key, &mut entry),
+                _ => self.set(Section::Senders, key, Some(entry.encode())),
+            }
         }
         let class_keys = [Transient, Session].map(|class| [class.count_key(), class.horizon_key()]);
         let time_keys =

@@ -8,9 +8,10 @@
 use std::cmp::Reverse;
 
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{CellError, ErrorCode, MessageId, Section, SenderKind, Version};
+use cellswarm_types::{CellError, ErrorCode, MessageId, Section, SenderKind, Table, Version};
 use smallvec::SmallVec;
 
+use super::reply_blocks::is_block_key;
 use super::sender_entry::{COMPACT_LIMITS, LATEST_REPLY_LIMITS, SenderEntry};
 use super::{MetadataKey, Transaction};
 
@@ -46,6 +47,11 @@ pub(super) fn get_sender_key(id: &MessageId) -> SenderKey {
         SenderKind::Session { .. } => key.push(SESSION_SUFFIX),
     }
     key
+}
+
+/// Iterates over the keys and encoded entries of `senders`, without the blocks.
+pub(super) fn list_sender_entries(senders: &Table) -> impl Iterator<Item = (&[u8], &[u8])> {
+    senders.iter().filter(|(key, _)| !is_block_key(key))
 }
 
 /// Senders that share a limit and a horizon. Plain senders belong to no class.
@@ -111,9 +117,19 @@ impl Transaction<'_> {
         self.get_metadata(class.count_key())
     }
 
+    pub(super) fn count_all_senders(&self) -> usize {
+        let block_count = self.get_metadata(MetadataKey::ReplyBlockCount);
+        self.value[Section::Senders].len().saturating_sub(block_count)
+    }
+
+    pub(super) fn remove_sender(&mut self, key: &[u8], entry: &mut SenderEntry) {
+        self.drop_blocks(key, entry, |_, _| true);
+        self.set(Section::Senders, key, None);
+    }
+
     fn count_plain_senders(&self) -> usize {
         let counts = EvictionClass::ALL.map(|class| self.count_senders(class));
-        counts.into_iter().fold(self.value[Section::Senders].len(), usize::saturating_sub)
+        counts.into_iter().fold(self.count_all_senders(), usize::saturating_sub)
     }
 
     /// Fails unless one more plain sender fits, if necessary after the eviction of an idle one.
@@ -136,7 +152,7 @@ impl Transaction<'_> {
         self.store_sender_entries();
         let senders = self.value[Section::Senders].clone();
         let (mut oldest_time_s, mut oldest_key) = (u64::MAX, &[][..]);
-        for (key, bytes) in senders.iter() {
+        for (key, bytes) in list_sender_entries(&senders) {
             let mut entry = SenderEntry::decode_stored(bytes);
             // Disk formats 1 and 2 store no time, so the idle period of such an entry starts now.
             if entry.activity.time_s == 0 {
@@ -151,17 +167,17 @@ impl Transaction<'_> {
         let eviction_time_s = oldest_time_s.saturating_add(PLAIN_IDLE_TIMEOUT_S);
         self.set_metadata(MetadataKey::NextPlainEvictionTime, eviction_time_s);
         let is_idle = eviction_time_s <= now_s;
-        if is_idle {
-            self.set(Section::Senders, oldest_key, None);
+        if let Some(bytes) = senders.get(oldest_key).filter(|_| is_idle) {
+            self.remove_sender(oldest_key, &mut SenderEntry::decode_stored(bytes));
         }
         is_idle
     }
 
     pub(super) fn needs_compaction(&self) -> bool {
-        let senders = &self.value[Section::Senders];
+        let (senders, sender_count) = (&self.value[Section::Senders], self.count_all_senders());
         let is_large = senders.byte_count()
-            > COMPACTION_THRESHOLD_BYTES + MAX_COMPACT_ENTRY_BYTES * senders.len();
-        if !is_large && senders.len() < MIN_SENDERS_FOR_IDLE_EVICTION {
+            > COMPACTION_THRESHOLD_BYTES + MAX_COMPACT_ENTRY_BYTES * sender_count;
+        if !is_large && sender_count < MIN_SENDERS_FOR_IDLE_EVICTION {
             return false;
         }
         let growth_bytes =
@@ -178,8 +194,7 @@ impl Transaction<'_> {
     /// Evicts or shrinks the entries of the least recent senders.
     pub(super) fn compact_senders(&mut self) {
         let senders = self.value[Section::Senders].clone();
-        let mut entries: Vec<_> = senders
-            .iter()
+        let mut entries: Vec<_> = list_sender_entries(&senders)
             .map(|(key, bytes)| (key, bytes.len(), SenderEntry::decode_stored(bytes)))
             .collect();
         entries.sort_by_key(|(_, _, entry)| Reverse(entry.last_version));
@@ -194,7 +209,7 @@ impl Transaction<'_> {
         let is_over_limit = self.count_senders(class) > class.max_count();
         let max_count = if is_over_limit { class.max_count() * 3 / 4 } else { class.max_count() };
         let (mut count, mut horizon) = (0, self.get_metadata::<u64>(class.horizon_key()));
-        entries.retain(|(key, _, entry)| {
+        entries.retain_mut(|(key, _, entry)| {
             if EvictionClass::from_entry(key, entry) != Some(class) {
                 return true;
             }
@@ -204,7 +219,7 @@ impl Transaction<'_> {
                 count += 1;
             } else {
                 horizon = horizon.max(class.get_horizon_after(entry));
-                self.set(Section::Senders, key, None);
+                self.remove_sender(key, entry);
             }
             is_retained
         });
@@ -216,13 +231,18 @@ impl Transaction<'_> {
 
     fn drop_old_replies(&mut self, entries: Vec<DecodedEntry>) {
         let now_s = self.get_time_s();
-        let min_recent_version = find_min_recent_version(&entries, now_s);
+        let min_recent_version = self.find_min_recent_version(&entries, now_s);
         let (mut whole_bytes, mut latest_bytes) = (0, 0);
         for (key, entry_bytes, mut entry) in entries {
+            let blocks = self.list_blocks(key, entry.blocks);
+            let entry_bytes = entry_bytes + blocks.map(|(_, bytes)| bytes.len()).sum::<usize>();
             if whole_bytes + entry_bytes <= WHOLE_ENTRY_BUDGET_BYTES {
                 whole_bytes += entry_bytes;
                 continue;
             }
+            self.drop_blocks(key, &mut entry, |header, entry| {
+                header.last_version < min_recent_version || !header.is_recent(entry, now_s)
+            });
             let recent_replies = entry.list_recent_replies(now_s).iter();
             let recent_count =
                 recent_replies.filter(|reply| reply.version >= min_recent_version).count();
@@ -235,22 +255,28 @@ impl Transaction<'_> {
             self.set(Section::Senders, key, Some(entry.encode()));
         }
     }
+
+    /// Returns the version from which the recent replies fit into [`RECENT_REPLY_BUDGET_BYTES`].
+    fn find_min_recent_version(&self, entries: &[DecodedEntry], now_s: u64) -> Version {
+        let replies = entries.iter().flat_map(|(_, _, entry)| entry.list_recent_replies(now_s));
+        let mut sizes: Vec<_> = replies.map(|reply| (reply.version, reply.count_bytes())).collect();
+        for (key, _, entry) in entries {
+            let blocks = self
+                .list_blocks(key, entry.blocks)
+                .filter(|(header, _)| header.is_recent(entry, now_s));
+            sizes.extend(blocks.map(|(header, bytes)| (header.last_version, bytes.len())));
+        }
+        sizes.sort_unstable_by_key(|&(version, _)| Reverse(version));
+        let mut total_bytes = 0;
+        for (version, reply_bytes) in sizes {
+            total_bytes += reply_bytes;
+            if total_bytes > RECENT_REPLY_BUDGET_BYTES {
+                return version.saturating_add(1);
+            }
+        }
+        0
+    }
 }
 
 /// A key, the length of its stored entry, and the entry.
 type DecodedEntry<'a> = (&'a [u8], usize, SenderEntry);
-
-/// Returns the version from which the recent replies fit into [`RECENT_REPLY_BUDGET_BYTES`].
-fn find_min_recent_version(entries: &[DecodedEntry], now_s: u64) -> Version {
-    let replies = entries.iter().flat_map(|(_, _, entry)| entry.list_recent_replies(now_s));
-    let mut sizes: Vec<_> = replies.map(|reply| (reply.version, reply.count_bytes())).collect();
-    sizes.sort_unstable_by_key(|&(version, _)| Reverse(version));
-    let mut total_bytes = 0;
-    for (version, reply_bytes) in sizes {
-        total_bytes += reply_bytes;
-        if total_bytes > RECENT_REPLY_BUDGET_BYTES {
-            return version.saturating_add(1);
-        }
-    }
-    0
-}

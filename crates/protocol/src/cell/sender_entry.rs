@@ -1,4 +1,5 @@
-//! What a cell knows of one sender: recent replies, ranges of older applied sequences, and a floor.
+//! What a cell knows of one sender: its latest replies, the [blocks](super::reply_blocks) of earlier
+//! ones, ranges of still older applied sequences, and a floor.
 
 use bytes::Bytes;
 use cellswarm_types::codec::{DecodeError, decode, decode_next, encode, serialize_bytes};
@@ -7,19 +8,20 @@ use serde::{Deserialize, Deserializer, Serialize};
 use smallvec::SmallVec;
 
 use super::Answer;
+use super::reply_blocks::BlockList;
 
 /// What one sender's entry may hold.
 pub(super) struct EntryLimits {
     range_count: usize,
-    reply_count: usize,
+    pub reply_count: usize,
     /// Does not apply to the latest reply.
-    reply_bytes: usize,
+    pub reply_bytes: usize,
 }
 
-const DEFAULT_LIMITS: EntryLimits =
+pub(super) const DEFAULT_LIMITS: EntryLimits =
     EntryLimits { range_count: 256, reply_count: 32, reply_bytes: 2 << 10 };
 /// A sender with a retry window releases its replies itself, so it may keep more of them.
-const WINDOWED_LIMITS: EntryLimits =
+pub(super) const WINDOWED_LIMITS: EntryLimits =
     EntryLimits { range_count: 4096, reply_count: 2048, reply_bytes: 48 << 10 };
 pub(super) const LATEST_REPLY_LIMITS: EntryLimits =
     EntryLimits { range_count: 64, reply_count: 1, reply_bytes: 0 };
@@ -27,22 +29,22 @@ pub(super) const COMPACT_LIMITS: EntryLimits =
     EntryLimits { range_count: 1, reply_count: 0, reply_bytes: 0 };
 
 /// A reply counts as recent until the end of the period after its own: for one to two periods.
-const RECENT_PERIOD_S: u64 = 10;
+pub(super) const RECENT_PERIOD_S: u64 = 10;
 /// The recent replies that a sender without a retry window keeps beyond [`DEFAULT_LIMITS`].
-const RECENT_LIMITS: EntryLimits =
+pub(super) const RECENT_LIMITS: EntryLimits =
     EntryLimits { reply_count: 100, reply_bytes: 16 << 10, ..DEFAULT_LIMITS };
 
 pub(super) type PayloadHash = [u8; 4];
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct StoredReply {
-    sequence: u64,
+    pub sequence: u64,
     pub version: Version,
     pub payload_hash: PayloadHash,
     /// If set, `body` is the error message.
-    error_code: Option<ErrorCode>,
+    pub error_code: Option<ErrorCode>,
     #[serde(serialize_with = "serialize_bytes", deserialize_with = "deserialize_body")]
-    body: Body,
+    pub body: Body,
 }
 
 type Body = SmallVec<[u8; 32]>;
@@ -62,10 +64,13 @@ pub(super) struct SenderEntry {
     pub floor: Option<u64>,
     pub last_version: Version,
     /// In order of application.
-    replies: SmallVec<[StoredReply; 2]>,
+    pub replies: SmallVec<[StoredReply; 2]>,
     /// Encoded after the other fields. Disk formats 1 and 2 lack it.
     #[serde(skip)]
     pub activity: Activity,
+    /// Encoded last, unless it is empty. Disk formats 1 to 3 lack it.
+    #[serde(skip)]
+    pub blocks: BlockList,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -99,7 +104,10 @@ impl SenderEntry {
     pub fn decode(mut bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut entry: Self = decode_next(&mut bytes)?;
         if !bytes.is_empty() {
-            entry.activity = decode(bytes)?;
+            entry.activity = decode_next(&mut bytes)?;
+        }
+        if !bytes.is_empty() {
+            entry.blocks = decode(bytes)?;
         }
         Ok(entry)
     }
@@ -109,10 +117,13 @@ impl SenderEntry {
     }
 
     pub fn encode(&self) -> Bytes {
-        encode(&(self, self.activity)).into()
+        match self.blocks.count {
+            0 => encode(&(self, self.activity)).into(),
+            _ => encode(&(self, self.activity, self.blocks)).into(),
+        }
     }
 
-    /// True if the message `sequence` can no longer take effect.
+    /// True if the message `sequence` can no longer take effect. It ignores the blocks.
     pub fn is_settled(&self, sequence: u64) -> bool {
         self.floor.is_some_and(|floor| sequence <= floor)
             || self.is_in_applied_range(sequence)
@@ -138,8 +149,7 @@ impl SenderEntry {
         sequences
             .chain(self.applied.last().map(|range| range.1))
             .chain(self.floor)
-            .max()
-            .unwrap_or(0)
+            .fold(self.blocks.highest_sequence, u64::max)
     }
 
     /// Returns the length of the latest reply and of the ranges.
@@ -185,6 +195,12 @@ impl SenderEntry {
         }
         self.last_version = version;
         self.is_short_lived &= id.since.is_some();
+    }
+
+    pub fn add_applied_sequences(&mut self, sequences: impl Iterator<Item = u64>) {
+        for sequence in sequences.filter(|&sequence| Some(sequence) > self.floor) {
+            insert_sequence(&mut self.applied, sequence);
+        }
     }
 
     /// Returns the number of latest replies that fit into `limits`.

@@ -6,6 +6,7 @@ use cellswarm_types::{ErrorRecord, Event, FencingToken, Section, Value, Version}
 use super::MetadataKey;
 use super::error_log::is_error_key;
 use super::outbox::OutboxEntry;
+use super::reply_blocks::{is_block_key, is_valid_block};
 use super::sender_entry::SenderEntry;
 use super::timers::decode_timer;
 
@@ -33,6 +34,7 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
                 EvictableSenderCount,
                 TransientSenderCount,
                 SessionSenderCount,
+                ReplyBlockCount,
                 CompactedBytes,
                 InboxBytes,
             ]) =>
@@ -56,6 +58,7 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
         }
         Section::Metadata if is_error_key(key) => decode::<ErrorRecord>(entry).is_ok(),
         Section::Metadata => decode::<u64>(entry).is_ok(),
+        Section::Senders if is_block_key(key) => is_valid_block(entry),
         Section::Senders => SenderEntry::decode(entry).is_ok(),
         Section::Timers => str::from_utf8(key).is_ok() && decode_timer(entry).is_ok(),
         Section::Outbox => {

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use cellswarm_protocol::{Protocol, Settings};
 use cellswarm_types::{
-    CellResult, ErrorCode, MessageId, Operation, Request, Section, SenderId, SenderKind,
+    CellResult, Effects, ErrorCode, MessageId, Operation, Request, Section, SenderId, SenderKind,
+    codec,
 };
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -63,6 +64,36 @@ fn retries_of_300_senders_get_their_replies_after_20_000_messages() {
     for result in send_messages(&mut cluster, &ids[..600], "append") {
         assert!(result.unwrap().is_duplicate);
     }
+}
+
+#[test]
+fn hot_cell_keeps_a_small_table_and_fails_over_with_a_small_transfer() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    // Each millisecond has two messages.
+    let send_load = |cluster: &mut ScriptedCluster, indexes: std::ops::Range<u64>| {
+        for index in indexes {
+            let reply = format!(r#"{{"value":{}}}"#, 1_000_000 + index).into();
+            let effects = codec::encode(&Effects { reply, ..Effects::default() });
+            let message_id = Some(create_id(index % 300, index / 300, None));
+            let request = Request { message_id, ..create_call(CELL, "apply_effects", effects) };
+            cluster.submit_request(0, request);
+            cluster.run_for(index % 2);
+        }
+    };
+    send_load(&mut cluster, 0..36_000);
+    let (start_time, start_bytes) = (std::time::Instant::now(), cluster.delivered_bytes);
+    send_load(&mut cluster, 36_000..48_000);
+    let bytes_per_message = (cluster.delivered_bytes - start_bytes) / 4 / 12_000;
+    println!("{:?} and {bytes_per_message} bytes per message", start_time.elapsed() / 12_000);
+
+    cluster.isolate_nodes(&[1]);
+    send_load(&mut cluster, 48_000..48_400);
+    let (table_bytes, start_bytes) = (count_sender_bytes(&cluster), cluster.delivered_bytes);
+    cluster.isolate_nodes(&[0]);
+    cluster.call(1, "append", "").unwrap();
+    let failover_bytes = cluster.delivered_bytes - start_bytes;
+    println!("the table has {table_bytes} bytes; a failover transfers {failover_bytes}");
+    assert!(bytes_per_message < 60 && table_bytes < 450_000 && failover_bytes < 150_000);
 }
 
 #[test]
