@@ -159,6 +159,17 @@ impl Delivery {
         context.send(self.sender, Message::Reply(reply));
     }
 
+    pub fn report_gap(&self, context: &mut Context, last_sequence: u64) {
+        let reply = ForwardedReply {
+            number: self.forwarded.number,
+            return_path: self.forwarded.return_path.clone(),
+            was_proposed: self.forwarded.was_proposed,
+            feedback: self.feedback,
+            status: ReplyStatus::Gap { last_sequence },
+        };
+        context.send(self.sender, Message::Reply(reply));
+    }
+
     pub fn relay(mut self, context: &mut Context, destination: ReplicaId) {
         if self.forwarded.return_path.len() >= MAX_RELAY_COUNT {
             return self.reply(context, ReplyStatus::Refused);

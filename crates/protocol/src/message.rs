@@ -235,6 +235,11 @@ pub enum ReplyStatus {
     Completed(CellResult),
     /// This copy was dropped, and the ingress should keep asking the same node.
     Pending,
+    /// The host keeps this copy, and lacks the earlier requests of its stream above `last_sequence`.
+    /// Another reply follows.
+    Gap {
+        last_sequence: u64,
+    },
     /// The node is not a replica of the cell. It may know a config.
     NotReplica(Option<Config>),
     /// Like `NotReplica(None)`, and the node has no memory for a new cell.

@@ -26,7 +26,6 @@ use crate::wire::CloseReason;
 
 /// Twice the time of a failover. A QoS 0 publish is dropped if its cell is unavailable for as long.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_CALLS_IN_FLIGHT_PER_CELL: usize = 64;
 const MAX_UNAVAILABLE_CELLS: usize = 256;
 
 /// The sequences of calls that have ended, and their outcomes.
@@ -179,7 +178,6 @@ impl CallQueue {
         let predecessor = earlier_calls.next_back();
         if predecessor
             .is_some_and(|other| other.state != CallState::InFlight || other.retry_count > 0)
-            || earlier_calls.clone().count() + 1 >= MAX_CALLS_IN_FLIGHT_PER_CELL
         {
             return;
         }

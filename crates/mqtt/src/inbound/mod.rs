@@ -10,6 +10,7 @@ mod calls;
 mod receipts;
 mod resends;
 mod resolution;
+mod window;
 
 use std::collections::VecDeque;
 use std::num::NonZeroU16;
@@ -31,6 +32,7 @@ use resolution::{ResolvedCall, RouteResults};
 use rmqtt_codec::types::{Publish, QoS};
 use rmqtt_codec::v5::{DisconnectReasonCode, Packet, PublishAck, PublishAckReason};
 use tokio::time::Instant;
+use window::{MIN_WINDOW_BYTES, PublishWindow};
 
 use crate::connection::Link;
 use crate::drops::DropReason;
@@ -42,10 +44,9 @@ use crate::wire::{CloseReason, FixedHeader, MAX_PACKET_BYTES, is_failure_code};
 
 /// Includes the *stalled* publishes, whose cell has not answered for [`MAX_BLOCKING_TIME`].
 pub const MAX_PENDING_PUBLISHES: NonZeroU16 = NonZeroU16::new(1024).unwrap();
-const MAX_STALLED_PUBLISHES: usize = MAX_PENDING_PUBLISHES.get() as usize - MAX_ACTIVE_PUBLISHES;
-/// At either limit of the other publishes the connection stops reading, so TCP slows the client down.
-const MAX_ACTIVE_PUBLISHES: usize = 64;
-const MAX_ACTIVE_BYTES: usize = 128 << 10;
+/// The part of them that stalled publishes cannot occupy.
+const MIN_ACTIVE_PUBLISHES: usize = 64;
+const MAX_STALLED_PUBLISHES: usize = MAX_PENDING_PUBLISHES.get() as usize - MIN_ACTIVE_PUBLISHES;
 /// An estimate of the memory of a call without its payload.
 const CALL_OVERHEAD_BYTES: usize = 1024;
 /// One small publish needs none of the token's budget, so a flood cannot block its other devices.
@@ -94,7 +95,9 @@ pub struct PublishQueue {
     pending: VecDeque<PendingPublish>,
     calls: CallQueue,
     unused_sequences: Range<u64>,
+    /// The memory of the pending publishes that are not stalled.
     active_bytes: usize,
+    window: PublishWindow,
     /// The memory of the packet that is being read or resolved.
     incoming_bytes: usize,
     reservation: Reservation,
@@ -115,6 +118,7 @@ impl PublishQueue {
             calls: CallQueue::default(),
             unused_sequences: epoch.get_publish_sequences(),
             active_bytes: 0,
+            window: PublishWindow::new(Instant::now()),
             incoming_bytes: 0,
             reservation: session.credential.memory.requests.create_reservation(UNRESERVED_BYTES),
             stalled_count: 0,
@@ -130,8 +134,7 @@ impl PublishQueue {
 
     pub fn is_full(&self) -> bool {
         self.resolution.is_some()
-            || self.pending.len() - self.stalled_count >= MAX_ACTIVE_PUBLISHES
-            || self.active_bytes >= MAX_ACTIVE_BYTES
+            || self.active_bytes >= self.window.get_limit()
             || self.is_exhausted()
     }
 
@@ -253,6 +256,7 @@ impl PublishQueue {
         context: &mut Context,
         link: &mut Link,
     ) -> Result<(), CloseReason> {
+        self.window.advance_time(link.now);
         if self.is_full() {
             self.resends.record_delay(link.now);
         }
@@ -397,8 +401,8 @@ impl PublishQueue {
                 self.stalled_bytes += pending.byte_count;
             } else if link.packets.is_version_5() {
                 let sequences = pending.sequences.clone();
-                if self.pending.len() - self.stalled_count > MAX_ACTIVE_PUBLISHES / 2
-                    || self.active_bytes > MAX_ACTIVE_BYTES / 2
+                if self.pending.len() - self.stalled_count > MIN_ACTIVE_PUBLISHES / 2
+                    || self.active_bytes > MIN_WINDOW_BYTES / 2
                 {
                     for (sequence, outcome) in self.calls.cancel_unavailable_calls(sequences) {
                         self.handle_outcome(&link.session, sequence, outcome);
@@ -436,6 +440,7 @@ impl PublishQueue {
             self.stalled_reservation.try_resize(self.stalled_bytes);
         } else {
             self.active_bytes -= pending.byte_count;
+            self.window.record_completion(pending.byte_count);
         }
         let Some(packet_id) = pending.publish.packet_id else { return };
         let reason = pending

@@ -59,7 +59,10 @@ impl Transaction<'_> {
         if let SenderKind::Connection { predecessor: Some(sequence), .. } = id.kind
             && !self.is_sequence_settled(id, sequence)
         {
-            return Some(Step::AwaitPredecessor);
+            let index = self.load_sender_entry(id);
+            let last_sequence =
+                index.map_or(0, |index| self.senders.0[index].entry.get_highest_sequence());
+            return Some(Step::AwaitPredecessor { last_sequence });
         }
         let Answer { is_duplicate, result, .. } =
             self.check_message(request.original_id.as_deref()?, payload_hash)?;

@@ -87,7 +87,8 @@ impl Transaction<'_> {
             return Step::Answer(Answer { is_duplicate: true, ..receipt });
         }
         if !send.predecessor.is_none_or(has_outcome) {
-            return Step::AwaitPredecessor;
+            let last_sequence = entry.map_or(0, |entry| entry.highest_sequence);
+            return Step::AwaitPredecessor { last_sequence };
         }
         if let Some(status) = self.check_inbox_admission(send, entry.is_some()) {
             return Step::Answer(self.create_receipt(status));

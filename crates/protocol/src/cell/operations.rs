@@ -40,8 +40,10 @@ pub(crate) enum Step {
     Answer(Answer),
     /// Run the handler, then call [`Transaction::finish_request`] before any other change.
     Run(Invocation),
-    /// Drop the request, whose predecessor has not arrived.
-    AwaitPredecessor,
+    /// Hold the request. Its stream has reached `last_sequence`, and its predecessor is missing.
+    AwaitPredecessor {
+        last_sequence: u64,
+    },
 }
 
 fn encode_body(body: impl Serialize) -> Bytes {

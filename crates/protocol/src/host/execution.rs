@@ -12,7 +12,6 @@ use crate::cell::timers::Firing;
 use crate::cell::{Answer, NodeView, Step, Transaction};
 use crate::context::{Context, ENGINE_RETRY_INTERVAL, RunOwner, is_engine_failure};
 use crate::delivery::Delivery;
-use crate::message::ReplyStatus;
 use crate::record::Record;
 
 /// Execution waits while more than this is proposed and not committed.
@@ -189,6 +188,11 @@ impl Host {
         if matches!(forwarded.request.operation, Operation::Send(_)) {
             self.may_need_inbox_eviction = true;
         }
+        if !matches!(step, Step::AwaitPredecessor { .. })
+            && let Some(position) = forwarded.request.get_stream_position()
+        {
+            self.reorder_buffer.release_successors(context.now, position, queue);
+        }
         match step {
             Step::Run(invocation) => {
                 return self.start_job(context, record, queue, Job::Request(delivery), invocation);
@@ -196,7 +200,9 @@ impl Host {
             Step::Answer(answer) => {
                 self.withhold_answer(context, delivery, answer, self.version > previous_version)
             }
-            Step::AwaitPredecessor => delivery.reply(context, ReplyStatus::Pending),
+            Step::AwaitPredecessor { last_sequence } => {
+                self.reorder_buffer.hold_request(context, delivery, last_sequence)
+            }
         }
         Ok(())
     }
@@ -285,13 +291,16 @@ impl Host {
         self.message_count += 1;
         let answer_bytes = answer.result.as_ref().map_or(0, |body| body.len() as u32);
         self.peak_answer_bytes = answer_bytes.max(self.peak_answer_bytes / 16 * 15);
+        // A stored reply depends only on the version that stored it.
+        let read_version =
+            if answer.is_duplicate { answer.version.min(self.version) } else { self.version };
         let result = answer.into_result(context.settings.replica);
         if is_write {
             statistics.writes_total += 1;
             self.gate.withhold_write(delivery, self.version, result);
         } else {
             statistics.reads_total += 1;
-            self.gate.withhold_read(delivery, self.version, result);
+            self.gate.withhold_read(delivery, read_version, result);
         }
     }
 

@@ -12,6 +12,7 @@ mod inbox_evictor;
 mod outbox_sender;
 mod output_gate;
 mod pending_work;
+mod reorder_buffer;
 mod replication;
 mod send_window;
 mod sends;
@@ -31,6 +32,7 @@ use inbox_evictor::InboxEvictor;
 use outbox_sender::OutboxSender;
 use output_gate::OutputGate;
 use pending_work::PendingWork;
+use reorder_buffer::ReorderBuffer;
 use replication::Replication;
 pub(crate) use sends::HostRequestKey;
 
@@ -62,6 +64,7 @@ pub(crate) struct Host {
     pub activation: Option<Box<Activation>>,
     is_engine_unusable: bool,
     gate: OutputGate,
+    reorder_buffer: ReorderBuffer,
     /// The version of the value in memory, which includes `changes`.
     version: Version,
     adopted_version: Version,
@@ -94,6 +97,7 @@ impl Host {
             activation: None,
             is_engine_unusable: false,
             gate: OutputGate::new(record.config().members.len()),
+            reorder_buffer: ReorderBuffer::default(),
             version: adopted.version,
             adopted_version: adopted.version,
             started_at: None,
@@ -141,6 +145,7 @@ impl Host {
             self.replication.retransmit(context, record),
             self.submit_sends(context, record),
             self.query_sources(context, record),
+            self.reorder_buffer.expire_streams(context),
             self.handover.as_ref().map(|handover| handover.ends_at),
         ];
         poll_times.into_iter().flatten().min()
@@ -293,7 +298,7 @@ impl Host {
             Job::Request(delivery) => Some(delivery),
             Job::Timer(_) => None,
         });
-        self.gate.into_deliveries().chain(running)
+        self.gate.into_deliveries().chain(running).chain(self.reorder_buffer.into_deliveries())
     }
 
     pub fn is_idle(&self) -> bool {

@@ -1,7 +1,7 @@
 //! Delivers a cell's committed sends, in order per destination, through the local ingress.
 //!
-//! Sends to one destination are pipelined: each names its predecessor, and the destination drops
-//! one that arrives early. The destination's inbox makes any repetition harmless.
+//! The sends to one destination are a stream: each names its predecessor, and the ingress repeats
+//! those that are lost. The destination's inbox makes any repetition harmless.
 //!
 //! # Invariant
 //!

@@ -21,6 +21,7 @@ use cellswarm_types::{
     CellId, CellResult, ErrorCode, MessageId, Operation, RateBucket, ReplicaId, ReplicaSet,
     Request, SenderId, SenderKind, Timestamp, WorkClass,
 };
+use ordering::StreamIndex;
 use route_cache::RouteCache;
 use routing::LatencyEstimator;
 use rustc_hash::FxHashMap;
@@ -97,6 +98,8 @@ struct PendingRequest {
     /// Set once admission has released the request.
     permit: Option<Permit>,
     wake_at: Timestamp,
+    /// When the last copy was sent.
+    sent_at: Timestamp,
     resend_at: Timestamp,
     /// The destination is given up at this time, unless it answers.
     progress_deadline: Timestamp,
@@ -145,6 +148,7 @@ pub(crate) struct Ingress {
     counters_by_cell: FxHashMap<CellId, SmallVec<[u64; 2]>>,
     /// The earliest time of the next search for each cell with pending requests and a known config.
     next_search_by_cell: FxHashMap<CellId, Timestamp>,
+    streams: StreamIndex,
     admission: Admission,
     suspended: SuspendedRequests,
     memory: RequestMemory,
@@ -226,6 +230,7 @@ impl Ingress {
             memory_bytes,
             permit: None,
             wake_at: now,
+            sent_at: now,
             resend_at: now,
             progress_deadline: now + context.scale_timeout(PROGRESS_TIMEOUT),
             search_at: now,
@@ -238,6 +243,7 @@ impl Ingress {
             is_target_full: false,
             credit_delay: Duration::ZERO,
         };
+        self.streams.extend(pending.get_stream_key().map(|key| (key, counter)));
         self.pending.insert(counter, Box::new(pending));
         if skips_admission {
             self.route_request(context, replicas, counter);
@@ -322,9 +328,8 @@ impl Ingress {
             }
         }
         self.admission.finish_request(context.now, counter, &pending, &result);
-        if result.is_ok() {
-            self.resend_successors(context, replicas, &pending);
-        }
+        let has_outcome = !result.as_ref().is_err_and(|error| error.code.is_transient());
+        self.advance_stream(context, replicas, counter, &pending, has_outcome);
         let Submission { caller, request, .. } = pending.submission;
         if let (Caller::Client(..), Operation::Call { .. }) = (caller, request.operation) {
             context

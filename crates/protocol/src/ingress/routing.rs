@@ -15,7 +15,7 @@ use crate::message::{
 use crate::peer_monitor::PROBE_INTERVAL;
 use crate::replica_table::ReplicaTable;
 
-const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(30);
+pub(super) const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(30);
 const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// The longest interval between two copies of a request that its destination already holds.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(400);
@@ -262,7 +262,7 @@ impl Ingress {
             return;
         };
         pending.credit_delay = Duration::from_millis(reply.feedback.credit_delay_ms.into());
-        if !reply.was_proposed {
+        if !reply.was_proposed && !matches!(reply.status, ReplyStatus::Gap { .. }) {
             pending.open_copy_count = pending.open_copy_count.saturating_sub(1);
         }
         let (cell, is_from_destination) = (pending.cell, pending.destination == Some(from));
@@ -280,6 +280,9 @@ impl Ingress {
                     .scale_peer_timeout(from, MAX_CHECK_INTERVAL.min(pending.get_age(now) / 4));
                 pending.resend_at = pending.resend_at.max(now + check_delay);
                 return;
+            }
+            ReplyStatus::Gap { last_sequence } => {
+                return self.handle_gap_report(context, replicas, counter, last_sequence);
             }
             ReplyStatus::Refused => None,
             ReplyStatus::NotReplica(config) => Some(config),
@@ -372,6 +375,7 @@ fn send_copy(
         return;
     }
     pending.open_copy_count += 1;
+    pending.sent_at = context.now;
     let timeout = pending.submission.deadline - context.now;
     let forwarded = ForwardedRequest {
         number,

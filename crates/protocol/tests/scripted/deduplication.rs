@@ -10,6 +10,7 @@ use cellswarm_types::{
 };
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::*;
 
@@ -70,21 +71,24 @@ fn retries_of_300_senders_get_their_replies_after_20_000_messages() {
 fn hot_cell_keeps_a_small_table_and_fails_over_with_a_small_transfer() {
     let mut cluster = ScriptedCluster::with_active_host();
     // Each millisecond has two messages.
-    let send_load = |cluster: &mut ScriptedCluster, indexes: std::ops::Range<u64>| {
+    let mut sequences = [0; 300];
+    let mut send_load = |cluster: &mut ScriptedCluster, indexes: std::ops::Range<u64>| {
         for index in indexes {
             let reply = format!(r#"{{"value":{}}}"#, 1_000_000 + index).into();
             let effects = codec::encode(&Effects { reply, ..Effects::default() });
-            let message_id = Some(create_id(index % 300, index / 300, None));
+            let sender = xxh3_64(&index.to_le_bytes()) % 300;
+            sequences[sender as usize] += 1;
+            let message_id = Some(create_id(sender, sequences[sender as usize], None));
             let request = Request { message_id, ..create_call(CELL, "apply_effects", effects) };
             cluster.submit_request(0, request);
             cluster.run_for(index % 2);
         }
     };
     send_load(&mut cluster, 0..36_000);
-    let (start_time, start_bytes) = (std::time::Instant::now(), cluster.delivered_bytes);
+    let start_bytes = cluster.delivered_bytes;
     send_load(&mut cluster, 36_000..48_000);
     let bytes_per_message = (cluster.delivered_bytes - start_bytes) / 4 / 12_000;
-    println!("{:?} and {bytes_per_message} bytes per message", start_time.elapsed() / 12_000);
+    println!("a follower receives {bytes_per_message} bytes per message");
 
     cluster.isolate_nodes(&[1]);
     send_load(&mut cluster, 48_000..48_400);
@@ -93,7 +97,50 @@ fn hot_cell_keeps_a_small_table_and_fails_over_with_a_small_transfer() {
     cluster.call(1, "append", "").unwrap();
     let failover_bytes = cluster.delivered_bytes - start_bytes;
     println!("the table has {table_bytes} bytes; a failover transfers {failover_bytes}");
-    assert!(bytes_per_message < 60 && table_bytes < 450_000 && failover_bytes < 150_000);
+    assert!(bytes_per_message < 60 && table_bytes < 450_000 && failover_bytes < 350_000);
+}
+
+#[test]
+fn retries_get_the_outcomes_in_blocks_after_a_failover() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    // The sequences have gaps, and arrive out of order.
+    let send_all = |cluster: &mut ScriptedCluster, payload| {
+        Vec::from_iter((0..100).map(|index| {
+            let method = if index % 7 == 0 { "fail" } else { "append" };
+            send_message(cluster, create_id(1, index * 37 % 101 * 3, None), method, payload)
+                .map(|response| (response.version, response.body))
+                .map_err(|error| (error.code, error.message))
+        }))
+    };
+    let outcomes = send_all(&mut cluster, "x");
+    cluster.nodes[0].is_running = false;
+    assert_eq!(send_all(&mut cluster, "x"), outcomes);
+    for outcome in send_all(&mut cluster, "y") {
+        assert_eq!(outcome.unwrap_err().0, ErrorCode::SequenceReused);
+    }
+}
+
+#[test]
+fn blocks_end_at_the_limit_the_retry_window_and_the_eviction() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let count_keys =
+        |cluster: &ScriptedCluster| cluster.get_record(0).unwrap().1[Section::Senders].len();
+    let ids: Vec<_> = (0..1000).map(|sequence| create_id(1, sequence, None)).collect();
+    send_messages(&mut cluster, &ids, "append");
+    assert!(count_keys(&cluster) <= 2 + 8);
+    for result in send_messages(&mut cluster, &ids[..850], "append") {
+        assert_eq!(get_text(result), Err(ErrorCode::AlreadyApplied));
+    }
+    let last_id = MessageId { retry_window: Some(0), ..create_id(1, 1000, None) };
+    send_message(&mut cluster, last_id, "append", "").unwrap();
+    assert_eq!(count_keys(&cluster), 2);
+
+    let ids: Vec<_> = (0..1600).map(|index| create_connection_id(index % 40, index, 2)).collect();
+    send_messages(&mut cluster, &ids, "append");
+    assert_eq!(count_keys(&cluster), 2 + 40 * 3);
+    cluster.advance_swarm_time(Duration::from_secs(700));
+    send_message(&mut cluster, create_id(1, 1001, None), "append", "").unwrap();
+    assert_eq!(count_keys(&cluster), 1);
 }
 
 #[test]

@@ -21,6 +21,7 @@ mod repair;
 mod reply_memory;
 mod sends;
 mod session_quota;
+mod streams;
 mod subscriber;
 mod subscriptions;
 mod takeover;

@@ -1,0 +1,97 @@
+//! The ordered requests of one connection to one cell, under packet loss and failover.
+
+use std::time::Duration;
+
+use cellswarm_protocol::{Message, OverloadPolicy};
+use cellswarm_types::{Effects, MessageId, Request, SenderId, SenderKind, codec};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::cluster::*;
+
+const INGRESS: usize = 7;
+/// Above the IDs that the cluster assigns.
+const FIRST_REQUEST_ID: u64 = 1 << 32;
+
+/// Loses one request or reply in 100, and delays each other message by 20 ms on average.
+fn create_lossy_cluster() -> ScriptedCluster {
+    let (mut cluster, mut draw_count) = (ScriptedCluster::with_active_host(), 0u64);
+    cluster.set_filter(move |_, _, message| {
+        draw_count += 1;
+        let random = xxh3_64(&draw_count.to_le_bytes());
+        match message {
+            Message::Register { .. } | Message::Batch(_) | Message::Votes { .. } => {
+                if random.is_multiple_of(20) { Action::Deliver } else { Action::Delay }
+            }
+            _ if random.is_multiple_of(100) => Action::Drop,
+            _ => Action::Deliver,
+        }
+    });
+    cluster
+}
+
+/// Sends `request_count` requests at `rate` per second, and calls `inject_fault` each millisecond.
+/// Checks that each took effect once and in order, and returns the sorted latencies in milliseconds.
+fn run_stream(
+    cluster: &mut ScriptedCluster,
+    rate: u64,
+    request_count: u64,
+    mut inject_fault: impl FnMut(&mut ScriptedCluster, u64),
+) -> Vec<u64> {
+    let (mut sent_count, mut latencies, mut versions) = (0, Vec::new(), Vec::new());
+    for time_ms in 0.. {
+        let answered_count = latencies.len() as u64;
+        if answered_count == request_count {
+            break;
+        }
+        inject_fault(cluster, time_ms);
+        let TestNode { protocol, environment, .. } = &mut cluster.nodes[INGRESS];
+        while sent_count < (time_ms * rate / 1000).min(request_count).min(answered_count + 500) {
+            let predecessor = (sent_count > answered_count).then(|| sent_count - 1);
+            let message_id = Some(MessageId {
+                kind: SenderKind::Connection { issued_at_s: 2, predecessor },
+                retry_window: Some(sent_count - answered_count),
+                ..MessageId::new(SenderId(1000), sent_count)
+            });
+            let call = create_call(CELL, "apply_effects", codec::encode(&Effects::default()));
+            let (request, timeout) = (Request { message_id, ..call }, Duration::from_secs(100));
+            let request_id = FIRST_REQUEST_ID + sent_count;
+            protocol.submit_request(
+                environment,
+                request_id,
+                request,
+                timeout,
+                OverloadPolicy::Wait,
+            );
+            sent_count += 1;
+        }
+        for sequence in answered_count.. {
+            let Some(result) = environment.results.get(&(FIRST_REQUEST_ID + sequence)) else {
+                break;
+            };
+            versions.push(result.as_ref().unwrap().version);
+            latencies.push(time_ms - sequence * 1000 / rate);
+        }
+        cluster.run_for(1);
+    }
+    assert!(versions.is_sorted_by(|&left, &right| left + 1 == right));
+    latencies.sort_unstable();
+    latencies
+}
+
+#[test]
+fn stream_holds_its_rate_with_one_percent_loss() {
+    let percentiles = [100, 500, 2000].map(|rate| {
+        let latencies = run_stream(&mut create_lossy_cluster(), rate, 2000, |_, _| {});
+        println!("{rate}/s: p50 {} ms, p99 {} ms", latencies[1000], latencies[1980]);
+        latencies[1980]
+    });
+    assert!(percentiles.iter().all(|&latency_ms| latency_ms <= 250), "{percentiles:?}");
+}
+
+#[test]
+fn stream_keeps_its_order_through_a_failover() {
+    let latencies = run_stream(&mut create_lossy_cluster(), 1000, 4000, |cluster, time_ms| {
+        cluster.nodes[0].is_running = time_ms < 1000;
+    });
+    assert!(latencies[3999] < 2000, "{} ms", latencies[3999]);
+}
