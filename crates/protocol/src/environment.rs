@@ -54,6 +54,9 @@ pub trait Environment: Engine {
     /// Also answers for the local replica.
     fn get_peer_status(&self, peer: ReplicaId) -> PeerStatus;
 
+    /// Returns the gossiped [`Settings::boot_count`] of `peer`, or 0.
+    fn get_boot_count(&self, peer: ReplicaId) -> u64;
+
     fn list_live_peers(&self) -> Vec<ReplicaId>;
 
     /// Counts the members in the placement, this node and those that are briefly down included.
@@ -65,6 +68,10 @@ pub trait Environment: Engine {
 
     /// Returns the target of `cell`, which is shorter than the replica count if members are too few.
     fn select_replicas(&self, cell: CellId) -> ReplicaSet;
+
+    /// Counts the `members` of a cell that must be replaced soon. Its other differences from
+    /// `target` cost only efficiency.
+    fn count_misplaced_members(&self, members: &[ReplicaId], target: &[ReplicaId]) -> usize;
 
     /// Changes whenever the result of `select_replicas` may change.
     fn get_placement_version(&self) -> u64;

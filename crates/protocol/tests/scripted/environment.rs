@@ -15,6 +15,7 @@ pub struct TestEnvironment {
     pub cell_targets: BTreeMap<CellId, ReplicaSet>,
     pub target: ReplicaSet,
     pub placement_version: u64,
+    pub boot_counts: BTreeMap<ReplicaId, u64>,
     pub statuses: BTreeMap<ReplicaId, PeerStatus>,
     /// The members that have been down for long enough to leave the placement.
     pub evicted_count: usize,
@@ -221,6 +222,10 @@ impl Environment for TestEnvironment {
         self.statuses.get(&peer).copied().unwrap_or(PeerStatus::Unknown)
     }
 
+    fn get_boot_count(&self, peer: ReplicaId) -> u64 {
+        self.boot_counts.get(&peer).copied().unwrap_or(0)
+    }
+
     fn list_live_peers(&self) -> Vec<ReplicaId> {
         self.statuses
             .iter()
@@ -239,6 +244,10 @@ impl Environment for TestEnvironment {
 
     fn select_replicas(&self, cell: CellId) -> ReplicaSet {
         self.cell_targets.get(&cell).unwrap_or(&self.target).clone()
+    }
+
+    fn count_misplaced_members(&self, members: &[ReplicaId], target: &[ReplicaId]) -> usize {
+        members.iter().filter(|member| !target.contains(member)).count()
     }
 
     fn get_placement_version(&self) -> u64 {

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_membership::{Membership, ProfileError};
-use cellswarm_protocol::{Environment, OverloadPolicy, Protocol, ReplicaSummary};
+use cellswarm_protocol::{Environment, OverloadPolicy, Protocol, QueueCapacity, ReplicaSummary};
 use cellswarm_storage::{Command, StorageEvent};
 use cellswarm_transport::{SwarmKey, Transport};
 use cellswarm_types::{CellError, Engine, Request, RunOutcome, Timestamp};
@@ -149,6 +149,11 @@ impl<E: Engine> Runtime<E> {
         protocol.submit_request(&mut self.context, request_id, request, timeout, policy);
     }
 
+    /// Returns `None` until the swarm is initialized.
+    pub fn get_queue_capacity(&self) -> Option<QueueCapacity> {
+        Some(self.protocol.as_ref()?.get_queue_capacity(self.context.local.now))
+    }
+
     /// After `Ok`, ends in one [`Event::CallCompleted`] within the call's timeout.
     pub fn start_call(&mut self, call: PeerCall) -> Result<CallId, CellError> {
         self.calls.start_call(&mut self.context, call)
@@ -187,6 +192,7 @@ impl<E: Engine> Runtime<E> {
                     context.local.stop_reason = Some(StopReason::Corrupt(error));
                 }
             }
+            StorageEvent::LoadProgressed => context.disk.handle_load_progress(context.local.now),
             StorageEvent::Resumed => context.disk.handle_resumption(),
         }
     }
