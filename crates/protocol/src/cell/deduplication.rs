@@ -198,14 +198,14 @@ impl Transaction<'_> {
         // MQTT passes no reply on to its client.
         let is_mqtt = matches!(id.kind, SenderKind::Connection { .. } | SenderKind::Session { .. });
         let result = if is_mqtt && result.is_ok() { &Ok(Bytes::new()) } else { result };
+        let may_release_block = id.retry_window.is_some() || entry.activity.time_s < now_s;
         entry.add_reply(id, self.new_version, now_s, payload_hash, result);
         (*is_changed, self.is_changed) = (true, true);
 
         let class = EvictionClass::from_entry(key, entry);
-        let has_retry_window = id.retry_window.is_some();
-        if entry.needs_block() || (has_retry_window && entry.blocks.count > 0) {
+        if entry.needs_block() || (may_release_block && entry.blocks.count > 0) {
             let (key, mut entry) = (key.clone(), std::mem::take(entry));
-            self.archive_replies(&key, &mut entry, has_retry_window);
+            self.archive_replies(&key, &mut entry, id.retry_window.is_some());
             self.senders.0[index].entry = entry;
         }
         if class != previous_class {
