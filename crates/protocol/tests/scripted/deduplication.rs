@@ -1,6 +1,8 @@
 //! Retries, and the limits of the deduplication table.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use cellswarm_protocol::{Protocol, Settings};
@@ -92,12 +94,19 @@ fn hot_cell_keeps_a_small_table_and_fails_over_with_a_small_transfer() {
 
     cluster.isolate_nodes(&[1]);
     send_load(&mut cluster, 48_000..48_400);
-    let (table_bytes, start_bytes) = (count_sender_bytes(&cluster), cluster.delivered_bytes);
-    cluster.isolate_nodes(&[0]);
+    let (table_bytes, largest_bytes) = (count_sender_bytes(&cluster), Rc::new(Cell::new(0)));
+    cluster.nodes[0].is_running = false;
+    let recorded_bytes = largest_bytes.clone();
+    cluster.set_filter(move |_, _, message| {
+        recorded_bytes.update(|byte_count| codec::encode(message).len().max(byte_count));
+        Action::Deliver
+    });
     cluster.call(1, "append", "").unwrap();
-    let failover_bytes = cluster.delivered_bytes - start_bytes;
-    println!("the table has {table_bytes} bytes; a failover transfers {failover_bytes}");
-    assert!(bytes_per_message < 60 && table_bytes < 450_000 && failover_bytes < 350_000);
+    cluster.run_for(1000);
+    let fetched_bytes = largest_bytes.get();
+    println!("the table has {table_bytes} bytes; a replica fetches {fetched_bytes}");
+    assert!(bytes_per_message < 60 && table_bytes < 450_000);
+    assert!((10_000..250_000).contains(&fetched_bytes));
 }
 
 #[test]
