@@ -97,9 +97,6 @@ the two bounds on any node.
   a lower upper bound. Handlers now wait until the resumed estimate is durable, and a lease starts on
   the anchor's timeline.
 
-One gap is known from reasoning only. If wall clocks verify the date at a restart but cannot measure an
-outage that is shorter than the lease, the lease is not applied. A read-only method can then see a lead undone.
-
 ## A change of host
 
 Seed 65504179119021 set time back by 17 ms when a cell moved between two running nodes. The new host's
@@ -109,11 +106,28 @@ The earlier reading was a writing handler's, which the cell's `CalendarFloor` co
 did not set `Effects::has_read_time`, as the Wasm and JavaScript engines do, so it never stored a floor.
 It now sets the flag, and a test fails over to a host that lags by 600 s.
 
-A read-only method stores no floor, so a change of host can still undo its reading. The simulator's
-assertion covers that case, so another seed can fail on it. None of these options is implemented:
+Seed 99424760199462 then set time back by 44 ms. A read-only run showed the unverified time of a host
+that lost power at once. The surviving node's estimate was about 0.9 s behind. Two gaps of the same kind
+were known from reasoning: a step that no node had stored before a power loss, and a lead that wall
+clocks undid at a restart.
 
 | Option | Flaw |
 | --- | --- |
 | Store the floor on each read | Each read becomes a replicated write. |
-| Send the estimate in `Promise` and `SealCommitted` | It does not cover a host that has crashed. |
+| Send the time in `Confirm` and `Promise` | The one replica that both majorities share can restart and forget it. |
 | Delay handlers after a takeover | It slows every failover, and the skew of unverified estimates has no bound. |
+| Store a limit 1 s ahead | A cell that is polled each second writes on each read, and a longer limit makes each failover a large step. |
+| Store a lease that grows with elapsed time (chosen) | One write per 10 s and cell whose read-only methods read the time. |
+
+The lease holds a calendar time and an instant. Its host may show that time, plus the lower bound of the
+time since the instant, plus 250 ms, for at most 10 s. A step exceeds that limit, so the read that sees it
+stores it. The next host starts from the same sum with the upper bound, which is about 250 ms ahead. After
+an outage of unknown length it uses the full 10 s; a longer lease would stop the cell's clock for longer.
+No node's clock has to be stored or current, so one mechanism closes all three gaps.
+
+A host that had not yet heard of a `time set` used to overwrite the floor with its older epoch. It now
+shows the floor, unverified, and stores nothing. Making the node adopt the cell's epoch was rejected: the
+floor can be hours old, and would set the node's other cells back. An epoch can also be lost for good, if
+power fails before any node stores it, so after 10 s of hosting the host's own epoch prevails.
+
+A read-only call of a cell that does not exist runs at the ingress. That invocation had no calendar time.

@@ -39,5 +39,16 @@ one day. The local rule needed two exceptions of its own:
 
 - After the same move, `*/15 * * * *` would pause for five hours. So an expression that matches every
   hour forgets its last firing when the zone changes.
-- A site that ran 400 days ahead would have no light for 400 days after the correction. So a firing
-  more than 7 days in the future is forgotten.
+- A site that ran 400 days ahead would have no light for 400 days after the correction. The first limit
+  was 7 days, which was a wrong guess: a date that was 6 days wrong for 3 s stopped the lights for 153
+  hours. A step back of over 3 hours now makes every timer forget its firings.
+
+A timer cannot measure that step. If it fired at 06:00, and the time is set from 12:00 to 05:00, it sees
+only one hour. So such a step starts a new *era*, the most significant part of the calendar's epoch, and a
+cell stores the era of its timers. That needs no new field in a timer or in a node's stored clock.
+
+The local rule also paused `*/5 * * * *` for 65 minutes in autumn. An expression that matches every hour
+now advances in UTC, and searches again from each change of the offset.
+
+`croner` accepts `*/90` as a minute, and matches minute 0. Setting such a timer is refused. One that is
+already stored keeps running as before, because refusing it would stop it silently.

@@ -101,3 +101,21 @@ fn lost_voters_are_replaced_at_once_and_valid_configs_move_slowly() {
     assert_eq!(count_cells_off_target(&simulation), 0);
     simulation.verify_run();
 }
+
+/// Twelve nodes have no neighbors, so the cells start where a release without them put them.
+#[test]
+fn cells_fail_over_through_a_new_ingress_while_they_move_to_neighbors() {
+    for (seed, delay_seconds) in (0..).zip([1, 3, 20, 35]) {
+        let parameters =
+            Parameters { seed, node_count: 12, power_domain_count: 6, ..Parameters::default() };
+        let mut simulation = Simulation::new(parameters);
+        let cells: Vec<_> =
+            (0..100).map(|index| create_cell_name(&format!("moved-{index}"))).collect();
+        require_failover(&mut simulation, 0, &cells);
+        (0..18).for_each(|_| _ = simulation.add_node(|_| {}));
+        simulation.run_for(delay_seconds * SECOND);
+        (0..30).step_by(6).for_each(|node| simulation.crash_node(node, Crash::PowerLoss));
+        require_failover(&mut simulation, 29, &cells);
+        simulation.verify_run();
+    }
+}
