@@ -22,6 +22,7 @@ mod reply_memory;
 mod run_forecast;
 mod sends;
 mod session_quota;
+mod streams;
 mod subscriber;
 mod subscriptions;
 mod takeover;
