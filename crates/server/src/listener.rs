@@ -16,6 +16,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use cellswarm_floating::TrackedSocket;
+use cellswarm_node::is_under_memory_pressure;
 use cellswarm_types::memory::{BYTES_PER_TLS_SESSION, CONNECTION_BYTES, MEAN_BYTES_PER_CONNECTION};
 use cellswarm_types::{Charge, Quota};
 use socket2::{SockRef, TcpKeepalive};
@@ -36,6 +37,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_REFUSED_CONNECTIONS: usize = 64;
 /// A connection needs room for this many more of its size, so large ones leave room for devices.
 const SPARE_CONNECTION_COUNT: usize = 128;
+/// Under memory pressure, this still leaves about 200 HTTP connections or 1,900 devices.
+const PRESSURE_DIVISOR: usize = 4;
 const RESERVED_FILE_DESCRIPTORS: u64 = 256;
 /// The record type of a handshake (RFC 8446, section 5.1).
 const TLS_HANDSHAKE_BYTE: u8 = 22;
@@ -118,7 +121,8 @@ impl ConnectionLimit {
         if permit.admission == Admission::OverLimit {
             return Some(permit);
         }
-        let limit = self.max_bytes - SPARE_CONNECTION_COUNT * byte_count;
+        let divisor = if is_under_memory_pressure() { PRESSURE_DIVISOR } else { 1 };
+        let limit = self.max_bytes / divisor - SPARE_CONNECTION_COUNT * byte_count;
         match self.memory.try_charge_amount(byte_count, limit) {
             Some(charge) => Some(ConnectionPermit { _memory: Some(charge), ..permit }),
             None => self.acquire_refusal_permit(),
