@@ -79,7 +79,27 @@ of 2.4 s. Admitting any of the 17 longest waiting senders gave 9.2 s. Admitting 
 The ceilings of all buffers added up to about twice 64 MiB. A static division would have had to shrink limits that single items need, such as the 7 MiB
 export of a cell. So only four parts are fixed, and the node measures the rest. No test drives a real node into pressure yet.
 
-## Not solved
+## From a window per connection to a gate
+
+The connection's window counted the requests that waited for failed hosts, so four paused nodes of ten closed it for every cell.
+The first plan was to delete it. On 10 boards that were offered 120,000 messages/s over the binary protocol, one run each:
+
+| Design | Goodput before a strip loss | After it |
+| --- | --- | --- |
+| Refuse only at the admission point | 860 to 2,830/s | About 500/s |
+| A gate that passes as many requests as the admission queue has room for | 9,200 to 11,300/s | About 8,200/s |
+
+So something must refuse before parsing. The gate keeps no window: each iteration of the event loop tells it the room in the queue. Requests that wait for a stalled
+cell are not in that queue, and are limited to a quarter of the request memory.
+
+Large payloads: the pool admitted any amount while one byte was free. Checking the real amount is not enough, because equal payloads can still fill the pool
+to the last kilobyte. An amount now needs four times its size.
+
+Connections were not charged at all. Measured with 400 of each kind, in KiB without and with TLS: idle HTTP 14 and 22, an unfinished head of 16 kB 25 and 33,
+an event stream 17 and 21, the binary protocol 6 and 12. The default limit of 2,560 thus allowed 82 MiB without a token. Refusing only under measured pressure
+would be too late, since a client can connect first and fill the buffers afterwards.
+
+## Not solved in 0.3.0
 
 - On the binary path, goodput falls to between 15 and 30% for about 4 s after a board fails, so the testbed's overload check fails. The cause is unknown.
 - After an MQTT overload, the last publishes of some connections still take about 10 s to drain, on nodes with idle CPU.
