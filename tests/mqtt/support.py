@@ -46,6 +46,20 @@ def build_properties(packet_type, **values):
     return properties
 
 
+@contextlib.contextmanager
+def run_process(command, log_path):
+    with log_path.open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
+def find_free_port():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return server.getsockname()[1]
+
+
 def stop_process(pid):
     """Returns when SIGSTOP has taken effect in every thread."""
     os.kill(pid, signal.SIGSTOP)

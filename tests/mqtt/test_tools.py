@@ -1,30 +1,13 @@
 """A real Mosquitto bridge and a real Node-RED flow."""
 
-import contextlib
 import json
-import socket
-import subprocess
 from pathlib import Path
 
 import paho.mqtt.client as mqtt
 import pytest
-from support import Device, wait_until
+from support import Device, find_free_port, run_process, wait_until
 
 NODE_RED_DIRECTORY = Path(__file__).with_name("node-red")
-
-
-@contextlib.contextmanager
-def run_process(command, log_path):
-    with log_path.open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
-        try:
-            yield
-        finally:
-            process.kill()
-
-
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
 
 
 @pytest.fixture

@@ -1,0 +1,1 @@
+"""The clients, faults and checks of `test_random_faults.py`."""
