@@ -16,6 +16,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use cellswarm_floating::TrackedSocket;
+use cellswarm_node::is_under_memory_pressure;
 use cellswarm_types::memory::{BYTES_PER_TLS_SESSION, CONNECTION_BYTES, MEAN_BYTES_PER_CONNECTION};
 use cellswarm_types::{Charge, Quota};
 use socket2::{SockRef, TcpKeepalive};
@@ -36,6 +37,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_REFUSED_CONNECTIONS: usize = 64;
 /// A connection needs room for this many more of its size, so large ones leave room for devices.
 const SPARE_CONNECTION_COUNT: usize = 128;
+/// Under memory pressure, this still leaves about 200 HTTP connections or 1,900 devices.
+const PRESSURE_DIVISOR: usize = 4;
 const RESERVED_FILE_DESCRIPTORS: u64 = 256;
 /// The record type of a handshake (RFC 8446, section 5.1).
 const TLS_HANDSHAKE_BYTE: u8 = 22;
@@ -118,7 +121,8 @@ impl ConnectionLimit {
         if permit.admission == Admission::OverLimit {
             return Some(permit);
         }
-        let limit = self.max_bytes - SPARE_CONNECTION_COUNT * byte_count;
+        let divisor = if is_under_memory_pressure() { PRESSURE_DIVISOR } else { 1 };
+        let limit = self.max_bytes / divisor - SPARE_CONNECTION_COUNT * byte_count;
         match self.memory.try_charge_amount(byte_count, limit) {
             Some(charge) => Some(ConnectionPermit { _memory: Some(charge), ..permit }),
             None => self.acquire_refusal_permit(),
@@ -178,6 +182,8 @@ async fn open_transport(
     )?;
     #[cfg(target_os = "linux")]
     options.set_tcp_user_timeout(Some(UNRESPONSIVE_CLIENT_TIMEOUT))?;
+    #[cfg(target_os = "linux")]
+    shorten_retransmission_timeout(&socket);
 
     let mut first_byte = [0];
     socket.peek(&mut first_byte).await?;
@@ -196,6 +202,21 @@ async fn open_transport(
     stream.get_mut().1.set_buffer_limit(Some(MAX_UNSENT_TLS_BYTES));
     SockRef::from(stream.get_ref().0).set_linger(Some(Duration::ZERO))?;
     Ok((Transport(Either::Right(Box::new(stream))), permit))
+}
+
+/// With the default of 200 ms, each lost acknowledgement or command is late. Kernels before 6.15
+/// refuse the option, and need `rto_min` on their route instead. See journal/device-path.md.
+#[cfg(target_os = "linux")]
+fn shorten_retransmission_timeout(socket: &TcpStream) {
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    /// Above the 40 ms by which Linux clients delay an acknowledgement.
+    const MIN_TIMEOUT_US: libc::c_int = 50_000;
+    let (value, length) = (MIN_TIMEOUT_US, size_of::<libc::c_int>() as libc::socklen_t);
+    let pointer = (&raw const value).cast();
+    // SAFETY: `pointer` is valid for `length` bytes, and `socket` is open.
+    unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, pointer, length)
+    };
 }
 
 /// A TLS connection ends with `close_notify` or, if the process dies, with a reset. OpenSSL reports

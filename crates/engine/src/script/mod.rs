@@ -5,6 +5,7 @@
 //! `cellswarm-javascript` implements the child's side of [`protocol`].
 
 mod affinity;
+mod batch;
 mod connection;
 mod exchange;
 mod process;
@@ -87,7 +88,7 @@ pub(crate) fn compile_script(source: &[u8]) -> Result<CompiledScript, CellError>
 
 fn run_compiler(source: &str) -> Result<Result<CompiledScript, CellError>, ProcessFailure> {
     let mut connection = Connection::spawn()?;
-    connection.output.send_message(&Task::Compile { source });
+    connection.output.append_message(&Task::Compile { source });
     match connection.wait_for_frame() {
         Ok(()) => Ok(connection
             .consume_frame(|frame, _| codec::decode(frame))

@@ -40,8 +40,10 @@ pub(crate) enum Step {
     Answer(Answer),
     /// Run the handler, then call [`Transaction::finish_request`] before any other change.
     Run(Invocation),
-    /// Drop the request, whose predecessor has not arrived.
-    AwaitPredecessor,
+    /// Hold the request. Its stream has reached `last_sequence`, and its predecessor is missing.
+    AwaitPredecessor {
+        last_sequence: u64,
+    },
 }
 
 fn encode_body(body: impl Serialize) -> Bytes {
@@ -156,7 +158,7 @@ impl Transaction<'_> {
             deployment: self.get_metadata(MetadataKey::Deployment),
             key_count: state.len() as u64,
             state_bytes: state.byte_count() as u64,
-            sender_count: senders.len() as u64,
+            sender_count: self.count_all_senders() as u64,
             sender_bytes: senders.byte_count() as u64,
             outbox_count: self.value[Section::Outbox].len() as u64,
             is_deleted: is_deleted(self.value),
