@@ -160,7 +160,9 @@ impl DeviceState {
 
     fn corrupt_during(&mut self, fault: DiskFault, mut data: Vec<u8>) -> Vec<u8> {
         if self.fault == Some(fault) && !data.is_empty() {
-            let bit_index = self.random.random_range(0..8 * data.len());
+            // Trailing zeros are padding, in which a flipped bit damages nothing.
+            let last_index = data.iter().rposition(|&byte| byte != 0).unwrap_or(0);
+            let bit_index = self.random.random_range(0..8 * (last_index + 1));
             data[bit_index / 8] ^= 1 << (bit_index % 8);
         }
         data

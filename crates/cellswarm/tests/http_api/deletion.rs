@@ -168,6 +168,6 @@ async fn send_to_a_misspelt_type_lists_no_cell() {
     let inspect_source = || swarm.run_command("cell inspect scale/a").unwrap();
     wait_until(|| inspect_source()["errors"].to_string().contains("unknown_type"));
     assert_eq!(list_cells(&swarm), json!(["scale/a"]));
-    swarm.run_command("cell delete trya/a --yes").unwrap();
+    swarm.run_command("cell delete trya/a").unwrap();
     swarm.build_request(0, "DELETE /v1/cells/trya/b").send().expect_error(404, "unknown_type");
 }
