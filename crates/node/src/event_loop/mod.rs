@@ -82,12 +82,15 @@ impl EventLoop {
         let registry = shared.type_registry.clone();
         let reserve_memory = create_completion_budget();
         let send_event = create_storage_callback(sender.clone(), reserve_memory.clone());
+        let event_thread = std::thread::current();
         let engine = CellEngine::new(registry, config.engine_limits, move |run_id, outcome| {
             let permit = reserve_memory(outcome.estimate_memory_bytes());
             send_job(&sender, move |runtime| {
                 runtime.handle_run_outcome(run_id, outcome);
                 drop(permit);
             });
+            // Requests wait for each completion, so it ends a pause.
+            event_thread.unpark();
         });
         let options = DriverOptions { wear_budget: config.wear_budget, ..DriverOptions::default() };
         let storage = Driver::start(store, options, send_event).map_err(NodeError::SpawnThread)?;
@@ -302,13 +305,10 @@ impl EventLoop {
     }
 }
 
-/// Returns a function that blocks until the completion queue has room for a number of bytes. It
-/// also ends the calling thread's pause, because requests wait for such a completion.
+/// Returns a function that blocks until the completion queue has room for a number of bytes.
 fn create_completion_budget() -> impl Fn(usize) -> Option<OwnedSemaphorePermit> + Clone {
     let (budget, executor) = (Arc::new(Semaphore::new(LOADED_VALUE_BYTES)), Handle::current());
-    let event_thread = std::thread::current();
     move |byte_count| {
-        event_thread.unpark();
         let byte_count = byte_count.min(LOADED_VALUE_BYTES) as u32;
         executor.block_on(budget.clone().acquire_many_owned(byte_count)).ok()
     }
@@ -318,12 +318,14 @@ fn create_storage_callback(
     sender: mpsc::UnboundedSender<Completion>,
     reserve_memory: impl Fn(usize) -> Option<OwnedSemaphorePermit>,
 ) -> impl Fn(StorageEvent) {
+    let event_thread = std::thread::current();
     move |event| {
         let mut permit = None;
         if let StorageEvent::Loaded { value: Ok(value), .. } = &event {
             permit = reserve_memory(value.estimate_memory_bytes());
         }
         let _ = sender.send(Completion::Storage(Box::new(event), permit));
+        event_thread.unpark();
     }
 }
 

@@ -18,8 +18,8 @@ const MAX_PAUSE: Duration = Duration::from_millis(10);
 const MIN_PAUSE: Duration = Duration::from_millis(1);
 /// With a faster disk, such as an SSD, pauses would dominate the latency of a write.
 const MIN_SYNC_DURATION: Duration = Duration::from_millis(5);
-/// With this many records in a sync, a pause is as long as the sync.
-const FULL_RECORD_COUNT: f32 = 32.0;
+/// With this many further records in a sync, a pause is as long as the interval between syncs.
+const RECORDS_PER_INTERVAL: f32 = 32.0;
 /// The weight of a sync in the moving averages.
 const SAMPLE_WEIGHT: f32 = 1.0 / 16.0;
 /// A node is idle after this long without a sync.
@@ -40,28 +40,32 @@ pub fn wait_for_pause_end() {
     }
 }
 
-/// Derives the length of a pause from the recent syncs of the log: their duration is what each write
-/// waits for anyway, and their size shows the load.
+/// Derives the length of a pause from the recent syncs of the log: each write waits for their
+/// interval anyway, and their size shows how many inputs a pause can merge.
 #[derive(Default)]
 pub(super) struct PausePolicy {
     synced_position: Option<LogPosition>,
     sync_seconds: f32,
+    interval_seconds: f32,
     record_count: f32,
-    idle_time: Timestamp,
+    synced_at: Timestamp,
 }
 
 impl PausePolicy {
     pub fn record_sync(&mut self, now: Timestamp, position: LogPosition, duration: Duration) {
         let record_count = position - self.synced_position.replace(position).unwrap_or(position);
-        if self.idle_time < now {
+        let interval = now - std::mem::replace(&mut self.synced_at, now);
+        if interval > IDLE_TIMEOUT {
             self.record_count = 0.0;
         }
         // The limits keep one stalled sync from pausing a node for the following ones.
-        let record_count = (record_count as f32).min(2.0 * FULL_RECORD_COUNT);
-        let sync_seconds = duration.min(4 * MAX_PAUSE).as_secs_f32();
-        self.record_count += SAMPLE_WEIGHT * (record_count - self.record_count);
-        self.sync_seconds += SAMPLE_WEIGHT * (sync_seconds - self.sync_seconds);
-        self.idle_time = now + IDLE_TIMEOUT;
+        for (average, sample) in [
+            (&mut self.record_count, (record_count as f32).min(2.0 * RECORDS_PER_INTERVAL)),
+            (&mut self.sync_seconds, duration.min(4 * MAX_PAUSE).as_secs_f32()),
+            (&mut self.interval_seconds, interval.min(IDLE_TIMEOUT).as_secs_f32()),
+        ] {
+            *average += SAMPLE_WEIGHT * (sample - *average);
+        }
     }
 
     /// Schedules a pause from `start_time`, unless an earlier iteration of this wake-up has done so.
@@ -74,11 +78,13 @@ impl PausePolicy {
     }
 
     fn compute_pause(&self, now: Timestamp) -> Option<Duration> {
-        if self.idle_time < now || self.sync_seconds < MIN_SYNC_DURATION.as_secs_f32() {
+        if now - self.synced_at > IDLE_TIMEOUT
+            || self.sync_seconds < MIN_SYNC_DURATION.as_secs_f32()
+        {
             return None;
         }
-        let load = (self.record_count / FULL_RECORD_COUNT).min(1.0);
-        let pause = Duration::from_secs_f32(self.sync_seconds).min(MAX_PAUSE).mul_f32(load);
+        let seconds = self.interval_seconds * (self.record_count - 1.0) / RECORDS_PER_INTERVAL;
+        let pause = Duration::from_secs_f32(seconds.clamp(0.0, self.sync_seconds)).min(MAX_PAUSE);
         (pause >= MIN_PAUSE).then_some(pause)
     }
 }
@@ -87,24 +93,24 @@ impl PausePolicy {
 mod tests {
     use super::*;
 
-    fn compute_pause_ms(sync_ms: u64, record_count: u64, idle_ms: u64) -> Option<u128> {
-        let mut policy = PausePolicy::default();
+    fn compute_pause_ms(sync_ms: u64, interval_ms: u64, record_count: u64) -> Option<u128> {
+        let (mut policy, mut now) = (PausePolicy::default(), Timestamp(0));
         for index in 0..200 {
-            policy.record_sync(Timestamp(0), index * record_count, Duration::from_millis(sync_ms));
+            now = now + Duration::from_millis(interval_ms);
+            policy.record_sync(now, index * record_count, Duration::from_millis(sync_ms));
         }
-        let pause = policy.compute_pause(Timestamp(0) + Duration::from_millis(idle_ms));
-        pause.map(|pause| (pause.as_micros() + 500) / 1000)
+        assert_eq!(policy.compute_pause(now + 2 * IDLE_TIMEOUT), None);
+        policy.compute_pause(now).map(|pause| (pause.as_micros() + 500) / 1000)
     }
 
     #[test]
     fn pause_grows_with_the_load_on_a_slow_disk() {
-        assert_eq!([16, 1000].map(|count| compute_pause_ms(12, count, 0)), [Some(5), Some(10)]);
+        assert_eq!([9, 1000].map(|count| compute_pause_ms(12, 12, count)), [Some(3), Some(10)]);
+        assert_eq!(compute_pause_ms(12, 50, 9), Some(10));
     }
 
     #[test]
-    fn does_not_pause_on_an_ssd_for_a_sequential_client_or_when_idle() {
-        assert_eq!(compute_pause_ms(2, 1000, 0), None);
-        assert_eq!(compute_pause_ms(40, 1, 0), None);
-        assert_eq!(compute_pause_ms(12, 1000, 300), None);
+    fn does_not_pause_on_an_ssd_or_for_a_sequential_client() {
+        assert_eq!([compute_pause_ms(2, 2, 1000), compute_pause_ms(40, 100, 1)], [None; 2]);
     }
 }
