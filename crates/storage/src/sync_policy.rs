@@ -28,7 +28,7 @@ impl WearBudget {
 
 impl Default for WearBudget {
     fn default() -> Self {
-        Self { padding_bytes_per_day: NonZeroU64::new(3_500_000_000), burst_bytes: 400_000_000 }
+        Self { padding_bytes_per_day: NonZeroU64::new(7_000_000_000), burst_bytes: 400_000_000 }
     }
 }
 
