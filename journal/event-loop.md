@@ -35,7 +35,7 @@ per second. That is 4 to 5 cores for 1,000 nodes on one machine, and has not bee
 ## Pausing an idle thread
 
 At 400 messages/s a board gets about 4,000 packets a second, and nearly each one wakes it with cold
-caches. Yet every write then waits 30 ms for a commit. So a node that runs out of work now sleeps for an
+caches. Yet every write then waits 30 ms for a commit. So in 0.3.0, a node that runs out of work sleeps for an
 eighth of its last commit's duration, at most 3 ms, if that is at least 1 ms and should collect two records.
 
 One run each of `cellswarm-site` with 15 boards, 1,500 cells and 6,000 messages/s, on an 8-core VM shared with
@@ -53,7 +53,7 @@ packet at a site's usual load.
 An earlier pause, for saturated links only, made the task wait on a timer. The kernel still woke the thread for
 each datagram, and replies to clients were not merged. Both cases now sleep in tokio's `on_thread_park` hook.
 With 3 ms, five saturated boards sent 0.71 packets per message, against 0.53 with the timer, which tokio rounds
-up. That pause is therefore 5 ms.
+up. That pause is therefore 5 ms. batched-wake-ups.md has the rule that replaced the eighth.
 
 ## CPU at low rates
 

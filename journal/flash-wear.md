@@ -63,6 +63,8 @@ latency and failover with it spent. Both stay well inside their limits, but the 
 0.5 s misses its goal of 0.4 s. The default stays. `dev` runs without a budget, because a sequential
 client on an SSD would otherwise drop from 1,000 to about 10 messages a second after two minutes.
 
+In 0.4.0 the default became 7 GB; see batched-wake-ups.md.
+
 ## A misleading counter
 
 The timer benchmark first read `write_bytes` in `/proc/PID/io`, and reported 220 to 250 MB/s per node. Over the same 5 s, that counter rose by 1,304 MB for one node,

@@ -201,7 +201,7 @@ async fn open_transport(
 }
 
 /// With the default of 200 ms, each lost acknowledgement or command is late. Kernels before 6.15
-/// refuse the option, and need `rto_min` on their route instead. See journal/device-path.md.
+/// refuse the option, and need `rto_min` on their route instead. See journal/batched-wake-ups.md.
 #[cfg(target_os = "linux")]
 fn shorten_retransmission_timeout(socket: &TcpStream) {
     const TCP_RTO_MIN_US: libc::c_int = 45;
