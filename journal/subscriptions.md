@@ -121,7 +121,20 @@ Messages that one node received in 10 s, at 33 messages/s per board on 30 boards
 | Clock | 18 |
 | Read confirmations | 13 |
 
-So 95% of what remains is the messages' own replication.
+So 95% of what remains is the messages themselves and their replication.
+
+`device-site` with `scale_factor=0.16` (48 boards), on 8 cores of a 32-core VM that other runs shared:
+
+| Build | Packets per message | CPU quota used |
+| --- | --- | --- |
+| With keep-alives, two runs | 15.2; 15.2 | 25%; 39% |
+| Without, and with neighbors, two runs (the first was profiled) | 10.5; 10.5 | 44%; 34% |
+| The same, nearly idle | 17 per second | 3.4% |
+| Also with batched wake-ups, one run | 10.2 | 24% |
+
+The packet counts repeat. The CPU figures vary more between runs than between builds, so they show no gain from
+this change alone. The guess that periodic work is a large fixed cost was wrong: gossip, maintenance and the
+monitors together take 3.4% of the quota, and so were left as they are. The rest comes with the messages.
 
 ## Many large patterns
 
@@ -133,7 +146,7 @@ up. Evicted batches and unavailable cells return to that form. A listing is addr
 host creates it only when its link has drained. Above 12 MiB, the newest large pattern is refused. Refusing
 the largest would have let each newcomer, which is still growing, displace an established subscriber.
 The same load now peaks at 32 MiB, and `/healthz` waits for 0.1 s of the node's CPU time (one run, test build).
-About half of the 200 are refused. Sharing one cursor per cell among patterns could serve all, but was not
+By the budget, about half of the 200 are refused. Sharing one cursor per cell among patterns could serve all, but was not
 built: slow subscribers still need their own, and therefore the budget.
 
 ## Measurements
