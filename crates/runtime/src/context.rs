@@ -8,7 +8,7 @@ use cellswarm_protocol::{Environment, RequestId};
 use cellswarm_transport::{SendError, Transport};
 use cellswarm_types::{
     CellId, CellResult, ClockReading, DeploymentNumber, Engine, Invocation, LogPosition, LogRecord,
-    PeerStatus, Priority, ReplicaId, ReplicaSet, RunStatus, SwarmTime, Timestamp,
+    PeerStatus, Priority, ReplicaId, ReplicaSet, RunCost, RunStatus, SwarmTime, Timestamp,
 };
 
 use crate::disk::DiskQueue;
@@ -63,6 +63,18 @@ impl<E: Engine> Engine for Context<E> {
             return RunStatus::NotReady;
         }
         self.engine.run_handler(invocation)
+    }
+
+    fn get_run_cost(&self, type_name: &str) -> RunCost {
+        if self.local.clock.is_ready() {
+            self.engine.get_run_cost(type_name)
+        } else {
+            RunCost::High
+        }
+    }
+
+    fn prepare_runs(&mut self, invocations: Vec<Invocation>) {
+        self.engine.prepare_runs(invocations);
     }
 
     fn get_deployment(&self, type_name: &str) -> DeploymentNumber {
