@@ -67,7 +67,7 @@ def test_checks_deliveries(qos, connections, expected):
 
 def test_rejects_an_expired_command_on_an_old_connection():
     history = build_history({0: [2, 3, 4, 7, 5]})
-    history.relays[0].deliveries[-1].time = 9
+    history.relays[0].deliveries[-1].min_write_time = 6.01
     assert list(find_violations(history)) == ["check_expiry"]
 
 

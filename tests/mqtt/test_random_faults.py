@@ -4,11 +4,8 @@ The seed fixes the random choices, but not the scheduling of the processes. So e
 `trace.log`, with every request, packet and fault, in its temporary directory.
 """
 
-import logging
 import os
-import time
 
-import pytest
 from random_faults.history import History
 from random_faults.scenario import Scenario
 from support import run_swarm
@@ -18,30 +15,13 @@ ROUND_COUNT = int(os.environ.get("CELLSWARM_TEST_ROUNDS", "5"))
 USES_FALLBACKS = os.environ.get("CELLSWARM_TEST_FALLBACKS") != "0"
 
 
-class MonotonicFormatter(logging.Formatter):
-    def format(self, record: logging.LogRecord) -> str:
-        return f"{time.monotonic():.3f} {record.getMessage()}"
-
-
-@pytest.fixture
-def trace_log(tmp_path):
-    logger, handler = (
-        logging.getLogger("random_faults"),
-        logging.FileHandler(tmp_path / "trace.log"),
-    )
-    handler.setFormatter(MonotonicFormatter())
-    logger.propagate = False
-    logger.setLevel(logging.DEBUG)
-    logger.addHandler(handler)
-    yield
-    logger.removeHandler(handler)
-    handler.close()
-
-
-def test_fault_31_leaves_every_relay_in_the_state_of_its_cell(tmp_path, trace_log):
+def test_fault_31_leaves_every_relay_in_the_state_of_its_cell(tmp_path):
     history = History()
     with run_swarm(tmp_path / "cluster", "--log-format=json", node_count=7) as swarm:
-        Scenario(swarm, history, tmp_path, SEED, USES_FALLBACKS).run_rounds(ROUND_COUNT)
+        try:
+            Scenario(swarm, history, tmp_path, SEED, USES_FALLBACKS).run_rounds(ROUND_COUNT)
+        finally:
+            (tmp_path / "trace.log").write_text("\n".join(history.trace))
     delivery_counts = [len(relay.deliveries) for relay in history.relays]
     publish_counts = [sensor.completed_count for sensor in history.sensors]
     print(f"seed {SEED}: {sum(delivery_counts)} deliveries, {sum(publish_counts)} publishes")

@@ -6,9 +6,6 @@ from collections.abc import Iterator
 
 from .history import Delivery, Event, History, RelayHistory
 
-# The longest time from a node's socket write to the relay's callback, on a loaded machine.
-MAX_TRANSIT_SECONDS = 2
-
 
 def join_deliveries(history: History) -> Iterator[tuple[RelayHistory, Delivery, Event]]:
     events = {(event.cell, event.name, event.sequence): event for event in history.events}
@@ -70,8 +67,7 @@ def check_order(history: History) -> Iterator[str]:
 
 def check_expiry(history: History) -> Iterator[str]:
     for relay, delivery, event in join_deliveries(history):
-        min_write_time = max(delivery.connect_time, delivery.time - MAX_TRANSIT_SECONDS)
-        if min_write_time > event.end_time + event.lifetime_seconds:
+        if delivery.min_write_time > event.end_time + event.lifetime_seconds:
             yield f"{relay.client_id}: {delivery} follows the expiry of {event}"
 
 

@@ -1,7 +1,6 @@
 """Faults of nodes and deployments. A node fault is a context manager that ends it on exit."""
 
 import contextlib
-import logging
 import os
 import random
 import select
@@ -15,8 +14,6 @@ from typing import Any
 from support import Swarm, pause_nodes
 
 from .history import History
-
-logger = logging.getLogger(__name__)
 
 
 class FaultInjector:
@@ -50,12 +47,12 @@ class FaultInjector:
         self.history.last_outage_end_time = time.monotonic()
 
     def pause_nodes(self, nodes: list[dict[str, Any]]) -> contextlib.AbstractContextManager[None]:
-        logger.debug("pausing %s", [node["name"] for node in nodes])
+        self.history.add_trace(f"pausing {[node['name'] for node in nodes]}")
         return pause_nodes(nodes)
 
     @contextlib.contextmanager
     def kill_nodes(self, nodes: list[dict[str, Any]]) -> Iterator[None]:
-        logger.debug("killing %s", [node["name"] for node in nodes])
+        self.history.add_trace(f"killing {[node['name'] for node in nodes]}")
         descriptors = [os.pidfd_open(node["pid"]) for node in nodes]
         for descriptor in descriptors:
             signal.pidfd_send_signal(descriptor, signal.SIGKILL)
@@ -65,7 +62,7 @@ class FaultInjector:
         yield
         for node in nodes:
             time.sleep(self.random.uniform(0, 0.4))
-            logger.debug("starting %s", node["name"])
+            self.history.add_trace(f"starting {node['name']}")
             with open(f"{node['data_dir']}.log", "a") as log:
                 self.processes.append(subprocess.Popen(node["command"], stdout=log, stderr=log))
             node["pid"] = self.processes[-1].pid
@@ -77,8 +74,8 @@ class FaultInjector:
         path = self.directory / "controller.js"
         path.write_text(source)
         self.swarm.run_command("deploy --timeout 60 --type controller", path)
-        logger.debug("deployed the controller with is_broken=%s", is_broken)
+        self.history.add_trace(f"deployed the controller with {is_broken=}")
 
     def roll_back_controller(self) -> None:
         self.swarm.run_command("deployment rollback --timeout 60 --type controller")
-        logger.debug("rolled back the controller")
+        self.history.add_trace("rolled back the controller")

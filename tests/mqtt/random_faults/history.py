@@ -1,6 +1,7 @@
 """The record of what the clients sent and received. Times are from `time.monotonic`."""
 
 import math
+import time
 from dataclasses import dataclass, field
 
 
@@ -27,7 +28,8 @@ class Delivery:
     cell: str
     name: str
     sequence: int
-    time: float
+    # The node has written the PUBLISH, or at QoS 2 the PUBREL, no earlier than this.
+    min_write_time: float
     connect_time: float
 
 
@@ -76,3 +78,8 @@ class History:
     check_time: float = 0
     drop_reports: list[DropReport] = field(default_factory=list)
     lost_session_ids: list[str] = field(default_factory=list)
+    # Every request, packet and fault, for the diagnosis of a violation.
+    trace: list[str] = field(default_factory=list)
+
+    def add_trace(self, text: str) -> None:
+        self.trace.append(f"{time.monotonic():.3f} {text}")

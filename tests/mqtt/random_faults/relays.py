@@ -25,10 +25,13 @@ FILTERS = {
 KEEP_ALIVE_SECONDS = 10
 
 
-def record_delivery(relay: RelayHistory, message: mqtt.MQTTMessage, connect_time: float) -> None:
+def record_delivery(
+    relay: RelayHistory, proxy: Proxy, message: mqtt.MQTTMessage, connect_time: float
+) -> None:
     cell, name = message.topic.replace("/events/", "/").split("/")[-2:]
     if name in EVENT_NAMES:
-        delivery = Delivery(cell, name, int(message.payload), time.monotonic(), connect_time)
+        min_write_time = proxy.min_write_times[message.topic, message.payload]
+        delivery = Delivery(cell, name, int(message.payload), min_write_time, connect_time)
         relay.deliveries.append(delivery)
 
 
@@ -75,7 +78,7 @@ def run_paho_relay(
 
     client.on_connect, client.on_subscribe = handle_connack, handle_suback
     client.on_message = lambda _client, _data, message: record_delivery(
-        relay, message, connect_time
+        relay, proxy, message, connect_time
     )
     client.username_pw_set("relay", token)
     client.connect_async("127.0.0.1", proxy.port, KEEP_ALIVE_SECONDS, **options)
@@ -114,7 +117,7 @@ def run_bridge_relay(
     def handle_message(_client, _data, message: mqtt.MQTTMessage) -> None:
         nonlocal connect_time
         if not message.topic.startswith("$SYS"):
-            record_delivery(relay, message, connect_time)
+            record_delivery(relay, proxy, message, connect_time)
         elif message.payload == b"1":
             connect_time, relay.subscribe_time = proxy.accept_time, time.monotonic()
         else:

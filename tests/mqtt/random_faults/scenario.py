@@ -69,7 +69,7 @@ class Scenario:
     def create_proxy(self, name: str, is_pattern: bool = False) -> Proxy:
         ports = [self.swarm.get_port(index) for index in range(len(self.swarm.nodes))]
         probability = PATTERN_FAILURE_PROBABILITY if is_pattern else FAILURE_PROBABILITY
-        proxy = Proxy(name, self.seed, ports, self.is_lossy, probability)
+        proxy = Proxy(name, self.history, self.seed, ports, self.is_lossy, probability)
         self.cleanup.callback(proxy.close_listener)
         return proxy
 

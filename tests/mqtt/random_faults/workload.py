@@ -2,7 +2,6 @@
 
 import http.client
 import json
-import logging
 import math
 import random
 import time
@@ -18,8 +17,6 @@ from .history import Event, History
 EVENT_NAMES = ["pump", "dose", "valve"]
 MAX_SHORT_LIFETIME_SECONDS = 3
 RETRY_TIMEOUT_SECONDS = 120
-
-logger = logging.getLogger(__name__)
 
 
 class CellDriver:
@@ -139,7 +136,7 @@ class CellDriver:
                 status = error.code
             except (OSError, http.client.HTTPException):
                 status = None
-            logger.debug("%s %s %.200s: status %s", method, url, body, status)
+            self.history.add_trace(f"{method} {url} {body!r:.200}: status {status}")
             if status not in (None, 429, 503):
                 return status
             time.sleep(0.05)
