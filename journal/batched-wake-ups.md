@@ -30,6 +30,7 @@ node never sleeps. A sync, a loaded value or a finished run ends it. Two changes
 | Also batched script runs | The chosen design | 342 µs | 4.4 | 0.11%; 0.12% |
 | | With 256 blocks per size in glibc's thread cache (2 MiB more; not adopted) | 337 µs | 4.4 | 0.12%; 0.10% |
 | | The chosen design at 520/s | 298 µs | 3.9 | 0.97%; 0.06% |
+| | The chosen design at 670/s | 269 µs | 3.4 | 2.24%; 0.34% |
 
 The first rule scaled the pause by the records per sync alone. It gave about 4 ms at the usual load, and 39% of the quota.
 
@@ -47,13 +48,23 @@ The first rule scaled the pause by the records per sync alone. It gave about 4 m
 | | 10 ms | 50 ms | 10 GB | 0.77% | 54 ms | 24% |
 | | 6 ms | 50 ms | 7 GB | 0.72% | 51 ms | 28% |
 
-With 7 GB a node wrote 8.9 GB a day in that run, and with 10 GB 11.2. A run of 45 s may contain no checkpoint; flash-wear.md suggests about 11 GB
+The final rule, over 120 s: 0.67% late, a p50 of 59 ms, 25% of the quota and 9.2 GB a day. 0.95% of the relay commands were late.
+
+With 7 GB a node wrote 8.9 GB a day in 45 s, and with 10 GB 11.2. A run of 45 s may contain no checkpoint; flash-wear.md suggests about 11 GB
 in the long run. That gives up the goal of 8 GB for a margin on the required 1%.
 
 The goal of 0.5% is missed. About 1% of the *device's* packets are lost, it repeats them after 200 ms, and no node can shorten that. We guessed that
 the node's delayed acknowledgements lengthen that timeout, but limiting them to 20 ms changed nothing (1.01% against 0.98%).
 
+## A sequential client
+
+One HTTP connection to five nodes on the VM's disk, nine alternating runs of 3,000 calls: the median call took 1.71 to 2.38 ms (median 1.84) with the
+release build of 0.3.0, and 1.66 to 2.16 ms (median 1.97) with this build. The spread hides any difference of that size.
+
 ## What remains
 
 At 400/s the kernel has 40% of the samples, a third of that in `sendmmsg`, which includes the emulated switch. In a profile before script runs were batched,
 MQTT had under 4%, tokio under 3% and the protocol 10%, and none of their functions had over 0.7%. So MQTT parsing was left as it is.
+
+On a hot cell's host, about half of the kernel's time goes to the exchanges with the script process. Running the testbed under `SCHED_BATCH`, so that
+neither preempts the other, moved their context switches only from 11.9% to 11.0% of the samples, and was not adopted.

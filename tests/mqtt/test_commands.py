@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import select
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -9,14 +10,14 @@ from concurrent.futures import ThreadPoolExecutor
 import paho.mqtt.client as mqtt
 import pytest
 from paho.mqtt.packettypes import PacketTypes
-from raw_client import PUBREC
+from raw_client import PUBREC, RawClient
 from support import ONE_SHOT, Device, build_properties, run_swarm, stop_process, wait_until
 from test_tools import find_free_port
 
 
 @pytest.fixture(scope="module")
 def swarm(tmp_path_factory):
-    with run_swarm(tmp_path_factory.mktemp("cluster"), "--wear-budget-gb-per-day=0") as swarm:
+    with run_swarm(tmp_path_factory.mktemp("cluster")) as swarm:
         yield swarm
 
 
@@ -160,3 +161,40 @@ def test_resumes_a_wildcard_session_with_commands_of_9000_cells(swarm, connect_r
     client = connect_raw(name, 2)
     swarm.emit_events(expected[-1], (name, -1, ONE_SHOT))
     assert client.receive_payloads_until("-1") == ["-1"]
+
+
+def test_delays_commands_until_their_record_has_room(tmp_path):
+    filters = ["valve/a", *[f"{index:0500}" for index in range(30)]]
+    payloads = [f"{value:08000}" for value in range(3)]
+
+    def connect_client(index):
+        client = RawClient(swarm.get_port(0))
+        client.open_session(swarm.token, str(index))
+        return client
+
+    def store_filters(index):
+        client = connect_client(index)
+        client.send_subscribe(filters, 1)
+        assert client.receive_packet()
+        client.close_socket()
+
+    def acknowledge_commands(index):
+        client = connect_client(index)
+        assert client.receive_payloads_until(payloads[-1]) == payloads
+        client.close_socket()
+
+    with run_swarm(tmp_path) as swarm, ThreadPoolExecutor(8) as executor:
+        list(executor.map(store_filters, range(2300)))
+        swarm.emit_events("a", *[("open", payload, ONE_SHOT) for payload in payloads])
+        # Each session stores the commands and acknowledges none, until one finds no room.
+        for index in range(2300):
+            client = connect_client(index)
+            if not select.select([client.socket], [], [], 3)[0]:
+                break
+            assert client.receive_publish().payload == payloads[0]
+            client.close_socket()
+        else:
+            pytest.fail("every session had room for its commands")
+        client.exchange_ping()
+        list(executor.map(acknowledge_commands, range(index)))
+        assert client.receive_payloads_until(payloads[-1]) == payloads
