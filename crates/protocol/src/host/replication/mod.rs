@@ -184,7 +184,7 @@ impl Replication {
                     let (host, replica) = (self.ballot.proposer, follower.replica);
                     let closer = self.followers.iter().filter(|other| {
                         (1..host.0 ^ replica.0).contains(&(host.0 ^ other.replica.0))
-                            && other.is_streaming()
+                            && other.is_streaming() && !context.is_suspected(other.replica)
                             && context.is_alive(other.replica)
                     });
                     context.node.batching.is_deferring = closer.count() >= *EAGER_COUNT;
