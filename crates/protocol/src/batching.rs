@@ -112,9 +112,6 @@ struct SentBatch {
 pub(crate) struct Batching {
     /// The unsent batches and their encoded lengths, by peer and [`Batch::is_write`].
     open_batches: BTreeMap<(ReplicaId, bool), (Batch, usize)>,
-    /// Set while a host sends to a follower that the commit does not wait for.
-    pub is_deferring: bool,
-    due_times: BTreeMap<ReplicaId, Timestamp>,
     sent_batches: BTreeMap<u64, SentBatch>,
     unanswered_count: usize,
     last_id: Option<u64>,
@@ -188,13 +185,6 @@ impl Context<'_> {
         }
         let (batch, batch_bytes) = self.node.batching.open_batches.entry(key).or_default();
         *batch_bytes += byte_count;
-        let time = if self.node.batching.is_deferring {
-            self.now + Duration::from_millis(60)
-        } else {
-            self.now
-        };
-        let due_time = self.node.batching.due_times.entry(peer).or_insert(time);
-        *due_time = time.min(*due_time);
         batch.pending_work_bits |=
             u64::from(status == ValueStatus::PendingWork) << batch.subjects.len();
         batch.error_bits |=
@@ -212,12 +202,8 @@ impl Context<'_> {
         {
             *unanswered_count -= oldest.remove().subjects.len();
         }
-        let now = self.now;
-        let due: SmallVec<[_; 8]> =
-            self.node.batching.due_times.extract_if(.., |_, time| *time <= now).collect();
-        for (peer, _) in due {
-            self.close_batch(peer, false);
-            self.close_batch(peer, true);
+        while let Some(((peer, _), (batch, _))) = self.node.batching.open_batches.pop_first() {
+            self.send_batch(peer, batch);
         }
     }
 

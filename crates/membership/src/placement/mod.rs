@@ -86,11 +86,9 @@ pub struct Placement {
 impl Placement {
     pub fn new(members: &[PlacementMember], replica_count: usize) -> Self {
         let mut placement = Self::without_neighbors(members, replica_count);
-        let switch = std::env::var("X_NEIGHBORS")
-            .map_or(replica_count + SPARE_NEIGHBOR_COUNT - 1, |text| text.parse().unwrap());
-        if members.len() >= MIN_MEMBER_COUNT_FOR_NEIGHBORS && switch > 0 {
+        if members.len() >= MIN_MEMBER_COUNT_FOR_NEIGHBORS {
             let group_sizes = placement.caps.iter().map(|caps| caps.iter().sum::<usize>());
-            let degree = group_sizes.fold(switch + 1, usize::min) - 1;
+            let degree = group_sizes.fold(replica_count + SPARE_NEIGHBOR_COUNT, usize::min) - 1;
             let can_add = |selected: &[usize], index| {
                 placement.can_add_member(selected.iter().copied(), index, &[POWER, RACK])
             };

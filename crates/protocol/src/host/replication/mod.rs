@@ -177,20 +177,7 @@ impl Replication {
             if follower.replica != self.ballot.proposer
                 && (follower.retry_count == 0 || context.is_alive(follower.replica))
             {
-                static EAGER_COUNT: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-                    std::env::var("X_EAGER").map_or(0, |text| text.parse().unwrap())
-                });
-                if *EAGER_COUNT > 0 {
-                    let (host, replica) = (self.ballot.proposer, follower.replica);
-                    let closer = self.followers.iter().filter(|other| {
-                        (1..host.0 ^ replica.0).contains(&(host.0 ^ other.replica.0))
-                            && other.is_streaming() && !context.is_suspected(other.replica)
-                            && context.is_alive(other.replica)
-                    });
-                    context.node.batching.is_deferring = closer.count() >= *EAGER_COUNT;
-                }
                 self.send_unsent(context, record, rank);
-                context.node.batching.is_deferring = false;
             }
         }
         self.trim_chain();
