@@ -2,29 +2,35 @@
 //!
 //! # Invariant
 //!
-//! One call of `run_handler` spends at most `Budget::INLINE` on the caller's thread, or waits a few
+//! One call of `run_handler` or `prepare_runs` spends at most `Budget::INLINE` on the caller's thread, or waits a few
 //! milliseconds for a script. It never compiles a module or starts a process, so
 //! no handler can stall the node's event loop.
 
-use std::time::Instant;
+use std::sync::atomic::Ordering::Relaxed;
 
-use cellswarm_types::{CellId, DeploymentNumber, Engine, Invocation, RunOutcome, RunStatus};
+use cellswarm_types::{
+    CellId, DeploymentNumber, Engine, Invocation, RunCost, RunOutcome, RunStatus,
+};
 use rustc_hash::FxHashSet;
 
 use crate::inline_quota::InlineQuota;
+use crate::prepared_runs::PreparedRuns;
 use crate::read_log::divert_read_only_lines;
 use crate::registry::{CompiledCode, TypeRegistry};
-use crate::run::{Budget, FUEL_PER_NANOSECOND, Limits, Run, create_failed_outcome};
+use crate::run::{Budget, Limits, Run, create_failed_outcome};
 use crate::script::ScriptProcess;
 use crate::workers::Workers;
 
 const MAX_REFUSED_CELLS: usize = 4096;
+/// About 250 µs.
+const MAX_FAST_RUN_FUEL: u64 = Budget::INLINE.fuel / 4;
 
 pub struct CellEngine {
     registry: TypeRegistry,
     limits: Limits,
     workers: Workers,
     inline_quota: InlineQuota,
+    prepared_runs: PreparedRuns,
     /// Cells whose last run exhausted the inline budget while the workers were at capacity. Their
     /// retries skip the inline attempt, which would otherwise be repeated until a worker is free.
     refused_cells: FxHashSet<CellId>,
@@ -39,29 +45,35 @@ impl CellEngine {
         handle_outcome: impl Fn(u64, RunOutcome) + Send + Sync + 'static,
     ) -> Self {
         let workers = Workers::start(registry.clone(), Box::new(handle_outcome));
-        let (inline_quota, refused_cells) = Default::default();
-        Self { registry, limits, workers, inline_quota, refused_cells }
+        let (inline_quota, prepared_runs, refused_cells) = Default::default();
+        Self { registry, limits, workers, inline_quota, prepared_runs, refused_cells }
     }
 
     /// Returns `None` if the run needs a worker.
     fn try_run_inline(&mut self, run: &mut Run) -> Option<RunOutcome> {
-        if self.refused_cells.remove(&run.invocation.cell.id()) {
+        if let Some(outcome) = self.prepared_runs.take_outcome(run) {
+            return Some(outcome);
+        }
+        if !self.refused_cells.is_empty() && self.refused_cells.remove(&run.invocation.cell.id()) {
             return None;
         }
         let budget = self.inline_quota.grant_budget(run.invocation.time);
         let attempt = if let CompiledCode::Script(script) = run.deployment.compiled.get()? {
             let (script, limits) = (script.clone(), run.get_script_limits(Budget::SHORT));
-            let (mut process, start_time) =
-                (self.workers.try_lock_script_process()?, Instant::now());
-            let attempt = process.try_run_inline(run, &script, limits, budget.to_duration());
-            let duration = start_time.elapsed().min(2 * budget.to_duration());
-            self.inline_quota.charge_fuel(duration.as_nanos() as u64 * FUEL_PER_NANOSECOND);
-            attempt?
+            let mut process = self.workers.try_lock_script_process()?;
+            process.try_run_inline(run, &script, limits, budget.to_duration())
         } else {
-            run.execute_attempt(&mut ScriptProcess::default(), budget)
+            Some(run.execute_attempt(&mut ScriptProcess::default(), budget))
         };
-        self.inline_quota.charge_fuel(attempt.consumed_fuel);
-        (!attempt.is_exhausted).then_some(attempt.outcome)
+        let consumed_fuel =
+            attempt.as_ref().map_or(2 * budget.fuel, |attempt| attempt.consumed_fuel);
+        self.inline_quota.charge_fuel(consumed_fuel, 1);
+        let outcome =
+            attempt.filter(|attempt| !attempt.is_exhausted).map(|attempt| attempt.outcome);
+        run.deployment
+            .is_fast
+            .store(outcome.is_some() && consumed_fuel <= MAX_FAST_RUN_FUEL, Relaxed);
+        outcome
     }
 
     fn defer_run(&mut self, run: Run) -> RunStatus {
@@ -85,6 +97,42 @@ impl Engine for CellEngine {
 
     fn get_catalog_revision(&self) -> u64 {
         self.registry.get_deployment_revision()
+    }
+
+    fn get_run_cost(&self, type_name: &str) -> RunCost {
+        match self.registry.find_fast_deployment(type_name) {
+            Some(deployment) if deployment.get_script().is_some() => RunCost::Batchable,
+            Some(_) => RunCost::Low,
+            None => RunCost::High,
+        }
+    }
+
+    fn prepare_runs(&mut self, invocations: Vec<Invocation>) {
+        let mut runs: Vec<Run> = Vec::with_capacity(invocations.len());
+        for invocation in invocations {
+            let deployment = match runs.last().filter(|run| run.invocation.cell == invocation.cell)
+            {
+                Some(previous) => Some(previous.deployment.clone()),
+                None => self.registry.find_fast_deployment(invocation.cell.type_name()),
+            };
+            let run = deployment.map(|deployment| Run {
+                deployment,
+                invocation,
+                limits: self.limits,
+                started_run: None,
+            });
+            runs.extend(
+                run.filter(|run| run.deployment.get_script().is_some() && !run.needs_migration()),
+            );
+        }
+        if let [first, _, ..] = &runs[..]
+            && let Some(mut process) = self.workers.try_lock_script_process()
+            && self.inline_quota.grant_budget(first.invocation.time).fuel == Budget::INLINE.fuel
+        {
+            let (outcomes, consumed_fuel) = process.run_batch(&runs, Budget::INLINE.to_duration());
+            self.inline_quota.charge_fuel(consumed_fuel, outcomes.len());
+            self.prepared_runs.store_batch(runs, outcomes);
+        }
     }
 
     fn run_handler(&mut self, invocation: Invocation) -> RunStatus {

@@ -31,8 +31,9 @@ impl InlineQuota {
         }
     }
 
-    pub fn charge_fuel(&mut self, fuel: u64) {
-        if fuel > UNMETERED_FUEL {
+    /// `fuel` is the total of `run_count` runs.
+    pub fn charge_fuel(&mut self, fuel: u64, run_count: usize) {
+        if fuel > UNMETERED_FUEL * run_count as u64 {
             self.charged_fuel += fuel;
         }
     }

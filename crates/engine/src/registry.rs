@@ -5,7 +5,8 @@
 //! The estimated memory of all entries stays within [`MAX_REGISTRY_BYTES`]. The least recently
 //! used types are evicted, and are reported as missing when a run needs them again.
 
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -35,9 +36,16 @@ pub(crate) struct Deployment {
     pub compiled: OnceLock<CompiledCode>,
     /// The memory of its runs that are queued or executing.
     pub pending_bytes: AtomicUsize,
+    /// True if its latest single run was short. A batch would discard the work of a long one.
+    pub is_fast: AtomicBool,
 }
 
 impl Deployment {
+    /// Returns `None` for Wasm, and for a script that is not compiled yet.
+    pub fn get_script(&self) -> Option<&Arc<Script>> {
+        if let CompiledCode::Script(script) = self.compiled.get()? { Some(script) } else { None }
+    }
+
     fn estimate_memory_bytes(&self) -> usize {
         let compiled_bytes = self.compiled.get().map_or(0, |code| match code {
             CompiledCode::Wasm(module) => module.memory_bytes(),
@@ -85,6 +93,7 @@ impl TypeRegistry {
             module,
             compiled: OnceLock::new(),
             pending_bytes: 0.into(),
+            is_fast: false.into(),
         });
         let entry = Entry { deployment, last_use: registry.use_count };
         registry.entries.insert(type_name.to_owned(), entry);
@@ -119,6 +128,12 @@ impl TypeRegistry {
 
     pub fn get_deployment(&self, type_name: &str) -> Option<DeploymentNumber> {
         self.0.lock().entries.get(type_name).map(|entry| entry.deployment.number)
+    }
+
+    pub(crate) fn find_fast_deployment(&self, type_name: &str) -> Option<Arc<Deployment>> {
+        let registry = self.0.lock();
+        let deployment = &registry.entries.get(type_name)?.deployment;
+        deployment.is_fast.load(Relaxed).then(|| deployment.clone())
     }
 
     /// Sets the function that receives the type name and minimum deployment of each run whose code

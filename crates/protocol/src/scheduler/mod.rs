@@ -13,11 +13,14 @@ mod usage;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellswarm_types::{CellId, ClassSelector, Timestamp, WorkClass};
+use cellswarm_types::{CellId, ClassSelector, RunCost, Timestamp, WorkClass};
 pub(crate) use load::{CONTROL_INTERVAL, LoadMonitor, TARGET_DELAY};
 pub(crate) use pool::RequestMemory;
 pub use pool::SharedPool;
 pub use usage::UsageTracker;
+
+/// With fewer steps per poll, the fixed cost of a turn would limit a hot cell, and add to the delay.
+const MIN_FAST_STEP_COUNT: usize = 32;
 
 /// A limit on the work of a turn. The protocol reads no clock during a turn, so it finds the amount
 /// that keeps turns short from the delay that they cause.
@@ -63,8 +66,12 @@ impl Scheduler {
         self.hosted_usage.decay_usage(now);
     }
 
-    pub fn get_step_limit(&self) -> usize {
-        self.step_limit.0
+    pub fn get_step_limit(&self, cost: RunCost) -> usize {
+        if cost == RunCost::High {
+            self.step_limit.0
+        } else {
+            self.step_limit.0.max(MIN_FAST_STEP_COUNT)
+        }
     }
 
     pub fn push_ready_cell(&mut self, now: Timestamp, class: WorkClass, cell: CellId) {
@@ -79,6 +86,20 @@ impl Scheduler {
         let class =
             self.selector.select_class(|class| !self.ready_cells[class as usize].is_empty())?;
         self.ready_cells[class as usize].pop_front().map(|(_, cell)| cell)
+    }
+
+    /// Iterates in the order of [`Self::pop_ready_cell`].
+    pub fn iter_ready_cells(&self) -> impl Iterator<Item = CellId> {
+        let (mut selector, mut queues) =
+            (self.selector.clone(), self.ready_cells.each_ref().map(VecDeque::iter));
+        std::iter::from_fn(move || {
+            let class = selector.select_class(|class| queues[class as usize].len() > 0)?;
+            queues[class as usize].next().map(|&(_, cell)| cell)
+        })
+    }
+
+    pub fn count_remaining_runs(&self, message_count: u64) -> usize {
+        self.turn_end_count.saturating_sub(message_count) as usize
     }
 
     pub fn has_ready_cells(&self) -> bool {
