@@ -5,7 +5,7 @@ use std::fmt;
 use serde::Serialize;
 
 use crate::results::{Metrics, Results};
-use crate::verdicts::{Verdict, get_repair_start_seconds, list_verdicts};
+use crate::verdicts::{Verdict, list_verdicts};
 
 pub const MEBIBYTE: f64 = (1 << 20) as f64;
 const SECONDS_PER_DAY: f64 = 86_400.0;
@@ -43,10 +43,6 @@ fn compute_site_figures(results: &Results) -> Metrics {
     let get_node_rate = |name| results.get_mean_rate(name) / board_count;
     let get_message_cost = |name| results.get_mean_rate(name) / message_rate;
     let core_count = results.get_maximum("machine_cores");
-    let pending_repairs = results.list_values("pending_repairs");
-    let repair_end = pending_repairs.iter().rfind(|(_, count)| *count > 0.0);
-    let repair_seconds = (repair_end.zip(get_repair_start_seconds(&results.scenario)))
-        .map_or(f64::NAN, |((end_seconds, _), start_seconds)| end_seconds - start_seconds);
     let figures = [
         ("cell_creation_seconds", results.creation_seconds),
         ("machines.cores", core_count),
@@ -67,7 +63,6 @@ fn compute_site_figures(results: &Results) -> Metrics {
         ("node.peak_resident_mib", results.get_maximum("max_peak_resident_bytes") / MEBIBYTE),
         ("node.max_replicas", results.get_maximum("max_replicas")),
         ("repair.copied_mib", results.get_mean_rate("snapshot_bytes_total") * duration / MEBIBYTE),
-        ("repair.pending_seconds", repair_seconds),
     ];
     figures.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()
 }
