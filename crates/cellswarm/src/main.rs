@@ -2,6 +2,7 @@
 
 mod allocator;
 mod backup_file;
+mod block_cache;
 mod cell_selection;
 mod commands;
 mod connection;

@@ -7,6 +7,7 @@
 //! no handler can stall the node's event loop.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use cellswarm_types::{
     CellId, DeploymentNumber, Engine, Invocation, RunCost, RunOutcome, RunStatus,
@@ -22,6 +23,8 @@ use crate::script::ScriptProcess;
 use crate::workers::Workers;
 
 const MAX_REFUSED_CELLS: usize = 4096;
+/// Longer than the CPU time after which the script process ends a batch.
+const BATCH_TIMEOUT: Duration = Duration::from_millis(3);
 /// About 250 µs.
 const MAX_FAST_RUN_FUEL: u64 = Budget::INLINE.fuel / 4;
 
@@ -129,7 +132,7 @@ impl Engine for CellEngine {
             && let Some(mut process) = self.workers.try_lock_script_process()
             && self.inline_quota.grant_budget(first.invocation.time).fuel == Budget::INLINE.fuel
         {
-            let (outcomes, consumed_fuel) = process.run_batch(&runs, Budget::INLINE.to_duration());
+            let (outcomes, consumed_fuel) = process.run_batch(&runs, BATCH_TIMEOUT);
             self.inline_quota.charge_fuel(consumed_fuel, outcomes.len());
             self.prepared_runs.store_batch(runs, outcomes);
         }

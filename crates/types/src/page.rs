@@ -4,6 +4,7 @@
 //!
 //! A buffer has no spare capacity and is not shared, so the entries determine the memory use.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -58,6 +59,11 @@ impl Page {
         (&self.keys[keys], &self.values[values])
     }
 
+    #[inline]
+    pub fn get_key(&self, index: usize) -> &[u8] {
+        &self.keys[self.get_byte_ranges(index..index + 1).0]
+    }
+
     pub fn get_value_mut(&mut self, index: usize) -> &mut [u8] {
         let (_, range) = self.get_byte_ranges(index..index + 1);
         &mut self.values[range]
@@ -72,10 +78,10 @@ impl Page {
         let (mut start, mut end) = (0, self.len());
         while start < end {
             let middle = start.midpoint(end);
-            match self.get_entry(middle).0.cmp(key) {
-                std::cmp::Ordering::Less => start = middle + 1,
-                std::cmp::Ordering::Equal => return Ok(middle),
-                std::cmp::Ordering::Greater => end = middle,
+            match compare_keys(self.get_key(middle), key) {
+                Ordering::Less => start = middle + 1,
+                Ordering::Equal => return Ok(middle),
+                Ordering::Greater => end = middle,
             }
         }
         Err(start)
@@ -121,6 +127,16 @@ impl Page {
         let (start, end) = (get_start(indexes.start), get_start(indexes.end));
         (start.key as usize..end.key as usize, start.value as usize..end.value as usize)
     }
+}
+
+/// Equals `Ord::cmp`. Most keys differ in their first bytes, for which a call of `memcmp` costs more.
+#[inline]
+pub(crate) fn compare_keys(left: &[u8], right: &[u8]) -> Ordering {
+    let prefix_order = match (left.first_chunk(), right.first_chunk()) {
+        (Some(left), Some(right)) => u64::from_be_bytes(*left).cmp(&u64::from_be_bytes(*right)),
+        _ => return left.iter().cmp(right),
+    };
+    prefix_order.then_with(|| left.cmp(right))
 }
 
 fn splice_buffer<T: Copy>(buffer: &mut Box<[T]>, range: Range<usize>, replacement: &[T]) {

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::codec::serialize_bytes;
-use crate::page::{EndOffsets, Entry, Page};
+use crate::page::{EndOffsets, Entry, Page, compare_keys};
 
 const MAX_PAGE_BYTES: usize = 1024;
 /// The allocator's header and mean padding.
@@ -166,7 +166,9 @@ impl Table {
     /// Returns the highest key below `key`.
     pub fn get_previous_key(&self, key: &[u8]) -> Option<&[u8]> {
         let pages = self.pages();
-        let page = pages[..pages.partition_point(|page| page.get_entry(0).0 < key)].last()?;
+        let page = pages
+            [..pages.partition_point(|page| compare_keys(page.get_key(0), key).is_lt())]
+            .last()?;
         let (Ok(index) | Err(index)) = page.find_key(key);
         Some(page.get_entry(index - 1).0)
     }
@@ -203,7 +205,10 @@ impl Table {
 
 /// Returns the index of the last page that starts at or before `key`, or else 0.
 fn find_page(pages: &[Page], key: &[u8]) -> usize {
-    pages.get(1..).unwrap_or_default().partition_point(|page| page.get_entry(0).0 <= key)
+    pages
+        .get(1..)
+        .unwrap_or_default()
+        .partition_point(|page| compare_keys(page.get_key(0), key).is_le())
 }
 
 /// Divides `entries`, which must be in key order, into pages.
