@@ -6,9 +6,6 @@
 
 /// Must be called before the process starts a thread.
 pub fn configure_allocator() {
-    if std::env::var("X_NO_CACHE").is_err() {
-        crate::block_cache::enable_for_current_thread();
-    }
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     for (parameter, value) in [
         (libc::M_ARENA_MAX, 1),

@@ -3,7 +3,6 @@
 
 use cellswarm_types::{Invocation, Request, RunCost};
 
-use crate::cell::Transaction;
 use crate::context::Context;
 use crate::delivery::get_request_cost;
 use crate::replica_table::ReplicaTable;
@@ -14,21 +13,14 @@ const TARGET_REQUEST_COUNT: usize = 48;
 const MAX_COST: usize = 128;
 
 pub(crate) struct RunForecast {
-    invocations: Vec<Invocation>,
+    pub invocations: Vec<Invocation>,
     cost: usize,
 }
 
 impl RunForecast {
-    pub fn add_requests<'a>(
-        &mut self,
-        transaction: &mut Transaction,
-        requests: impl Iterator<Item = &'a Request>,
-    ) {
-        let requests = requests.take_while(|request| {
-            self.cost += get_request_cost(request) as usize;
-            self.cost <= MAX_COST
-        });
-        transaction.forecast_runs(requests, &mut self.invocations);
+    pub fn try_charge_request(&mut self, request: &Request) -> bool {
+        self.cost += get_request_cost(request) as usize;
+        self.cost <= MAX_COST
     }
 }
 

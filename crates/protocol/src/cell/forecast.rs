@@ -1,62 +1,58 @@
-//! Predicts the runs that queued requests will cause. A wrong prediction costs only time.
+//! Predicts whether a queued request will run its handler. A wrong prediction costs only time.
 
-use cellswarm_types::{Invocation, Operation, Request, SenderKind};
+use cellswarm_types::{Invocation, Operation, Request};
 
 use super::Transaction;
 use super::inbox::get_inbox_entry;
 
-impl Transaction<'_> {
-    /// Appends an invocation to `output` for each of `requests` that will probably run. Changes nothing.
-    pub fn forecast_runs<'a>(
-        &mut self,
-        requests: impl Iterator<Item = &'a Request>,
-        output: &mut Vec<Invocation>,
-    ) {
-        let mut forecast_ids = Vec::new();
-        for request in requests {
-            let (method, payload, is_read_only) = match &request.operation {
-                Operation::Call { method, payload, is_read_only, .. } => {
-                    (method, payload, *is_read_only)
-                }
-                Operation::Send(send) => (&send.content.method, &send.content.payload, false),
-                _ => continue,
-            };
-            if self.is_expected_to_run(request, &mut forecast_ids) {
-                output.push(self.describe_invocation(method, payload, is_read_only, 0));
-            }
-        }
-    }
+/// The sender and sequence of each request that is expected to have run.
+#[derive(Default)]
+pub(crate) struct ForecastIds(Vec<(u64, u64)>);
 
-    /// False for a duplicate, and for a request whose predecessor is missing. `forecast_ids` has the
-    /// sender and sequence of each request for which this has returned true.
-    fn is_expected_to_run(
+impl ForecastIds {
+    pub fn count_ids(&self) -> usize {
+        self.0.len()
+    }
+}
+
+impl Transaction<'_> {
+    /// Returns the invocation that `request` will probably cause after those of `ids`, and adds it to
+    /// them. Returns `None` for a duplicate, and if its predecessor is missing. Changes no value.
+    pub fn forecast_run(
         &mut self,
         request: &Request,
-        forecast_ids: &mut Vec<(u64, u64)>,
-    ) -> bool {
-        let mut is_next =
-            |sender, sequence, predecessor: Option<u64>, is_stored: &mut dyn FnMut(u64) -> bool| {
-                let mut is_settled =
-                    |sequence| forecast_ids.contains(&(sender, sequence)) || is_stored(sequence);
-                let is_next = !is_settled(sequence) && predecessor.is_none_or(is_settled);
-                forecast_ids.extend(is_next.then_some((sender, sequence)));
-                is_next
-            };
-        if let Operation::Send(send) = &request.operation {
-            let entry = get_inbox_entry(self.value, send.source.id());
-            let highest_sequence = entry.map(|entry| entry.highest_sequence);
-            return is_next(send.source.id().0, send.sequence, send.predecessor, &mut |sequence| {
-                Some(sequence) <= highest_sequence
-            });
+        ForecastIds(ids): &mut ForecastIds,
+    ) -> Option<Invocation> {
+        let mut predecessor =
+            request.get_stream_position().and_then(|position| position.predecessor);
+        let mut try_add_id = |sender, sequence, is_stored: &mut dyn FnMut(u64) -> bool| {
+            let mut is_settled =
+                |sequence| ids.contains(&(sender, sequence)) || is_stored(sequence);
+            (!is_settled(sequence) && predecessor.take().is_none_or(is_settled))
+                .then(|| ids.push((sender, sequence)))
+        };
+        match &request.operation {
+            Operation::Call { method, payload, is_read_only, .. } => {
+                for id in request.message_id.iter().chain(request.original_id.as_deref()) {
+                    try_add_id(id.sender.0, id.sequence, &mut |sequence| {
+                        self.is_sequence_settled(id, sequence)
+                    })?;
+                }
+                Some(self.describe_invocation(method, payload, *is_read_only, 0))
+            }
+            Operation::Send(send) => {
+                let source = send.source.id();
+                let highest =
+                    get_inbox_entry(self.value, source).map(|entry| entry.highest_sequence);
+                try_add_id(source.0, send.sequence, &mut |sequence| Some(sequence) <= highest)?;
+                Some(self.describe_invocation(
+                    &send.content.method,
+                    &send.content.payload,
+                    false,
+                    0,
+                ))
+            }
+            _ => None,
         }
-        request.message_id.iter().chain(request.original_id.as_deref()).all(|id| {
-            let predecessor = match id.kind {
-                SenderKind::Connection { predecessor, .. } => predecessor,
-                _ => None,
-            };
-            is_next(id.sender.0, id.sequence, predecessor, &mut |sequence| {
-                self.is_sequence_settled(id, sequence)
-            })
-        })
     }
 }

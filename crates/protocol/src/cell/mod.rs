@@ -37,6 +37,7 @@ use cellswarm_types::{
     Section, SwarmTime, UnixTime, Value, Version,
 };
 pub(crate) use deduplication::SenderCache;
+pub(crate) use forecast::ForecastIds;
 pub(crate) use operations::{Answer, Step};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

@@ -58,27 +58,16 @@ impl Host {
         continue_at
     }
 
-    /// Returns how many requests of `queue` the next [`Self::execute`] will probably start.
-    pub fn count_startable_requests(
-        &self,
-        context: &Context,
-        record: &Record,
-        queue: &VecDeque<Delivery>,
-    ) -> usize {
-        let is_runnable = !queue.is_empty()
-            && self.deferred_job.is_none()
+    /// True if the next [`Self::execute`] will probably begin with a queued request.
+    pub(super) fn can_start_requests(&self, context: &Context, record: &Record) -> bool {
+        self.deferred_job.is_none()
             && self.pending_work.is_some()
             && record.get_value().is_some()
             && record.get_next_config().is_none()
             && self.replication.count_uncommitted_bytes() <= MAX_UNCOMMITTED_BYTES
             && self.gate.byte_count() <= MAX_CELL_ANSWER_BYTES
             && !self.is_paused(context.now)
-            && !self.is_timer_due(context, record);
-        if is_runnable {
-            queue.len().min(context.node.scheduler.get_step_limit(RunCost::Batchable))
-        } else {
-            0
-        }
+            && !self.is_timer_due(context, record)
     }
 
     /// No budget covers an outcome that cannot be applied at once, so its job runs again later.

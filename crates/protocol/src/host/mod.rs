@@ -8,6 +8,7 @@
 mod admission;
 mod event_gate;
 mod execution;
+mod forecast;
 mod inbox_evictor;
 mod outbox_sender;
 mod output_gate;

@@ -61,6 +61,14 @@ impl ReorderBuffer {
         }
     }
 
+    /// Returns the first request that `position` would release.
+    pub fn find_successor(&self, position: StreamPosition) -> Option<&Delivery> {
+        let requests = &self.0.get(&position.stream)?.requests;
+        let (_, (predecessor, delivery)) =
+            requests.range(position.sequence.checked_add(1)?..).next()?;
+        (*predecessor <= position.sequence).then_some(delivery)
+    }
+
     /// Moves the requests that follow `position` without a gap to the front of `queue`.
     pub fn release_successors(
         &mut self,

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use candidate::{CampaignReason, Candidate};
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{Ballot, Epoch, ReplicaId, RunCost, Timestamp, WorkClass};
+use cellswarm_types::{Ballot, Epoch, ReplicaId, Timestamp, WorkClass};
 pub(crate) use maintenance::MaintenanceBudget;
 use maintenance::MaintenanceState;
 use pre_vote::Election;
@@ -146,17 +146,7 @@ impl Replica {
     /// Adds the runs that the next poll will probably start to `forecast`.
     pub fn forecast_runs(&mut self, context: &mut Context, forecast: &mut RunForecast) {
         let Role::Host(host) = &mut self.role else { return };
-        let request_count = host.count_startable_requests(context, &self.record, &self.queue);
-        if request_count > 0
-            && context.environment.get_run_cost(self.record.header().name.type_name())
-                == RunCost::Batchable
-        {
-            let requests =
-                self.queue.iter().take(request_count).map(|delivery| &delivery.forwarded.request);
-            host.transact(context, &mut self.record, |transaction| {
-                forecast.add_requests(transaction, requests)
-            });
-        }
+        host.forecast_runs(context, &mut self.record, &self.queue, forecast);
     }
 
     pub fn count_queued_requests(&self) -> usize {
