@@ -2,7 +2,6 @@
 
 mod allocator;
 mod backup_file;
-mod block_cache;
 mod cell_selection;
 mod commands;
 mod connection;
@@ -43,9 +42,6 @@ fn run_command(command: commands::Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
-    if std::env::var("X_NO_CACHE").is_err() {
-        block_cache::enable_for_current_thread();
-    }
     match run_command(CommandLine::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<output::StdoutClosed>() => ExitCode::SUCCESS,

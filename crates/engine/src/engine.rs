@@ -55,10 +55,8 @@ impl CellEngine {
     /// Returns `None` if the run needs a worker.
     fn try_run_inline(&mut self, run: &mut Run) -> Option<RunOutcome> {
         if let Some(outcome) = self.prepared_runs.take_outcome(run) {
-            count(0, 1);
             return Some(outcome);
         }
-        count(1, 1);
         if !self.refused_cells.is_empty() && self.refused_cells.remove(&run.invocation.cell.id()) {
             return None;
         }
@@ -82,7 +80,6 @@ impl CellEngine {
     }
 
     fn defer_run(&mut self, run: Run) -> RunStatus {
-        count(2, 1);
         let (cell, is_compiled) =
             (run.invocation.cell.id(), run.deployment.compiled.get().is_some());
         if self.workers.try_submit_run(run) {
@@ -137,9 +134,6 @@ impl Engine for CellEngine {
         {
             let (outcomes, consumed_fuel) = process.run_batch(&runs, BATCH_TIMEOUT);
             self.inline_quota.charge_fuel(consumed_fuel, outcomes.len());
-            count(3, 1);
-            count(4, runs.len());
-            count(5, outcomes.len());
             self.prepared_runs.store_batch(runs, outcomes);
         }
     }
@@ -163,13 +157,5 @@ impl Engine for CellEngine {
             }
             None => self.defer_run(run),
         }
-    }
-}
-
-fn count(index: usize, amount: usize) {
-    use std::sync::atomic::AtomicUsize;
-    static COUNTS: [AtomicUsize; 6] = [const { AtomicUsize::new(0) }; 6];
-    if COUNTS[index].fetch_add(amount, Relaxed) % 4000 == 3999 && index < 2 {
-        tracing::info!("XCOUNT hit/miss/deferred/batches/sent/done {COUNTS:?}");
     }
 }

@@ -28,19 +28,11 @@ impl ChildAffinity {
     /// Pins the child and the calling thread to the current CPU.
     pub fn pin_to_current_cpu(&mut self) -> Option<PinnedThread> {
         let cpu = Some(sched_getcpu()).filter(|cpu| *cpu < CpuSet::MAX_CPU)?;
-        let allowed_cpus = sched_getaffinity(None)
-            .ok()
-            .filter(|cpus| cpus.count() > 1 || self.pinned_cpu.is_none())?;
+        let allowed_cpus = sched_getaffinity(None).ok().filter(|cpus| cpus.count() > 1)?;
         let mut cpus = CpuSet::new();
         cpus.set(cpu);
         if self.pinned_cpu.replace(cpu) != Some(cpu) {
             let _ = sched_setaffinity(Some(self.pid), &cpus);
-        }
-        static MODE: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("X_STICKY").is_ok());
-        if *MODE {
-            let _ = sched_setaffinity(None, &cpus);
-            return None;
         }
         sched_setaffinity(None, &cpus).ok().map(|()| PinnedThread(allowed_cpus))
     }

@@ -1,6 +1,8 @@
 //! What the protocol tells the engine in advance, and how it applies a run's edits.
 
-use cellswarm_types::{Effects, MessageId, RangeWrite, Request, Section, SenderId, codec};
+use cellswarm_types::{
+    Effects, MessageId, RangeWrite, Request, Section, SenderId, SenderKind, codec,
+};
 
 use crate::cluster::*;
 
@@ -19,6 +21,22 @@ fn forecast_spans_cells_and_omits_duplicates() {
     cluster.execute_request(0, create_call("test/other", "append", "e")).unwrap();
     assert_eq!(cluster.nodes[0].environment.forecast_payloads, b"cde");
     assert_eq!(cluster.call(0, "get", "").as_deref(), Ok("abcd"));
+}
+
+#[test]
+fn forecast_has_held_requests_after_their_predecessor() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let create_publish = |sequence: u64, payload| {
+        let kind = SenderKind::Connection { issued_at_s: 0, predecessor: sequence.checked_sub(1) };
+        let message_id = Some(MessageId { kind, ..MessageId::new(SenderId(1), sequence) });
+        Request { message_id, ..create_call(CELL, "append", payload) }
+    };
+    cluster.submit_request(0, create_publish(1, "c"));
+    cluster.submit_request(0, create_publish(2, "d"));
+    cluster.run_for(2);
+    cluster.submit_request(0, create_publish(0, "b"));
+    assert_eq!(cluster.call(0, "append", "e").as_deref(), Ok("abcde"));
+    assert_eq!(cluster.nodes[0].environment.forecast_payloads, b"bcde");
 }
 
 #[test]
