@@ -58,6 +58,8 @@ struct PendingCall {
 pub struct CallQueue {
     /// In order of sequence. The caller bounds its length, and thereby that of `results`.
     calls: VecDeque<PendingCall>,
+    /// Every call with a lower sequence is in flight.
+    first_waiting_sequence: u64,
     results: Option<(UnboundedSender<TaggedResult>, UnboundedReceiver<TaggedResult>)>,
     /// The cells whose last call timed out.
     unavailable_cells: Vec<CellId>,
@@ -152,7 +154,9 @@ impl CallQueue {
         now: Instant,
     ) -> Option<Instant> {
         let mut next_retry_time: Option<Instant> = None;
-        for index in 0..self.calls.len() {
+        let start_index =
+            self.calls.partition_point(|pending| pending.sequence < self.first_waiting_sequence);
+        for index in start_index..self.calls.len() {
             match self.calls[index].state {
                 CallState::Ready(revision) if record.is_committed(revision) => {
                     self.submit_call(session, index)
@@ -163,6 +167,12 @@ impl CallQueue {
                 }
                 _ => {}
             }
+        }
+        let submitted = self.calls.range(start_index..);
+        if let Some(last) =
+            submitted.take_while(|pending| pending.state == CallState::InFlight).last()
+        {
+            self.first_waiting_sequence = last.sequence + 1;
         }
         next_retry_time
     }
@@ -249,6 +259,7 @@ impl CallQueue {
             now + compute_retry_delay(pending.retry_count).max(error.get_retry_delay()),
         );
         pending.retry_count += 1;
+        self.first_waiting_sequence = self.first_waiting_sequence.min(pending.sequence);
         let has_timed_out =
             error.code == ErrorCode::Unavailable && now - pending.start_time >= CALL_TIMEOUT;
         let (ordered_cell, mut outcomes) = (pending.ordered_cell, Outcomes::new());

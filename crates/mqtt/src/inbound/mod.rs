@@ -101,6 +101,8 @@ pub struct PublishQueue {
     /// The memory of the packet that is being read or resolved.
     incoming_bytes: usize,
     reservation: Reservation,
+    /// No pending publish becomes stalled before this time.
+    next_stall_time: Option<Instant>,
     stalled_count: usize,
     stalled_bytes: usize,
     stalled_reservation: Reservation,
@@ -121,6 +123,7 @@ impl PublishQueue {
             window: PublishWindow::new(Instant::now()),
             incoming_bytes: 0,
             reservation: session.credential.memory.requests.create_reservation(UNRESERVED_BYTES),
+            next_stall_time: None,
             stalled_count: 0,
             stalled_bytes: 0,
             stalled_reservation: session.server.stalled_publish_budget.create_reservation(0),
@@ -273,8 +276,13 @@ impl PublishQueue {
                 break;
             }
         }
-        self.mark_stalled_publishes(link);
+        if self.next_stall_time.take_if(|time| *time <= link.now).is_some() {
+            self.mark_stalled_publishes(link);
+        }
         self.send_acknowledgements(link);
+        if let Some(time) = self.next_stall_time.filter(|&time| time > link.now) {
+            link.request_wake(time);
+        }
         self.receipts.send_completions(&link.record, &mut link.packets);
         self.reservation.try_resize(self.active_bytes + self.incoming_bytes);
         if self.is_exhausted() && self.is_empty() {
@@ -334,6 +342,7 @@ impl PublishQueue {
         }
         pending.needs_receipt &= pending.open_call_count > 0;
         self.active_bytes += pending.byte_count;
+        self.schedule_stall_check(pending.stall_time);
         self.pending.push_back(pending);
     }
 
@@ -383,15 +392,21 @@ impl PublishQueue {
         }
     }
 
+    fn schedule_stall_check(&mut self, time: Instant) {
+        self.next_stall_time = Some(self.next_stall_time.map_or(time, |other| other.min(time)));
+    }
+
     /// Takes the stalled publishes out of the limits of the active ones, so that they do not block
     /// the publishes to other cells. Beyond their own limit, MQTT 5 permits refusing them.
-    fn mark_stalled_publishes(&mut self, link: &mut Link) {
+    fn mark_stalled_publishes(&mut self, link: &Link) {
         for index in 0..self.pending.len() {
             let pending = &mut self.pending[index];
             if pending.is_stalled || pending.open_call_count == 0 {
                 continue;
-            } else if link.now < pending.stall_time {
-                link.request_wake(pending.stall_time);
+            }
+            let stall_time = pending.stall_time;
+            if link.now < stall_time {
+                self.schedule_stall_check(stall_time);
             } else if self.stalled_count < MAX_STALLED_PUBLISHES
                 && self.stalled_reservation.try_resize(self.stalled_bytes + pending.byte_count)
             {
@@ -399,10 +414,12 @@ impl PublishQueue {
                 self.active_bytes -= pending.byte_count;
                 self.stalled_count += 1;
                 self.stalled_bytes += pending.byte_count;
-            } else if link.packets.is_version_5() {
+            } else {
                 let sequences = pending.sequences.clone();
-                if self.pending.len() - self.stalled_count > MIN_ACTIVE_PUBLISHES / 2
-                    || self.active_bytes > MIN_WINDOW_BYTES / 2
+                self.schedule_stall_check(stall_time);
+                if link.packets.is_version_5()
+                    && (self.pending.len() - self.stalled_count > MIN_ACTIVE_PUBLISHES / 2
+                        || self.active_bytes > MIN_WINDOW_BYTES / 2)
                 {
                     for (sequence, outcome) in self.calls.cancel_unavailable_calls(sequences) {
                         self.handle_outcome(&link.session, sequence, outcome);
@@ -422,14 +439,12 @@ impl PublishQueue {
             } else if index > 0 || unblock_time <= link.now {
                 index += 1;
             } else {
-                if self.pending.iter().any(|other| other.open_call_count == 0) {
-                    link.request_wake(unblock_time);
-                }
-                return;
+                return link.request_wake(unblock_time);
             }
         }
         if self.pending.is_empty() {
             self.pending.shrink_to(4);
+            self.next_stall_time = None;
         }
     }
 
