@@ -7,16 +7,17 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::PathBuf;
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use cellswarm_types::{CellError, ErrorCode};
+use cellswarm_types::{CellError, ErrorCode, codec};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, ioctl_fionbio};
 use rustix::process::Pid;
 
 use super::affinity::ChildAffinity;
 use super::protocol::{
-    HEADER_BYTES, RETAINED_BUFFER_BYTES, WORKER_SUBCOMMAND, describe_cpu_limit, encode_frame,
+    HEADER_BYTES, RETAINED_BUFFER_BYTES, WORKER_SUBCOMMAND, describe_cpu_limit, finish_frame,
+    start_frame,
 };
 
 /// A child that has a task and uses no CPU time in this many checks is stopped or deadlocked.
@@ -67,9 +68,14 @@ pub(super) struct Output {
 }
 
 impl Output {
-    pub fn send_message(&mut self, message: &impl serde::Serialize) {
-        encode_frame(message, &mut self.frame);
-        self.written_bytes = 0;
+    /// The messages that are appended before the next transfer form one frame.
+    pub fn append_message(&mut self, message: &impl serde::Serialize) {
+        if self.written_bytes == self.frame.len() {
+            start_frame(&mut self.frame);
+            self.written_bytes = 0;
+        }
+        codec::encode_into(message, &mut self.frame);
+        finish_frame(&mut self.frame);
     }
 }
 
@@ -80,7 +86,8 @@ pub(super) struct Connection {
     reader: ChildStdout,
     pub output: Output,
     input: Vec<u8>,
-    pub affinity: ChildAffinity,
+    reported_cpu_time: Duration,
+    affinity: ChildAffinity,
 }
 
 impl Connection {
@@ -96,8 +103,15 @@ impl Connection {
             .spawn()?;
         let (writer, reader) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
         let affinity = ChildAffinity::new(Pid::from_child(&child));
-        let connection =
-            Self { child, writer, reader, output: Output::default(), input: Vec::new(), affinity };
+        let connection = Self {
+            child,
+            writer,
+            reader,
+            output: Output::default(),
+            input: Vec::new(),
+            reported_cpu_time: Duration::ZERO,
+            affinity,
+        };
         ioctl_fionbio(&connection.writer, true)?;
         ioctl_fionbio(&connection.reader, true)?;
         Ok(connection)
@@ -107,16 +121,62 @@ impl Connection {
         self.get_body_length().is_some_and(|length| self.input.len() - HEADER_BYTES >= length)
     }
 
+    /// Returns the CPU time that the child has used for the frames since the previous call. Unlike the
+    /// time of the wait, it excludes pauses by a CPU quota.
+    pub fn take_cpu_time(&mut self) -> Duration {
+        std::mem::take(&mut self.reported_cpu_time)
+    }
+
     /// Passes the body of the received frame to `handle_frame`, and then discards it.
     pub fn consume_frame<T>(&mut self, handle_frame: impl FnOnce(&[u8], &mut Output) -> T) -> T {
-        let result = handle_frame(&self.input[HEADER_BYTES..], &mut self.output);
+        let (body, trailer) =
+            self.input[HEADER_BYTES..].split_last_chunk().unwrap_or((&[], &[0; 4]));
+        self.reported_cpu_time += Duration::from_micros(u32::from_le_bytes(*trailer).into());
+        let result = handle_frame(body, &mut self.output);
         self.input.clear();
         self.input.shrink_to(RETAINED_BUFFER_BYTES);
         result
     }
 
+    /// Handles frames until `handle_frame` returns a value. Returns `None` after twice `timeout`. A step
+    /// counts for at most `timeout`, so that one pause of the whole node, such as by a CPU quota, does
+    /// not end the wait.
+    pub fn try_exchange_frames<T>(
+        &mut self,
+        timeout: Duration,
+        mut handle_frame: impl FnMut(&[u8], &mut Output) -> io::Result<Option<T>>,
+    ) -> io::Result<Option<T>> {
+        let _pinned_thread = self.affinity.pin_to_current_cpu();
+        let (mut counted_time, mut step_time) = (Duration::ZERO, Instant::now());
+        while counted_time < 2 * timeout {
+            self.transfer_bytes(timeout)?;
+            if self.has_frame()
+                && let Some(value) = self.consume_frame(&mut handle_frame)?
+            {
+                return Ok(Some(value));
+            }
+            let start_time = std::mem::replace(&mut step_time, Instant::now());
+            counted_time += (step_time - start_time).min(timeout);
+        }
+        Ok(None)
+    }
+
+    /// Handles frames until `handle_frame` returns a value.
+    pub fn exchange_frames<T>(
+        &mut self,
+        mut handle_frame: impl FnMut(&[u8], &mut Output) -> io::Result<Option<T>>,
+    ) -> io::Result<T> {
+        self.affinity.unpin_child();
+        loop {
+            self.wait_for_frame()?;
+            if let Some(value) = self.consume_frame(&mut handle_frame)? {
+                return Ok(value);
+            }
+        }
+    }
+
     /// Writes or reads some bytes. Returns false if that was not possible within `timeout`.
-    pub fn transfer_bytes(&mut self, timeout: Duration) -> io::Result<bool> {
+    fn transfer_bytes(&mut self, timeout: Duration) -> io::Result<bool> {
         let timeout = timeout.try_into().map_err(io::Error::other)?;
         let wait_until_ready =
             |pipe: &dyn AsFd, flags| match poll(&mut [PollFd::new(&pipe, flags)], Some(&timeout)) {

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use cellswarm_types::memory::WITHHELD_REPLY_BYTES;
-use cellswarm_types::{Invocation, Operation, RunOutcome, RunStatus, Timestamp, fits_share};
+use cellswarm_types::{
+    Invocation, Operation, RunCost, RunOutcome, RunStatus, Timestamp, fits_share,
+};
 
 use super::{Host, PendingWork};
 use crate::cell::backup_snapshot::get_backup_number;
@@ -56,6 +58,29 @@ impl Host {
         continue_at
     }
 
+    /// Returns how many requests of `queue` the next [`Self::execute`] will probably start.
+    pub fn count_startable_requests(
+        &self,
+        context: &Context,
+        record: &Record,
+        queue: &VecDeque<Delivery>,
+    ) -> usize {
+        let is_runnable = !queue.is_empty()
+            && self.deferred_job.is_none()
+            && self.pending_work.is_some()
+            && record.get_value().is_some()
+            && record.get_next_config().is_none()
+            && self.replication.count_uncommitted_bytes() <= MAX_UNCOMMITTED_BYTES
+            && self.gate.byte_count() <= MAX_CELL_ANSWER_BYTES
+            && !self.is_paused(context.now)
+            && !self.is_timer_due(context, record);
+        if is_runnable {
+            queue.len().min(context.node.scheduler.get_step_limit(RunCost::Batchable))
+        } else {
+            0
+        }
+    }
+
     /// No budget covers an outcome that cannot be applied at once, so its job runs again later.
     fn discard_blocked_outcome(&mut self, queue: &mut VecDeque<Delivery>) {
         let Some(deferred) = self.deferred_job.take_if(|deferred| deferred.outcome.is_some())
@@ -76,7 +101,13 @@ impl Host {
         record: &mut Record,
         queue: &mut VecDeque<Delivery>,
     ) -> Option<Timestamp> {
-        for _ in 0..context.node.scheduler.get_step_limit() {
+        for step_count in 0..context.node.scheduler.get_step_limit(RunCost::Low) {
+            if step_count >= context.node.scheduler.get_step_limit(RunCost::High)
+                && context.environment.get_run_cost(record.header().name.type_name())
+                    == RunCost::High
+            {
+                break;
+            }
             if !self.has_runnable_step(context, record, queue) {
                 return self
                     .deferred_job
@@ -163,9 +194,11 @@ impl Host {
             if let Some((firing, invocation)) = run {
                 return self.start_job(context, record, queue, Job::Timer(firing), invocation);
             } else if self.version == previous_version
-                && let Some(PendingWork { timers: Some(timer_queue), .. }) = &mut self.pending_work
+                && let Some(PendingWork { timers: Some(timer_queue), timers_id, .. }) =
+                    &mut self.pending_work
             {
                 timer_queue.postpone(context.now);
+                *timers_id = Default::default();
             }
         } else if let Some(delivery) = queue.pop_front() {
             self.was_last_job_timer = false;
@@ -305,7 +338,7 @@ impl Host {
     }
 
     /// Runs `body` on the resident value, and updates the state that derives from the value.
-    pub(super) fn transact<T>(
+    pub fn transact<T>(
         &mut self,
         context: &mut Context,
         record: &mut Record,
@@ -337,7 +370,7 @@ impl Host {
         if transaction.version() > self.version || self.pending_work.is_none() {
             self.version = transaction.version();
             context.node.latest_backup = context.node.latest_backup.max(get_backup_number(value));
-            let work = PendingWork::from_value(value);
+            let work = PendingWork::from_value(value, self.pending_work.take());
             // A seal or `recover` stores an approximate status, which only a new version can correct.
             if !self.has_unproposed_changes() && !work.matches_status(&header.status) {
                 self.version += 1;
