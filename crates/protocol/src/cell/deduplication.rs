@@ -5,12 +5,15 @@
 //! A message is never applied twice and never silently dropped, and the section's size is bounded.
 //! So whatever is forgotten about a sequence turns into an explicit error for its retries.
 
+use std::mem::{Discriminant, discriminant};
+
 use bytes::Bytes;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     CellError, ErrorCode, MessageId, Operation, Request, Section, SendAttempt, SenderId,
     SenderKind, SequenceDetails, codec,
 };
+use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::sender_compaction::{EvictionClass, SenderKey, get_sender_key};
@@ -24,7 +27,10 @@ const MAX_CACHED_REPLY_BYTES: usize = 1024;
 ///
 /// [`Transaction::store_sender_entries`] must empty it before the value is proposed.
 #[derive(Default)]
-pub(crate) struct SenderCache(Vec<CachedEntry>);
+pub(crate) struct SenderCache {
+    entries: Vec<CachedEntry>,
+    indexes: FxHashMap<(SenderId, Discriminant<SenderKind>), usize>,
+}
 
 struct CachedEntry {
     key: SenderKey,
@@ -34,7 +40,19 @@ struct CachedEntry {
 
 impl SenderCache {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.entries.is_empty()
+    }
+
+    fn find_index(&self, id: &MessageId) -> Option<usize> {
+        self.indexes.get(&(id.sender, discriminant(&id.kind))).copied()
+    }
+
+    /// Returns the index of the new entry.
+    fn insert_entry(&mut self, id: &MessageId, entry: SenderEntry) -> usize {
+        let index = self.entries.len();
+        self.indexes.insert((id.sender, discriminant(&id.kind)), index);
+        self.entries.push(CachedEntry { key: get_sender_key(id), entry, is_changed: false });
+        index
     }
 }
 
@@ -61,7 +79,7 @@ impl Transaction<'_> {
         {
             let index = self.load_sender_entry(id);
             let last_sequence =
-                index.map_or(0, |index| self.senders.0[index].entry.get_highest_sequence());
+                index.map_or(0, |index| self.senders.entries[index].entry.get_highest_sequence());
             return Some(Step::AwaitPredecessor { last_sequence });
         }
         let Answer { is_duplicate, result, .. } =
@@ -97,7 +115,7 @@ impl Transaction<'_> {
         }
         let id = MessageId::new(SenderId(!send.source.id().0), send.sequence);
         let index = self.load_sender_entry(&id)?;
-        let entry = &self.senders.0[index].entry;
+        let entry = &self.senders.entries[index].entry;
         match entry.find_reply(send.sequence) {
             Some(reply) => Some(reply.to_answer().result),
             None => entry.is_settled(send.sequence).then(|| Ok(Bytes::new())),
@@ -106,18 +124,16 @@ impl Transaction<'_> {
 
     /// Returns the cache index of the entry of the sender of `id`, if it has an entry.
     fn load_sender_entry(&mut self, id: &MessageId) -> Option<usize> {
-        let (entries, key) = (&mut self.senders.0, get_sender_key(id));
-        entries.iter().rposition(|cached| cached.key == key).or_else(|| {
-            let entry = SenderEntry::decode_stored(self.value[Section::Senders].get(&key)?);
-            entries.push(CachedEntry { key, entry, is_changed: false });
-            Some(entries.len() - 1)
+        self.senders.find_index(id).or_else(|| {
+            let bytes = self.value[Section::Senders].get(&get_sender_key(id))?;
+            Some(self.senders.insert_entry(id, SenderEntry::decode_stored(bytes)))
         })
     }
 
     /// True if the message `sequence` of the sender of `id` can no longer take effect.
     pub(super) fn is_sequence_settled(&mut self, id: &MessageId, sequence: u64) -> bool {
         self.load_sender_entry(id).is_some_and(|index| {
-            let CachedEntry { key, entry, .. } = &self.senders.0[index];
+            let CachedEntry { key, entry, .. } = &self.senders.entries[index];
             entry.is_settled(sequence)
                 || self.find_block_reply(key, entry.blocks, sequence).is_some()
         })
@@ -137,7 +153,7 @@ impl Transaction<'_> {
             return Some(self.create_answer(Err(error)));
         }
         let entry = match index {
-            Some(index) => &self.senders.0[index].entry,
+            Some(index) => &self.senders.entries[index].entry,
             None => &self.create_sender_entry(id),
         };
         let block_reply = self.find_block_reply(&get_sender_key(id), entry.blocks, id.sequence);
@@ -189,11 +205,10 @@ impl Transaction<'_> {
         let stored_index = self.load_sender_entry(id);
         let index = stored_index.unwrap_or_else(|| {
             let entry = self.create_sender_entry(id);
-            self.senders.0.push(CachedEntry { key: get_sender_key(id), entry, is_changed: true });
-            self.senders.0.len() - 1
+            self.senders.insert_entry(id, entry)
         });
         let now_s = self.get_time_s();
-        let CachedEntry { key, entry, is_changed } = &mut self.senders.0[index];
+        let CachedEntry { key, entry, is_changed } = &mut self.senders.entries[index];
         let previous_class = stored_index.and(EvictionClass::from_entry(key, entry));
         // MQTT passes no reply on to its client.
         let is_mqtt = matches!(id.kind, SenderKind::Connection { .. } | SenderKind::Session { .. });
@@ -206,7 +221,7 @@ impl Transaction<'_> {
         if entry.needs_block() || (may_release_block && entry.blocks.count > 0) {
             let (key, mut entry) = (key.clone(), std::mem::take(entry));
             self.archive_replies(&key, &mut entry, id.retry_window.is_some());
-            self.senders.0[index].entry = entry;
+            self.senders.entries[index].entry = entry;
         }
         if class != previous_class {
             self.adjust_sender_count(previous_class, -1);
@@ -225,7 +240,7 @@ impl Transaction<'_> {
     /// proposed yet, so this creates no further one.
     pub fn store_sender_entries(&mut self) {
         let was_changed = std::mem::take(&mut self.is_changed);
-        for CachedEntry { key, entry, is_changed } in std::mem::take(&mut self.senders.0) {
+        for CachedEntry { key, entry, is_changed } in std::mem::take(self.senders).entries {
             if is_changed {
                 self.set(Section::Senders, &key, Some(entry.encode()));
             }

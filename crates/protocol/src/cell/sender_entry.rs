@@ -2,7 +2,7 @@
 //! ones, ranges of still older applied sequences, and a floor.
 
 use bytes::Bytes;
-use cellswarm_types::codec::{DecodeError, decode, decode_next, encode, serialize_bytes};
+use cellswarm_types::codec::{DecodeError, decode, decode_next, encode_into, serialize_bytes};
 use cellswarm_types::{CellError, ErrorCode, MessageId, Version};
 use serde::{Deserialize, Deserializer, Serialize};
 use smallvec::SmallVec;
@@ -117,10 +117,13 @@ impl SenderEntry {
     }
 
     pub fn encode(&self) -> Bytes {
-        match self.blocks.count {
-            0 => encode(&(self, self.activity)).into(),
-            _ => encode(&(self, self.activity, self.blocks)).into(),
+        // The capacity fits short replies, so most entries need one allocation.
+        let mut bytes = Vec::with_capacity(64 + 24 * self.replies.len());
+        encode_into(&(self, self.activity), &mut bytes);
+        if self.blocks.count > 0 {
+            encode_into(&self.blocks, &mut bytes);
         }
+        bytes.into()
     }
 
     /// True if the message `sequence` can no longer take effect. It ignores the blocks.
