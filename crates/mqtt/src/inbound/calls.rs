@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::Instant;
 
+use super::MAX_BLOCKING_TIME;
 use super::resolution::{CallPosition, ResolvedCall};
 use crate::drops::DropReason;
 use crate::epoch::ConnectionEpoch;
@@ -26,6 +27,8 @@ use crate::wire::CloseReason;
 
 /// Twice the time of a failover. A QoS 0 publish is dropped if its cell is unavailable for as long.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Further calls to a stalled cell wait here, where they can still be refused.
+const MAX_STALLED_CALLS_IN_FLIGHT: usize = 64;
 const MAX_UNAVAILABLE_CELLS: usize = 256;
 
 /// The sequences of calls that have ended, and their outcomes.
@@ -159,9 +162,9 @@ impl CallQueue {
         for index in start_index..self.calls.len() {
             match self.calls[index].state {
                 CallState::Ready(revision) if record.is_committed(revision) => {
-                    self.submit_call(session, index)
+                    self.submit_call(session, index, now)
                 }
-                CallState::Delayed(time) if time <= now => self.submit_call(session, index),
+                CallState::Delayed(time) if time <= now => self.submit_call(session, index, now),
                 CallState::Delayed(time) => {
                     next_retry_time = Some(next_retry_time.map_or(time, |next| next.min(time)))
                 }
@@ -179,15 +182,20 @@ impl CallQueue {
 
     /// Does nothing while the predecessor is waiting or being retried, so that an overloaded cell
     /// gets one call at a time from this connection.
-    fn submit_call(&mut self, session: &Session, index: usize) {
+    fn submit_call(&mut self, session: &Session, index: usize, now: Instant) {
         let PendingCall { sequence, ordered_cell, issue_time, ref call, .. } = self.calls[index];
         let mut earlier_calls = self
             .calls
             .range(..index)
             .filter(|other| ordered_cell.is_some() && other.ordered_cell == ordered_cell);
+        let is_stalled = earlier_calls
+            .clone()
+            .next()
+            .is_some_and(|oldest| oldest.start_time + MAX_BLOCKING_TIME <= now);
         let predecessor = earlier_calls.next_back();
         if predecessor
             .is_some_and(|other| other.state != CallState::InFlight || other.retry_count > 0)
+            || (is_stalled && earlier_calls.clone().count() + 1 >= MAX_STALLED_CALLS_IN_FLIGHT)
         {
             return;
         }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use cellswarm_types::*;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::cluster::*;
 use crate::sends::*;
@@ -22,6 +23,35 @@ fn import_cell(
     get_text(
         cluster.execute_request(1, create_request(cell, Operation::Import { value, settings })),
     )
+}
+
+#[test]
+fn sender_entry_of_disk_format_3_keeps_its_replies_through_a_message_and_a_restore() {
+    let send_message = |cluster: &mut ScriptedCluster, sequence| {
+        let message_id = Some(MessageId::new(SenderId(1000), sequence));
+        get_text(
+            cluster.execute_request(1, Request { message_id, ..create_call(CELL, "append", "") }),
+        )
+    };
+    let payload_hash = (xxh3_64_with_seed(b"", xxh3_64(b"append")) as u32).to_le_bytes();
+    let replies = Vec::from_iter((0..90u64).map(|sequence| {
+        (sequence, sequence + 1, payload_hash, None::<ErrorCode>, sequence.to_string())
+    }));
+    let (ranges, floor, activity) = (Vec::<(u64, u64)>::new(), None::<u64>, ([90u16, 0], 1u64));
+    let entry = codec::encode(&(false, 0u64, ranges, floor, 90u64, replies, activity));
+    let mut value = Value::default();
+    value[Section::Senders].set(&1000u64.to_le_bytes(), Some(entry.into()));
+
+    let cluster = &mut ScriptedCluster::new();
+    import_cell(cluster, CELL, value.encode()).unwrap();
+    send_message(cluster, 90).unwrap();
+    let restored = &mut ScriptedCluster::new();
+    import_cell(restored, CELL, export_cell(cluster, CELL)).unwrap();
+    for sequence in 0..90 {
+        let expected =
+            if sequence < 59 { Err(ErrorCode::AlreadyApplied) } else { Ok(sequence.to_string()) };
+        assert_eq!(send_message(restored, sequence), expected);
+    }
 }
 
 /// Restores [`CELL`] and [`SINK`] into a new cluster, and returns the final text of the latter.
