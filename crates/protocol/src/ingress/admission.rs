@@ -264,15 +264,7 @@ impl Ingress {
         if flow.is_stalled() && !has_room_for_backlog {
             return self.refuse_request(context, replicas, counter);
         }
-        // The successors of a repeated request wait for it, while they hold the flow's capacity.
-        let get_sequence =
-            |other: &PendingRequest| other.submission.request.message_id.map(|id| id.sequence);
-        let others = self.counters_by_cell[&cell].iter().rev().map(|other| &self.pending[other]);
-        let mut own_requests = others.filter(|other| other.sender == pending.sender);
-        let has_successor = is_ordered
-            && class == WorkClass::New
-            && own_requests.nth(1).is_some_and(|other| get_sequence(other) > get_sequence(pending));
-        flow.push_request(if has_successor { WorkClass::Committed } else { class }, request);
+        flow.push_request(class, request);
         admission.update_flow(now, cell);
         if let Some(excess) = admission.find_excess_request(cell) {
             self.refuse_request(context, replicas, excess);

@@ -189,8 +189,10 @@ impl Ingress {
     ) {
         let cell = submission.request.cell.id();
         let class = classify_request(&submission.request, submission.origin);
-        // A directory lookup belongs to a request that was admitted.
-        let is_admitted = matches!(submission.caller, Caller::Discovery(_));
+        // A directory lookup belongs to a request that was admitted. The successors of a repeated
+        // request wait for it, while they hold the credits and the memory that it would need.
+        let is_admitted = matches!(submission.caller, Caller::Discovery(_))
+            || self.has_pending_successor(cell, &submission.request);
         let memory_bytes = if is_admitted { 0 } else { get_request_bytes(&submission.request) };
         let is_reduced = context.node.memory.is_under_pressure && class == WorkClass::New;
         if !is_admitted

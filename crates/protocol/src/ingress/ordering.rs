@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use cellswarm_types::{CellId, StreamId};
+use cellswarm_types::{CellId, Request, StreamId};
 
 use super::routing::MIN_RETRANSMISSION_TIMEOUT;
 use super::{Ingress, PendingRequest, Stage};
@@ -36,6 +36,15 @@ impl Ingress {
     pub(super) fn awaits_predecessor(&self, counter: u64) -> bool {
         let key = self.pending.get(&counter).and_then(|pending| pending.get_predecessor_key());
         key.is_some_and(|key| self.streams.contains_key(&key))
+    }
+
+    /// True if a later request of the stream of `request` is pending.
+    pub(super) fn has_pending_successor(&self, cell: CellId, request: &Request) -> bool {
+        request.get_stream_position().is_some_and(|position| {
+            let keys =
+                (cell, position.stream, position.sequence)..=(cell, position.stream, u64::MAX);
+            self.streams.range(keys).any(|(&(.., sequence), _)| sequence > position.sequence)
+        })
     }
 
     /// Repeats the requests between `last_sequence` and request `counter`, which its host holds.

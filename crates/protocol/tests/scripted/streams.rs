@@ -29,6 +29,21 @@ fn create_lossy_cluster() -> ScriptedCluster {
     cluster
 }
 
+/// Submits request `sequence`. Those below `oldest_sequence` have been answered.
+fn submit_sequence(cluster: &mut ScriptedCluster, sequence: u64, oldest_sequence: u64) {
+    let predecessor = (sequence > oldest_sequence).then(|| sequence - 1);
+    let message_id = Some(MessageId {
+        kind: SenderKind::Connection { issued_at_s: 2, predecessor },
+        retry_window: Some(sequence - oldest_sequence),
+        ..MessageId::new(SenderId(1000), sequence)
+    });
+    let call = create_call(CELL, "apply_effects", codec::encode(&Effects::default()));
+    let (request, timeout) = (Request { message_id, ..call }, Duration::from_secs(100));
+    let TestNode { protocol, environment, .. } = &mut cluster.nodes[INGRESS];
+    let request_id = FIRST_REQUEST_ID + sequence;
+    protocol.submit_request(environment, request_id, request, timeout, OverloadPolicy::Wait);
+}
+
 /// Sends `request_count` requests at `rate` per second, and calls `inject_fault` each millisecond.
 /// Checks that each took effect once and in order, and returns the sorted latencies in milliseconds.
 fn run_stream(
@@ -44,28 +59,14 @@ fn run_stream(
             break;
         }
         inject_fault(cluster, time_ms);
-        let TestNode { protocol, environment, .. } = &mut cluster.nodes[INGRESS];
         while sent_count < (time_ms * rate / 1000).min(request_count).min(answered_count + 500) {
-            let predecessor = (sent_count > answered_count).then(|| sent_count - 1);
-            let message_id = Some(MessageId {
-                kind: SenderKind::Connection { issued_at_s: 2, predecessor },
-                retry_window: Some(sent_count - answered_count),
-                ..MessageId::new(SenderId(1000), sent_count)
-            });
-            let call = create_call(CELL, "apply_effects", codec::encode(&Effects::default()));
-            let (request, timeout) = (Request { message_id, ..call }, Duration::from_secs(100));
-            let request_id = FIRST_REQUEST_ID + sent_count;
-            protocol.submit_request(
-                environment,
-                request_id,
-                request,
-                timeout,
-                OverloadPolicy::Wait,
-            );
+            submit_sequence(cluster, sent_count, answered_count);
             sent_count += 1;
         }
         for sequence in answered_count.. {
-            let Some(result) = environment.results.get(&(FIRST_REQUEST_ID + sequence)) else {
+            let Some(result) =
+                cluster.nodes[INGRESS].environment.results.get(&(FIRST_REQUEST_ID + sequence))
+            else {
                 break;
             };
             versions.push(result.as_ref().unwrap().version);
@@ -86,6 +87,18 @@ fn stream_holds_its_rate_with_one_percent_loss() {
         latencies[1980]
     });
     assert!(percentiles.iter().all(|&latency_ms| latency_ms <= 250), "{percentiles:?}");
+}
+
+#[test]
+fn repeated_requests_pass_the_successors_that_hold_the_flow() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    // Requests 0 and 1 were refused, and their caller repeats them after a delay.
+    for sequences in [2..300, 0..2] {
+        sequences.for_each(|sequence| submit_sequence(&mut cluster, sequence, 0));
+        cluster.run_for(700);
+    }
+    let results = &cluster.nodes[INGRESS].environment.results;
+    assert_eq!(results.values().filter(|result| result.is_ok()).count(), 300);
 }
 
 #[test]
