@@ -6,6 +6,8 @@ Every ingress node and client maps a cell to its replicas, and all must agree, o
 32-bit ARM. A power strip or a rack must not take a cell's majority. Real sites have racks that
 cross strips, strips of very different sizes, and nodes without labels.
 
+[neighbors.md](neighbors.md) narrows the followers in larger swarms.
+
 ## Decisions
 
 **Cost function.** A member's cost is `-ln(1 - x) / weight` for a uniform hash `x` of its name and
