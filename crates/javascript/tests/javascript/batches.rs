@@ -1,11 +1,12 @@
 //! Runs that are prepared in a batch have the outcomes that they would have alone.
 
-use cellswarm_engine::testing::EngineDriver;
+use cellswarm_engine::Limits;
+use cellswarm_engine::testing::{EngineDriver, assert_error};
 use cellswarm_handler_api::RandomSequence;
-use cellswarm_types::{Engine, Invocation, RunOutcome};
+use cellswarm_types::{Engine, ErrorCode, Invocation, RunOutcome};
 use serde_json::json;
 
-use crate::create_driver;
+use crate::{create_driver, inspect_script};
 
 /// The log shows the random seed, and so whether the outcome is that of the prepared run.
 const SCRIPT: &str = "let runCount = 0;
@@ -97,4 +98,41 @@ fn range_writes_carry_only_the_edited_bytes() {
     expected[300..302].copy_from_slice(&[6, 1]);
     expected[2700..2702].copy_from_slice(&[8, 9]);
     assert_eq!(driver.state.get(b"blob"), Some(&expected[..]));
+}
+
+#[test]
+fn run_that_exceeds_a_limit_does_not_affect_the_rest_of_its_batch() {
+    let source = "export const textPayload = ['run'];
+        export default { run({ state }, source) {
+          state.put('count', (state.get('count') ?? 0) + 1);
+          eval(source);
+          return state.get('count');
+        } };";
+    inspect_script(source).unwrap();
+    let limits = Limits { max_fuel: 100_000_000, ..Limits::default() };
+    let (mut driver, mut expected_count) = (EngineDriver::with_limits(source, limits), 0);
+    for failing_source in
+        ["for (;;);", "[].includes.call({ length: 2 ** 53 - 1 }, 1)", "new Uint8Array(1 << 30)"]
+    {
+        // The first runs start the process, and show the engine that the type is fast.
+        for sources in [&[""; 50][..], &["", failing_source, ""]] {
+            let create_invocation = |driver: &mut EngineDriver, source| Invocation {
+                calendar: Default::default(),
+                ..driver.create_invocation("run", source)
+            };
+            let forecast =
+                sources.iter().map(|source| create_invocation(&mut driver, source)).collect();
+            driver.engine.prepare_runs(forecast);
+            for source in sources {
+                let invocation = create_invocation(&mut driver, source);
+                let result = driver.run_invocation(invocation).result;
+                if source.is_empty() {
+                    expected_count += 1;
+                    assert_eq!(result.unwrap().reply, expected_count.to_string());
+                } else {
+                    assert_error(result, ErrorCode::HandlerTrapped, "limit");
+                }
+            }
+        }
+    }
 }
