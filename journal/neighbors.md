@@ -63,7 +63,19 @@ configs would otherwise move right after `init`. Swarms of up to 12 members igno
 Single runs on 8 cores of a 32-core VM, with `--set scale_factor`. Commit 53b9805 has the switch. With so
 few boards, "all members" means 22 to 55 peers, so these runs understate the gain at 300.
 
-TABLE
+| Scenario, boards | All members | Neighbors |
+| --- | --- | --- |
+| `device-path` at 220/s each, 24, before batched wake-ups | Held; 8.7 packets, 796 µs | Held; 7.4 packets, 760 µs |
+| `device-path` at 400/s each, 24, for 22 s | 1.7% late; 5.6 packets, 409 µs on a busier VM | 0.14% late; 4.2 packets, 317 µs |
+| `two-strips`, 36 | Held; failover 1.03 s; 9.3 packets | Held; 1.06 s; 7.5 packets |
+| `reboot-wave`, 60 | Held; no move; 3 and 6 cells without a majority | Held; no move; none without a majority |
+| `uneven-labels`, 45 | Held; failover 1.51 s; 10.3 packets | Held; 1.43 s; 8.6 packets |
+| `repair`, 36 | Held; 2,547 steps within 6 s; 40 MiB | Held; 2,587 steps within 8 s; 68 MiB after 70 s, and still moving |
+| `add-boards`, 36 + 3 | Held; 42 MiB within 7 s | Held; 536 steps within 5 s; 33 MiB after 70 s, and still moving |
+
+No other run had a cell without a majority. The samples are 2 s apart, so the two repairs differ by one
+sample; each did its work in about 4 s. Neighbors are kept: they save packets in every scenario, and the
+extra movement was too slow to make messages late.
 
 ## Deferring two followers
 

@@ -156,7 +156,8 @@ impl Chain {
         self.fold_records(|| {})
     }
 
-    fn fold_records(self, mut report_progress: impl FnMut()) -> StorageResult<CellState> {
+    /// Like [`Self::read_state`], and calls `report_progress` after each record.
+    pub fn fold_records(self, mut report_progress: impl FnMut()) -> StorageResult<CellState> {
         let mut state = CellState::Absent;
         self.read_records(|record| {
             state.apply_record(record);
@@ -205,7 +206,11 @@ impl IncrementalFold {
     }
 
     /// Applies entries until they reach `byte_count`. Returns the state after the last one.
-    pub fn apply_entries(&mut self, byte_count: u64) -> StorageResult<Option<CellState>> {
+    pub fn apply_entries(
+        &mut self,
+        byte_count: u64,
+        mut report_progress: impl FnMut(),
+    ) -> StorageResult<Option<CellState>> {
         let Some(mut part) = self.parts.pop_front() else {
             return Ok(Some(
                 std::mem::replace(&mut self.state, CellState::Absent).verify_checksum(),
@@ -222,7 +227,10 @@ impl IncrementalFold {
             let unsynced_records = std::mem::take(&mut part.unsynced_records);
             self.parts.push_front(ChainPart { locations, unsynced_records, ..part.clone() });
         }
-        Chain { parts: vec![part] }.read_records(|record| self.state.apply_record(record))?;
+        Chain { parts: vec![part] }.read_records(|record| {
+            self.state.apply_record(record);
+            report_progress();
+        })?;
         Ok(None)
     }
 }

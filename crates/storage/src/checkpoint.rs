@@ -3,6 +3,7 @@
 //! A cell's deltas are only concatenated until they are as long as its value; then they are folded
 //! into it. So rewriting values costs about as many bytes as the deltas themselves.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use cellswarm_types::{CellId, LogRecord, RecordUpdate};
@@ -21,7 +22,11 @@ const MAX_NEWER_ENTRY_COUNT: u32 = 120_000;
 /// A step reads at most this multiple of the bytes that it may write.
 const STEP_INPUT_FACTOR: u64 = 8;
 /// Applying deltas takes CPU time, so a step of a long fold takes this fraction of the step size.
-pub(crate) const FOLD_STEP_DIVISOR: u64 = 16;
+const FOLD_STEP_DIVISOR: u64 = 16;
+
+/// Gets the approximate fraction of the checkpoint that is done, after each record. It may block,
+/// and returns false to end the step after the current cell.
+pub(crate) type ProgressCallback<'a> = &'a mut dyn FnMut(f64) -> bool;
 
 pub(crate) struct Checkpoint {
     /// Every source that existed at the start.
@@ -31,6 +36,8 @@ pub(crate) struct Checkpoint {
     remaining_cells: std::vec::IntoIter<CellId>,
     /// The cell whose deltas exceed one step, while they are being folded.
     long_fold: Option<(CellId, IncrementalFold)>,
+    input_entry_count: u32,
+    read_record_count: u32,
     output: Snapshot,
 }
 
@@ -58,7 +65,11 @@ impl Checkpoint {
         let name = get_snapshot_name(shared.replica, snapshot_number);
         let file = shared.directory.create_file(&name)?;
         let output = Snapshot::new(shared.replica, snapshot_number, file);
+        let snapshot_counts = inputs.snapshots.iter().map(|snapshot| snapshot.get_entry_count());
+        let segment_counts = inputs.segments.iter().map(|segment| segment.get_entry_count());
         Ok(Self {
+            input_entry_count: snapshot_counts.chain(segment_counts).sum(),
+            read_record_count: 0,
             remaining_cells: inputs.list_cells().into_iter(),
             layout,
             inputs,
@@ -81,18 +92,28 @@ impl Checkpoint {
         &mut self,
         step_bytes: u64,
         damaged_cells: &mut Vec<CellId>,
+        report_progress: ProgressCallback,
     ) -> StorageResult<()> {
+        let (may_continue, total_count) = (Cell::new(true), f64::from(self.input_entry_count));
+        let mut count_record = |count: &mut u32| {
+            *count += 1;
+            may_continue.set(report_progress((f64::from(*count) / total_count).min(1.0)));
+        };
         let offset = self.output.get_length();
         let (mut buffer, mut input_bytes) = (Vec::new(), 0);
         if let Some((cell, mut fold)) = self.long_fold.take() {
-            let Some(state) = fold.apply_entries(step_bytes / FOLD_STEP_DIVISOR)? else {
+            let Some(state) = fold.apply_entries(step_bytes / FOLD_STEP_DIVISOR, || {
+                count_record(&mut self.read_record_count)
+            })?
+            else {
                 self.long_fold = Some((cell, fold));
                 return Ok(());
             };
             let records = convert_to_records(cell, state, self.select_chain(cell), damaged_cells)?;
             self.append_entry(cell, &records, &mut buffer);
         }
-        while (buffer.len() as u64) < step_bytes
+        while may_continue.get()
+            && (buffer.len() as u64) < step_bytes
             && input_bytes < STEP_INPUT_FACTOR * step_bytes
             && let Some(cell) = self.remaining_cells.next()
         {
@@ -102,7 +123,9 @@ impl Checkpoint {
                 break;
             }
             input_bytes += chain.list_entry_lengths().sum::<u64>();
-            let records = compact_chain(cell, chain, damaged_cells)?;
+            let records = compact_chain(cell, chain, damaged_cells, || {
+                count_record(&mut self.read_record_count)
+            })?;
             self.append_entry(cell, &records, &mut buffer);
         }
         self.output.source.file.write_all_at(&buffer, offset)?;
@@ -161,11 +184,12 @@ fn compact_chain(
     cell: CellId,
     chain: Chain,
     damaged_cells: &mut Vec<CellId>,
+    report_progress: impl FnMut(),
 ) -> StorageResult<Vec<LogRecord>> {
     if !chain.has_base() || chain.list_entry_lengths().count() == 1 {
-        return concatenate_deltas(chain);
+        return concatenate_deltas(chain, report_progress);
     }
-    convert_to_records(cell, chain.clone().read_state()?, chain, damaged_cells)
+    convert_to_records(cell, chain.clone().fold_records(report_progress)?, chain, damaged_cells)
 }
 
 /// `state` is the result of folding `chain`.
@@ -182,16 +206,20 @@ fn convert_to_records(
         }
         CellState::Damaged => {
             damaged_cells.push(cell);
-            concatenate_deltas(chain)?
+            concatenate_deltas(chain, || {})?
         }
         CellState::Tombstone(config) => vec![LogRecord::Tombstone { cell, config }],
     })
 }
 
 /// Returns the records of `chain`, with consecutive `Accept`s of one ballot merged into one.
-fn concatenate_deltas(chain: Chain) -> StorageResult<Vec<LogRecord>> {
+fn concatenate_deltas(
+    chain: Chain,
+    mut report_progress: impl FnMut(),
+) -> StorageResult<Vec<LogRecord>> {
     let mut records = Vec::new();
     chain.read_records(|record| {
+        report_progress();
         if let Some(LogRecord::Update { update: previous, .. }) = records.last_mut()
             && let RecordUpdate::Accept { ballot, delta: previous_delta, .. } = previous
             && let LogRecord::Update { update, .. } = &record

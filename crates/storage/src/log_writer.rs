@@ -29,6 +29,7 @@ const MAX_LOG_GROWTH_FACTOR: u64 = 8;
 const CHECKPOINT_ENTRY_COUNT: u32 = 110_000;
 /// Bounds the index of the active segment at 6 MiB while a checkpoint runs.
 const MAX_ACTIVE_ENTRY_COUNT: u32 = 480_000;
+pub(crate) const FULL_PPM: u64 = 1_000_000;
 
 pub(crate) struct LogWriter {
     shared: Arc<Shared>,
@@ -59,14 +60,11 @@ impl LogWriter {
         self.buffer.len() as u64
     }
 
-    pub fn get_active_bytes(&self) -> u64 {
-        self.commit_offset
-    }
-
-    /// Returns how full the active file is. At 100 percent the next checkpoint is due.
-    pub fn get_fill_percent(&self) -> u64 {
-        let entry_percent = self.segment.get_entry_count() / (CHECKPOINT_ENTRY_COUNT / 100);
-        (100 * self.commit_offset / self.shared.options.log_bytes).max(entry_percent.into())
+    /// Returns how full the active file is. At [`FULL_PPM`] the next checkpoint is due.
+    pub fn get_fill_ppm(&self) -> u64 {
+        let entry_ppm = FULL_PPM * u64::from(self.segment.get_entry_count())
+            / u64::from(CHECKPOINT_ENTRY_COUNT);
+        (FULL_PPM * self.commit_offset / self.shared.options.log_bytes).max(entry_ppm)
     }
 
     /// Returns true if appends must wait for the running checkpoint.
@@ -155,7 +153,7 @@ impl LogWriter {
 
     fn switch_file_if_due(&mut self) {
         let successor = self.segment.get_successor();
-        let is_file_full = self.get_fill_percent() >= 100;
+        let is_file_full = self.get_fill_ppm() >= FULL_PPM;
         let mut state = self.shared.lock_state();
         let is_due = is_file_full || state.layout.segments.len() >= MAX_SEGMENT_COUNT;
         let other_file = &mut self.files[usize::from(successor.is_in_second_file)];

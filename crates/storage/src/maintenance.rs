@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cellswarm_types::CellId;
 
 use crate::StorageResult;
-use crate::checkpoint::{Checkpoint, FOLD_STEP_DIVISOR, LayoutChange};
+use crate::checkpoint::{Checkpoint, LayoutChange, ProgressCallback};
 use crate::manifest::Manifest;
 use crate::scrub::Scrub;
 use crate::shared::Shared;
@@ -29,16 +29,10 @@ impl Maintenance {
         state.failure.is_none() && (self.needs_cleanup || state.needs_checkpoint())
     }
 
-    /// Returns the bytes of deltas that the next step applies, if it continues a long fold.
-    pub fn get_fold_step_bytes(&self) -> Option<u64> {
-        self.checkpoint.as_ref().filter(|checkpoint| checkpoint.has_long_fold())?;
-        Some(self.shared.options.step_bytes / FOLD_STEP_DIVISOR)
-    }
-
     /// Returns the cells whose values the step found damaged.
-    pub fn run_step(&mut self) -> StorageResult<Vec<CellId>> {
+    pub fn run_step(&mut self, report_progress: ProgressCallback) -> StorageResult<Vec<CellId>> {
         let mut damaged_cells = Vec::new();
-        self.run_operation(|this| this.advance_checkpoint(&mut damaged_cells))?;
+        self.run_operation(|this| this.advance_checkpoint(&mut damaged_cells, report_progress))?;
         Ok(damaged_cells)
     }
 
@@ -68,13 +62,21 @@ impl Maintenance {
         })
     }
 
-    fn advance_checkpoint(&mut self, damaged_cells: &mut Vec<CellId>) -> StorageResult<()> {
+    fn advance_checkpoint(
+        &mut self,
+        damaged_cells: &mut Vec<CellId>,
+        report_progress: ProgressCallback,
+    ) -> StorageResult<()> {
         if let Some(checkpoint) = self.checkpoint.take_if(|checkpoint| checkpoint.is_complete()) {
             self.shared.directory.sync_entries()?;
             self.publish_layout(Some(&checkpoint.into_layout_change()))?;
             self.shared.directory.lock_statistics().checkpoint_count += 1;
         } else if let Some(checkpoint) = &mut self.checkpoint {
-            checkpoint.write_step(self.shared.options.step_bytes, damaged_cells)?;
+            checkpoint.write_step(
+                self.shared.options.step_bytes,
+                damaged_cells,
+                report_progress,
+            )?;
         } else if self.shared.lock_state().needs_checkpoint() {
             self.checkpoint = Some(Checkpoint::start(&self.shared, self.manifest.sequence)?);
         }

@@ -103,7 +103,7 @@ impl Store {
     /// Advances the checkpoint, if one is due, by about `step_bytes` or one value. Returns the
     /// cells whose deltas it could not fold. Their records stay as they are.
     pub fn run_maintenance_step(&mut self) -> StorageResult<Vec<CellId>> {
-        self.maintenance.run_step()
+        self.maintenance.run_step(&mut |_| true)
     }
 
     /// Records the synced position if it changed, so that recovery treats damage below it as
