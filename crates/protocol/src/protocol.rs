@@ -272,11 +272,6 @@ impl Protocol {
         }
     }
 
-    /// Returns the number of requests that this node has in progress, as an ingress or as a replica.
-    pub fn count_requests(&self) -> usize {
-        self.components.ingress.count_requests().max(self.node.deliveries.count_requests())
-    }
-
     /// Includes the dormant replicas.
     pub fn list_replicas(&self) -> impl Iterator<Item = ReplicaSummary> {
         let replicas = &self.components.replicas;

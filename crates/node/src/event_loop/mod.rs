@@ -209,7 +209,7 @@ impl EventLoop {
         }
         self.dispatch_events();
         self.deliver_updates(batch_time);
-        self.pause_policy.schedule_pause(batch_time, now, port, self.runtime.count_requests());
+        self.pause_policy.schedule_pause(batch_time, now, port);
         if has_more_requests || has_more_datagrams || self.is_stopped() {
             return Poll::Ready(());
         }

@@ -20,10 +20,6 @@ const MIN_PAUSE: Duration = Duration::from_millis(1);
 const MIN_SYNC_DURATION: Duration = Duration::from_millis(5);
 /// With this many further records in a sync, a pause is as long as the interval between syncs.
 const RECORDS_PER_INTERVAL: f32 = 32.0;
-/// A hot cell merges many requests into one record, and an ingress writes none. So each request in
-/// progress also justifies this much of a pause.
-const PAUSE_PER_REQUEST: Duration = Duration::from_micros(50);
-const MAX_REQUEST_PAUSE: Duration = Duration::from_millis(5);
 /// The weight of a sync in the moving averages.
 const SAMPLE_WEIGHT: f32 = 1.0 / 16.0;
 /// A node is idle after this long without a sync.
@@ -73,27 +69,12 @@ impl PausePolicy {
     }
 
     /// Schedules a pause from `start_time`, unless an earlier iteration of this wake-up has done so.
-    pub fn schedule_pause(
-        &self,
-        start_time: Instant,
-        now: Timestamp,
-        port: &DatagramPort,
-        request_count: usize,
-    ) {
+    pub fn schedule_pause(&self, start_time: Instant, now: Timestamp, port: &DatagramPort) {
         let link_pause = port.was_recently_saturated(now).then_some(SATURATED_LINK_PAUSE);
         // With unsent datagrams, a pause would leave a fast link idle.
-        let pause = self
-            .compute_pause(now)
-            .max(self.compute_request_pause(request_count))
-            .max(link_pause)
-            .filter(|_| !port.has_unsent_datagrams());
+        let pause =
+            self.compute_pause(now).max(link_pause).filter(|_| !port.has_unsent_datagrams());
         PAUSE_END.set(pause.map(|pause| PAUSE_END.get().unwrap_or(start_time + pause)));
-    }
-
-    fn compute_request_pause(&self, request_count: usize) -> Option<Duration> {
-        let pause = MAX_REQUEST_PAUSE.min(PAUSE_PER_REQUEST * request_count as u32);
-        (pause >= MIN_PAUSE && self.sync_seconds >= MIN_SYNC_DURATION.as_secs_f32())
-            .then_some(pause)
     }
 
     fn compute_pause(&self, now: Timestamp) -> Option<Duration> {
@@ -126,16 +107,6 @@ mod tests {
     fn pause_grows_with_the_load_on_a_slow_disk() {
         assert_eq!([9, 1000].map(|count| compute_pause_ms(12, 12, count)), [Some(3), Some(10)]);
         assert_eq!(compute_pause_ms(12, 50, 9), Some(10));
-    }
-
-    #[test]
-    fn requests_in_progress_cause_a_pause_only_on_a_slow_disk() {
-        let compute_pause = |(sync_seconds, request_count)| {
-            let policy = PausePolicy { sync_seconds, ..PausePolicy::default() };
-            policy.compute_request_pause(request_count).map(|pause| pause.as_millis())
-        };
-        let cases = [(0.012, 1), (0.012, 40), (0.012, 1000), (0.002, 1000)];
-        assert_eq!(cases.map(compute_pause), [None, Some(2), Some(5), None]);
     }
 
     #[test]

@@ -257,11 +257,6 @@ impl<E: Engine> Runtime<E> {
         self.protocol.iter().flat_map(Protocol::list_replicas)
     }
 
-    /// Returns the number of requests in progress.
-    pub fn count_requests(&self) -> usize {
-        self.protocol.as_ref().map_or(0, Protocol::count_requests)
-    }
-
     pub fn get_statistics(&self) -> Statistics {
         let Context { local, membership, transport, disk, .. } = &self.context;
         Statistics {
