@@ -70,9 +70,28 @@ by themselves. Nor were the inline key comparison, and decoding timers only afte
   then went through a worker thread, which took 13% of a node at 400 messages/s. The script process now reports its
   CPU time, and that thread has left the profile.
 - **The first forecast ignored the reorder buffer.** A request that closes a gap releases others into the middle of the
-  queue, and every later outcome of the batch is then for the wrong state.
+  queue, and every later outcome of the batch is then for the wrong state. The script process then had 7% of
+  the host's samples in the kernel, against 3.4% before. With held requests in the forecast it has 4.5%, and 98% of the runs
+  again use a prepared outcome.
+- **A cache of small blocks** in front of glibc's allocator, and **a permanent CPU affinity** (both in commit 2af99c1),
+  gained nothing beyond the noise, and were removed. Answered per second, one run each, without proxies:
+
+  | Offered | Neither | Block cache | Both |
+  | --- | --- | --- | --- |
+  | 2,000, before the forecast had held requests | 1,499 | 1,554 | |
+  | 2,800 | 2,024 | 1,750 | 1,938 |
+
+  The cache cut the samples in libc from 13% to 6%, but most of them moved to the node's own code.
+- **Comparing a page before restoring it** raised the share of copies and comparisons from 12% to 16%.
 - **The heap's restoration and JSON** were expected to dominate a batched run. The profile is flat: copies take
   15%, and no other function over 4%. Neither was redesigned.
+
+## What remains
+
+On a saturated hot host the script process takes about 28% of the quota, or 25 to 28 µs per run: five times the
+estimate. The host runs for 2 ms in every 10, so its caches are probably cold for much of each batch. In the node,
+table lookups take 4.6%, deltas 1.6%, and the engine with its transactions 3.4%, allocation excluded.
+On the device path at 400 messages/s per board, the script process takes 16% of 312 µs per message.
 
 ## Memory outside the script's heap
 
