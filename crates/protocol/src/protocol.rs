@@ -14,9 +14,11 @@ use crate::delivery::Delivery;
 use crate::ingress::{Caller, Ingress, OverloadPolicy, QueueCapacity, Submission};
 use crate::maintenance::Maintenance;
 use crate::message::{Message, Origin};
+use crate::proxy::Proxies;
 use crate::record::Record;
 use crate::replica::Replica;
 use crate::replica_table::ReplicaTable;
+use crate::run_forecast::prepare_ready_cells;
 use crate::subscription::Subscriptions;
 use crate::{Environment, ReplicaSummary, RequestId, Settings, Statistics};
 
@@ -32,6 +34,7 @@ pub struct Protocol {
 
 struct Components {
     ingress: Ingress,
+    proxies: Proxies,
     replicas: ReplicaTable,
     maintenance: Maintenance,
     subscriptions: Subscriptions,
@@ -43,6 +46,7 @@ impl Protocol {
         let replicas = ReplicaTable::new(stored);
         let components = Components {
             ingress: Ingress::new(&settings),
+            proxies: Proxies::default(),
             replicas,
             maintenance: Maintenance::default(),
             subscriptions: Subscriptions::default(),
@@ -106,7 +110,9 @@ impl Protocol {
         from: ReplicaId,
         message: &[u8],
     ) {
+        let trace_length = message.len();
         let Ok(message) = decode::<Message>(message) else { return };
+        crate::trace::count(false, &message, trace_length);
         let (components, context) = &mut self.split(environment);
         if message.is_answer() {
             context.node.peers.record_answer(from, context.now);
@@ -168,6 +174,7 @@ impl Protocol {
         let queue_delay = context.environment.get_queue_delay();
         let message_count = context.node.statistics.count_messages();
         context.node.scheduler.start_turn(context.now, queue_delay, message_count);
+        crate::trace::print(context, queue_delay);
         components.replicas.wake_due_cells(context);
         components.process_ready_work(context);
         components.ingress.release_requests(context, &components.replicas);
@@ -178,6 +185,7 @@ impl Protocol {
             &components.subscriptions,
         );
         components.process_ready_work(context);
+        let proxy_time = components.proxies.advance(context, &mut components.replicas);
         let subscription_time = components.advance_subscriptions(context);
         context.close_batches();
         components.replicas.evict_values(context);
@@ -186,6 +194,7 @@ impl Protocol {
             components.ingress.get_next_timeout(context.now),
             context.node.cell_schedule.get_next_time(),
             subscription_time,
+            proxy_time,
         ];
         timeouts.into_iter().flatten().fold(next_tick_at, Timestamp::min)
     }
@@ -295,18 +304,30 @@ impl Protocol {
 
 impl Components {
     fn dispatch_message(&mut self, context: &mut Context, from: ReplicaId, message: Message) {
-        let Self { ingress, replicas, .. } = self;
+        let Self { ingress, proxies, replicas, .. } = self;
         match message {
             Message::Register { cell, epoch, body } => {
                 replicas.handle_message(context, from, cell, epoch, body)
             }
+            Message::Request(forwarded)
+                if forwarded.uses_proxy && forwarded.return_path.is_empty() =>
+            {
+                proxies.handle_request(context, Delivery::new(from, forwarded, context.now))
+            }
+            Message::Requests(batch) => replicas.handle_request_batch(context, from, &batch),
+            Message::RequestsLost { cell, indexes } => {
+                proxies.handle_loss(context, from, cell, indexes)
+            }
             Message::Request(forwarded) => {
                 replicas.handle_request(context, Delivery::new(from, forwarded, context.now))
             }
-            Message::Reply(mut reply) => match reply.return_path.pop() {
-                Some(previous_hop) => context.send(previous_hop, Message::Reply(reply)),
-                None => ingress.handle_reply(context, replicas, from, reply),
-            },
+            Message::Reply(mut reply) => {
+                proxies.record_reply(context.now, from, &mut reply);
+                match reply.return_path.pop() {
+                    Some(previous_hop) => context.send(previous_hop, Message::Reply(reply)),
+                    None => ingress.handle_reply(context, replicas, from, reply),
+                }
+            }
             Message::Ping { sent_at_us } => context.send(
                 from,
                 Message::Pong {
@@ -356,6 +377,7 @@ impl Components {
 
     /// Cells are polled last, so that one poll sees all the inputs that are waiting.
     fn process_ready_work(&mut self, context: &mut Context) {
+        let mut prepared_cell_count = 0;
         loop {
             if let Some(message) = context.node.local_messages.pop_front() {
                 self.dispatch_message(context, context.local_replica(), message);
@@ -368,9 +390,12 @@ impl Components {
                         host.handle_send_result(context, &cell, key, result);
                     }
                 });
+            } else if prepared_cell_count == 0 && context.node.scheduler.has_ready_cells() {
+                prepared_cell_count = prepare_ready_cells(context, &mut self.replicas).max(1);
             } else if let Some(cell) =
                 context.node.scheduler.pop_ready_cell(context.node.statistics.count_messages())
             {
+                prepared_cell_count -= 1;
                 self.replicas.poll_cell(context, cell);
             } else {
                 return;

@@ -19,8 +19,10 @@ use crate::delivery::Delivery;
 use crate::dormancy::DormantTable;
 use crate::host::Host;
 use crate::message::{Message, RegisterMessage, ReplyStatus};
+use crate::proxy::RequestBatch;
 use crate::record::Record;
 use crate::replica::{Replica, request_snapshot, unpack_snapshot};
+use crate::run_forecast::RunForecast;
 use crate::subscription::Notice;
 
 /// Bounds the work of one eviction pass, in which every value may be in use.
@@ -232,6 +234,17 @@ impl ReplicaTable {
         }
     }
 
+    pub fn forecast_runs(
+        &mut self,
+        context: &mut Context,
+        cell: CellId,
+        forecast: &mut RunForecast,
+    ) {
+        if let Some(entry) = self.entries.get_mut(&cell) {
+            entry.replica.forecast_runs(context, forecast);
+        }
+    }
+
     pub fn poll_cell(&mut self, context: &mut Context, cell: CellId) {
         let Some(entry) = self.entries.get_mut(&cell) else { return };
         entry.is_ready = false;
@@ -257,6 +270,24 @@ impl ReplicaTable {
         };
         entry.is_recently_used = true;
         self.update(context, cell, |replica, context| replica.handle_request(context, delivery));
+    }
+
+    pub fn handle_request_batch(
+        &mut self,
+        context: &mut Context,
+        proxy: ReplicaId,
+        batch: &RequestBatch,
+    ) {
+        for forwarded in batch.decode_requests() {
+            let mut delivery = Delivery::new(proxy, forwarded, context.now);
+            delivery.is_admitted = true;
+            self.handle_request(context, delivery);
+        }
+        let host = self.entries.get_mut(&batch.cell).and_then(|entry| entry.replica.get_host_mut());
+        if let Some(indexes) = host.and_then(|host| host.fan_in.detect_loss(proxy, &batch.indexes))
+        {
+            context.send(proxy, Message::RequestsLost { cell: batch.cell, indexes });
+        }
     }
 
     pub fn handle_message(

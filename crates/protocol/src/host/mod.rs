@@ -8,6 +8,7 @@
 mod admission;
 mod event_gate;
 mod execution;
+mod fan_in;
 mod inbox_evictor;
 mod outbox_sender;
 mod output_gate;
@@ -20,6 +21,7 @@ mod sends;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+pub(crate) use admission::CreditDelay;
 use admission::HostAdmission;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
@@ -28,6 +30,7 @@ use cellswarm_types::{
 };
 use event_gate::EventGate;
 use execution::{DeferredJob, Job};
+use fan_in::FanIn;
 use inbox_evictor::InboxEvictor;
 use outbox_sender::OutboxSender;
 use output_gate::OutputGate;
@@ -81,6 +84,7 @@ pub(crate) struct Host {
     may_need_inbox_eviction: bool,
     deferred_job: Option<Box<DeferredJob>>,
     pub admission: HostAdmission,
+    pub fan_in: FanIn,
     was_last_job_timer: bool,
     /// The longest recent reply. It decays with each shorter one.
     peak_answer_bytes: u32,
@@ -110,6 +114,7 @@ impl Host {
             may_need_inbox_eviction: false,
             deferred_job: None,
             admission: HostAdmission::default(),
+            fan_in: FanIn::default(),
             was_last_job_timer: false,
             peak_answer_bytes: 0,
             event_gate: EventGate::new(adopted.version),
@@ -126,6 +131,7 @@ impl Host {
     ) -> Option<Timestamp> {
         let now = context.now;
         self.handover.take_if(|handover| handover.ends_at <= now);
+        self.fan_in.update_proxies(self.replication.list_responsive_followers(context));
         if let Some(committed) = self.replication.committed() {
             self.event_gate.release_segments(
                 &record.header().name,
@@ -134,10 +140,10 @@ impl Host {
             );
         }
         // This makes room for further answers.
-        self.gate.release_answers(context, self.replication.committed());
+        self.gate.release_answers(context, self.replication.committed(), &self.fan_in);
         let is_open = record.get_next_config().is_none() || is_mutation_active("serve_after_seal");
         let execution_time = if is_open { self.execute(context, record, queue) } else { None };
-        self.gate.release_answers(context, self.replication.committed());
+        self.gate.release_answers(context, self.replication.committed(), &self.fan_in);
         let poll_times = [
             execution_time,
             self.propose_when_due(context, record),
@@ -314,7 +320,12 @@ impl Host {
         context: &mut Context,
         record: &mut Record,
     ) -> Option<Timestamp> {
-        let due_at = self.proposed_at + BATCH_INTERVAL;
+        let due_at = self.proposed_at
+            + if self.fan_in.is_hot() {
+                Duration::from_millis(crate::sw!("X_BATCH", 25))
+            } else {
+                BATCH_INTERVAL
+            };
         if self.replication.commit_waiting_since().is_none() || due_at <= context.now {
             self.propose_changes(context, record);
         }

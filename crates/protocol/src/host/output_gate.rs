@@ -13,6 +13,7 @@ use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{CellResult, Timestamp, Version};
 use smallvec::{SmallVec, smallvec};
 
+use super::fan_in::FanIn;
 use super::replication::Replication;
 use crate::context::Context;
 use crate::delivery::Delivery;
@@ -105,14 +106,20 @@ impl OutputGate {
     }
 
     /// Sends the answers that are now true.
-    pub fn release_answers(&mut self, context: &mut Context, committed: Option<Version>) {
+    pub fn release_answers(
+        &mut self,
+        context: &mut Context,
+        committed: Option<Version>,
+        fan_in: &FanIn,
+    ) {
         let committed =
             if is_mutation_active("answer_before_commit") { Some(Version::MAX) } else { committed };
         for queue in [&mut self.writes, &mut self.reads] {
-            while let Some(answer) = queue.pop_front_if(|answer| {
+            while let Some(mut answer) = queue.pop_front_if(|answer| {
                 Some(answer.version) <= committed && answer.read_round <= self.confirmed_round
             }) {
                 self.byte_count -= answer.count_bytes();
+                answer.delivery.feedback.proxy = fan_in.select_proxy(answer.delivery.get_ingress());
                 answer.delivery.reply(context, ReplyStatus::Completed(answer.result));
             }
         }

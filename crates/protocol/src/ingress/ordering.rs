@@ -108,7 +108,12 @@ impl Ingress {
         counters.filter(|counter| is_selected(&self.pending[counter])).collect()
     }
 
-    fn resend_request(&mut self, context: &mut Context, replicas: &ReplicaTable, counter: u64) {
+    pub(super) fn resend_request(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        counter: u64,
+    ) {
         self.pending.entry(counter).and_modify(|pending| pending.resend_at = context.now);
         self.route_request(context, replicas, counter);
     }

@@ -28,6 +28,7 @@ use crate::delivery::{Delivery, get_request_cost};
 use crate::host::Host;
 use crate::message::{Message, RegisterMessage, ReplyStatus};
 use crate::record::{Record, VoteSet};
+use crate::run_forecast::RunForecast;
 use crate::transitions::ResignationReason;
 
 /// Committed work passes only calls that have waited for less than this.
@@ -75,6 +76,12 @@ impl Replica {
         if let Role::Host(host) = &mut self.role { Some(host) } else { None }
     }
 
+    /// Returns the host that this replica follows, if it has just heard from it.
+    pub fn get_responsive_host(&self, context: &Context) -> Option<ReplicaId> {
+        let host = self.record.header().promised.proposer;
+        self.election.get_next_hop(context).filter(|&next_hop| next_hop == host)
+    }
+
     /// True from the start of a campaign until its first commit.
     pub fn is_activating(&self) -> bool {
         match &self.role {
@@ -117,10 +124,13 @@ impl Replica {
         if lacks_majority || self.declines_new_cell(context) {
             return delivery.reply(context, ReplyStatus::Refused);
         }
-        let Some(delivery) = delivery.register(context) else { return };
+        let Some(mut delivery) = delivery.register(context) else { return };
         if let Role::Host(host) = &mut self.role {
             let cell = self.record.cell;
+            let ingress = delivery.get_ingress();
+            host.fan_in.record_request(context.now, ingress, delivery.forwarded.uses_proxy);
             if host.admission.must_refuse_request(context, cell, &self.queue, &delivery) {
+                delivery.feedback.proxy = host.fan_in.select_proxy(ingress);
                 let feedback = host.admission.create_refusal_feedback(context.now);
                 return delivery.refuse(context, feedback);
             }
@@ -140,6 +150,25 @@ impl Replica {
         } else {
             self.queue.push_back(delivery);
         }
+    }
+
+    /// Adds the runs that the next poll will probably start to `forecast`.
+    pub fn forecast_runs(&mut self, context: &mut Context, forecast: &mut RunForecast) {
+        let Role::Host(host) = &mut self.role else { return };
+        let request_count = host.count_startable_requests(context, &self.record, &self.queue);
+        if request_count > 0
+            && context.environment.can_prepare_runs(self.record.header().name.type_name())
+        {
+            let requests =
+                self.queue.iter().take(request_count).map(|delivery| &delivery.forwarded.request);
+            host.transact(context, &mut self.record, |transaction| {
+                forecast.add_requests(transaction, requests)
+            });
+        }
+    }
+
+    pub fn count_queued_requests(&self) -> usize {
+        self.queue.len()
     }
 
     /// Returns the class of the work that the next poll does.

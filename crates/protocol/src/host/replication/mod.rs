@@ -131,6 +131,17 @@ impl Replication {
         })
     }
 
+    /// Returns the other members that answer, or have not had the time to.
+    pub fn list_responsive_followers(&self, context: &Context) -> impl Iterator<Item = ReplicaId> {
+        let followers = self.followers.iter().filter(|follower| {
+            follower.replica != self.ballot.proposer
+                && follower.retry_count < MAX_CATCH_UP_RETRIES
+                && !context.has_failed(follower.replica)
+                && !context.is_unreachable(follower.replica)
+        });
+        followers.map(|follower| follower.replica)
+    }
+
     /// True if every member has synced the last proposed value.
     pub fn is_acknowledged_by_all(&self) -> bool {
         self.followers.iter().all(|follower| follower.acknowledged == Some(self.proposed.version))
