@@ -38,10 +38,9 @@ impl FanIn {
         if self.sample_ends_at <= now {
             // The first request to a new host shows whether the cell was hot before.
             let is_first = self.request_count == 0;
-            let is_recent = now - self.sample_ends_at < SAMPLE_DURATION;
             if is_first && uses_proxy {
                 self.hot.get_or_insert_default();
-            } else if !is_recent || !self.has_reached_thresholds(2) {
+            } else if !self.is_hot(now) || !self.has_reached_thresholds(2) {
                 self.hot = None;
             }
             (self.sample_ends_at, self.request_count, self.ingress_bits) =
@@ -54,8 +53,8 @@ impl FanIn {
         }
     }
 
-    pub fn is_hot(&self) -> bool {
-        self.hot.is_some()
+    pub fn is_hot(&self, now: Timestamp) -> bool {
+        self.hot.is_some() && now < self.sample_ends_at + SAMPLE_DURATION
     }
 
     /// Takes the `followers` that can be proxies. Only a hot cell evaluates the iterator.

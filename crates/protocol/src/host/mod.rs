@@ -321,8 +321,8 @@ impl Host {
         record: &mut Record,
     ) -> Option<Timestamp> {
         let due_at = self.proposed_at
-            + if self.fan_in.is_hot() {
-                Duration::from_millis(crate::sw!("X_BATCH", 25))
+            + if self.fan_in.is_hot(context.now) {
+                Duration::from_millis(crate::sw!("X_PROPOSE", 25))
             } else {
                 BATCH_INTERVAL
             };

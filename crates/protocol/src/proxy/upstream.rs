@@ -69,6 +69,8 @@ pub(super) struct Upstream {
     batch_due_at: Timestamp,
     /// The host runs requests in order, so none below this index is still in its queue.
     first_queued_index: u64,
+    /// It commits writes in order too, so one below this index has lost its reply.
+    first_uncommitted_index: u64,
     /// Since when an answer has been due.
     progress_at: Timestamp,
     /// The times of the answers within [`WINDOW_DURATION`].
@@ -87,6 +89,7 @@ impl Upstream {
             batch_indexes: 0..0,
             batch_due_at: Timestamp::default(),
             first_queued_index: 0,
+            first_uncommitted_index: 0,
             progress_at: Timestamp::default(),
             answer_times: VecDeque::new(),
             mean_latency: Duration::ZERO,
@@ -98,7 +101,7 @@ impl Upstream {
         let index = *self.indexes_by_key.get(&key)?;
         let request = &self.history[(index - self.get_first_index()) as usize];
         match &request.state {
-            RequestState::InFlight => (index >= self.first_queued_index
+            RequestState::InFlight => (index >= self.first_uncommitted_index
                 && now - request.sent_at.max(self.progress_at) < REPLY_TIMEOUT)
                 .then_some(ReplyStatus::Pending),
             RequestState::Answered(response) => Some(ReplyStatus::Completed(Ok(response.clone()))),
@@ -155,6 +158,9 @@ impl Upstream {
             && !result.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded)
         {
             self.first_queued_index = self.first_queued_index.max(index + 1);
+            if reply.was_proposed {
+                self.first_uncommitted_index = self.first_uncommitted_index.max(index + 1);
+            }
             self.progress_at = now;
             self.mean_latency = (self.mean_latency * 15 + (now - request.sent_at)) / 16;
             self.answer_times.push_back(now);

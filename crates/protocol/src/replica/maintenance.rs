@@ -108,8 +108,9 @@ impl Replica {
                         .chain(&self.record.config().members)
                         .for_each(|&peer| context.refresh_vote_ability(peer));
                 }
-                let is_movable =
-                    rate <= MAX_HANDOVER_RATE && self.queue.len() <= MAX_HANDOVER_QUEUE_LENGTH;
+                let is_movable = rate <= MAX_HANDOVER_RATE
+                    && !host.fan_in.is_hot(context.now)
+                    && self.queue.len() <= MAX_HANDOVER_QUEUE_LENGTH;
                 if is_movable {
                     context.node.balancer.record_movable_cell(self.record.cell, rate);
                 }

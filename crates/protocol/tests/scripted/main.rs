@@ -14,6 +14,7 @@ mod effects;
 mod environment;
 mod flow_control;
 mod host_balancing;
+mod hot_cell;
 mod memory;
 mod register;
 mod relay;

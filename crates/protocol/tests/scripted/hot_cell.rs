@@ -1,0 +1,186 @@
+//! A cell that gets requests from every node. Node 0 is its host, and nodes 1 to 4 its followers.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use cellswarm_protocol::Message;
+use cellswarm_types::ErrorCode;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::cluster::*;
+
+const INGRESSES: Range<usize> = 1..NODE_COUNT;
+const NON_REPLICAS: Range<usize> = 5..NODE_COUNT;
+const SYNC_INTERVAL_MS: u64 = 50;
+
+#[derive(Default)]
+struct Network {
+    loss_percent: u64,
+    /// The messages that have brought requests to node 0, by sender.
+    request_message_counts: [usize; NODE_COUNT],
+    /// The replies that node 0 has sent.
+    reply_count: usize,
+    isolated_nodes: &'static [usize],
+}
+
+#[derive(Default)]
+struct Outcomes {
+    /// In milliseconds, ascending.
+    latencies: Vec<u64>,
+    refusal_count: usize,
+}
+
+impl Outcomes {
+    fn get_latency(&self, percentile: usize) -> u64 {
+        self.latencies[(self.latencies.len() - 1) * percentile / 100]
+    }
+}
+
+struct HotCell {
+    cluster: ScriptedCluster,
+    network: Rc<RefCell<Network>>,
+    sync_interval_ms: u64,
+    answer_count: usize,
+}
+
+impl HotCell {
+    fn new() -> Self {
+        let (mut cluster, mut draw_count) = (ScriptedCluster::with_active_host(), 0u64);
+        let network = Rc::<RefCell<Network>>::default();
+        let shared_network = network.clone();
+        cluster.set_filter(move |from, to, message| {
+            let network = &mut *shared_network.borrow_mut();
+            let has_requests = matches!(message, Message::Request(_) | Message::Requests(_));
+            network.request_message_counts[from] += usize::from(to == 0 && has_requests);
+            network.reply_count += usize::from(from == 0 && matches!(message, Message::Reply(_)));
+            draw_count += 1;
+            let is_lost = xxh3_64(&draw_count.to_le_bytes()) % 100 < network.loss_percent
+                || network.isolated_nodes.contains(&from) != network.isolated_nodes.contains(&to);
+            if is_lost { Action::Drop } else { Action::Deliver }
+        });
+        let mut cell =
+            Self { cluster, network, sync_interval_ms: SYNC_INTERVAL_MS, answer_count: 0 };
+        cell.run_load(INGRESSES, 2000, 400);
+        cell.network.take();
+        cell
+    }
+
+    /// Sends `rate` requests per second for `duration_ms`, and waits for their results. Checks that
+    /// exactly the answered ones took effect, each once.
+    fn run_load(&mut self, ingresses: Range<usize>, rate: u64, duration_ms: u64) -> Outcomes {
+        let (mut outcomes, mut pending, mut sent_count) = (Outcomes::default(), Vec::new(), 0);
+        let (cluster, mut ingresses) = (&mut self.cluster, ingresses.cycle());
+        for time_ms in 1.. {
+            while sent_count < duration_ms.min(time_ms) * rate / 1000 {
+                let call = create_call(CELL, "append_quietly", "b");
+                pending.push((cluster.submit_request(ingresses.next().unwrap(), call), time_ms));
+                sent_count += 1;
+            }
+            let is_syncing = time_ms.is_multiple_of(self.sync_interval_ms);
+            cluster.nodes.iter_mut().for_each(|node| node.is_syncing = is_syncing);
+            cluster.run_for(1);
+            pending.retain(|((ingress, request_id), start_ms)| {
+                match cluster.nodes[*ingress].environment.results.remove(request_id) {
+                    None => return true,
+                    Some(Ok(_)) => outcomes.latencies.push(time_ms - start_ms),
+                    Some(Err(error)) => {
+                        assert_eq!(error.code, ErrorCode::Overloaded, "{error}");
+                        outcomes.refusal_count += 1;
+                    }
+                }
+                false
+            });
+            if time_ms >= duration_ms && pending.is_empty() {
+                break;
+            }
+        }
+        cluster.nodes.iter_mut().for_each(|node| node.is_syncing = true);
+        self.answer_count += outcomes.latencies.len();
+        assert_eq!(cluster.call(9, "get", "").unwrap().len(), 1 + self.answer_count);
+        outcomes.latencies.sort_unstable();
+        outcomes
+    }
+
+    fn assert_load_is_held(&mut self, ingresses: Range<usize>) {
+        let outcomes = self.run_load(ingresses, 2000, 500);
+        assert_eq!(outcomes.refusal_count, 0);
+        assert!(outcomes.get_latency(100) < 120, "{} ms", outcomes.get_latency(100));
+    }
+}
+
+#[test]
+fn host_gets_few_messages_and_only_from_its_followers() {
+    let mut cell = HotCell::new();
+    cell.assert_load_is_held(INGRESSES);
+    let Network { request_message_counts: counts, reply_count, .. } = cell.network.take();
+    assert_eq!(counts[NON_REPLICAS], [0; 5]);
+    assert!(counts.iter().sum::<usize>() < 200, "{counts:?}");
+    // One for each write, and one for the final read.
+    assert_eq!(reply_count, 1001);
+}
+
+#[test]
+fn cell_that_cools_down_or_has_one_ingress_uses_the_direct_route() {
+    for (ingresses, rate) in [(INGRESSES, 50), (9..10, 1000)] {
+        let mut cell = HotCell::new();
+        cell.run_load(ingresses, rate, 1500);
+        cell.network.take();
+        cell.run_load(9..10, 10, 1000);
+        let counts = cell.network.take().request_message_counts;
+        assert!(counts[..9] == [0; 9] && counts[9] >= 10, "{counts:?}");
+    }
+}
+
+#[test]
+fn lost_messages_cause_little_delay_and_few_copies_at_the_host() {
+    let mut cell = HotCell::new();
+    cell.network.borrow_mut().loss_percent = 2;
+    let outcomes = cell.run_load(INGRESSES, 2000, 3000);
+    assert_eq!(outcomes.refusal_count, 0);
+    assert!(outcomes.get_latency(99) < 170, "{} ms", outcomes.get_latency(99));
+    let reply_count = cell.network.take().reply_count;
+    assert!(reply_count < 6200, "{reply_count} replies to 6,000 requests");
+}
+
+#[test]
+fn failed_proxy_costs_only_a_retry() {
+    for proxy in 1..5 {
+        let mut cell = HotCell::new();
+        let count_ballots =
+            |cell: &HotCell| cell.cluster.sum_statistic(|statistics| statistics.ballots_total);
+        let initial_ballot_count = count_ballots(&cell);
+        cell.cluster.nodes[proxy].is_running = false;
+        let outcomes = cell.run_load(NON_REPLICAS, 500, 1500);
+        assert_eq!(outcomes.refusal_count, 0);
+        assert!(outcomes.get_latency(100) < 400, "{} ms", outcomes.get_latency(100));
+
+        cell.network.take();
+        cell.run_load(NON_REPLICAS, 500, 500);
+        assert_eq!(cell.network.take().request_message_counts[NON_REPLICAS], [0; 5]);
+        assert_eq!(count_ballots(&cell), initial_ballot_count);
+    }
+}
+
+#[test]
+fn rate_returns_after_the_host_is_cut_off_and_after_the_heal() {
+    let mut cell = HotCell::new();
+    for isolated_nodes in [&[0, 1][..], &[]] {
+        cell.network.borrow_mut().isolated_nodes = isolated_nodes;
+        let outcomes = cell.run_load(2..NODE_COUNT, 2000, 2000);
+        assert!(outcomes.get_latency(100) < 2000, "{} ms", outcomes.get_latency(100));
+        cell.assert_load_is_held(2..NODE_COUNT);
+    }
+}
+
+#[test]
+fn proxies_refuse_what_a_slow_host_cannot_answer() {
+    let mut cell = HotCell::new();
+    cell.run_load(INGRESSES, 8000, 500);
+    cell.network.take();
+    cell.sync_interval_ms = 250;
+    let Outcomes { latencies, refusal_count } = cell.run_load(INGRESSES, 8000, 2000);
+    let reply_count = cell.network.take().reply_count;
+    assert!(refusal_count > 5000 && latencies.len() > 1500, "{} answers", latencies.len());
+    assert!(reply_count < latencies.len() * 21 / 20, "{reply_count} replies of the host");
+}
