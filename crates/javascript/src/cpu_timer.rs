@@ -9,8 +9,6 @@ use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_gettime};
-
 /// No kernel has a longer timer interrupt period, so no tick is lost.
 const TICK_MICROSECONDS: u32 = 10_000;
 const GRACE_TICK_COUNT: i32 = 2;
@@ -61,8 +59,9 @@ pub struct CpuDeadline {
 }
 
 impl CpuDeadline {
-    pub fn from_duration(duration: Duration) -> Self {
-        Self { cpu_time: read_cpu_clock() + duration, earliest_time: Instant::now() + duration }
+    /// `start_cpu_time` is a reading of the CPU clock after which the process has only waited.
+    pub fn new(start_cpu_time: Duration, duration: Duration) -> Self {
+        Self { cpu_time: start_cpu_time + duration, earliest_time: Instant::now() + duration }
     }
 
     pub fn has_passed(&mut self) -> bool {
@@ -74,6 +73,9 @@ impl CpuDeadline {
     }
 }
 
-fn read_cpu_clock() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+pub fn read_cpu_clock() -> Duration {
+    let mut time = libc::timespec::default();
+    // SAFETY: `time` is valid for writes.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    Duration::new(time.tv_sec as _, time.tv_nsec as _)
 }
