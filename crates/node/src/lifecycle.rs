@@ -123,6 +123,7 @@ impl Node {
             grace_period: self.config.grace_period,
             value_cache_bytes: self.config.value_cache_bytes,
             max_inbox_bytes: cellswarm_protocol::Settings::DEFAULT_MAX_INBOX_BYTES,
+            hot_ingress_count: cellswarm_protocol::Settings::DEFAULT_HOT_INGRESS_COUNT,
         };
         EventLoop::new(shared, &self.config, settings, store, stored)
     }

@@ -95,11 +95,15 @@ pub struct Settings {
     pub value_cache_bytes: usize,
     /// The size of a cell's inbox from which the sends of further sources wait for an eviction.
     pub max_inbox_bytes: usize,
+    /// The number of ingresses from which a busy cell uses proxies. With 0, every cell does.
+    pub hot_ingress_count: u32,
 }
 
 impl Settings {
     pub const DEFAULT_VALUE_CACHE_BYTES: usize = cellswarm_types::memory::VALUE_CACHE_BYTES;
     pub const DEFAULT_MAX_INBOX_BYTES: usize = 256 << 10;
+    /// Fewer ingresses fill their packets about as well as four proxies would.
+    pub const DEFAULT_HOT_INGRESS_COUNT: u32 = 8;
 
     pub fn new(
         replica: ReplicaId,
@@ -117,6 +121,7 @@ impl Settings {
             seed,
             value_cache_bytes,
             max_inbox_bytes: Self::DEFAULT_MAX_INBOX_BYTES,
+            hot_ingress_count: Self::DEFAULT_HOT_INGRESS_COUNT,
         }
     }
 }

@@ -25,6 +25,7 @@ pub struct Settings {
     pub grace_period: Duration,
     pub value_cache_bytes: usize,
     pub max_inbox_bytes: usize,
+    pub hot_ingress_count: u32,
 }
 
 impl Settings {
@@ -36,6 +37,7 @@ impl Settings {
             grace_period: DEFAULT_GRACE_PERIOD,
             value_cache_bytes: cellswarm_protocol::Settings::DEFAULT_VALUE_CACHE_BYTES,
             max_inbox_bytes: cellswarm_protocol::Settings::DEFAULT_MAX_INBOX_BYTES,
+            hot_ingress_count: cellswarm_protocol::Settings::DEFAULT_HOT_INGRESS_COUNT,
         }
     }
 }

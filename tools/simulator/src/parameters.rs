@@ -21,6 +21,7 @@ pub struct Parameters {
     pub grace_period: Duration,
     pub value_cache_bytes: usize,
     pub max_inbox_bytes: usize,
+    pub hot_ingress_count: u32,
     pub log_bytes: u64,
     pub max_disk_latency: Duration,
     pub cpu_costs: CpuCosts,
@@ -82,6 +83,7 @@ impl Default for Parameters {
             grace_period: DEFAULT_GRACE_PERIOD,
             value_cache_bytes: Settings::DEFAULT_VALUE_CACHE_BYTES,
             max_inbox_bytes: Settings::DEFAULT_MAX_INBOX_BYTES,
+            hot_ingress_count: Settings::DEFAULT_HOT_INGRESS_COUNT,
             log_bytes: 32 << 10,
             max_disk_latency: Duration::from_millis(20),
             cpu_costs: CpuCosts::default(),
@@ -138,8 +140,9 @@ impl Parameters {
 
     fn draw_small_parameters(random: &mut Random) -> Self {
         let replica_count = random.draw_element(&[3, 3, 5]);
+        let seed = random.draw_seed();
         Self {
-            seed: random.draw_seed(),
+            seed,
             node_count: replica_count + random.draw_index(4),
             replica_count,
             directory_count: random.draw_element(&[1, 1, 2]),
@@ -148,6 +151,11 @@ impl Parameters {
             grace_period: random.draw_milliseconds(&[500, 2000, 8000]),
             value_cache_bytes: random.draw_element(&[0, 8 << 10, 16 << 20, 16 << 20]),
             max_inbox_bytes: random.draw_element(&[30, 100, Settings::DEFAULT_MAX_INBOX_BYTES]),
+            hot_ingress_count: if seed.is_multiple_of(4) {
+                0
+            } else {
+                Settings::DEFAULT_HOT_INGRESS_COUNT
+            },
             log_bytes: random.draw_element(&[2 << 10, 16 << 10, 64 << 10]),
             max_disk_latency: random.draw_milliseconds(&[1, 10, 40, 120]),
             cpu_costs: CpuCosts::default(),

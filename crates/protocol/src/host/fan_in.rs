@@ -7,11 +7,12 @@ use cellswarm_types::{ReplicaId, ReplicaSet, Timestamp};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::context::Context;
+
 const SAMPLE_DURATION: Duration = Duration::from_millis(500);
-/// A cell becomes hot with this many requests in a sample, and cold below half as many.
-const HOT_REQUEST_COUNT: u32 = 200;
-/// Likewise for the ingresses. Fewer of them fill their packets about as well as proxies would.
-const HOT_INGRESS_COUNT: u32 = 8;
+/// A cell becomes hot when a sample has [`crate::Settings::hot_ingress_count`] ingresses, and this
+/// many times as many requests. It becomes cold below half of either.
+const HOT_REQUESTS_PER_INGRESS: u32 = 25;
 
 #[derive(Default)]
 struct HotState {
@@ -34,13 +35,14 @@ fn hash_pair(ingress: ReplicaId, seed: u64) -> u64 {
 }
 
 impl FanIn {
-    pub fn record_request(&mut self, now: Timestamp, ingress: ReplicaId, uses_proxy: bool) {
+    pub fn record_request(&mut self, context: &Context, ingress: ReplicaId, uses_proxy: bool) {
+        let (now, hot_ingress_count) = (context.now, context.settings.hot_ingress_count);
         if self.sample_ends_at <= now {
             // The first request to a new host shows whether the cell was hot before.
             let is_first = self.request_count == 0;
             if is_first && uses_proxy {
                 self.hot.get_or_insert_default();
-            } else if !self.is_hot(now) || !self.has_reached_thresholds(2) {
+            } else if !self.is_hot(now) || !self.has_reached_thresholds(hot_ingress_count / 2) {
                 self.hot = None;
             }
             (self.sample_ends_at, self.request_count, self.ingress_bits) =
@@ -48,7 +50,7 @@ impl FanIn {
         }
         self.request_count += 1;
         self.ingress_bits |= 1 << (hash_pair(ingress, 0) % u64::from(u64::BITS));
-        if self.has_reached_thresholds(1) && crate::sw!("X_PROXY", 1) == 1 {
+        if self.has_reached_thresholds(hot_ingress_count) && crate::sw!("X_PROXY", 1) == 1 {
             self.hot.get_or_insert_default();
         }
     }
@@ -81,8 +83,8 @@ impl FanIn {
             .filter(|missing| !missing.is_empty())
     }
 
-    fn has_reached_thresholds(&self, divisor: u32) -> bool {
-        self.request_count >= HOT_REQUEST_COUNT / divisor
-            && self.ingress_bits.count_ones() >= HOT_INGRESS_COUNT / divisor
+    fn has_reached_thresholds(&self, ingress_count: u32) -> bool {
+        self.request_count >= ingress_count * HOT_REQUESTS_PER_INGRESS
+            && self.ingress_bits.count_ones() >= ingress_count
     }
 }

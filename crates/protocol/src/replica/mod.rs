@@ -128,7 +128,7 @@ impl Replica {
         if let Role::Host(host) = &mut self.role {
             let cell = self.record.cell;
             let ingress = delivery.get_ingress();
-            host.fan_in.record_request(context.now, ingress, delivery.forwarded.uses_proxy);
+            host.fan_in.record_request(context, ingress, delivery.forwarded.uses_proxy);
             if host.admission.must_refuse_request(context, cell, &self.queue, &delivery) {
                 delivery.feedback.proxy = host.fan_in.select_proxy(ingress);
                 let feedback = host.admission.create_refusal_feedback(context.now);

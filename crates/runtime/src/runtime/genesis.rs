@@ -33,6 +33,7 @@ pub(super) struct GenesisState {
     stored_cells: BTreeMap<CellId, StoredCell>,
     value_cache_bytes: usize,
     max_inbox_bytes: usize,
+    hot_ingress_count: u32,
     next_request_time: Timestamp,
     transfer_peers: Vec<ReplicaId>,
 }
@@ -42,8 +43,15 @@ impl GenesisState {
         stored_cells: BTreeMap<CellId, StoredCell>,
         value_cache_bytes: usize,
         max_inbox_bytes: usize,
+        hot_ingress_count: u32,
     ) -> Self {
-        Self { stored_cells, value_cache_bytes, max_inbox_bytes, ..Self::default() }
+        Self {
+            stored_cells,
+            value_cache_bytes,
+            max_inbox_bytes,
+            hot_ingress_count,
+            ..Self::default()
+        }
     }
 }
 
@@ -95,6 +103,7 @@ impl<E: Engine> Runtime<E> {
         );
         settings.value_cache_bytes = self.genesis.value_cache_bytes;
         settings.max_inbox_bytes = self.genesis.max_inbox_bytes;
+        settings.hot_ingress_count = self.genesis.hot_ingress_count;
         let mut protocol = Protocol::new(settings, std::mem::take(&mut self.genesis.stored_cells));
         for (name, config) in genesis.derive_directory_configs() {
             if config.contains(context.replica) {

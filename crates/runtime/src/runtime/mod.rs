@@ -71,6 +71,7 @@ impl<E: Engine> Runtime<E> {
             grace_period,
             value_cache_bytes,
             max_inbox_bytes,
+            hot_ingress_count,
         } = settings;
         assert_eq!(profile.replica, recovered.replica, "the profile names another replica ID");
         let mut rng = StdRng::from_seed(seed);
@@ -104,7 +105,12 @@ impl<E: Engine> Runtime<E> {
             context,
             protocol: None,
             calls: PeerCalls::new(rng.random()),
-            genesis: GenesisState::new(recovered.cells, value_cache_bytes, max_inbox_bytes),
+            genesis: GenesisState::new(
+                recovered.cells,
+                value_cache_bytes,
+                max_inbox_bytes,
+                hot_ingress_count,
+            ),
             gossip: GossipState::default(),
             files: FileSchedule::default(),
             rng,

@@ -123,6 +123,7 @@ impl Node {
             grace_period: parameters.grace_period,
             value_cache_bytes: parameters.value_cache_bytes,
             max_inbox_bytes: parameters.max_inbox_bytes,
+            hot_ingress_count: parameters.hot_ingress_count,
             ..Settings::new(self.profile.clone(), SwarmKey::from_bytes([1; 32]))
         };
         let disk = DiskDriver::new(now, store, parameters.max_disk_latency);
