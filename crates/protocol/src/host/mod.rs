@@ -176,7 +176,9 @@ impl Host {
             RegisterMessage::Confirmed { round, read_round } if round == own_round => {
                 self.gate.handle_confirmed(record, rank, read_round);
             }
-            RegisterMessage::NoRecord => self.replication.offer_snapshot(context, record, rank),
+            RegisterMessage::NoRecord => {
+                self.replication.handle_missing_record(context, record, rank)
+            }
             RegisterMessage::Installed => self.replication.resume_catch_up(context, record, rank),
             _ => {}
         }

@@ -190,7 +190,7 @@ impl Ingress {
                 context.probe_peer(destination);
             }
             let uses_proxy = proxy == Some(destination);
-            if uses_proxy && !pending.is_slow(now) && crate::sw!("X_ACK", 40) > 0 {
+            if uses_proxy && !pending.was_retried && crate::sw!("X_ACK", 40) > 0 {
                 let timeout = Duration::from_millis(crate::sw!("X_ACK", 40));
                 pending.resend_at = now + context.scale_peer_timeout(destination, timeout);
             }

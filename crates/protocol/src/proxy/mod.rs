@@ -50,8 +50,9 @@ impl Proxies {
         {
             return delivery.reply(context, status);
         }
+        let is_repeat = upstream.is_some_and(|upstream| upstream.has_sent(delivery.get_key()));
         if let Some(delivery) = delivery.register(context) {
-            proxy.queues.admit_request(context, delivery);
+            proxy.queues.admit_request(context, delivery, is_repeat);
         }
     }
 

@@ -13,7 +13,8 @@ use crate::message::ReplyStatus;
 /// The kinds take turns, so that a backlog of one does not block the others.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum RequestKind {
-    Committed,
+    /// Committed work, or a request that has waited here before and was lost.
+    Urgent,
     /// Part of a stream. It is never refused, because the host could not run its successors.
     Ordered,
     Unordered,
@@ -40,9 +41,9 @@ impl RequestQueues {
     }
 
     /// Queues and acknowledges `delivery`, or refuses it.
-    pub fn admit_request(&mut self, context: &mut Context, delivery: Delivery) {
+    pub fn admit_request(&mut self, context: &mut Context, delivery: Delivery, is_repeat: bool) {
         let kind = match delivery.forwarded.request.get_stream_position() {
-            _ if delivery.get_class() == WorkClass::Committed => RequestKind::Committed,
+            _ if is_repeat || delivery.get_class() == WorkClass::Committed => RequestKind::Urgent,
             Some(_) => RequestKind::Ordered,
             None => RequestKind::Unordered,
         };

@@ -109,6 +109,10 @@ impl Upstream {
         }
     }
 
+    pub fn has_sent(&self, key: DeliveryKey) -> bool {
+        self.indexes_by_key.contains_key(&key)
+    }
+
     pub fn has_capacity(&self) -> bool {
         self.count_queued_requests()
             < self.answer_times.len().clamp(MIN_WINDOW_SIZE, MAX_HISTORY_LENGTH)
@@ -187,7 +191,13 @@ impl Upstream {
     }
 
     pub fn expire_requests(&mut self, now: Timestamp) {
-        while self.answer_times.pop_front_if(|time| now - *time > WINDOW_DURATION).is_some() {}
+        while self
+            .answer_times
+            .pop_front_if(|time| {
+                now - *time > WINDOW_DURATION * crate::sw!("X_WINDOW", 200) as u32 / 200
+            })
+            .is_some()
+        {}
         if now - self.progress_at >= REPLY_TIMEOUT {
             self.first_queued_index = self.batch_indexes.end;
         }

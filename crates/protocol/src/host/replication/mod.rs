@@ -48,6 +48,7 @@ struct Follower {
     /// The retransmissions since the follower last answered.
     retry_count: u8,
     needs_snapshot: bool,
+    lacks_record: bool,
     /// The follower through which this one receives its `Accept`s.
     relay_rank: Option<u8>,
     last_gap_report: Option<(Version, Timestamp)>,
@@ -81,6 +82,7 @@ impl Replication {
             waiting_since: None,
             retry_count: 0,
             needs_snapshot: false,
+            lacks_record: false,
             relay_rank: None,
             last_gap_report: None,
         });
@@ -131,11 +133,15 @@ impl Replication {
         })
     }
 
-    /// Returns the other members that answer, or have not had the time to.
+    /// Returns the other members that have the record and answer, or have not had the time to.
     pub fn list_responsive_followers(&self, context: &Context) -> impl Iterator<Item = ReplicaId> {
+        let peers = &context.node.peers;
         let followers = self.followers.iter().filter(|follower| {
             follower.replica != self.ballot.proposer
-                && follower.retry_count < MAX_CATCH_UP_RETRIES
+                && !follower.lacks_record
+                && (peers.has_answered_recently(follower.replica, context.now)
+                    || (follower.acknowledged.is_none() && follower.retry_count == 0))
+                && !peers.has_disk_failure(follower.replica)
                 && !context.has_failed(follower.replica)
                 && !context.is_unreachable(follower.replica)
         });
@@ -202,7 +208,7 @@ impl Replication {
         version: Version,
     ) {
         let follower = &mut self.followers[rank];
-        (follower.retry_count, follower.needs_snapshot) = (0, false);
+        (follower.retry_count, follower.needs_snapshot, follower.lacks_record) = (0, false, false);
         if Some(version) <= follower.acknowledged {
             return;
         }
@@ -250,6 +256,11 @@ impl Replication {
         } else {
             self.offer_snapshot(context, record, rank);
         }
+    }
+
+    pub fn handle_missing_record(&mut self, context: &mut Context, record: &Record, rank: usize) {
+        self.followers[rank].lacks_record = true;
+        self.offer_snapshot(context, record, rank);
     }
 
     /// Starts the catch-up of a follower whose value is not in the chain, or that has no record.
