@@ -94,7 +94,7 @@ pub(crate) struct Delivery {
     pub feedback: Feedback,
     /// True if a proxy has admitted the request, so that the host need not limit its queue.
     pub is_admitted: bool,
-    sender: ReplicaId,
+    pub sender: ReplicaId,
     is_registered: bool,
 }
 

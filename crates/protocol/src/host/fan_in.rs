@@ -4,21 +4,40 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cellswarm_types::{ReplicaId, ReplicaSet, Timestamp};
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::context::Context;
+use crate::delivery::Delivery;
 
 const SAMPLE_DURATION: Duration = Duration::from_millis(500);
 /// A cell becomes hot when a sample has [`crate::Settings::hot_ingress_count`] ingresses, and this
 /// many times as many requests. It becomes cold below half of either.
 const HOT_REQUESTS_PER_INGRESS: u32 = 25;
+/// The difference in ingresses that two proxies may have.
+const MAX_IMBALANCE: usize = 2;
+/// Bounds the entries of nodes that have left the swarm.
+const MAX_INGRESSES_PER_PROXY: usize = 1024;
+
+struct ProxyState {
+    replica: ReplicaId,
+    ingresses: FxHashSet<ReplicaId>,
+    /// The index with which its next batch should start.
+    next_index: Option<u64>,
+}
+
+impl ProxyState {
+    fn add_ingress(&mut self, ingress: ReplicaId) {
+        if self.ingresses.len() >= MAX_INGRESSES_PER_PROXY {
+            self.ingresses.clear();
+        }
+        self.ingresses.insert(ingress);
+    }
+}
 
 #[derive(Default)]
 struct HotState {
-    proxies: ReplicaSet,
-    /// The index that each proxy's next batch should start with.
-    next_indexes: SmallVec<[(ReplicaId, u64); 4]>,
+    proxies: SmallVec<[ProxyState; 4]>,
 }
 
 #[derive(Default)]
@@ -30,12 +49,9 @@ pub(crate) struct FanIn {
     hot: Option<Box<HotState>>,
 }
 
-fn hash_pair(ingress: ReplicaId, seed: u64) -> u64 {
-    xxh3_64_with_seed(&ingress.0.to_le_bytes(), seed)
-}
-
 impl FanIn {
-    pub fn record_request(&mut self, context: &Context, ingress: ReplicaId, uses_proxy: bool) {
+    pub fn record_request(&mut self, context: &Context, delivery: &Delivery) {
+        let (ingress, uses_proxy) = (delivery.get_ingress(), delivery.forwarded.uses_proxy);
         let (now, hot_ingress_count) = (context.now, context.settings.hot_ingress_count);
         if self.sample_ends_at <= now {
             // The first request to a new host shows whether the cell was hot before.
@@ -49,9 +65,16 @@ impl FanIn {
                 (now + SAMPLE_DURATION, 0, 0);
         }
         self.request_count += 1;
-        self.ingress_bits |= 1 << (hash_pair(ingress, 0) % u64::from(u64::BITS));
+        self.ingress_bits |= 1 << (ingress.0 % u64::from(u64::BITS));
         if self.has_reached_thresholds(hot_ingress_count) && crate::sw!("X_PROXY", 1) == 1 {
             self.hot.get_or_insert_default();
+        }
+        // A new host keeps the earlier assignments, because a change reorders a backlog.
+        if let Some(HotState { proxies }) = self.hot.as_deref_mut()
+            && proxies.iter().all(|proxy| !proxy.ingresses.contains(&ingress))
+            && let Some(proxy) = proxies.iter_mut().find(|proxy| proxy.replica == delivery.sender)
+        {
+            proxy.add_ingress(ingress);
         }
     }
 
@@ -61,26 +84,39 @@ impl FanIn {
 
     /// Takes the `followers` that can be proxies. Only a hot cell evaluates the iterator.
     pub fn update_proxies(&mut self, followers: impl Iterator<Item = ReplicaId>) {
-        if let Some(hot) = &mut self.hot {
-            hot.proxies = followers.collect();
+        let Some(hot) = &mut self.hot else { return };
+        let followers: ReplicaSet = followers.collect();
+        hot.proxies.retain(|proxy| followers.contains(&proxy.replica));
+        for replica in followers {
+            if hot.proxies.iter().all(|proxy| proxy.replica != replica) {
+                let ingresses = FxHashSet::default();
+                hot.proxies.push(ProxyState { replica, ingresses, next_index: None });
+            }
         }
     }
 
-    /// Uses rendezvous hashing, so that the loss of a proxy moves only its own ingresses.
-    pub fn select_proxy(&self, ingress: ReplicaId) -> Option<ReplicaId> {
-        let proxies = self.hot.as_ref()?.proxies.iter().copied();
-        proxies.max_by_key(|&proxy| (proxy == ingress, hash_pair(ingress, proxy.0)))
+    /// An ingress keeps its proxy, unless that exceeds [`MAX_IMBALANCE`].
+    pub fn assign_proxy(&mut self, ingress: ReplicaId) -> Option<ReplicaId> {
+        let proxies = &mut self.hot.as_mut()?.proxies;
+        if proxies.iter().any(|proxy| proxy.replica == ingress) {
+            return Some(ingress);
+        }
+        let min_count = proxies.iter().map(|proxy| proxy.ingresses.len()).min()?;
+        if let Some(current) = proxies.iter_mut().find(|proxy| proxy.ingresses.contains(&ingress)) {
+            if current.ingresses.len() <= min_count + MAX_IMBALANCE {
+                return Some(current.replica);
+            }
+            current.ingresses.remove(&ingress);
+        }
+        let proxy = proxies.iter_mut().find(|proxy| proxy.ingresses.len() == min_count)?;
+        proxy.add_ingress(ingress);
+        Some(proxy.replica)
     }
 
     /// Notes a batch with `indexes`, and returns those that `proxy` has sent in lost batches.
     pub fn detect_loss(&mut self, proxy: ReplicaId, indexes: &Range<u64>) -> Option<Range<u64>> {
-        let next_indexes = &mut self.hot.as_mut()?.next_indexes;
-        let Some((_, next_index)) = next_indexes.iter_mut().find(|entry| entry.0 == proxy) else {
-            next_indexes.push((proxy, indexes.end));
-            return None;
-        };
-        Some(std::mem::replace(next_index, indexes.end)..indexes.start)
-            .filter(|missing| !missing.is_empty())
+        let state = self.hot.as_mut()?.proxies.iter_mut().find(|state| state.replica == proxy)?;
+        Some(state.next_index.replace(indexes.end)?..indexes.start).filter(|lost| !lost.is_empty())
     }
 
     fn has_reached_thresholds(&self, ingress_count: u32) -> bool {

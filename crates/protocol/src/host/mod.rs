@@ -140,10 +140,10 @@ impl Host {
             );
         }
         // This makes room for further answers.
-        self.gate.release_answers(context, self.replication.committed(), &self.fan_in);
+        self.gate.release_answers(context, self.replication.committed(), &mut self.fan_in);
         let is_open = record.get_next_config().is_none() || is_mutation_active("serve_after_seal");
         let execution_time = if is_open { self.execute(context, record, queue) } else { None };
-        self.gate.release_answers(context, self.replication.committed(), &self.fan_in);
+        self.gate.release_answers(context, self.replication.committed(), &mut self.fan_in);
         let poll_times = [
             execution_time,
             self.propose_when_due(context, record),

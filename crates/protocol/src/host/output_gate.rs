@@ -110,7 +110,7 @@ impl OutputGate {
         &mut self,
         context: &mut Context,
         committed: Option<Version>,
-        fan_in: &FanIn,
+        fan_in: &mut FanIn,
     ) {
         let committed =
             if is_mutation_active("answer_before_commit") { Some(Version::MAX) } else { committed };
@@ -119,7 +119,7 @@ impl OutputGate {
                 Some(answer.version) <= committed && answer.read_round <= self.confirmed_round
             }) {
                 self.byte_count -= answer.count_bytes();
-                answer.delivery.feedback.proxy = fan_in.select_proxy(answer.delivery.get_ingress());
+                answer.delivery.feedback.proxy = fan_in.assign_proxy(answer.delivery.get_ingress());
                 answer.delivery.reply(context, ReplyStatus::Completed(answer.result));
             }
         }

@@ -127,10 +127,9 @@ impl Replica {
         let Some(mut delivery) = delivery.register(context) else { return };
         if let Role::Host(host) = &mut self.role {
             let cell = self.record.cell;
-            let ingress = delivery.get_ingress();
-            host.fan_in.record_request(context, ingress, delivery.forwarded.uses_proxy);
+            host.fan_in.record_request(context, &delivery);
             if host.admission.must_refuse_request(context, cell, &self.queue, &delivery) {
-                delivery.feedback.proxy = host.fan_in.select_proxy(ingress);
+                delivery.feedback.proxy = host.fan_in.assign_proxy(delivery.get_ingress());
                 let feedback = host.admission.create_refusal_feedback(context.now);
                 return delivery.refuse(context, feedback);
             }
