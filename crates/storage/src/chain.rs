@@ -3,7 +3,7 @@
 //! A base is an entry that starts with `Replace` or `Tombstone`, and so obsoletes all earlier ones.
 //! The payload of each entry is a list of records of one cell.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use cellswarm_types::{
@@ -189,6 +189,41 @@ impl Chain {
     pub fn read_value(self) -> StorageResult<Option<Value>> {
         let CellState::Record(_, value) = self.read_state()? else { return Ok(None) };
         Ok(Some(value))
+    }
+}
+
+/// Does the work of [`Chain::read_state`] in steps.
+pub(crate) struct IncrementalFold {
+    state: CellState<UnverifiedValue>,
+    /// The entries that are not applied yet, oldest first.
+    parts: VecDeque<ChainPart>,
+}
+
+impl IncrementalFold {
+    pub fn new(chain: Chain) -> Self {
+        Self { state: CellState::Absent, parts: chain.parts.into() }
+    }
+
+    /// Applies entries until they reach `byte_count`. Returns the state after the last one.
+    pub fn apply_entries(&mut self, byte_count: u64) -> StorageResult<Option<CellState>> {
+        let Some(mut part) = self.parts.pop_front() else {
+            return Ok(Some(
+                std::mem::replace(&mut self.state, CellState::Absent).verify_checksum(),
+            ));
+        };
+        let mut total_bytes = 0;
+        let end_index = part.locations.iter().position(|location| {
+            let is_excess = total_bytes >= byte_count.max(1);
+            total_bytes += u64::from(location.length);
+            is_excess
+        });
+        if let Some(index) = end_index {
+            let locations = part.locations.split_off(index);
+            let unsynced_records = std::mem::take(&mut part.unsynced_records);
+            self.parts.push_front(ChainPart { locations, unsynced_records, ..part.clone() });
+        }
+        Chain { parts: vec![part] }.read_records(|record| self.state.apply_record(record))?;
+        Ok(None)
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use cellswarm_types::{CellId, LogRecord, RecordUpdate};
 
 use crate::StorageResult;
-use crate::chain::{CellState, Chain, is_base};
+use crate::chain::{CellState, Chain, IncrementalFold, is_base};
 use crate::file_name::get_snapshot_name;
 use crate::layout::Layout;
 use crate::shared::Shared;
@@ -20,6 +20,8 @@ const FULL_MERGE_FACTOR: u64 = 2;
 const MAX_NEWER_ENTRY_COUNT: u32 = 120_000;
 /// A step reads at most this multiple of the bytes that it may write.
 const STEP_INPUT_FACTOR: u64 = 8;
+/// Applying deltas takes CPU time, so a step of a long fold takes this fraction of the step size.
+pub(crate) const FOLD_STEP_DIVISOR: u64 = 16;
 
 pub(crate) struct Checkpoint {
     /// Every source that existed at the start.
@@ -27,6 +29,8 @@ pub(crate) struct Checkpoint {
     /// The suffix of `layout` that `output` replaces.
     inputs: Layout,
     remaining_cells: std::vec::IntoIter<CellId>,
+    /// The cell whose deltas exceed one step, while they are being folded.
+    long_fold: Option<(CellId, IncrementalFold)>,
     output: Snapshot,
 }
 
@@ -54,11 +58,21 @@ impl Checkpoint {
         let name = get_snapshot_name(shared.replica, snapshot_number);
         let file = shared.directory.create_file(&name)?;
         let output = Snapshot::new(shared.replica, snapshot_number, file);
-        Ok(Self { remaining_cells: inputs.list_cells().into_iter(), layout, inputs, output })
+        Ok(Self {
+            remaining_cells: inputs.list_cells().into_iter(),
+            layout,
+            inputs,
+            long_fold: None,
+            output,
+        })
     }
 
     pub fn is_complete(&self) -> bool {
-        self.remaining_cells.len() == 0
+        self.remaining_cells.len() == 0 && !self.has_long_fold()
+    }
+
+    pub fn has_long_fold(&self) -> bool {
+        self.long_fold.is_some()
     }
 
     /// Writes about `step_bytes` and syncs them, so that a commit never queues behind more.
@@ -70,21 +84,37 @@ impl Checkpoint {
     ) -> StorageResult<()> {
         let offset = self.output.get_length();
         let (mut buffer, mut input_bytes) = (Vec::new(), 0);
+        if let Some((cell, mut fold)) = self.long_fold.take() {
+            let Some(state) = fold.apply_entries(step_bytes / FOLD_STEP_DIVISOR)? else {
+                self.long_fold = Some((cell, fold));
+                return Ok(());
+            };
+            let records = convert_to_records(cell, state, self.select_chain(cell), damaged_cells)?;
+            self.append_entry(cell, &records, &mut buffer);
+        }
         while (buffer.len() as u64) < step_bytes
             && input_bytes < STEP_INPUT_FACTOR * step_bytes
             && let Some(cell) = self.remaining_cells.next()
         {
             let chain = self.select_chain(cell);
+            if chain.has_base() && chain.list_entry_lengths().skip(1).sum::<u64>() > step_bytes {
+                self.long_fold = Some((cell, IncrementalFold::new(chain)));
+                break;
+            }
             input_bytes += chain.list_entry_lengths().sum::<u64>();
             let records = compact_chain(cell, chain, damaged_cells)?;
-            if let Some(first) = records.first() {
-                let index = self.output.get_entry_count();
-                let length = self.output.source.encode_entry(index, &records, &mut buffer);
-                self.output.add_entry(cell, length, is_base(first));
-            }
+            self.append_entry(cell, &records, &mut buffer);
         }
         self.output.source.file.write_all_at(&buffer, offset)?;
         self.output.source.file.sync_data()
+    }
+
+    fn append_entry(&mut self, cell: CellId, records: &[LogRecord], buffer: &mut Vec<u8>) {
+        if let Some(first) = records.first() {
+            let index = self.output.get_entry_count();
+            let length = self.output.source.encode_entry(index, &records, buffer);
+            self.output.add_entry(cell, length, is_base(first));
+        }
     }
 
     /// Returns all entries of `cell` if its deltas are due for folding, else those in `inputs`.
@@ -135,7 +165,17 @@ fn compact_chain(
     if !chain.has_base() || chain.list_entry_lengths().count() == 1 {
         return concatenate_deltas(chain);
     }
-    Ok(match chain.clone().read_state()? {
+    convert_to_records(cell, chain.clone().read_state()?, chain, damaged_cells)
+}
+
+/// `state` is the result of folding `chain`.
+fn convert_to_records(
+    cell: CellId,
+    state: CellState,
+    chain: Chain,
+    damaged_cells: &mut Vec<CellId>,
+) -> StorageResult<Vec<LogRecord>> {
+    Ok(match state {
         CellState::Absent => Vec::new(),
         CellState::Record(header, value) => {
             vec![LogRecord::Replace { header, value: value.encode() }]

@@ -59,6 +59,10 @@ impl LogWriter {
         self.buffer.len() as u64
     }
 
+    pub fn get_active_bytes(&self) -> u64 {
+        self.commit_offset
+    }
+
     /// Returns how full the active file is. At 100 percent the next checkpoint is due.
     pub fn get_fill_percent(&self) -> u64 {
         let entry_percent = self.segment.get_entry_count() / (CHECKPOINT_ENTRY_COUNT / 100);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cellswarm_types::CellId;
 
 use crate::StorageResult;
-use crate::checkpoint::{Checkpoint, LayoutChange};
+use crate::checkpoint::{Checkpoint, FOLD_STEP_DIVISOR, LayoutChange};
 use crate::manifest::Manifest;
 use crate::scrub::Scrub;
 use crate::shared::Shared;
@@ -27,6 +27,12 @@ impl Maintenance {
     pub fn has_work(&self) -> bool {
         let state = self.shared.lock_state();
         state.failure.is_none() && (self.needs_cleanup || state.needs_checkpoint())
+    }
+
+    /// Returns the bytes of deltas that the next step applies, if it continues a long fold.
+    pub fn get_fold_step_bytes(&self) -> Option<u64> {
+        self.checkpoint.as_ref().filter(|checkpoint| checkpoint.has_long_fold())?;
+        Some(self.shared.options.step_bytes / FOLD_STEP_DIVISOR)
     }
 
     /// Returns the cells whose values the step found damaged.

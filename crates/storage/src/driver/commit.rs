@@ -18,7 +18,7 @@ const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const LOAD_POLL_INTERVAL: Duration = Duration::from_micros(500);
 const MAX_YIELD_DURATION: Duration = Duration::from_millis(100);
 /// A checkpoint stops pausing once the next one is this close to being due.
-const URGENT_FILL_PERCENT: u64 = 25;
+const URGENT_FILL_PERCENT: u64 = 50;
 /// The capacity that a batch keeps after a burst.
 const RETAINED_COMMAND_COUNT: usize = 2048;
 
@@ -129,6 +129,7 @@ impl CommitLoop {
         if self.context.shared.lock_state().needs_checkpoint() {
             let is_urgent = self.writer.get_fill_percent() >= URGENT_FILL_PERCENT;
             self.context.is_checkpoint_urgent.store(is_urgent, Ordering::Relaxed);
+            self.context.active_log_bytes.store(self.writer.get_active_bytes(), Ordering::Relaxed);
             self.maintenance_thread.unpark();
         }
         let mut statistics = self.context.shared.directory.lock_statistics();

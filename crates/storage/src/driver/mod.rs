@@ -9,7 +9,7 @@ mod maintenance;
 mod queue;
 
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -98,6 +98,8 @@ struct Context {
     callback: Mutex<Box<dyn FnMut(StorageEvent) + Send>>,
     /// True while the log grows so fast that checkpoints must run without pauses.
     is_checkpoint_urgent: AtomicBool,
+    /// The length of the active log file. It is updated only during a checkpoint.
+    active_log_bytes: AtomicU64,
     /// True once the commit thread has made its last commit.
     is_log_closed: AtomicBool,
     pending_load_count: AtomicUsize,
@@ -132,6 +134,7 @@ impl Driver {
             shared,
             queue: CommandQueue::new(options.queue_bytes),
             callback: Mutex::new(Box::new(callback)),
+            active_log_bytes: AtomicU64::new(0),
             is_checkpoint_urgent: AtomicBool::new(false),
             pending_load_count: AtomicUsize::new(0),
             is_log_closed: AtomicBool::new(false),
