@@ -104,6 +104,12 @@ impl Settings {
     pub const DEFAULT_MAX_INBOX_BYTES: usize = 256 << 10;
     /// Fewer ingresses fill their packets about as well as four proxies would.
     pub const DEFAULT_HOT_INGRESS_COUNT: u32 = 8;
+    const HOT_RATE_PER_INGRESS: u32 = 50;
+
+    /// Returns the messages per second from which a cell is hot.
+    pub(crate) fn get_hot_rate(&self) -> u32 {
+        self.hot_ingress_count * Self::HOT_RATE_PER_INGRESS
+    }
 
     pub fn new(
         replica: ReplicaId,

@@ -215,7 +215,7 @@ pub struct ForwardedRequest {
     pub timeout_ms: u32,
     /// True if an earlier host proposed this copy of the request, with an unknown outcome.
     pub was_proposed: bool,
-    /// True if the ingress sent this copy to the proxy that the host had assigned to it.
+    /// True if the ingress knows the cell to be hot, so that its first receiver acts as a proxy.
     pub uses_proxy: bool,
     pub origin: Origin,
     pub request: Request,

@@ -8,7 +8,7 @@
 use bytes::Bytes;
 use cellswarm_types::{
     Ballot, CellId, Config, Epoch, LastValidValue, LoadedValue, LogPosition, LogRecord,
-    RecordHeader, RecordUpdate, ReplicaId, Value, ValueId, ValueStatus,
+    RecordHeader, RecordUpdate, ReplicaId, UnverifiedValue, Value, ValueId, ValueStatus,
 };
 
 use crate::context::Context;
@@ -34,6 +34,8 @@ enum ValueSlot {
     OnDisk,
     Loading(Box<PendingLoad>),
     Resident(Box<Value>),
+    /// A follower applies each delta of a busy cell, so that a takeover need not fold the log.
+    Standby(Box<UnverifiedValue>),
     /// The stored deltas fail to apply, or fail their checksum.
     Damaged(Box<LastValidValue>),
 }
@@ -79,12 +81,29 @@ impl Record {
             context.environment.append_record(LogRecord::Update { cell: self.cell, update });
     }
 
-    /// Accounts for another node's `delta`, which is stored without being applied.
-    pub fn invalidate_value(&mut self, delta: &[u8]) {
-        match &mut self.value {
-            ValueSlot::Loading(load) => load.later_deltas.extend_from_slice(delta),
-            ValueSlot::Resident(_) if !delta.is_empty() => self.value = ValueSlot::OnDisk,
-            _ => {}
+    /// Accounts for another node's `delta`, which is applied in memory only if `is_standby`.
+    pub fn follow_delta(&mut self, delta: &[u8], is_standby: bool) {
+        if let ValueSlot::Resident(value) = &mut self.value
+            && !delta.is_empty()
+        {
+            self.value = match is_standby {
+                true => ValueSlot::Standby(Box::new(UnverifiedValue::new(std::mem::take(value)))),
+                false => ValueSlot::OnDisk,
+            };
+        }
+        if let ValueSlot::Loading(load) = &mut self.value {
+            load.later_deltas.extend_from_slice(delta);
+        } else if let ValueSlot::Standby(value) = &mut self.value
+            && value.apply_delta(delta).is_err()
+        {
+            self.value = ValueSlot::OnDisk;
+        }
+    }
+
+    pub fn estimate_value_bytes(&self) -> usize {
+        match &self.value {
+            ValueSlot::Standby(value) => value.estimate_memory_bytes(),
+            _ => self.get_value().map_or(0, Value::estimate_memory_bytes),
         }
     }
 
@@ -97,6 +116,13 @@ impl Record {
 
     /// Returns the header and the value, or starts to load the value and returns `None`.
     pub fn load_value(&mut self, context: &mut Context) -> Option<(&RecordHeader, &mut Value)> {
+        self.value = match std::mem::take(&mut self.value) {
+            // After a wrong checksum, the load finds the last valid value.
+            ValueSlot::Standby(value) => value
+                .verify_checksum()
+                .map_or(ValueSlot::OnDisk, |value| ValueSlot::Resident(Box::new(value))),
+            slot => slot,
+        };
         if matches!(self.value, ValueSlot::OnDisk) {
             let load_id = context.allocate_id();
             context.environment.request_value(self.cell, load_id);
@@ -189,7 +215,7 @@ impl Record {
     }
 
     pub fn evict_value(&mut self) {
-        if self.get_value().is_some() {
+        if matches!(self.value, ValueSlot::Resident(_) | ValueSlot::Standby(_)) {
             self.value = ValueSlot::OnDisk;
         }
     }

@@ -65,7 +65,7 @@ impl Entry {
     }
 
     fn account_for_memory(&mut self, context: &mut Context) {
-        let value_bytes = self.replica.record.get_value().map_or(0, Value::estimate_memory_bytes);
+        let value_bytes = self.replica.record.estimate_value_bytes();
         let total = &mut context.node.statistics.resident_value_bytes;
         *total = *total + value_bytes as u64 - u64::from(self.value_bytes);
         let answer_bytes = self.replica.get_host().map_or(0, Host::count_answer_bytes);

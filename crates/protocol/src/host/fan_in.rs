@@ -7,13 +7,13 @@ use cellswarm_types::{ReplicaId, ReplicaSet, Timestamp};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
+use crate::Settings;
 use crate::context::Context;
 use crate::delivery::Delivery;
 
 const SAMPLE_DURATION: Duration = Duration::from_millis(500);
-/// A cell becomes hot when a sample has [`crate::Settings::hot_ingress_count`] ingresses, and this
-/// many times as many requests. It becomes cold below half of either.
-const HOT_REQUESTS_PER_INGRESS: u32 = 25;
+/// A hot cell becomes cold below this fraction of the rate or of the ingresses that made it hot.
+const HYSTERESIS_DIVISOR: u32 = 2;
 /// The difference in ingresses that two proxies may have.
 const MAX_IMBALANCE: usize = 2;
 /// Bounds the entries of nodes that have left the swarm.
@@ -52,13 +52,15 @@ pub(crate) struct FanIn {
 impl FanIn {
     pub fn record_request(&mut self, context: &Context, delivery: &Delivery) {
         let (ingress, uses_proxy) = (delivery.get_ingress(), delivery.forwarded.uses_proxy);
-        let (now, hot_ingress_count) = (context.now, context.settings.hot_ingress_count);
+        let now = context.now;
         if self.sample_ends_at <= now {
             // The first request to a new host shows whether the cell was hot before.
             let is_first = self.request_count == 0;
             if is_first && uses_proxy {
                 self.hot.get_or_insert_default();
-            } else if !self.is_hot(now) || !self.has_reached_thresholds(hot_ingress_count / 2) {
+            } else if !self.is_hot(now)
+                || !self.has_reached_thresholds(context.settings, HYSTERESIS_DIVISOR)
+            {
                 self.hot = None;
             }
             (self.sample_ends_at, self.request_count, self.ingress_bits) =
@@ -66,7 +68,7 @@ impl FanIn {
         }
         self.request_count += 1;
         self.ingress_bits |= 1 << (ingress.0 % u64::from(u64::BITS));
-        if self.has_reached_thresholds(hot_ingress_count) && crate::sw!("X_PROXY", 1) == 1 {
+        if self.has_reached_thresholds(context.settings, 1) && crate::sw!("X_PROXY", 1) == 1 {
             self.hot.get_or_insert_default();
         }
         // A new host keeps the earlier assignments, because a change reorders a backlog.
@@ -119,8 +121,9 @@ impl FanIn {
         Some(state.next_index.replace(indexes.end)?..indexes.start).filter(|lost| !lost.is_empty())
     }
 
-    fn has_reached_thresholds(&self, ingress_count: u32) -> bool {
-        self.request_count >= ingress_count * HOT_REQUESTS_PER_INGRESS
-            && self.ingress_bits.count_ones() >= ingress_count
+    fn has_reached_thresholds(&self, settings: &Settings, divisor: u32) -> bool {
+        let rate = self.request_count as f32 / SAMPLE_DURATION.as_secs_f32();
+        rate as u32 >= settings.get_hot_rate() / divisor
+            && self.ingress_bits.count_ones() >= settings.hot_ingress_count / divisor
     }
 }

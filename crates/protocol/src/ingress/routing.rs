@@ -155,7 +155,8 @@ impl Ingress {
             return;
         }
         let (destination, is_host_silent) = self.choose_destination(context, replicas, pending);
-        let (now, cell, proxy) = (context.now, pending.cell, self.get_proxy(pending));
+        let (now, cell, uses_proxy) =
+            (context.now, pending.cell, self.get_proxy(pending).is_some());
         self.suspended.remove_request(counter);
         let Some(pending) = self.pending.get_mut(&counter) else { return };
         if is_host_silent {
@@ -189,7 +190,6 @@ impl Ingress {
             {
                 context.probe_peer(destination);
             }
-            let uses_proxy = proxy == Some(destination);
             if uses_proxy && !pending.was_retried && crate::sw!("X_ACK", 40) > 0 {
                 let timeout = Duration::from_millis(crate::sw!("X_ACK", 40));
                 pending.resend_at = now + context.scale_peer_timeout(destination, timeout);

@@ -51,8 +51,9 @@ impl Replica {
                 );
             }
             if !is_mutation_active("reuse_cached_state") {
-                self.record.invalidate_value(&delta);
+                self.record.follow_delta(&delta, self.maintenance.is_standby());
             }
+            self.maintenance.record_accepted_versions(version_step);
             let new_ballot = (ballot != accepted.ballot).then_some(ballot);
             self.record.append_update(
                 context,

@@ -24,6 +24,8 @@ const OPTIONAL_MOVE_BACKOFF: Duration = Duration::from_secs(20);
 /// A busier cell stays with its host: the backlog of a hand-over would overload the successor.
 const MAX_HANDOVER_RATE: MessageRate = 500;
 const MAX_HANDOVER_QUEUE_LENGTH: usize = 4;
+/// About 30 s, so that the followers of a busy cell still have its value after a short partition.
+const STANDBY_VISIT_COUNT: u8 = 60;
 
 pub(crate) struct MaintenanceBudget {
     /// The number of campaigns, invitations and queries that may still start in this tick.
@@ -51,11 +53,29 @@ pub(super) struct MaintenanceState {
     message_count: u64,
     /// The last visit that found a new message or placement.
     last_used_at: Timestamp,
+    /// The versions that a follower has accepted since the last visit.
+    accepted_version_count: u16,
+    /// The visits for which a follower still keeps the value in memory.
+    standby_visit_count: u8,
 }
 
 impl MaintenanceState {
     pub fn record_live_host(&mut self, now: Timestamp) {
         (self.host_seen_at, self.check_needed_since) = (Some(now), None);
+    }
+
+    pub fn record_accepted_versions(&mut self, version_count: u64) {
+        let version_count = u16::try_from(version_count).unwrap_or(u16::MAX);
+        self.accepted_version_count = self.accepted_version_count.saturating_add(version_count);
+    }
+
+    pub fn is_standby(&self) -> bool {
+        self.standby_visit_count > 0
+    }
+
+    /// Makes the next visit load the value again, if the cell is busy.
+    pub fn reset_standby(&mut self) {
+        self.standby_visit_count = 0;
     }
 
     pub fn record_missing_host(&mut self) {
@@ -133,7 +153,7 @@ impl Replica {
                 }
             }
             Role::Follower => {
-                self.record.evict_value();
+                self.update_standby(context);
                 if self.is_host_check_due(context)
                     && self.maintenance.start_action(context.now, budget)
                 {
@@ -171,6 +191,23 @@ impl Replica {
         {
             budget.allows_optional_move = false;
             self.maintenance.optional_move_deadline = context.now + OPTIONAL_MOVE_TIMEOUT;
+        }
+    }
+
+    /// A follower loads the value when the cell becomes busy, and otherwise evicts it.
+    fn update_standby(&mut self, context: &mut Context) {
+        let state = &mut self.maintenance;
+        let version_count = std::mem::take(&mut state.accepted_version_count);
+        if context.node.balancer.compute_rate(version_count.into())
+            > context.settings.get_hot_rate()
+        {
+            if std::mem::replace(&mut state.standby_visit_count, STANDBY_VISIT_COUNT) == 0 {
+                self.record.load_value(context);
+            }
+        } else if let Some(visit_count) = state.standby_visit_count.checked_sub(1) {
+            state.standby_visit_count = visit_count;
+        } else {
+            self.record.evict_value();
         }
     }
 

@@ -128,6 +128,9 @@ impl Replica {
         if let Role::Host(host) = &mut self.role {
             let cell = self.record.cell;
             host.fan_in.record_request(context, &delivery);
+            // The successors of a refused request would fill the proxies' windows until its retry.
+            delivery.is_admitted |= delivery.forwarded.uses_proxy
+                && delivery.forwarded.request.get_stream_position().is_some();
             if host.admission.must_refuse_request(context, cell, &self.queue, &delivery) {
                 delivery.feedback.proxy = host.fan_in.assign_proxy(delivery.get_ingress());
                 let feedback = host.admission.create_refusal_feedback(context.now);

@@ -122,6 +122,7 @@ impl Replica {
         let Some((header, value)) = unpack_snapshot(context, holder, *snapshot, &base) else {
             return;
         };
+        self.maintenance.reset_standby();
         let fetch =
             if let Role::Candidate(candidate) = &self.role { candidate.get_fetch() } else { None };
         if is_install {

@@ -9,6 +9,15 @@ use cellswarm_types::{
 
 use crate::model::{Model, create_header, open_store};
 
+fn append_delta(store: &mut Store, cell: CellId, value: &mut Value, version: u64) {
+    let mut builder = DeltaBuilder::default();
+    builder.set(value, Section::State, b"count", Some(version.to_string().into()));
+    let delta = builder.take_delta(value);
+    let update = RecordUpdate::Accept { ballot: None, version, status: ValueStatus::Idle, delta };
+    store.append_record(&LogRecord::Update { cell, update });
+    store.sync_log().unwrap();
+}
+
 /// Stores a value of `value_bytes`, then commits `delta_count` small deltas one by one.
 fn write_value_and_deltas(
     store: &mut Store,
@@ -20,13 +29,7 @@ fn write_value_and_deltas(
     value[Section::State].set(b"large", Some(vec![7; value_bytes].into()));
     store.append_record(&LogRecord::Replace { header, value: value.encode() });
     for version in 0..delta_count {
-        let mut builder = DeltaBuilder::default();
-        builder.set(&mut value, Section::State, b"count", Some(version.to_string().into()));
-        let delta = builder.take_delta(&value);
-        let update =
-            RecordUpdate::Accept { ballot: None, version, status: ValueStatus::Idle, delta };
-        store.append_record(&LogRecord::Update { cell, update });
-        store.sync_log().unwrap();
+        append_delta(store, cell, &mut value, version);
         while store.needs_maintenance() {
             store.run_maintenance_step().unwrap();
         }
@@ -43,6 +46,27 @@ fn checkpoints_do_not_rewrite_a_large_value_for_small_deltas() {
     let other_bytes = statistics.written_bytes - statistics.log_bytes;
     assert!(other_bytes < 2 * (64 << 10), "{statistics:?}");
     assert_eq!(store.load_value(cell).unwrap(), Some(value));
+}
+
+#[test]
+fn checkpoint_folds_many_deltas_in_short_steps() {
+    let options =
+        StoreOptions { log_bytes: 64 << 10, step_bytes: 4 << 10, ..StoreOptions::new_small(1) };
+    let (mut store, _) = Store::open(Arc::new(MemoryFileSystem::default()), options).unwrap();
+    let (cell, mut value) = write_value_and_deltas(&mut store, 100, 0);
+    for version in 1u64.. {
+        append_delta(&mut store, cell, &mut value, version);
+        if store.needs_maintenance() {
+            break;
+        }
+    }
+    let mut step_count = 0;
+    while store.needs_maintenance() {
+        assert_eq!(store.run_maintenance_step().unwrap(), []);
+        assert_eq!(store.load_value(cell).unwrap().as_ref(), Some(&value));
+        step_count += 1;
+    }
+    assert!(step_count > 20, "{step_count} steps");
 }
 
 #[test]

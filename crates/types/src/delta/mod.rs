@@ -140,6 +140,10 @@ impl UnverifiedValue {
         Ok(())
     }
 
+    pub fn estimate_memory_bytes(&self) -> usize {
+        self.value.estimate_memory_bytes()
+    }
+
     /// Returns the value if it equals that of the last delta's author. Hashes the whole value.
     pub fn verify_checksum(self) -> Result<Value, DecodeError> {
         match self.expected_checksum {
