@@ -174,6 +174,18 @@ fn rate_returns_after_the_host_is_cut_off_and_after_the_heal() {
 }
 
 #[test]
+fn takeover_needs_no_load_of_the_value() {
+    let mut cell = HotCell::new();
+    cell.run_load(INGRESSES, 1000, 1000);
+    let count_loads =
+        |cell: &HotCell| cell.cluster.sum_statistic(|statistics| statistics.value_loads_total);
+    let initial_load_count = count_loads(&cell);
+    cell.cluster.nodes[0].is_running = false;
+    assert!(cell.run_load(INGRESSES, 1000, 1000).latencies.len() > 500);
+    assert_eq!(count_loads(&cell), initial_load_count);
+}
+
+#[test]
 fn proxies_refuse_what_a_slow_host_cannot_answer() {
     let mut cell = HotCell::new();
     cell.run_load(INGRESSES, 8000, 500);
