@@ -146,7 +146,6 @@ impl Context<'_> {
     pub fn transmit(&mut self, peer: ReplicaId, message: &Message) {
         let buffer = &mut self.node.buffer;
         encode_into(message, buffer);
-        crate::trace::count(true, message, buffer.len());
         self.environment.send_message(
             peer,
             message.get_priority(),

@@ -32,16 +32,7 @@ mod snapshot;
 mod statistics;
 mod subscription;
 mod takeover;
-mod trace;
 mod transitions;
-
-macro_rules! sw {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |text| text.parse().unwrap()))
-    }};
-}
-pub(crate) use sw;
 
 pub use cell::directory::{insert_directory_entry, list_directory_entries};
 pub use cell::restoration::get_observed_time;

@@ -110,9 +110,7 @@ impl Protocol {
         from: ReplicaId,
         message: &[u8],
     ) {
-        let trace_length = message.len();
         let Ok(message) = decode::<Message>(message) else { return };
-        crate::trace::count(false, &message, trace_length);
         let (components, context) = &mut self.split(environment);
         if message.is_answer() {
             context.node.peers.record_answer(from, context.now);
@@ -174,7 +172,6 @@ impl Protocol {
         let queue_delay = context.environment.get_queue_delay();
         let message_count = context.node.statistics.count_messages();
         context.node.scheduler.start_turn(context.now, queue_delay, message_count);
-        crate::trace::print(context, queue_delay);
         components.replicas.wake_due_cells(context);
         components.process_ready_work(context);
         components.ingress.release_requests(context, &components.replicas);

@@ -68,7 +68,7 @@ impl FanIn {
         }
         self.request_count += 1;
         self.ingress_bits |= 1 << (ingress.0 % u64::from(u64::BITS));
-        if self.has_reached_thresholds(context.settings, 1) && crate::sw!("X_PROXY", 1) == 1 {
+        if self.has_reached_thresholds(context.settings, 1) {
             self.hot.get_or_insert_default();
         }
         // A new host keeps the earlier assignments, because a change reorders a backlog.

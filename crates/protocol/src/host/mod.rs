@@ -322,12 +322,7 @@ impl Host {
         context: &mut Context,
         record: &mut Record,
     ) -> Option<Timestamp> {
-        let due_at = self.proposed_at
-            + if self.fan_in.is_hot(context.now) {
-                Duration::from_millis(crate::sw!("X_PROPOSE", 25))
-            } else {
-                BATCH_INTERVAL
-            };
+        let due_at = self.proposed_at + BATCH_INTERVAL;
         if self.replication.commit_waiting_since().is_none() || due_at <= context.now {
             self.propose_changes(context, record);
         }

@@ -17,6 +17,8 @@ use crate::replica_table::ReplicaTable;
 
 pub(super) const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(30);
 const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+/// A proxy acknowledges a request at once, so a loss on the way to it is repaired sooner.
+const PROXY_RECEIPT_TIMEOUT: Duration = Duration::from_millis(40);
 /// The longest interval between two copies of a request that its destination already holds.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(400);
 /// Leaves 40 random bits.
@@ -190,9 +192,9 @@ impl Ingress {
             {
                 context.probe_peer(destination);
             }
-            if uses_proxy && !pending.was_retried && crate::sw!("X_ACK", 40) > 0 {
-                let timeout = Duration::from_millis(crate::sw!("X_ACK", 40));
-                pending.resend_at = now + context.scale_peer_timeout(destination, timeout);
+            if uses_proxy && !pending.was_retried {
+                pending.resend_at =
+                    now + context.scale_peer_timeout(destination, PROXY_RECEIPT_TIMEOUT);
             }
             send_copy(context, pending, counter, destination, uses_proxy);
         }

@@ -52,9 +52,7 @@ impl RequestQueues {
             let feedback = self.credit_delay.create_refusal_feedback(context.now);
             return delivery.refuse(context, feedback);
         }
-        if crate::sw!("X_ACK", 40) > 0 {
-            delivery.report_status(context, ReplyStatus::Received);
-        }
+        delivery.report_status(context, ReplyStatus::Received);
         self.queues[kind as usize].push_back(delivery);
     }
 

@@ -17,6 +17,7 @@ use crate::message::{ForwardedReply, ForwardedRequest, Message, ReplyStatus};
 
 /// A batch stays open for this fraction of the host's latency, so fast disks keep a low latency.
 const LATENCY_PER_BATCH_DELAY: u32 = 5;
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(15);
 /// The window holds what the host has answered in this time, which bounds the delay in its queue.
 const WINDOW_DURATION: Duration = Duration::from_millis(200);
 const MIN_WINDOW_SIZE: usize = 64;
@@ -127,8 +128,8 @@ impl Upstream {
         if self.count_queued_requests() == 0 {
             (self.progress_at, self.batch_due_at) = (now, now);
         } else if self.batch_indexes.is_empty() {
-            let max_delay = Duration::from_millis(crate::sw!("X_HOLD", 15));
-            self.batch_due_at = now + max_delay.min(self.mean_latency / LATENCY_PER_BATCH_DELAY);
+            self.batch_due_at =
+                now + MAX_BATCH_DELAY.min(self.mean_latency / LATENCY_PER_BATCH_DELAY);
         }
         self.indexes_by_key.insert(key, self.batch_indexes.end);
         self.history.push_back(SentRequest { key, sent_at: now, state: RequestState::InFlight });
@@ -191,13 +192,7 @@ impl Upstream {
     }
 
     pub fn expire_requests(&mut self, now: Timestamp) {
-        while self
-            .answer_times
-            .pop_front_if(|time| {
-                now - *time > WINDOW_DURATION * crate::sw!("X_WINDOW", 200) as u32 / 200
-            })
-            .is_some()
-        {}
+        while self.answer_times.pop_front_if(|time| now - *time > WINDOW_DURATION).is_some() {}
         if now - self.progress_at >= REPLY_TIMEOUT {
             self.first_queued_index = self.batch_indexes.end;
         }
