@@ -248,9 +248,6 @@ impl Ingress {
     ) {
         let Some(pending) = self.pending.get(&counter) else { return };
         let has_room_for_backlog = self.has_room_for_backlog(context, pending);
-        // The successors of a repeated request wait for it, while they hold the flow's capacity.
-        let successor_stage = self.find_successor(pending).map(|successor| successor.stage);
-        let is_awaited = successor_stage.is_some_and(|stage| stage != Stage::Queued);
         let (now, cell, admission) = (context.now, pending.cell, &mut self.admission);
         let has_capacity = admission.window.has_capacity() && !admission.has_ready_cells();
         let is_ordered = pending.get_policy() == OverloadPolicy::Wait;
@@ -260,14 +257,22 @@ impl Ingress {
         let flow = &mut admission.flows.entry(cell).or_default().flow;
         flow.detect_stall(now, context.scale_timeout(STALL_TIMEOUT));
         let class = flow.classify_request(pending.class, request, since.filter(|_| !is_ordered));
-        if is_awaited || (has_capacity && flow.is_open_for(class)) {
+        if has_capacity && flow.is_open_for(class) {
             flow.record_release(now, false);
             return self.release_request(context, replicas, counter, false);
         }
         if flow.is_stalled() && !has_room_for_backlog {
             return self.refuse_request(context, replicas, counter);
         }
-        flow.push_request(successor_stage.map_or(class, |_| WorkClass::Committed), request);
+        // The successors of a repeated request wait for it, while they hold the flow's capacity.
+        let get_sequence =
+            |other: &PendingRequest| other.submission.request.message_id.map(|id| id.sequence);
+        let others = self.counters_by_cell[&cell].iter().rev().map(|other| &self.pending[other]);
+        let mut own_requests = others.filter(|other| other.sender == pending.sender);
+        let has_successor = is_ordered
+            && class == WorkClass::New
+            && own_requests.nth(1).is_some_and(|other| get_sequence(other) > get_sequence(pending));
+        flow.push_request(if has_successor { WorkClass::Committed } else { class }, request);
         admission.update_flow(now, cell);
         if let Some(excess) = admission.find_excess_request(cell) {
             self.refuse_request(context, replicas, excess);

@@ -38,13 +38,6 @@ impl Ingress {
         key.is_some_and(|key| self.streams.contains_key(&key))
     }
 
-    /// Returns the first pending request that follows `pending` in its stream.
-    pub(super) fn find_successor(&self, pending: &PendingRequest) -> Option<&PendingRequest> {
-        let (cell, stream, sequence) = pending.get_stream_key()?;
-        let later_keys = (cell, stream, sequence.checked_add(1)?)..=(cell, stream, u64::MAX);
-        Some(&self.pending[self.streams.range(later_keys).next()?.1])
-    }
-
     /// Repeats the requests between `last_sequence` and request `counter`, which its host holds.
     pub(super) fn handle_gap_report(
         &mut self,

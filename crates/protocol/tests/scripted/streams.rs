@@ -29,25 +29,6 @@ fn create_lossy_cluster() -> ScriptedCluster {
     cluster
 }
 
-fn submit_request(
-    cluster: &mut ScriptedCluster,
-    sequence: u64,
-    answered_count: u64,
-) -> RequestHandle {
-    let TestNode { protocol, environment, .. } = &mut cluster.nodes[INGRESS];
-    let predecessor = (sequence > answered_count).then(|| sequence - 1);
-    let message_id = Some(MessageId {
-        kind: SenderKind::Connection { issued_at_s: 2, predecessor },
-        retry_window: Some(sequence - answered_count),
-        ..MessageId::new(SenderId(1000), sequence)
-    });
-    let call = create_call(CELL, "apply_effects", codec::encode(&Effects::default()));
-    let (request, timeout) = (Request { message_id, ..call }, Duration::from_secs(100));
-    let request_id = FIRST_REQUEST_ID + sequence;
-    protocol.submit_request(environment, request_id, request, timeout, OverloadPolicy::Wait);
-    (INGRESS, request_id)
-}
-
 /// Sends `request_count` requests at `rate` per second, and calls `inject_fault` each millisecond.
 /// Checks that each took effect once and in order, and returns the sorted latencies in milliseconds.
 fn run_stream(
@@ -63,11 +44,26 @@ fn run_stream(
             break;
         }
         inject_fault(cluster, time_ms);
+        let TestNode { protocol, environment, .. } = &mut cluster.nodes[INGRESS];
         while sent_count < (time_ms * rate / 1000).min(request_count).min(answered_count + 500) {
-            submit_request(cluster, sent_count, answered_count);
+            let predecessor = (sent_count > answered_count).then(|| sent_count - 1);
+            let message_id = Some(MessageId {
+                kind: SenderKind::Connection { issued_at_s: 2, predecessor },
+                retry_window: Some(sent_count - answered_count),
+                ..MessageId::new(SenderId(1000), sent_count)
+            });
+            let call = create_call(CELL, "apply_effects", codec::encode(&Effects::default()));
+            let (request, timeout) = (Request { message_id, ..call }, Duration::from_secs(100));
+            let request_id = FIRST_REQUEST_ID + sent_count;
+            protocol.submit_request(
+                environment,
+                request_id,
+                request,
+                timeout,
+                OverloadPolicy::Wait,
+            );
             sent_count += 1;
         }
-        let environment = &cluster.nodes[INGRESS].environment;
         for sequence in answered_count.. {
             let Some(result) = environment.results.get(&(FIRST_REQUEST_ID + sequence)) else {
                 break;
@@ -98,27 +94,4 @@ fn stream_keeps_its_order_through_a_failover() {
         cluster.nodes[0].is_running = time_ms < 1000;
     });
     assert!(latencies[3999] < 2000, "{} ms", latencies[3999]);
-}
-
-#[test]
-fn repeats_of_refused_requests_do_not_wait_for_their_successors() {
-    let mut cluster = ScriptedCluster::with_active_host();
-    cluster.nodes[0].environment.is_congested = true;
-    cluster.run_for(500);
-    let mut sequences = 0..100;
-    let first_refused = sequences.find(|&sequence| {
-        let request = submit_request(&mut cluster, sequence, sequence);
-        cluster.wait_for_result(request).is_err()
-    });
-    let first_refused = first_refused.expect("an overloaded host refuses requests");
-    cluster.nodes[0].environment.is_congested = false;
-    cluster.nodes[INGRESS].environment.results.clear();
-    let requests = [2, 3, 4, 5, 6, 7, 0, 1]
-        .map(|offset| submit_request(&mut cluster, first_refused + offset, first_refused));
-    cluster.run_for(1000);
-    let results = &cluster.nodes[INGRESS].environment.results;
-    assert!(
-        requests.iter().all(|(_, id)| results.get(id).is_some_and(Result::is_ok)),
-        "{results:?}"
-    );
 }
