@@ -106,7 +106,8 @@ impl HostAdmission {
         let head_since = self.last_answer_at.replace(now).unwrap_or(now).max(delivery.received_at);
         let service_time = MAX_SERVICE_TIME_SAMPLE.min(now - head_since);
         self.mean_service_time = (self.mean_service_time * 15 + service_time) / 16;
-        let has_excess = scheduler.load.is_congested()
+        let has_excess = !delivery.is_admitted
+            && scheduler.load.is_congested()
             && scheduler.hosted_usage.is_above_share(delivery.forwarded.request.cell.id().0);
         Feedback {
             is_congested: scheduler.load.is_congested()

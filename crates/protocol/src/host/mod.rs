@@ -50,6 +50,8 @@ use crate::transitions::{Activation, ResignationReason};
 const BATCH_INTERVAL: Duration = Duration::from_millis(25);
 /// A host that cannot reach a majority for this long gives the cell up.
 const STALL_TIMEOUT: Duration = Duration::from_millis(1000);
+/// A follower that has not answered a new host after this long is no proxy.
+const FIRST_VOTE_TIMEOUT: Duration = Duration::from_millis(300);
 /// The longest pause for a successor that has accepted an invitation.
 const HANDOVER_PAUSE: Duration = Duration::from_millis(400);
 
@@ -131,7 +133,9 @@ impl Host {
     ) -> Option<Timestamp> {
         let now = context.now;
         self.handover.take_if(|handover| handover.ends_at <= now);
-        self.fan_in.update_proxies(self.replication.list_responsive_followers(context));
+        let is_new_host = self.started_at.is_none_or(|time| now - time < FIRST_VOTE_TIMEOUT);
+        self.fan_in
+            .update_proxies(self.replication.list_responsive_followers(context, is_new_host));
         if let Some(committed) = self.replication.committed() {
             self.event_gate.release_segments(
                 &record.header().name,

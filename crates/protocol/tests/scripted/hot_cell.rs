@@ -167,7 +167,7 @@ fn rate_returns_after_the_host_is_cut_off_and_after_the_heal() {
     let mut cell = HotCell::new();
     for isolated_nodes in [&[0, 1][..], &[]] {
         cell.network.borrow_mut().isolated_nodes = isolated_nodes;
-        let outcomes = cell.run_load(2..NODE_COUNT, 2000, 4000);
+        let outcomes = cell.run_load(2..NODE_COUNT, 2000, 2000);
         assert!(outcomes.get_latency(100) < 2000, "{} ms", outcomes.get_latency(100));
         cell.assert_load_is_held(2..NODE_COUNT);
     }

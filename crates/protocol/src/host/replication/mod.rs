@@ -133,14 +133,17 @@ impl Replication {
         })
     }
 
-    /// Returns the other members that have the record and answer, or have not had the time to.
-    pub fn list_responsive_followers(&self, context: &Context) -> impl Iterator<Item = ReplicaId> {
+    /// Returns the other members that have the record and answer. A new host assumes that they do.
+    pub fn list_responsive_followers(
+        &self,
+        context: &Context,
+        is_new_host: bool,
+    ) -> impl Iterator<Item = ReplicaId> {
         let peers = &context.node.peers;
-        let followers = self.followers.iter().filter(|follower| {
+        let followers = self.followers.iter().filter(move |follower| {
             follower.replica != self.ballot.proposer
                 && !follower.lacks_record
-                && (peers.has_answered_recently(follower.replica, context.now)
-                    || (follower.acknowledged.is_none() && follower.retry_count == 0))
+                && (peers.has_answered_recently(follower.replica, context.now) || is_new_host)
                 && !peers.has_disk_failure(follower.replica)
                 && !context.has_failed(follower.replica)
                 && !context.is_unreachable(follower.replica)
