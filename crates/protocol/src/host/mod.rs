@@ -9,6 +9,7 @@ mod admission;
 mod event_gate;
 mod execution;
 mod fan_in;
+mod forecast;
 mod inbox_evictor;
 mod outbox_sender;
 mod output_gate;
