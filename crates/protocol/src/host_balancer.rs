@@ -36,6 +36,8 @@ const INITIAL_HANDOVER_PERCENT: MessageRate = 3;
 const MAX_HANDOVERS_PER_PASS: usize = 128;
 /// A member that declines an invitation gets no other for this long.
 const INVITATION_PAUSE: Duration = Duration::from_secs(3);
+/// Outlasts a dip in the rate of a hot cell.
+const DEDICATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The state of a node at the end of its last congestion.
 #[derive(Clone, Copy)]
@@ -60,6 +62,10 @@ pub(crate) struct HostBalancer {
     /// The rate to hand over in this pass. It outlasts a short gap in the congestion.
     handover_rate: MessageRate,
     capacity: Option<Capacity>,
+    /// The rate of the hot cells that this pass has visited.
+    hot_rate: MessageRate,
+    /// Until then, the node hosts only hot cells. A congestion starts it, and those cells extend it.
+    dedicated_until: Option<Timestamp>,
     busiest_cells: BinaryHeap<Reverse<(MessageRate, CellId)>>,
     declined_at: FxHashMap<ReplicaId, Timestamp>,
 }
@@ -80,8 +86,15 @@ impl HostBalancer {
         (self.pass_started_at, self.message_count) = (now, message_count);
         self.declined_at.retain(|_, time| now - *time < INVITATION_PAUSE);
         self.update_capacity(now);
+        self.dedicated_until.take_if(|time| *time <= now);
+        if std::mem::take(&mut self.hot_rate) > self.hosted_rate / 4 * 3
+            && (self.congested_since.is_some() || self.dedicated_until.is_some())
+        {
+            self.dedicated_until = Some(now + DEDICATION_TIMEOUT);
+        }
 
-        let mut remaining_rate = self.handover_rate;
+        let mut remaining_rate =
+            self.dedicated_until.map_or(self.handover_rate, |_| MessageRate::MAX);
         let mut cells = Vec::new();
         for Reverse((rate, cell)) in std::mem::take(&mut self.busiest_cells).into_sorted_vec() {
             cells.extend((remaining_rate > 0).then_some((rate, cell)));
@@ -95,9 +108,13 @@ impl HostBalancer {
         (message_count * 1000 / (self.pass_duration.as_millis() as u64).max(1)) as MessageRate
     }
 
+    pub fn record_hot_cell(&mut self, rate: MessageRate) {
+        self.hot_rate = self.hot_rate.saturating_add(rate);
+    }
+
     /// Notes a hosted cell that another member could take.
     pub fn record_movable_cell(&mut self, cell: CellId, rate: MessageRate) {
-        if self.congested_since.is_some() {
+        if self.congested_since.is_some() || self.dedicated_until.is_some() {
             self.busiest_cells.push(Reverse((rate, cell)));
             if self.busiest_cells.len() > MAX_HANDOVERS_PER_PASS {
                 self.busiest_cells.pop();
@@ -111,6 +128,7 @@ impl HostBalancer {
         // A cell that had no message in one pass may have one in the next.
         let new_rate = self.hosted_rate.saturating_add(rate.max(1));
         let limit = match (self.congested_since, self.capacity) {
+            _ if self.dedicated_until.is_some() => 0,
             (None, None) => MessageRate::MAX,
             (None, Some(capacity)) => capacity.hosted_rate / 100 * USABLE_CAPACITY_PERCENT,
             (Some(_), None) if is_preferred => MIN_CONGESTION_RATE,

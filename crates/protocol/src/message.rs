@@ -252,8 +252,6 @@ pub enum ReplyStatus {
     Gap {
         last_sequence: u64,
     },
-    /// A proxy holds this copy.
-    Received,
     /// This copy has probably not reached a working host, so the ingress should send another.
     Lost,
     /// The node is not a replica of the cell. It may know a config.
@@ -267,7 +265,7 @@ pub enum ReplyStatus {
 impl ReplyStatus {
     /// False if the copy of the request may still take effect, and get another reply.
     pub(crate) fn is_final(&self) -> bool {
-        !matches!(self, Self::Received | Self::Lost | Self::Gap { .. })
+        !matches!(self, Self::Lost | Self::Gap { .. })
     }
 }
 

@@ -17,8 +17,6 @@ use crate::replica_table::ReplicaTable;
 
 pub(super) const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(30);
 const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
-/// A proxy acknowledges a request at once, so a loss on the way to it is repaired sooner.
-const PROXY_RECEIPT_TIMEOUT: Duration = Duration::from_millis(40);
 /// The longest interval between two copies of a request that its destination already holds.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(400);
 /// Leaves 40 random bits.
@@ -116,7 +114,13 @@ impl Ingress {
             .filter(|ballot| ballot.round > 0);
         let known_host =
             promised.map(|ballot| ballot.proposer).or_else(|| self.routes.get(pending.cell)?.host);
-        let proxy = self.get_proxy(pending);
+        // The backlogs of two proxies differ, so a stream stays with one while it has requests there.
+        let proxy = self.get_proxy(pending).map(|assigned| {
+            let previous = self.get_predecessor_destination(pending);
+            previous
+                .filter(|&peer| Some(peer) != known_host && !context.is_suspected(peer))
+                .unwrap_or(assigned)
+        });
         let is_host_silent = proxy.or(known_host).is_some_and(|host| context.is_suspected(host));
         // Staying with a responsive destination avoids starting a second campaign.
         for candidate in pending.destination.into_iter().chain(proxy).chain(known_host) {
@@ -191,10 +195,6 @@ impl Ingress {
                 && !context.node.peers.has_answered_recently(destination, now)
             {
                 context.probe_peer(destination);
-            }
-            if uses_proxy && !pending.was_retried {
-                pending.resend_at =
-                    now + context.scale_peer_timeout(destination, PROXY_RECEIPT_TIMEOUT);
             }
             send_copy(context, pending, counter, destination, uses_proxy);
         }
@@ -300,12 +300,6 @@ impl Ingress {
             }
             ReplyStatus::Gap { last_sequence } => {
                 return self.handle_gap_report(context, replicas, counter, last_sequence);
-            }
-            ReplyStatus::Received => {
-                let timeout = self.latency.get_timeout(pending.get_age(context.now));
-                let resend_at = pending.sent_at + context.scale_peer_timeout(from, timeout);
-                pending.resend_at = resend_at;
-                return self.schedule_wake(counter, resend_at);
             }
             ReplyStatus::Lost => return self.resend_request(context, replicas, counter),
             ReplyStatus::Refused => None,

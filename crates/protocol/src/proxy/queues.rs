@@ -40,7 +40,7 @@ impl RequestQueues {
         self.queues.iter().all(VecDeque::is_empty)
     }
 
-    /// Queues and acknowledges `delivery`, or refuses it.
+    /// Queues `delivery`, or refuses it.
     pub fn admit_request(&mut self, context: &mut Context, delivery: Delivery, is_repeat: bool) {
         let kind = match delivery.forwarded.request.get_stream_position() {
             _ if is_repeat || delivery.get_class() == WorkClass::Committed => RequestKind::Urgent,
@@ -52,7 +52,6 @@ impl RequestQueues {
             let feedback = self.credit_delay.create_refusal_feedback(context.now);
             return delivery.refuse(context, feedback);
         }
-        delivery.report_status(context, ReplyStatus::Received);
         self.queues[kind as usize].push_back(delivery);
     }
 

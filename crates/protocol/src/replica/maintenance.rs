@@ -133,6 +133,8 @@ impl Replica {
                     && self.queue.len() <= MAX_HANDOVER_QUEUE_LENGTH;
                 if is_movable {
                     context.node.balancer.record_movable_cell(self.record.cell, rate);
+                } else if rate > MAX_HANDOVER_RATE {
+                    context.node.balancer.record_hot_cell(rate);
                 }
                 if (is_movable || context.is_draining())
                     && let Some(successor) = self.find_successor(context, context.is_draining())

@@ -186,6 +186,22 @@ fn takeover_needs_no_load_of_the_value() {
 }
 
 #[test]
+fn other_cells_leave_a_briefly_congested_host_until_its_hot_cell_cools_down() {
+    let mut cell = HotCell::new();
+    cell.cluster.execute_request(9, create_call(OTHER_CELL, "append", "")).unwrap();
+    let count_cells =
+        |cell: &HotCell| cell.cluster.nodes[0].protocol.get_statistics().hosted_cell_count;
+    let initial_count = count_cells(&cell);
+    for (is_congested, duration_ms) in [(true, 500), (false, 2000)] {
+        cell.cluster.nodes[0].environment.is_congested = is_congested;
+        cell.run_load(INGRESSES, 1000, duration_ms);
+    }
+    assert_eq!((count_cells(&cell), initial_count), (1, 3));
+    cell.cluster.run_for(10_000);
+    assert_eq!(count_cells(&cell), initial_count);
+}
+
+#[test]
 fn proxies_refuse_what_a_slow_host_cannot_answer() {
     let mut cell = HotCell::new();
     cell.run_load(INGRESSES, 8000, 500);
