@@ -21,7 +21,7 @@ use crate::message::{Accept, Message, RegisterMessage};
 
 const MAX_BATCH_REQUESTS: usize = u64::BITS as usize;
 /// The limit on the encoded requests, which keeps a batch within one packet.
-const MAX_BATCH_BYTES: usize = 1380;
+pub(crate) const MAX_BATCH_BYTES: usize = 1380;
 /// The version step and the length of a delta.
 const DELTA_HEADER_BYTES: usize = 3;
 /// While more requests than this await their mask, further ones are sent singly.
