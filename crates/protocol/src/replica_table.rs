@@ -19,6 +19,7 @@ use crate::delivery::Delivery;
 use crate::dormancy::DormantTable;
 use crate::host::Host;
 use crate::message::{Message, RegisterMessage, ReplyStatus};
+use crate::proxy::RequestBatch;
 use crate::record::Record;
 use crate::replica::{Replica, request_snapshot, unpack_snapshot};
 use crate::run_forecast::RunForecast;
@@ -64,7 +65,7 @@ impl Entry {
     }
 
     fn account_for_memory(&mut self, context: &mut Context) {
-        let value_bytes = self.replica.record.get_value().map_or(0, Value::estimate_memory_bytes);
+        let value_bytes = self.replica.record.estimate_value_bytes();
         let total = &mut context.node.statistics.resident_value_bytes;
         *total = *total + value_bytes as u64 - u64::from(self.value_bytes);
         let answer_bytes = self.replica.get_host().map_or(0, Host::count_answer_bytes);
@@ -269,6 +270,24 @@ impl ReplicaTable {
         };
         entry.is_recently_used = true;
         self.update(context, cell, |replica, context| replica.handle_request(context, delivery));
+    }
+
+    pub fn handle_request_batch(
+        &mut self,
+        context: &mut Context,
+        proxy: ReplicaId,
+        batch: &RequestBatch,
+    ) {
+        for forwarded in batch.decode_requests() {
+            let mut delivery = Delivery::new(proxy, forwarded, context.now);
+            delivery.is_admitted = true;
+            self.handle_request(context, delivery);
+        }
+        let host = self.entries.get_mut(&batch.cell).and_then(|entry| entry.replica.get_host_mut());
+        if let Some(indexes) = host.and_then(|host| host.fan_in.detect_loss(proxy, &batch.indexes))
+        {
+            context.send(proxy, Message::RequestsLost { cell: batch.cell, indexes });
+        }
     }
 
     pub fn handle_message(

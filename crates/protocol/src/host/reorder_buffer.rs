@@ -48,7 +48,7 @@ impl ReorderBuffer {
         let previous = held.requests.range(..sequence).next_back();
         let previous_sequence = previous.map_or(last_sequence, |(&sequence, _)| sequence);
         if previous.is_none() || previous_sequence < predecessor {
-            delivery.report_gap(context, previous_sequence);
+            delivery.report_status(context, ReplyStatus::Gap { last_sequence: previous_sequence });
         }
         if let Some((_, replaced)) = held.requests.insert(sequence, (predecessor, delivery)) {
             replaced.reply(context, ReplyStatus::Pending);
@@ -57,8 +57,16 @@ impl ReorderBuffer {
             held.requests.values().next().filter(|_| held.next_report_at <= now)
         {
             held.next_report_at = now + GAP_REPORT_INTERVAL;
-            first.report_gap(context, last_sequence);
+            first.report_status(context, ReplyStatus::Gap { last_sequence });
         }
+    }
+
+    /// Returns the first request that `position` would release.
+    pub fn find_successor(&self, position: StreamPosition) -> Option<&Delivery> {
+        let requests = &self.0.get(&position.stream)?.requests;
+        let (_, (predecessor, delivery)) =
+            requests.range(position.sequence.checked_add(1)?..).next()?;
+        (*predecessor <= position.sequence).then_some(delivery)
     }
 
     /// Moves the requests that follow `position` without a gap to the front of `queue`.

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use cellswarm_types::{CellId, StreamId};
+use cellswarm_types::{CellId, ReplicaId, Request, StreamId};
 
 use super::routing::MIN_RETRANSMISSION_TIMEOUT;
 use super::{Ingress, PendingRequest, Stage};
@@ -36,6 +36,22 @@ impl Ingress {
     pub(super) fn awaits_predecessor(&self, counter: u64) -> bool {
         let key = self.pending.get(&counter).and_then(|pending| pending.get_predecessor_key());
         key.is_some_and(|key| self.streams.contains_key(&key))
+    }
+
+    /// True if a later request of the stream of `request` is pending.
+    pub(super) fn has_pending_successor(&self, cell: CellId, request: &Request) -> bool {
+        request.get_stream_position().is_some_and(|position| {
+            let keys =
+                (cell, position.stream, position.sequence)..=(cell, position.stream, u64::MAX);
+            self.streams.range(keys).any(|(&(.., sequence), _)| sequence > position.sequence)
+        })
+    }
+
+    pub(super) fn get_predecessor_destination(
+        &self,
+        pending: &PendingRequest,
+    ) -> Option<ReplicaId> {
+        self.pending.get(self.streams.get(&pending.get_predecessor_key()?)?)?.destination
     }
 
     /// Repeats the requests between `last_sequence` and request `counter`, which its host holds.
@@ -108,7 +124,12 @@ impl Ingress {
         counters.filter(|counter| is_selected(&self.pending[counter])).collect()
     }
 
-    fn resend_request(&mut self, context: &mut Context, replicas: &ReplicaTable, counter: u64) {
+    pub(super) fn resend_request(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        counter: u64,
+    ) {
         self.pending.entry(counter).and_modify(|pending| pending.resend_at = context.now);
         self.route_request(context, replicas, counter);
     }

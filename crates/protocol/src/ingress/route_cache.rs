@@ -5,6 +5,8 @@ use rustc_hash::FxHashMap;
 
 /// The capacity of a hash table with 16,384 slots.
 const GENERATION_CAPACITY: usize = 14_336;
+/// Only hot cells have a proxy, so most of this many entries would be outdated.
+const MAX_PROXY_COUNT: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Route {
@@ -17,6 +19,7 @@ pub(super) struct Route {
 pub(super) struct RouteCache {
     current: FxHashMap<CellId, Route>,
     previous: FxHashMap<CellId, Route>,
+    proxies: FxHashMap<CellId, ReplicaId>,
 }
 
 impl RouteCache {
@@ -26,6 +29,20 @@ impl RouteCache {
 
     pub fn set_host(&mut self, cell: CellId, host: Option<ReplicaId>) {
         self.get_or_insert(cell).host = host;
+    }
+
+    pub fn get_proxy(&self, cell: CellId) -> Option<ReplicaId> {
+        self.proxies.get(&cell).copied()
+    }
+
+    pub fn set_proxy(&mut self, cell: CellId, proxy: Option<ReplicaId>) {
+        if self.proxies.len() >= MAX_PROXY_COUNT {
+            self.proxies.clear();
+        }
+        match proxy {
+            Some(proxy) => self.proxies.insert(cell, proxy),
+            None => self.proxies.remove(&cell),
+        };
     }
 
     /// Stores `config` and returns true, unless one of the same or a later epoch is known.
