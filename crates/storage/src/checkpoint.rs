@@ -4,12 +4,13 @@
 //! into it. So rewriting values costs about as many bytes as the deltas themselves.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use cellswarm_types::{CellId, LogRecord, RecordUpdate};
 
 use crate::StorageResult;
-use crate::chain::{CellState, Chain, IncrementalFold, is_base};
+use crate::chain::{CellState, Chain, IncrementalFold, is_base, prefetch_entries};
 use crate::file_name::get_snapshot_name;
 use crate::layout::Layout;
 use crate::shared::Shared;
@@ -19,8 +20,10 @@ use crate::snapshot::Snapshot;
 const FULL_MERGE_FACTOR: u64 = 2;
 /// Bounds the indexes of all snapshots but the oldest at about 2 MiB.
 const MAX_NEWER_ENTRY_COUNT: u32 = 120_000;
-/// A step reads at most this multiple of the bytes that it may write.
-const STEP_INPUT_FACTOR: u64 = 8;
+/// One pass over the input files reads entries of about this multiple of the step size.
+const PREFETCH_FACTOR: u64 = 4;
+/// The memory that a prefetched entry takes besides its bytes.
+const ENTRY_OVERHEAD_BYTES: u64 = 160;
 /// Applying deltas takes CPU time, so a step of a long fold takes this fraction of the step size.
 const FOLD_STEP_DIVISOR: u64 = 16;
 
@@ -34,10 +37,13 @@ pub(crate) struct Checkpoint {
     /// The suffix of `layout` that `output` replaces.
     inputs: Layout,
     remaining_cells: std::vec::IntoIter<CellId>,
+    /// The next cells, each with its entries in memory, and whether to fold them.
+    prefetched: VecDeque<(CellId, Chain, bool)>,
     /// The cell whose deltas exceed one step, while they are being folded.
     long_fold: Option<(CellId, IncrementalFold)>,
-    input_entry_count: u32,
-    read_record_count: u32,
+    /// Each entry is read twice: from its file, and then from memory.
+    total_read_count: u32,
+    read_count: u32,
     output: Snapshot,
 }
 
@@ -68,8 +74,9 @@ impl Checkpoint {
         let snapshot_counts = inputs.snapshots.iter().map(|snapshot| snapshot.get_entry_count());
         let segment_counts = inputs.segments.iter().map(|segment| segment.get_entry_count());
         Ok(Self {
-            input_entry_count: snapshot_counts.chain(segment_counts).sum(),
-            read_record_count: 0,
+            total_read_count: 2 * snapshot_counts.chain(segment_counts).sum::<u32>(),
+            prefetched: VecDeque::new(),
+            read_count: 0,
             remaining_cells: inputs.list_cells().into_iter(),
             layout,
             inputs,
@@ -79,11 +86,7 @@ impl Checkpoint {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.remaining_cells.len() == 0 && !self.has_long_fold()
-    }
-
-    pub fn has_long_fold(&self) -> bool {
-        self.long_fold.is_some()
+        self.remaining_cells.len() == 0 && self.prefetched.is_empty() && self.long_fold.is_none()
     }
 
     /// Writes about `step_bytes` and syncs them, so that a commit never queues behind more.
@@ -94,42 +97,69 @@ impl Checkpoint {
         damaged_cells: &mut Vec<CellId>,
         report_progress: ProgressCallback,
     ) -> StorageResult<()> {
-        let (may_continue, total_count) = (Cell::new(true), f64::from(self.input_entry_count));
-        let mut count_record = |count: &mut u32| {
-            *count += 1;
-            may_continue.set(report_progress((f64::from(*count) / total_count).min(1.0)));
-        };
         let offset = self.output.get_length();
-        let (mut buffer, mut input_bytes) = (Vec::new(), 0);
-        if let Some((cell, mut fold)) = self.long_fold.take() {
-            let Some(state) = fold.apply_entries(step_bytes / FOLD_STEP_DIVISOR, || {
-                count_record(&mut self.read_record_count)
-            })?
-            else {
-                self.long_fold = Some((cell, fold));
-                return Ok(());
+        let mut buffer = Vec::new();
+        let (mut read_count, total_count) = (self.read_count, f64::from(self.total_read_count));
+        let may_continue = Cell::new(true);
+        let mut count_reads = |count| {
+            read_count += count;
+            may_continue.set(report_progress((f64::from(read_count) / total_count).min(1.0)));
+        };
+        while may_continue.get() && (buffer.len() as u64) < step_bytes && !self.is_complete() {
+            let (cell, state) = if let Some((cell, chain, needs_fold)) = self.prefetched.pop_front()
+            {
+                if !needs_fold {
+                    let records = concatenate_deltas(chain, || count_reads(1))?;
+                    self.append_entry(cell, &records, &mut buffer);
+                    continue;
+                }
+                (cell, chain.fold_records(|| count_reads(1))?)
+            } else if let Some((cell, mut fold)) = self.long_fold.take() {
+                let Some(state) =
+                    fold.apply_entries(step_bytes / FOLD_STEP_DIVISOR, || count_reads(2))?
+                else {
+                    self.long_fold = Some((cell, fold));
+                    continue;
+                };
+                (cell, state)
+            } else {
+                self.prefetch_chains(step_bytes, || count_reads(1))?;
+                continue;
             };
-            let records = convert_to_records(cell, state, self.select_chain(cell), damaged_cells)?;
+            let records =
+                convert_to_records(cell, state, || self.select_chain(cell), damaged_cells)?;
             self.append_entry(cell, &records, &mut buffer);
         }
-        while may_continue.get()
-            && (buffer.len() as u64) < step_bytes
-            && input_bytes < STEP_INPUT_FACTOR * step_bytes
-            && let Some(cell) = self.remaining_cells.next()
-        {
-            let chain = self.select_chain(cell);
-            if chain.has_base() && chain.list_entry_lengths().skip(1).sum::<u64>() > step_bytes {
-                self.long_fold = Some((cell, IncrementalFold::new(chain)));
-                break;
-            }
-            input_bytes += chain.list_entry_lengths().sum::<u64>();
-            let records = compact_chain(cell, chain, damaged_cells, || {
-                count_record(&mut self.read_record_count)
-            })?;
-            self.append_entry(cell, &records, &mut buffer);
+        self.read_count = read_count;
+        if buffer.is_empty() && !self.is_complete() {
+            return Ok(());
         }
         self.output.source.file.write_all_at(&buffer, offset)?;
         self.output.source.file.sync_data()
+    }
+
+    /// Reads the entries of the next cells, up to the first that needs a long fold.
+    fn prefetch_chains(
+        &mut self,
+        step_bytes: u64,
+        report_progress: impl FnMut(),
+    ) -> StorageResult<()> {
+        let mut input_bytes = 0;
+        while input_bytes < PREFETCH_FACTOR * step_bytes
+            && let Some(cell) = self.remaining_cells.next()
+        {
+            let chain = self.select_chain(cell);
+            let update_bytes: u64 = chain.list_entry_lengths().skip(1).sum();
+            let needs_fold = chain.has_base() && update_bytes > 0;
+            if needs_fold && update_bytes > step_bytes {
+                self.long_fold = Some((cell, IncrementalFold::new(chain)));
+                break;
+            }
+            input_bytes +=
+                chain.list_entry_lengths().map(|length| length + ENTRY_OVERHEAD_BYTES).sum::<u64>();
+            self.prefetched.push_back((cell, chain, needs_fold));
+        }
+        prefetch_entries(self.prefetched.iter_mut().map(|(_, chain, _)| chain), report_progress)
     }
 
     fn append_entry(&mut self, cell: CellId, records: &[LogRecord], buffer: &mut Vec<u8>) {
@@ -179,24 +209,11 @@ fn count_retained_snapshots(snapshots: &[Arc<Snapshot>], max_count: usize) -> us
     last_retained.map_or(0, |index| index + 1)
 }
 
-/// Returns the fewest records that have the effect of `chain`.
-fn compact_chain(
-    cell: CellId,
-    chain: Chain,
-    damaged_cells: &mut Vec<CellId>,
-    report_progress: impl FnMut(),
-) -> StorageResult<Vec<LogRecord>> {
-    if !chain.has_base() || chain.list_entry_lengths().count() == 1 {
-        return concatenate_deltas(chain, report_progress);
-    }
-    convert_to_records(cell, chain.clone().fold_records(report_progress)?, chain, damaged_cells)
-}
-
-/// `state` is the result of folding `chain`.
+/// `state` is the result of folding the chain that `get_chain` returns.
 fn convert_to_records(
     cell: CellId,
     state: CellState,
-    chain: Chain,
+    get_chain: impl FnOnce() -> Chain,
     damaged_cells: &mut Vec<CellId>,
 ) -> StorageResult<Vec<LogRecord>> {
     Ok(match state {
@@ -206,7 +223,7 @@ fn convert_to_records(
         }
         CellState::Damaged => {
             damaged_cells.push(cell);
-            concatenate_deltas(chain, || {})?
+            concatenate_deltas(get_chain(), || {})?
         }
         CellState::Tombstone(config) => vec![LogRecord::Tombstone { cell, config }],
     })
