@@ -179,3 +179,24 @@ fn step_that_a_read_has_seen_survives_an_immediate_power_loss() {
         assert!(unix_ms >= previous_ms, "seed {seed}: read {unix_ms} after {previous_ms}");
     }
 }
+
+/// A cell's own floor does not order the times that different cells read.
+#[test]
+pub fn node_time_is_monotonic_across_an_outage_of_unknown_length() {
+    for seed in 0..10 {
+        let mut simulation =
+            Simulation::new(Parameters { seed, node_count: 5, ..Parameters::default() });
+        simulation.run_for(20 * SECOND);
+        let previous_ms = simulation.read_clock(0).calendar.unix_ms;
+        (0..5).for_each(|node| simulation.crash_node(node, Crash::PowerLoss));
+        // The wall clocks of a minority measure nothing.
+        (0..2).for_each(|node| simulation.start_node(node));
+        simulation.run_for(2 * SECOND);
+        let CalendarTime { unix_ms, is_verified, .. } = simulation.read_clock(0).calendar;
+        assert!(!is_verified, "seed {seed}");
+        assert!(
+            unix_ms >= previous_ms,
+            "seed {seed}: time went back from {previous_ms} to {unix_ms}"
+        );
+    }
+}

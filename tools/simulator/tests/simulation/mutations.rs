@@ -14,7 +14,7 @@ use crate::{clocks, disks, partitions};
 const MAX_SEED_COUNT: u64 = 1000;
 
 /// Each mutation with a part of the description of the violation that it must cause.
-const CAUGHT_BY_SEEDS: [(&str, &str); 28] = [
+const CAUGHT_BY_SEEDS: [(&str, &str); 27] = [
     ("accept_ignores_base", "divergence"),
     ("adopt_first_promise", "history"),
     ("answer_before_commit", "history"),
@@ -23,7 +23,6 @@ const CAUGHT_BY_SEEDS: [(&str, &str); 28] = [
     ("drop_failed_timer", "doses"),
     ("evict_pending_source", "sends"),
     ("expire_by_lower_bound", "relay"),
-    ("ignore_calendar_lease", "time went back"),
     ("ignore_catalog_revision", "sends"),
     ("keep_upper_bound_across_restart", "calendar:"),
     ("measure_delays_in_swarm_time", "early timer"),
@@ -46,7 +45,12 @@ const CAUGHT_BY_SEEDS: [(&str, &str); 28] = [
 ];
 
 /// Each mutation with a scenario, and a part of the message with which it must fail.
-const CAUGHT_BY_SCENARIOS: [(&str, fn(), &str); 4] = [
+const CAUGHT_BY_SCENARIOS: [(&str, fn(), &str); 5] = [
+    (
+        "ignore_calendar_lease",
+        clocks::node_time_is_monotonic_across_an_outage_of_unknown_length,
+        "time went back",
+    ),
     (
         "read_time_without_lease",
         clocks::calendar_time_is_monotonic_after_failover_to_a_lagging_host,
