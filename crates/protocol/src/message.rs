@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::batching::Batch;
+use crate::proxy::RequestBatch;
 use crate::snapshot::SnapshotPatch;
 use crate::subscription::SubscriptionMessage;
 
@@ -47,6 +48,13 @@ pub enum Message {
     Votes {
         id: u64,
         missing_bits: u64,
+    },
+    /// From a proxy to the host.
+    Requests(RequestBatch),
+    /// The host has not received the proxy's requests with `indexes`.
+    RequestsLost {
+        cell: CellId,
+        indexes: std::ops::Range<u64>,
     },
 }
 
@@ -207,6 +215,8 @@ pub struct ForwardedRequest {
     pub timeout_ms: u32,
     /// True if an earlier host proposed this copy of the request, with an unknown outcome.
     pub was_proposed: bool,
+    /// True if the ingress knows the cell to be hot, so that its first receiver acts as a proxy.
+    pub uses_proxy: bool,
     pub origin: Origin,
     pub request: Request,
 }
@@ -228,6 +238,8 @@ pub struct Feedback {
     pub is_congested: bool,
     /// How long the ingress must wait before it uses the request's credit again.
     pub credit_delay_ms: u16,
+    /// The follower through which the ingress should send, if the cell is hot.
+    pub proxy: Option<ReplicaId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -240,12 +252,21 @@ pub enum ReplyStatus {
     Gap {
         last_sequence: u64,
     },
+    /// This copy has probably not reached a working host, so the ingress should send another.
+    Lost,
     /// The node is not a replica of the cell. It may know a config.
     NotReplica(Option<Config>),
     /// Like `NotReplica(None)`, and the node has no memory for a new cell.
     Full,
     /// The node is a replica, but can neither host the cell nor reach a host.
     Refused,
+}
+
+impl ReplyStatus {
+    /// False if the copy of the request may still take effect, and get another reply.
+    pub(crate) fn is_final(&self) -> bool {
+        !matches!(self, Self::Lost | Self::Gap { .. })
+    }
 }
 
 impl Message {

@@ -8,6 +8,7 @@
 mod admission;
 mod event_gate;
 mod execution;
+mod fan_in;
 mod forecast;
 mod inbox_evictor;
 mod outbox_sender;
@@ -21,6 +22,7 @@ mod sends;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+pub(crate) use admission::CreditDelay;
 use admission::HostAdmission;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
@@ -29,6 +31,7 @@ use cellswarm_types::{
 };
 use event_gate::EventGate;
 use execution::{DeferredJob, Job};
+use fan_in::FanIn;
 use inbox_evictor::InboxEvictor;
 use outbox_sender::OutboxSender;
 use output_gate::OutputGate;
@@ -48,6 +51,8 @@ use crate::transitions::{Activation, ResignationReason};
 const BATCH_INTERVAL: Duration = Duration::from_millis(25);
 /// A host that cannot reach a majority for this long gives the cell up.
 const STALL_TIMEOUT: Duration = Duration::from_millis(1000);
+/// A follower that has not answered a new host after this long is no proxy.
+const FIRST_VOTE_TIMEOUT: Duration = Duration::from_millis(300);
 /// The longest pause for a successor that has accepted an invitation.
 const HANDOVER_PAUSE: Duration = Duration::from_millis(400);
 
@@ -82,6 +87,7 @@ pub(crate) struct Host {
     may_need_inbox_eviction: bool,
     deferred_job: Option<Box<DeferredJob>>,
     pub admission: HostAdmission,
+    pub fan_in: FanIn,
     was_last_job_timer: bool,
     /// The longest recent reply. It decays with each shorter one.
     peak_answer_bytes: u32,
@@ -111,6 +117,7 @@ impl Host {
             may_need_inbox_eviction: false,
             deferred_job: None,
             admission: HostAdmission::default(),
+            fan_in: FanIn::default(),
             was_last_job_timer: false,
             peak_answer_bytes: 0,
             event_gate: EventGate::new(adopted.version),
@@ -127,6 +134,9 @@ impl Host {
     ) -> Option<Timestamp> {
         let now = context.now;
         self.handover.take_if(|handover| handover.ends_at <= now);
+        let is_new_host = self.started_at.is_none_or(|time| now - time < FIRST_VOTE_TIMEOUT);
+        self.fan_in
+            .update_proxies(self.replication.list_responsive_followers(context, is_new_host));
         if let Some(committed) = self.replication.committed() {
             self.event_gate.release_segments(
                 &record.header().name,
@@ -135,10 +145,10 @@ impl Host {
             );
         }
         // This makes room for further answers.
-        self.gate.release_answers(context, self.replication.committed());
+        self.gate.release_answers(context, self.replication.committed(), &mut self.fan_in);
         let is_open = record.get_next_config().is_none() || is_mutation_active("serve_after_seal");
         let execution_time = if is_open { self.execute(context, record, queue) } else { None };
-        self.gate.release_answers(context, self.replication.committed());
+        self.gate.release_answers(context, self.replication.committed(), &mut self.fan_in);
         let poll_times = [
             execution_time,
             self.propose_when_due(context, record),
@@ -171,7 +181,9 @@ impl Host {
             RegisterMessage::Confirmed { round, read_round } if round == own_round => {
                 self.gate.handle_confirmed(record, rank, read_round);
             }
-            RegisterMessage::NoRecord => self.replication.offer_snapshot(context, record, rank),
+            RegisterMessage::NoRecord => {
+                self.replication.handle_missing_record(context, record, rank)
+            }
             RegisterMessage::Installed => self.replication.resume_catch_up(context, record, rank),
             _ => {}
         }
