@@ -15,6 +15,10 @@ use crate::context::Context;
 use crate::message::{Message, RegisterMessage};
 
 const MAX_DEFERRED_MESSAGES: usize = 8;
+/// A busy cell's value is stored anew after this multiple of its size in deltas, and at least after
+/// [`MIN_REWRITE_DELTA_BYTES`]. That adds at most a quarter to its writes.
+const REWRITE_DELTA_FACTOR: usize = 4;
+const MIN_REWRITE_DELTA_BYTES: usize = 1 << 20;
 
 /// A message that needs the value, with its sender and epoch.
 pub(crate) type DeferredMessage = (ReplicaId, Epoch, RegisterMessage);
@@ -45,12 +49,20 @@ pub(crate) struct Record {
     header: RecordHeader,
     value: ValueSlot,
     last_position: LogPosition,
+    /// The length of the deltas that this boot has appended since it last stored the value.
+    delta_bytes: usize,
 }
 
 impl Record {
     /// Wraps a header that is already on disk.
     pub fn new(header: RecordHeader) -> Self {
-        Self { cell: header.name.id(), header, value: ValueSlot::OnDisk, last_position: 0 }
+        Self {
+            cell: header.name.id(),
+            header,
+            value: ValueSlot::OnDisk,
+            last_position: 0,
+            delta_bytes: 0,
+        }
     }
 
     /// Appends a record that replaces whatever is stored for the cell.
@@ -77,6 +89,9 @@ impl Record {
 
     pub fn append_update(&mut self, context: &mut Context, update: RecordUpdate) {
         self.header.apply_update(&update);
+        if let RecordUpdate::Accept { delta, .. } = &update {
+            self.delta_bytes = self.delta_bytes.saturating_add(delta.len());
+        }
         self.last_position =
             context.environment.append_record(LogRecord::Update { cell: self.cell, update });
     }
@@ -192,11 +207,18 @@ impl Record {
         if let ValueSlot::Damaged(last_valid) = &self.value { Some(last_valid) } else { None }
     }
 
+    /// True if storing the value from memory costs much less than a checkpoint's fold of its deltas.
+    pub fn is_rewrite_due(&self) -> bool {
+        self.delta_bytes >= MIN_REWRITE_DELTA_BYTES
+            && (1..=self.delta_bytes / REWRITE_DELTA_FACTOR).contains(&self.estimate_value_bytes())
+    }
+
     /// Replaces the stored value by the resident one, which must have no unproposed changes.
     pub fn store_resident_value(&mut self, context: &mut Context) {
         if let Some(value) = self.get_value() {
             self.last_position =
                 Self::store(context, self.header.clone(), value.encode()).last_position;
+            self.delta_bytes = 0;
         }
     }
 

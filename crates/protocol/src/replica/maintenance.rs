@@ -106,6 +106,9 @@ impl Replica {
             self.compare_with_target(context);
         }
         self.start_optional_move(context, budget);
+        if self.record.is_rewrite_due() && self.can_propose(context) {
+            self.rewrite_value(context);
+        }
         if self.queue.is_empty() {
             self.queue.shrink_to_fit();
         }

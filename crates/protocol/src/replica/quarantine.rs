@@ -43,13 +43,18 @@ impl Replica {
 
     /// Handles a checkpoint's report of damage, which a later record may already have replaced.
     pub fn verify_stored_value(&mut self, context: &mut Context) {
+        let is_replaced = self.rewrite_value(context);
+        context.node.statistics.damaged_values_total += u64::from(is_replaced);
+    }
+
+    /// Stores the value from memory, or starts to load it and returns false.
+    pub(super) fn rewrite_value(&mut self, context: &mut Context) -> bool {
         if let Role::Host(host) = &mut self.role {
             host.propose_changes(context, &mut self.record);
         }
-        if self.record.load_value(context).is_some() {
-            context.node.statistics.damaged_values_total += 1;
-            self.record.store_resident_value(context);
-        }
+        let is_resident = self.record.load_value(context).is_some();
+        self.record.store_resident_value(context);
+        is_resident
     }
 
     pub(super) fn request_repair(&self, context: &mut Context) {

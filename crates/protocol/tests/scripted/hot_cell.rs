@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use cellswarm_protocol::Message;
-use cellswarm_types::ErrorCode;
+use cellswarm_types::{ErrorCode, LogRecord};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::*;
@@ -199,6 +199,24 @@ fn other_cells_leave_a_briefly_congested_host_until_its_hot_cell_cools_down() {
     assert_eq!((count_cells(&cell), initial_count), (1, 3));
     cell.cluster.run_for(10_000);
     assert_eq!(count_cells(&cell), initial_count);
+}
+
+#[test]
+fn replicas_store_the_value_anew_after_many_deltas() {
+    let mut cell = HotCell::new();
+    let count_values = |cell: &HotCell| {
+        let records = cell.cluster.nodes.iter().flat_map(|node| &node.environment.log);
+        records.filter(|record| matches!(record, LogRecord::Replace { .. })).count()
+    };
+    let expected_count = count_values(&cell) + 5;
+    for _ in 0..60 {
+        if count_values(&cell) < expected_count {
+            cell.run_load(INGRESSES, 4000, 1000);
+        }
+    }
+    assert_eq!(count_values(&cell), expected_count);
+    (0..5).for_each(|index| cell.cluster.restart_node(index));
+    assert_eq!(cell.run_load(INGRESSES, 10, 1000).latencies.len(), 10);
 }
 
 #[test]
