@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use cellswarm_types::{CellId, ReplicaId, Request, StreamId};
+use cellswarm_types::{CellId, Request, StreamId};
 
 use super::routing::MIN_RETRANSMISSION_TIMEOUT;
 use super::{Ingress, PendingRequest, Stage};
@@ -45,13 +45,6 @@ impl Ingress {
                 (cell, position.stream, position.sequence)..=(cell, position.stream, u64::MAX);
             self.streams.range(keys).any(|(&(.., sequence), _)| sequence > position.sequence)
         })
-    }
-
-    pub(super) fn get_predecessor_destination(
-        &self,
-        pending: &PendingRequest,
-    ) -> Option<ReplicaId> {
-        self.pending.get(self.streams.get(&pending.get_predecessor_key()?)?)?.destination
     }
 
     /// Repeats the requests between `last_sequence` and request `counter`, which its host holds.

@@ -114,13 +114,7 @@ impl Ingress {
             .filter(|ballot| ballot.round > 0);
         let known_host =
             promised.map(|ballot| ballot.proposer).or_else(|| self.routes.get(pending.cell)?.host);
-        // The backlogs of two proxies differ, so a stream stays with one while it has requests there.
-        let proxy = self.get_proxy(pending).map(|assigned| {
-            let previous = self.get_predecessor_destination(pending);
-            previous
-                .filter(|&peer| Some(peer) != known_host && !context.is_suspected(peer))
-                .unwrap_or(assigned)
-        });
+        let proxy = self.get_proxy(pending);
         let is_host_silent = proxy.or(known_host).is_some_and(|host| context.is_suspected(host));
         // Staying with a responsive destination avoids starting a second campaign.
         for candidate in pending.destination.into_iter().chain(proxy).chain(known_host) {
