@@ -32,4 +32,6 @@ Single runs of both changes together, on 24 boards and 8 cores of a 32-core VM, 
 | Device path, 400/s | 90 s | 0.14% | 0 |
 | Direct path, 667/s | 70 s | 0.00% | 0 |
 
+The run with two joining boards then had 0.17% late messages and no error in 70 s.
+
 A run at these rates must last over a minute, or it includes no whole checkpoint.

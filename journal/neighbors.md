@@ -72,6 +72,7 @@ few boards, "all members" means 22 to 55 peers, so these runs understate the gai
 | `uneven-labels`, 45 | Held; failover 1.51 s; 10.3 packets | Held; 1.43 s; 8.6 packets |
 | `repair`, 36 | Held; 2,547 steps within 6 s; 40 MiB | Held; 2,587 steps within 8 s; 68 MiB after 70 s, and still moving |
 | `add-boards`, 36 + 3 | Held; 42 MiB within 7 s | Held; 536 steps within 5 s; 33 MiB after 70 s, and still moving |
+| `add-boards` with `device-path` at 400/s each, 24 + 2 | Not run | Held, after the fix in [checkpoint-pacing.md](checkpoint-pacing.md) |
 
 No other run had a cell without a majority. The samples are 2 s apart, so the two repairs differ by one
 sample; each did its work in about 4 s. Neighbors are kept: they save packets in every scenario, and the
