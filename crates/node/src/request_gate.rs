@@ -53,8 +53,14 @@ impl RequestGate {
         };
         let key = FxBuildHasher.hash_one(cell_name);
         usage.record_usage(key, 1);
-        let QueueCapacity { request_count, quiet_request_count, .. } = limit.capacity;
-        let max_count = if usage.is_above_share(key) { request_count } else { quiet_request_count };
+        let [busy_count, fair_count, idle_count] = limit.capacity.request_counts;
+        let max_count = if usage.is_above_share(key) {
+            busy_count
+        } else if usage.is_nearly_idle(key) {
+            idle_count
+        } else {
+            fair_count
+        };
         if limit.passed_count < max_count {
             limit.passed_count += 1;
             return true;

@@ -20,7 +20,7 @@ use super::{Ingress, OverloadPolicy, PendingRequest, Stage};
 use crate::context::{Context, Schedule};
 use crate::delivery::{create_overload_error, get_request_cost};
 use crate::replica_table::ReplicaTable;
-use crate::scheduler::UsageTracker;
+use crate::scheduler::{LoadMonitor, UsageTracker};
 
 /// A queue that has not been empty for this long holds an overload, and not a burst.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(500);
@@ -38,17 +38,16 @@ const MAX_QUIET_WAITING_WINDOWS: usize = 4;
 const BUSY_TIME_PER_RETRY_DELAY: u32 = 8;
 /// A request that has used half of its timeout is not sent with less than this left for the answer.
 const MIN_ANSWER_TIME: Duration = Duration::from_millis(250);
-/// Callers that follow [`QueueCapacity`] get about one window of refusals in this time.
-const REFUSAL_INTERVAL_PER_WINDOW: Duration = Duration::from_millis(100);
-/// They keep this many windows of requests waiting.
-const QUEUED_WINDOWS: u32 = 2;
+/// On a congested node, callers that follow [`QueueCapacity`] get one window of refusals in this time.
+const REFUSAL_INTERVAL_PER_WINDOW: Duration = Duration::from_millis(400);
+/// The windows of waiting and recently refused requests at which each of its limits is reached.
+const QUEUED_WINDOWS: [u32; 3] = [2, 3, 4];
 
 /// How many more requests it is useful to submit during overload.
 #[derive(Clone, Copy, Debug)]
 pub struct QueueCapacity {
-    pub request_count: usize,
-    /// The higher limit for cells within their fair share.
-    pub quiet_request_count: usize,
+    /// For cells above their fair share, for cells within it, and for nearly idle cells.
+    pub request_counts: [usize; 3],
     /// True if a request has just been refused.
     pub has_refused: bool,
     pub retry_delay: Duration,
@@ -112,9 +111,16 @@ impl Admission {
         window_time.into_iter().chain(self.flow_schedule.get_next_time()).min()
     }
 
-    pub fn record_refusal(&mut self, now: Timestamp) {
-        let cost = REFUSAL_INTERVAL_PER_WINDOW / self.window.get_size();
-        self.refusals.try_charge_cost(now, cost, REFUSAL_INTERVAL_PER_WINDOW * QUEUED_WINDOWS);
+    pub fn record_refusal(&mut self, now: Timestamp, load: &LoadMonitor) {
+        // With spare CPU, the refusals for an unavailable cell must not limit the other cells.
+        if load.was_recently_congested(now) {
+            let cost = REFUSAL_INTERVAL_PER_WINDOW / self.window.get_size();
+            self.refusals.try_charge_cost(
+                now,
+                cost,
+                REFUSAL_INTERVAL_PER_WINDOW * QUEUED_WINDOWS[2],
+            );
+        }
         self.refused_at = Some(now);
     }
 
@@ -229,11 +235,13 @@ impl Ingress {
         let window_size = admission.window.get_size();
         let refused_windows =
             admission.refusals.get_debt(now).div_duration_f32(REFUSAL_INTERVAL_PER_WINDOW);
-        let queue_size = (window_size as f32 * (QUEUED_WINDOWS as f32 - refused_windows)) as usize;
-        let request_count = queue_size.saturating_sub(admission.ready_request_count).max(1);
+        let request_counts = QUEUED_WINDOWS.map(|window_count| {
+            let queue_size =
+                (window_size as f32 * (window_count as f32 - refused_windows)) as usize;
+            queue_size.saturating_sub(admission.ready_request_count).max(window_count as usize)
+        });
         QueueCapacity {
-            request_count,
-            quiet_request_count: request_count + window_size as usize,
+            request_counts,
             has_refused: admission.refused_at == Some(now),
             retry_delay: admission.busy_duration / BUSY_TIME_PER_RETRY_DELAY,
         }

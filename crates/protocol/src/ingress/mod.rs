@@ -353,7 +353,7 @@ impl Ingress {
             Caller::Client(request_id, policy) => {
                 let code = result.as_ref().err().map(|error| error.code);
                 if code == Some(ErrorCode::Overloaded) && policy == OverloadPolicy::Refuse {
-                    self.admission.record_refusal(context.now);
+                    self.admission.record_refusal(context.now, &context.node.scheduler.load);
                 }
                 context.node.statistics.overloaded_total +=
                     u64::from(code == Some(ErrorCode::Overloaded));

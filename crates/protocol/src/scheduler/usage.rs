@@ -45,6 +45,10 @@ impl UsageTracker {
         self.square_sum += u64::from(usage).pow(2) - u64::from(previous).pow(2);
     }
 
+    pub fn is_nearly_idle(&self, key: u64) -> bool {
+        self.get_usage(key) <= MIN_SHARE
+    }
+
     /// Compares `key` with the mean usage weighted by usage, which many quiet keys do not lower.
     pub fn is_above_share(&self, key: u64) -> bool {
         let usage = self.get_usage(key);
