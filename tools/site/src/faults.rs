@@ -257,9 +257,15 @@ pub async fn inject_faults(
                     current.clone(),
                 ))
             } else if is_ending && scenario.checks_regained_majorities {
-                let at_limit = Connectivity::new(faults, seconds + FAILOVER_LIMIT_SECONDS);
-                let states = [previous.clone(), current.clone(), at_limit.into()];
-                tokio::spawn(sweeper.measure_regained_majorities(event_time, states))
+                let period = seconds..=seconds + FAILOVER_LIMIT_SECONDS;
+                let times =
+                    list_event_times(faults).into_iter().filter(|time| period.contains(time));
+                let states = times.map(|time| Connectivity::new(faults, time)).collect();
+                tokio::spawn(sweeper.measure_regained_majorities(
+                    event_time,
+                    previous.clone(),
+                    states,
+                ))
             } else if fault.end_seconds == Some(seconds) && fault.is_site_outage() {
                 tokio::spawn(sweeper.measure_restart(Instant::now()))
             } else {

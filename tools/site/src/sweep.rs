@@ -139,21 +139,20 @@ impl CellSweeper {
         self.time_answers(start_time, names, &[&self.client]).await
     }
 
-    /// Times the first answer of each cell that has a majority now and at the failover limit, but
-    /// had none before. Each request goes through a random board that runs at both times.
+    /// Times the first answer of each cell that had no majority `before`, and has one in all
+    /// `later_states` up to the failover limit. Each request goes through a board that runs in all.
     pub async fn measure_regained_majorities(
         self: Arc<Self>,
         start_time: Instant,
-        [before, now, at_limit]: [Arc<Connectivity>; 3],
+        before: Arc<Connectivity>,
+        later_states: Vec<Connectivity>,
     ) -> Recovery {
         let cells = self.cells.iter().filter(|PlacedCell { replica_boards: boards, .. }| {
             !before.has_majority(boards)
-                && now.has_majority(boards)
-                && at_limit.has_majority(boards)
+                && later_states.iter().all(|state| state.has_majority(boards))
         });
-        let is_running = |board: &usize| {
-            !now.down_boards.contains(board) && !at_limit.down_boards.contains(board)
-        };
+        let is_running =
+            |board: &usize| later_states.iter().all(|state| !state.down_boards.contains(board));
         let boards = (0..self.board_clients.len()).filter(is_running);
         let clients: Vec<_> = boards.map(|board| &self.board_clients[board]).collect();
         let names = cells.map(|cell| cell.name.clone()).collect();
