@@ -22,6 +22,9 @@ pub use usage::UsageTracker;
 /// With fewer steps per poll, the fixed cost of a turn would limit a hot cell, and add to the delay.
 const MIN_FAST_STEP_COUNT: usize = 32;
 
+/// A longer queue delay shows that the windows of the ingresses do not protect this node.
+const MAX_WINDOW_CONTROL_DELAY: Duration = Duration::from_millis(250);
+
 /// A limit on the work of a turn. The protocol reads no clock during a turn, so it finds the amount
 /// that keeps turns short from the delay that they cause.
 struct WorkLimit<const MIN: usize, const MAX: usize>(usize);
@@ -72,6 +75,16 @@ impl Scheduler {
         } else {
             self.step_limit.0.max(MIN_FAST_STEP_COUNT)
         }
+    }
+
+    /// True if this node, while congested, limits the requests to its cell `cell`.
+    ///
+    /// Load from many cells is left to the windows of the ingresses while they can control it.
+    /// Credits would give each cell one request per commit, which costs the most per request.
+    pub fn must_limit_cell(&self, cell: CellId) -> bool {
+        self.hosted_usage.is_above_share(cell.0)
+            && (self.hosted_usage.is_dominant(cell.0)
+                || self.load.get_delay() > MAX_WINDOW_CONTROL_DELAY)
     }
 
     pub fn push_ready_cell(&mut self, now: Timestamp, class: WorkClass, cell: CellId) {

@@ -10,6 +10,7 @@ const HALF_LIFE: Duration = Duration::from_secs(2);
 const SHARE_DIVISOR: u64 = 2;
 /// A key with at most this usage, about one message per second, is always within its share.
 const MIN_SHARE: u32 = 4;
+const MAX_DOMINANT_KEYS: u64 = 8;
 
 /// A count-min sketch with four counters per key. A collision can only raise an estimate.
 #[derive(Default)]
@@ -47,6 +48,11 @@ impl UsageTracker {
 
     pub fn is_nearly_idle(&self, key: u64) -> bool {
         self.get_usage(key) <= MIN_SHARE
+    }
+
+    /// True if `key` has so much of all usage that limiting it alone reduces the load.
+    pub fn is_dominant(&self, key: u64) -> bool {
+        u64::from(self.get_usage(key)) * MAX_DOMINANT_KEYS >= self.usage_sum
     }
 
     /// Compares `key` with the mean usage weighted by usage, which many quiet keys do not lower.
