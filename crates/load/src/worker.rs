@@ -23,6 +23,9 @@ const MAX_ARRIVALS_PER_YIELD: usize = 256;
 /// How long an unknown outcome, a creation or a final read is retried.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Quick refusals double the period of a retry up to this. Otherwise the retries after a fault would
+/// exceed the offered rate, and saturate the generator.
+const MAX_RETRY_PERIOD: Duration = Duration::from_millis(1600);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Worker<T> {
@@ -248,10 +251,13 @@ async fn retry_until<V>(
     deadline: Instant,
     mut operation: impl AsyncFnMut() -> Result<V, Failure>,
 ) -> Result<V, Failure> {
+    let mut period = RETRY_DELAY;
     loop {
+        let start_time = Instant::now();
         match operation().await {
             Err(failure) if failure.is_transient && Instant::now() < deadline => {
-                sleep(RETRY_DELAY).await
+                sleep_until((start_time + period).max(Instant::now() + RETRY_DELAY)).await;
+                period = MAX_RETRY_PERIOD.min(period * 2);
             }
             result => return result,
         }

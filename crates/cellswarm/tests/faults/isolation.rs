@@ -54,7 +54,9 @@ async fn create_generator(testbed: &mut Testbed, flood: Flood) -> Result<LoadGen
     let config = testbed.build_client_config();
     let generator = match flood {
         Flood::WasmOverBinaryProtocol => LoadGenerator::start(&workload, || {
-            SwarmTarget::new(config.clone(), &workload, "flood", methods)
+            // Nodes answer direct calls so cheaply that the generator could not overload them.
+            let config = ClientConfig { use_direct_routing: false, ..config.clone() };
+            SwarmTarget::new(config, &workload, "flood", methods)
         }),
         Flood::ScriptOverMqtt => {
             deploy_type(&client, SensorMethods::TYPE_NAME, SENSOR_SOURCE).await?;
@@ -112,7 +114,10 @@ async fn run_overload(
     let report = generator.run_phase(phase).await?;
     let goodputs =
         Vec::from_iter(report.intervals.iter().map(|interval| interval.summary.throughput));
-    println!("capacity {capacity}/s, goodput {goodputs:?}/s, errors {:?}", report.error_counts);
+    println!(
+        "capacity {capacity}/s, goodput {goodputs:?}/s, errors {:?}, send lag {} ms",
+        report.error_counts, report.max_send_lag_ms
+    );
     let summary = report.summary;
     ensure!(summary.late_count * 3 > summary.message_count, "no overload: {summary:?}");
     let expected = MIN_GOODPUT_SHARE * surviving_share * capacity;
