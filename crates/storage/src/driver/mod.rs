@@ -6,6 +6,7 @@
 mod commit;
 mod load;
 mod maintenance;
+mod pacer;
 mod queue;
 
 use std::io;
@@ -96,8 +97,8 @@ struct Context {
     shared: Arc<Shared>,
     queue: CommandQueue,
     callback: Mutex<Box<dyn FnMut(StorageEvent) + Send>>,
-    /// True while the log grows so fast that checkpoints must run without pauses.
-    is_checkpoint_urgent: AtomicBool,
+    /// How full the active log file is, in millionths. It is updated only during a checkpoint.
+    log_fill_ppm: AtomicUsize,
     /// True once the commit thread has made its last commit.
     is_log_closed: AtomicBool,
     pending_load_count: AtomicUsize,
@@ -132,7 +133,7 @@ impl Driver {
             shared,
             queue: CommandQueue::new(options.queue_bytes),
             callback: Mutex::new(Box::new(callback)),
-            is_checkpoint_urgent: AtomicBool::new(false),
+            log_fill_ppm: AtomicUsize::new(0),
             pending_load_count: AtomicUsize::new(0),
             is_log_closed: AtomicBool::new(false),
         });
