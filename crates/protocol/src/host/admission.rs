@@ -76,8 +76,8 @@ impl HostAdmission {
         let scheduler = &context.node.scheduler;
 
         let mut max_delay = MAX_QUEUE_DELAY.min(delivery.get_deadline() - context.now);
-        if scheduler.hosted_usage.is_above_share(cell.0) {
-            if scheduler.load.is_overloaded() && scheduler.must_limit_cell(cell) {
+        if scheduler.must_limit_request(&delivery.forwarded.request) {
+            if scheduler.load.is_overloaded() {
                 return true;
             }
             // The cells that wait for the engine share the limit.
@@ -102,7 +102,7 @@ impl HostAdmission {
         let service_time = MAX_SERVICE_TIME_SAMPLE.min(now - head_since);
         self.mean_service_time = (self.mean_service_time * 15 + service_time) / 16;
         let has_excess = scheduler.load.is_congested()
-            && scheduler.must_limit_cell(delivery.forwarded.request.cell.id());
+            && scheduler.must_limit_request(&delivery.forwarded.request);
         Feedback {
             is_congested: scheduler.load.is_congested()
                 || now - delivery.received_at > 2 * TARGET_DELAY,

@@ -13,7 +13,7 @@ mod usage;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellswarm_types::{CellId, ClassSelector, RunCost, Timestamp, WorkClass};
+use cellswarm_types::{CellId, ClassSelector, Request, RunCost, SenderKind, Timestamp, WorkClass};
 pub(crate) use load::{CONTROL_INTERVAL, LoadMonitor, TARGET_DELAY};
 pub(crate) use pool::RequestMemory;
 pub use pool::SharedPool;
@@ -23,7 +23,7 @@ pub use usage::UsageTracker;
 const MIN_FAST_STEP_COUNT: usize = 32;
 
 /// A longer queue delay shows that the windows of the ingresses do not protect this node.
-const MAX_WINDOW_CONTROL_DELAY: Duration = Duration::from_millis(250);
+const MAX_WINDOW_CONTROL_DELAY: Duration = Duration::from_millis(500);
 
 /// A limit on the work of a turn. The protocol reads no clock during a turn, so it finds the amount
 /// that keeps turns short from the delay that they cause.
@@ -77,13 +77,16 @@ impl Scheduler {
         }
     }
 
-    /// True if this node, while congested, limits the requests to its cell `cell`.
+    /// True if this node, while congested, limits requests like `request` to the cell that it hosts.
     ///
-    /// Load from many cells is left to the windows of the ingresses while they can control it.
-    /// Credits would give each cell one request per commit, which costs the most per request.
-    pub fn must_limit_cell(&self, cell: CellId) -> bool {
+    /// A connection limits itself, so its load on one of many busy cells is left to the window of its
+    /// ingress. A refusal would leave it with one publish per commit, which costs the most.
+    pub fn must_limit_request(&self, request: &Request) -> bool {
+        let cell = request.cell.id();
+        let kind = request.message_id.map(|id| id.kind);
         self.hosted_usage.is_above_share(cell.0)
-            && (self.hosted_usage.is_dominant(cell.0)
+            && (!matches!(kind, Some(SenderKind::Connection { .. }))
+                || self.hosted_usage.is_dominant(cell.0)
                 || self.load.get_delay() > MAX_WINDOW_CONTROL_DELAY)
     }
 
