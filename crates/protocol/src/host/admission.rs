@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellswarm_types::{CellId, Timestamp, WorkClass};
+use cellswarm_types::{Timestamp, WorkClass};
 
 use crate::context::Context;
 use crate::delivery::Delivery;
@@ -25,14 +25,18 @@ const MAX_CREDIT_DELAY_MS: u16 = 1000;
 /// Grows by a quarter in each control interval with too many requests, and shrinks by a sixteenth
 /// in each other one.
 #[derive(Default)]
-struct CreditDelay {
+pub(crate) struct CreditDelay {
     delay_ms: u16,
     updated_at: Timestamp,
     has_excess: bool,
 }
 
 impl CreditDelay {
-    fn update_delay(&mut self, now: Timestamp, has_excess: bool) -> u16 {
+    pub fn create_refusal_feedback(&mut self, now: Timestamp) -> Feedback {
+        Feedback { is_congested: true, credit_delay_ms: self.update_delay(now, true), proxy: None }
+    }
+
+    pub fn update_delay(&mut self, now: Timestamp, has_excess: bool) -> u16 {
         if now - self.updated_at >= CONTROL_INTERVAL {
             let mut interval_count =
                 (now - self.updated_at).div_duration_f32(CONTROL_INTERVAL) as u32;
@@ -62,11 +66,10 @@ pub(crate) struct HostAdmission {
 }
 
 impl HostAdmission {
-    /// True if `delivery` must not join `queue`, the waiting requests of `cell`.
+    /// True if `delivery` must not join `queue`, the waiting requests of its cell.
     pub fn must_refuse_request(
         &self,
         context: &Context,
-        cell: CellId,
         queue: &VecDeque<Delivery>,
         delivery: &Delivery,
     ) -> bool {
@@ -76,7 +79,7 @@ impl HostAdmission {
         let scheduler = &context.node.scheduler;
 
         let mut max_delay = MAX_QUEUE_DELAY.min(delivery.get_deadline() - context.now);
-        if scheduler.must_limit_request(&delivery.forwarded.request) {
+        if !delivery.is_admitted && scheduler.must_limit_request(&delivery.forwarded.request) {
             if scheduler.load.is_overloaded() {
                 return true;
             }
@@ -86,13 +89,14 @@ impl HostAdmission {
         let expected_delay = self.mean_service_time * queue.len() as u32;
         let oldest_delay =
             queue.front().map_or(Duration::ZERO, |oldest| context.now - oldest.received_at);
-        let is_flooded = queue.len() >= FLOOD_QUEUE_LENGTH
+        let is_flooded = !delivery.is_admitted
+            && queue.len() >= FLOOD_QUEUE_LENGTH
             && expected_delay.min(oldest_delay) > MAX_FLOOD_QUEUE_DELAY;
         is_flooded || expected_delay > max_delay || oldest_delay > MAX_QUEUE_DELAY
     }
 
     pub fn create_refusal_feedback(&mut self, now: Timestamp) -> Feedback {
-        Feedback { is_congested: true, credit_delay_ms: self.credit_delay.update_delay(now, true) }
+        self.credit_delay.create_refusal_feedback(now)
     }
 
     /// Returns the feedback for `delivery`, which has just run.
@@ -101,12 +105,14 @@ impl HostAdmission {
         let head_since = self.last_answer_at.replace(now).unwrap_or(now).max(delivery.received_at);
         let service_time = MAX_SERVICE_TIME_SAMPLE.min(now - head_since);
         self.mean_service_time = (self.mean_service_time * 15 + service_time) / 16;
-        let has_excess = scheduler.load.is_congested()
+        let has_excess = !delivery.is_admitted
+            && scheduler.load.is_congested()
             && scheduler.must_limit_request(&delivery.forwarded.request);
         Feedback {
             is_congested: scheduler.load.is_congested()
                 || now - delivery.received_at > 2 * TARGET_DELAY,
             credit_delay_ms: self.credit_delay.update_delay(now, has_excess),
+            ..delivery.feedback
         }
     }
 }

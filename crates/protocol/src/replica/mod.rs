@@ -76,6 +76,12 @@ impl Replica {
         if let Role::Host(host) = &mut self.role { Some(host) } else { None }
     }
 
+    /// Returns the host that this replica follows, if it has just heard from it.
+    pub fn get_responsive_host(&self, context: &Context) -> Option<ReplicaId> {
+        let host = self.record.header().promised.proposer;
+        self.election.get_next_hop(context).filter(|&next_hop| next_hop == host)
+    }
+
     /// True from the start of a campaign until its first commit.
     pub fn is_activating(&self) -> bool {
         match &self.role {
@@ -118,10 +124,15 @@ impl Replica {
         if lacks_majority || self.declines_new_cell(context) {
             return delivery.reply(context, ReplyStatus::Refused);
         }
-        let Some(delivery) = delivery.register(context) else { return };
+        let Some(mut delivery) = delivery.register(context) else { return };
         if let Role::Host(host) = &mut self.role {
             let cell = self.record.cell;
-            if host.admission.must_refuse_request(context, cell, &self.queue, &delivery) {
+            host.fan_in.record_request(context, &delivery);
+            // The successors of a refused request would fill the proxies' windows until its retry.
+            delivery.is_admitted |= delivery.forwarded.uses_proxy
+                && delivery.forwarded.request.get_stream_position().is_some();
+            if host.admission.must_refuse_request(context, &self.queue, &delivery) {
+                delivery.feedback.proxy = host.fan_in.assign_proxy(delivery.get_ingress());
                 let feedback = host.admission.create_refusal_feedback(context.now);
                 return delivery.refuse(context, feedback);
             }

@@ -1,0 +1,232 @@
+//! The requests that a proxy has passed to one host: their batches, their window and their replies.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellswarm_types::codec::{decode_next, encode_into};
+use cellswarm_types::{CellId, ErrorCode, ReplicaId, Response, Timestamp};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::batching::MAX_BATCH_BYTES;
+use crate::context::Context;
+use crate::delivery::{Delivery, DeliveryKey};
+use crate::message::{ForwardedReply, ForwardedRequest, Message, ReplyStatus};
+
+/// A batch stays open for this fraction of the host's latency, so fast disks keep a low latency.
+const LATENCY_PER_BATCH_DELAY: u32 = 5;
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(15);
+/// The window holds what the host has answered in this time, which bounds the delay in its queue.
+const WINDOW_DURATION: Duration = Duration::from_millis(200);
+const MIN_WINDOW_SIZE: usize = 64;
+/// A request without a reply after this long may be lost, with no later one to reveal that.
+const REPLY_TIMEOUT: Duration = Duration::from_millis(300);
+/// A host that has answered nothing for this long gets pings.
+const PROBE_DELAY: Duration = Duration::from_millis(100);
+/// How long a request is remembered. It covers the ingress's first retransmissions.
+const HISTORY_DURATION: Duration = Duration::from_millis(600);
+const MAX_HISTORY_LENGTH: usize = 2048;
+const MAX_CACHED_REPLY_BYTES: usize = 128;
+
+/// The requests of several ingresses to one cell.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestBatch {
+    pub(crate) cell: CellId,
+    /// A proxy numbers the requests that it sends to a host, so that the host can report a gap.
+    pub(crate) indexes: Range<u64>,
+    encoded_requests: Bytes,
+}
+
+impl RequestBatch {
+    pub(crate) fn decode_requests(&self) -> impl Iterator<Item = Box<ForwardedRequest>> {
+        let mut input = &self.encoded_requests[..];
+        std::iter::from_fn(move || decode_next(&mut input).ok())
+    }
+}
+
+enum RequestState {
+    InFlight,
+    Answered(Response),
+    /// The next copy must go to the host.
+    Closed,
+}
+
+struct SentRequest {
+    key: DeliveryKey,
+    sent_at: Timestamp,
+    state: RequestState,
+}
+
+pub(super) struct Upstream {
+    pub host: ReplicaId,
+    cell: CellId,
+    /// The recent requests. The last has the index `batch_indexes.end - 1`.
+    history: VecDeque<SentRequest>,
+    indexes_by_key: FxHashMap<DeliveryKey, u64>,
+    batch: Vec<u8>,
+    batch_indexes: Range<u64>,
+    batch_due_at: Timestamp,
+    /// The host runs requests in order, so none below this index is still in its queue.
+    first_queued_index: u64,
+    /// It commits writes in order too, so one below this index has lost its reply.
+    first_uncommitted_index: u64,
+    /// Since when an answer has been due.
+    progress_at: Timestamp,
+    /// The times of the answers within [`WINDOW_DURATION`].
+    answer_times: VecDeque<Timestamp>,
+    mean_latency: Duration,
+}
+
+impl Upstream {
+    pub fn new(cell: CellId, host: ReplicaId) -> Self {
+        Self {
+            host,
+            cell,
+            history: VecDeque::new(),
+            indexes_by_key: FxHashMap::default(),
+            batch: Vec::new(),
+            batch_indexes: 0..0,
+            batch_due_at: Timestamp::default(),
+            first_queued_index: 0,
+            first_uncommitted_index: 0,
+            progress_at: Timestamp::default(),
+            answer_times: VecDeque::new(),
+            mean_latency: Duration::ZERO,
+        }
+    }
+
+    /// Returns the reply to a further copy of a request, or `None` if the host must get that copy.
+    pub fn find_status(&self, now: Timestamp, key: DeliveryKey) -> Option<ReplyStatus> {
+        let index = *self.indexes_by_key.get(&key)?;
+        let request = &self.history[(index - self.get_first_index()) as usize];
+        match &request.state {
+            RequestState::InFlight => (index >= self.first_uncommitted_index
+                && now - request.sent_at.max(self.progress_at) < REPLY_TIMEOUT)
+                .then_some(ReplyStatus::Pending),
+            RequestState::Answered(response) => Some(ReplyStatus::Completed(Ok(response.clone()))),
+            RequestState::Closed => None,
+        }
+    }
+
+    pub fn has_sent(&self, key: DeliveryKey) -> bool {
+        self.indexes_by_key.contains_key(&key)
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.count_queued_requests()
+            < self.answer_times.len().clamp(MIN_WINDOW_SIZE, MAX_HISTORY_LENGTH)
+    }
+
+    pub fn add_request(&mut self, context: &mut Context, delivery: Delivery) {
+        let (now, key, previous_length) = (context.now, delivery.get_key(), self.batch.len());
+        encode_into(&delivery.into_relayed_request(context), &mut self.batch);
+        if self.batch.len() > MAX_BATCH_BYTES && previous_length > 0 {
+            self.send_batch(context, previous_length);
+        }
+        if self.count_queued_requests() == 0 {
+            (self.progress_at, self.batch_due_at) = (now, now);
+        } else if self.batch_indexes.is_empty() {
+            self.batch_due_at =
+                now + MAX_BATCH_DELAY.min(self.mean_latency / LATENCY_PER_BATCH_DELAY);
+        }
+        self.indexes_by_key.insert(key, self.batch_indexes.end);
+        self.history.push_back(SentRequest { key, sent_at: now, state: RequestState::InFlight });
+        self.batch_indexes.end += 1;
+    }
+
+    /// Returns the time at which the open batch is due, if it is not due yet.
+    pub fn send_when_due(&mut self, context: &mut Context) -> Option<Timestamp> {
+        if !self.batch.is_empty() && self.batch_due_at <= context.now {
+            self.send_batch(context, self.batch.len());
+        }
+        (!self.batch.is_empty()).then_some(self.batch_due_at)
+    }
+
+    /// Returns false if `reply` ends no request of this upstream.
+    pub fn record_reply(&mut self, now: Timestamp, reply: &ForwardedReply) -> bool {
+        let ingress = reply.return_path.first().filter(|_| reply.status.is_final());
+        let index = ingress.and_then(|&ingress| self.indexes_by_key.get(&(ingress, reply.number)));
+        let Some(&index) = index else { return false };
+        let offset = (index - self.get_first_index()) as usize;
+        let request = &mut self.history[offset];
+        request.state = match &reply.status {
+            ReplyStatus::Completed(Ok(response))
+                if response.body.len() <= MAX_CACHED_REPLY_BYTES =>
+            {
+                RequestState::Answered(response.clone())
+            }
+            _ => RequestState::Closed,
+        };
+        if let ReplyStatus::Completed(result) = &reply.status
+            && !result.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded)
+        {
+            self.first_queued_index = self.first_queued_index.max(index + 1);
+            if reply.was_proposed {
+                self.first_uncommitted_index = self.first_uncommitted_index.max(index + 1);
+            }
+            self.progress_at = now;
+            self.mean_latency = (self.mean_latency * 15 + (now - request.sent_at)) / 16;
+            self.answer_times.push_back(now);
+        }
+        true
+    }
+
+    /// Asks the ingresses to repeat the unanswered requests with `indexes`.
+    pub fn report_loss(&mut self, context: &mut Context, indexes: Range<u64>) {
+        for (index, request) in (self.get_first_index()..).zip(&mut self.history) {
+            if indexes.contains(&index) && matches!(request.state, RequestState::InFlight) {
+                request.state = RequestState::Closed;
+                let (ingress, number) = request.key;
+                let reply = ForwardedReply {
+                    number,
+                    return_path: Default::default(),
+                    was_proposed: false,
+                    feedback: Default::default(),
+                    status: ReplyStatus::Lost,
+                };
+                context.send(ingress, Message::Reply(reply));
+            }
+        }
+    }
+
+    pub fn expire_requests(&mut self, now: Timestamp) {
+        while self.answer_times.pop_front_if(|time| now - *time > WINDOW_DURATION).is_some() {}
+        if now - self.progress_at >= REPLY_TIMEOUT {
+            self.first_queued_index = self.batch_indexes.end;
+        }
+        while let Some(oldest) = self.history.front()
+            && let index = self.get_first_index()
+            && index < self.first_queued_index
+            && (now - oldest.sent_at > HISTORY_DURATION || self.history.len() > MAX_HISTORY_LENGTH)
+        {
+            if self.indexes_by_key.get(&oldest.key) == Some(&index) {
+                self.indexes_by_key.remove(&oldest.key);
+            }
+            self.history.pop_front();
+        }
+    }
+
+    fn get_first_index(&self) -> u64 {
+        self.batch_indexes.end - self.history.len() as u64
+    }
+
+    fn count_queued_requests(&self) -> usize {
+        (self.batch_indexes.end - self.first_queued_index) as usize
+    }
+
+    /// Sends the first `byte_count` bytes of the batch, which hold the requests `batch_indexes`.
+    fn send_batch(&mut self, context: &mut Context, byte_count: usize) {
+        let end = self.batch_indexes.end;
+        let batch = RequestBatch {
+            cell: self.cell,
+            indexes: std::mem::replace(&mut self.batch_indexes, end..end),
+            encoded_requests: Bytes::copy_from_slice(self.batch.drain(..byte_count).as_slice()),
+        };
+        context.send(self.host, Message::Requests(batch));
+        if context.now - self.progress_at >= PROBE_DELAY {
+            context.probe_peer(self.host);
+        }
+    }
+}
