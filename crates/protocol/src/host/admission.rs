@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellswarm_types::{CellId, Timestamp, WorkClass};
+use cellswarm_types::{Timestamp, WorkClass};
 
 use crate::context::Context;
 use crate::delivery::Delivery;
@@ -66,11 +66,10 @@ pub(crate) struct HostAdmission {
 }
 
 impl HostAdmission {
-    /// True if `delivery` must not join `queue`, the waiting requests of `cell`.
+    /// True if `delivery` must not join `queue`, the waiting requests of its cell.
     pub fn must_refuse_request(
         &self,
         context: &Context,
-        cell: CellId,
         queue: &VecDeque<Delivery>,
         delivery: &Delivery,
     ) -> bool {
@@ -80,7 +79,7 @@ impl HostAdmission {
         let scheduler = &context.node.scheduler;
 
         let mut max_delay = MAX_QUEUE_DELAY.min(delivery.get_deadline() - context.now);
-        if !delivery.is_admitted && scheduler.hosted_usage.is_above_share(cell.0) {
+        if !delivery.is_admitted && scheduler.must_limit_request(&delivery.forwarded.request) {
             if scheduler.load.is_overloaded() {
                 return true;
             }
@@ -108,7 +107,7 @@ impl HostAdmission {
         self.mean_service_time = (self.mean_service_time * 15 + service_time) / 16;
         let has_excess = !delivery.is_admitted
             && scheduler.load.is_congested()
-            && scheduler.hosted_usage.is_above_share(delivery.forwarded.request.cell.id().0);
+            && scheduler.must_limit_request(&delivery.forwarded.request);
         Feedback {
             is_congested: scheduler.load.is_congested()
                 || now - delivery.received_at > 2 * TARGET_DELAY,

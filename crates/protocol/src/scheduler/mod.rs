@@ -13,7 +13,7 @@ mod usage;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellswarm_types::{CellId, ClassSelector, RunCost, Timestamp, WorkClass};
+use cellswarm_types::{CellId, ClassSelector, Request, RunCost, SenderKind, Timestamp, WorkClass};
 pub(crate) use load::{CONTROL_INTERVAL, LoadMonitor, TARGET_DELAY};
 pub(crate) use pool::RequestMemory;
 pub use pool::SharedPool;
@@ -21,6 +21,9 @@ pub use usage::UsageTracker;
 
 /// With fewer steps per poll, the fixed cost of a turn would limit a hot cell, and add to the delay.
 const MIN_FAST_STEP_COUNT: usize = 32;
+
+/// A longer queue delay shows that the windows of the ingresses do not protect this node.
+const MAX_WINDOW_CONTROL_DELAY: Duration = Duration::from_millis(500);
 
 /// A limit on the work of a turn. The protocol reads no clock during a turn, so it finds the amount
 /// that keeps turns short from the delay that they cause.
@@ -72,6 +75,19 @@ impl Scheduler {
         } else {
             self.step_limit.0.max(MIN_FAST_STEP_COUNT)
         }
+    }
+
+    /// True if this node, while congested, limits requests like `request` to the cell that it hosts.
+    ///
+    /// A connection limits itself, so its load on one of many busy cells is left to the window of its
+    /// ingress. A refusal would leave it with one publish per commit, which costs the most.
+    pub fn must_limit_request(&self, request: &Request) -> bool {
+        let cell = request.cell.id();
+        let kind = request.message_id.map(|id| id.kind);
+        self.hosted_usage.is_above_share(cell.0)
+            && (!matches!(kind, Some(SenderKind::Connection { .. }))
+                || self.hosted_usage.is_dominant(cell.0)
+                || self.load.get_delay() > MAX_WINDOW_CONTROL_DELAY)
     }
 
     pub fn push_ready_cell(&mut self, now: Timestamp, class: WorkClass, cell: CellId) {
