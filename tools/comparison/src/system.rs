@@ -98,6 +98,7 @@ fn select_group_count(peer: Peer, scenario: &Scenario) -> usize {
         Peer::Etcd if !scenario.has_board_links => 1,
         Peer::Etcd if scenario.node_count == 5 || has_only_uniform_writes => 5,
         Peer::Etcd => 3,
+        Peer::Nats if scenario.has_devices => 4,
         Peer::Nats => MAX_GROUP_COUNT,
     }
 }
