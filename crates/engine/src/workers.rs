@@ -31,6 +31,9 @@ const RUN_OVERHEAD_BYTES: usize = 512;
 /// The value cache cannot evict the state of a pending run. States count at this fraction of their
 /// size, so that together they fit into that cache.
 const STATE_DIVISOR: usize = VALUE_CACHE_BYTES / MAX_PENDING_BYTES;
+/// After this many fast scripts in a row, the worker takes no more until it is idle. Otherwise one late
+/// run would keep a busy node from ever running scripts inline or in batches again.
+const MAX_FAST_RUN_STREAK: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -57,6 +60,8 @@ struct Shared {
     short_run_process: Mutex<ScriptProcess>,
     /// The runs of scripts that are queued or executing in [`Stage::Short`].
     short_script_count: AtomicUsize,
+    /// Consecutive runs within the inline budget, since `short_script_count` was last zero.
+    fast_run_streak: AtomicUsize,
     handle_outcome: OutcomeHandler,
 }
 
@@ -73,7 +78,12 @@ impl Shared {
             Stage::Short if run.is_script() => {
                 let attempt =
                     run.execute_attempt(&mut self.short_run_process.lock(), Budget::SHORT);
-                self.short_script_count.fetch_sub(1, Relaxed);
+                let is_idle = self.short_script_count.fetch_sub(1, Relaxed) == 1;
+                if is_idle || attempt.is_exhausted || attempt.consumed_fuel > Budget::INLINE.fuel {
+                    self.fast_run_streak.store(0, Relaxed);
+                } else {
+                    self.fast_run_streak.fetch_add(1, Relaxed);
+                }
                 attempt
             }
             Stage::Long if run.is_script() => {
@@ -110,6 +120,7 @@ impl Workers {
             pending_bytes: 0.into(),
             short_run_process: Mutex::default(),
             short_script_count: 0.into(),
+            fast_run_streak: 0.into(),
             handle_outcome,
         });
         let long_queue = spawn_worker("engine-long", shared.clone(), Stage::Long, None);
@@ -135,7 +146,9 @@ impl Workers {
         let limit = MAX_PENDING_BYTES / 4 * if run.invocation.is_committed_work { 4 } else { 3 };
         let (total_bytes, type_bytes) = (&self.shared.pending_bytes, &run.deployment.pending_bytes);
         let is_full = total_bytes.load(Relaxed) >= limit || type_bytes.load(Relaxed) >= limit / 2;
-        if is_full && run.started_run.is_none() {
+        let is_draining =
+            run.is_script() && self.shared.fast_run_streak.load(Relaxed) >= MAX_FAST_RUN_STREAK;
+        if (is_full || is_draining) && run.started_run.is_none() {
             return false;
         }
         total_bytes.fetch_add(count_pending_bytes(&run), Relaxed);
