@@ -13,6 +13,7 @@ today's.
 - [Recovery](recovery.md): continuing after the loss of a majority.
 - [Gossip](gossip.md): detecting failed nodes.
 - [Placement](placement.md): mapping cells to replicas across power domains and racks.
+- [Neighbors](neighbors.md): followers from a few peers, and what that costs in failures.
 - [Discovery](discovery.md): one image for all boards, with changing addresses.
 
 ## Cells
@@ -25,6 +26,7 @@ today's.
 - [Timers](timers.md): failed timers and calendar timers.
 - [Sends](sends.md): any number of senders in bounded space.
 - [Subscriptions](subscriptions.md): pushing events instead of polling.
+- [Fallbacks](fallbacks.md): current values that expire into a safe state.
 - [Deleted cells](deleted-cells.md): keeping versions and deduplication in little memory.
 - [Errors](errors.md): finding the failing cells among 50,000.
 
@@ -33,6 +35,8 @@ today's.
 - [Client protocol](client-protocol.md): binary frames, direct routing and hedging.
 - [MQTT](mqtt.md): guarantees for devices that hold no sequence numbers.
 - [MQTT sessions](mqtt-sessions.md): sessions and wills that outlive their node.
+- [MQTT delivery](mqtt-delivery.md): values as state, commands as a queue.
+- [MQTT publishers](mqtt-publishers.md): resends, wills and takeovers.
 - [Floating addresses](floating-addresses.md): one broker address that survives its board.
 - [TLS](tls.md): certificates without an outside authority.
 - [Tokens](tokens.md): one token per device.
@@ -48,6 +52,7 @@ today's.
 
 - [Storage](storage.md): a reused log, and snapshots that defer folding.
 - [Flash wear](flash-wear.md): written bytes against latency.
+- [Checkpoint pacing](checkpoint-pacing.md): snapshots that do not delay messages.
 - [Transport](transport.md): Noise over UDP, with admission at the receiver.
 - [Wire bytes](wire-bytes.md): from 492 to 303 bytes per message.
 - [Relay](relay.md): halving a host's traffic for large deltas.
@@ -57,6 +62,8 @@ today's.
 - [Overload](overload.md): refusing excess requests while keeping goodput.
 - [Congestion](congestion.md): retry traffic that collapsed 300 nodes.
 - [Backlog](backlog.md): the retries that wait after an outage.
+- [Scheduler](scheduler.md): one mechanism for every overload.
+- [Unreachable peers](unreachable-peers.md): a bounded cost for partitions and blackouts.
 - [Host balancing](host-balancing.md): moving hosts off congested nodes.
 - [Heavy node](heavy-node.md): a node with ten times the cells.
 - [Memory](memory.md): fitting a node into 64 MiB.
@@ -65,6 +72,14 @@ today's.
 - [Baseline](baseline.md): the first working version against the optimized one.
 - [Roofline](roofline.md): the hardware limits of one message.
 - [Speed candidates](speed-candidates.md): each optimization measured by itself.
+- [Streams](streams.md): many ordered requests in flight.
+- [Hot cell](hot-cell.md): followers that take a cell's fan-in.
+- [Run batching](run-batching.md): one exchange for many script runs.
+- [Deduplication](deduplication.md): a constant cost per message.
+- [Batched wake-ups](batched-wake-ups.md): a pause that follows the load.
+- [Build options](build-options.md): link-time optimization and another allocator.
+- [Release timings](release-timings.md): 0.4.0 against 0.3.0 and the baseline.
+- [Large runs](large-runs.md): 0.4.0 on 300 and 1,000 boards.
 - [Peer comparison](peer-comparison.md): the method of comparing with etcd and NATS.
 
 ## Tests and reviews

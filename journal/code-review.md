@@ -191,3 +191,28 @@ of `fault_01` to `fault_22`. Most hunks only follow a changed signature. These a
 | Unit tests of the client's throttle, the backlog pacer, admission and overload control | Their code is gone. `scripted/flow_control.rs`, `fault_21` and `fault_28` test the scheduler. |
 | `long_queues_share_the_budget_and_short_ones_need_none` | The budget has unit tests. No test was found for its use by MQTT deliveries. |
 | `selects_a_field_and_replaces_values` | Tests on real processes, except for `--map` on a route that calls a method. That worked when tried by command. |
+
+## Fourth review: tests that changed for 0.4.0
+
+Each change was read before its merge by a model that had not written it. That review read source hunks and
+changes to existing tests, and only skimmed documentation and new tests. The checker is unchanged.
+
+### A required behaviour changed
+
+| Test | Change |
+| --- | --- |
+| Four tests of withheld values in `scripted/current_values.rs`, one in `http_api/relays.rs` and one in `tests/mqtt` | They now require that a timer has no effect on a value, that the fallback follows the expiry, and that each resumption gets the value. |
+| `test_delivers_events_in_order`, `test_never_reuses_the_packet_id_of_an_unreleased_exchange` | Values have QoS 1 at most. The assertions about QoS 2 moved to one-shot commands. |
+| `commands/many_cells.rs`, and the dashboard's double click and lost reply | They use `--resume` and Retry, with the same counts. |
+| `calendar/tests/schedules.rs`; tests that move the time far | Hourly expressions fire in the repeated hour. The step back that repeats nothing is 3 hours. Larger steps pass `force`. |
+| `scripted/subscriptions.rs` | The test of keep-alives went with them. A dead host is found by a gossip verdict. |
+| Tests of the examples | An "on" has a later expiry and a fallback. |
+
+### Stricter, or as strict
+
+| Test | Change |
+| --- | --- |
+| `fault_28` | The rate follows from the measured capacity, and each second has a minimum goodput. It counts as overloaded at a third of late messages, not two thirds, which is the whole excess at three times the capacity. |
+| `simulation/overload.rs` | Each second's goodput counts, instead of a mean from 5 s on. |
+| `fault_09` | The flipped bit avoids a file's padding, where it had no effect. |
+| `ignore_calendar_lease` | A scenario catches this mutation. Random seeds no longer do, because a cell's own lease hides it. |

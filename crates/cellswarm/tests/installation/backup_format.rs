@@ -27,6 +27,13 @@ async fn restores_a_backup_of_format_version_2() {
     assert_eq!(swarm.run_command("token list").unwrap()["tokens"].as_array().unwrap().len(), 2);
 }
 
+#[tokio::test]
+async fn restores_a_backup_of_format_version_3() {
+    let swarm = Swarm::start(3).await;
+    swarm.write_file("site.backup", include_bytes!("fixtures/format-3.backup"));
+    assert_restores_whole_file(&swarm, " --keep-tokens");
+}
+
 fn assert_restores_whole_file(swarm: &Swarm, flags: &str) {
     assert_eq!(swarm.run_command(&format!("restore site.backup{flags}")).unwrap()["cell_count"], 5);
 
