@@ -8,7 +8,7 @@ mod sessions;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use cellswarm_types::{ReplicaId, Timestamp};
+use cellswarm_types::{RateBucket, ReplicaId, Timestamp};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
@@ -61,7 +61,8 @@ pub struct Transport {
     scheduler: Scheduler,
     setup_packets: VecDeque<(SocketAddr, Vec<u8>)>,
     /// The rate limiter's state: each reply to an unauthenticated packet advances this time.
-    error_reply_time: Timestamp,
+    error_replies: RateBucket,
+    identifications: RateBucket,
     events: VecDeque<Event>,
     batch_pool: BatchPool,
     transfer_memory: TransferMemory,
@@ -83,7 +84,8 @@ impl Transport {
             initiators: FxHashMap::default(),
             scheduler: Scheduler::default(),
             setup_packets: VecDeque::new(),
-            error_reply_time: Timestamp::default(),
+            error_replies: RateBucket::default(),
+            identifications: RateBucket::default(),
             events: VecDeque::new(),
             batch_pool: BatchPool::default(),
             transfer_memory: TransferMemory::default(),

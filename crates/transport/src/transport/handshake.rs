@@ -28,6 +28,10 @@ const MAX_RETRANSMIT_INTERVAL: Duration = Duration::from_millis(250);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Limits the key exchanges with a peer that refuses or resets every session.
 const MIN_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(100);
+/// Each copy of an initiation without a recipient costs a key exchange. Without a rate limit, hundreds
+/// of joining nodes fill the socket of a join address until every response exceeds the timeout.
+const IDENTIFICATION_INTERVAL: Duration = Duration::from_millis(10);
+const IDENTIFICATION_BURST: u32 = 200;
 const UNCONFIRMED_SESSION_LIFETIME: Duration = Duration::from_secs(10);
 
 /// A handshake that this node started and that awaits its response.
@@ -181,6 +185,12 @@ impl Transport {
         };
         if let Some(response) = self.find_sent_response(remote.sender, id, message) {
             return self.queue_setup_packet(source, response);
+        }
+        let max_debt = IDENTIFICATION_INTERVAL * IDENTIFICATION_BURST;
+        if remote.offer.is_none()
+            && !self.identifications.try_charge_cost(now, IDENTIFICATION_INTERVAL, max_debt)
+        {
+            return;
         }
         let remote_offer = (remote.offer)
             .filter(|offer| offer.recipient == self.replica && remote.sender != self.replica);

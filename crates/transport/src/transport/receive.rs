@@ -102,8 +102,8 @@ impl Transport {
         destination: SocketAddr,
         reply: SetupHeader,
     ) {
-        if self.error_reply_time - now < ERROR_REPLY_INTERVAL * ERROR_REPLY_BURST {
-            self.error_reply_time = self.error_reply_time.max(now) + ERROR_REPLY_INTERVAL;
+        let max_debt = ERROR_REPLY_INTERVAL * ERROR_REPLY_BURST;
+        if self.error_replies.try_charge_cost(now, ERROR_REPLY_INTERVAL, max_debt) {
             self.queue_setup_packet(destination, reply.encode());
         }
     }

@@ -73,6 +73,26 @@ fn reports_own_address_and_timeout() {
 }
 
 #[test]
+fn limits_the_key_exchanges_of_a_mass_join() {
+    let mut network = Network::new(2, LOSSLESS_LINK, 0);
+    network.nodes[0].is_receiving = false;
+    network.nodes[0].transport.connect(network.now, get_address(1));
+    network.run_for(MILLISECOND);
+    let initiation = network.captured_packets[0].bytes.clone();
+    for _ in 0..2000 {
+        let bytes = initiation.clone();
+        network.deliver_packet(Packet { source: get_address(0), destination: 1, bytes });
+        network.run_for(MILLISECOND / 2);
+    }
+    let responses = network.captured_packets.iter().filter(|packet| packet.destination == 0);
+    let response_count = responses.count();
+    assert!((200..=310).contains(&response_count), "{response_count} responses");
+
+    network.nodes[0].is_receiving = true;
+    assert!(network.deliver_message(0, 1, 100).unwrap() < 2 * MILLISECOND);
+}
+
+#[test]
 fn reports_a_wrong_key_on_both_nodes() {
     let mut network = Network::new(2, LOSSLESS_LINK, 0);
     network.nodes[0].transport.set_keys(OTHER_KEY, &[]);
