@@ -9,7 +9,7 @@ use cellswarm_api::{
     CellInfo, CellList, CellListQuery, CellVersion, DeploymentInfo, FailingCellList,
     FailingCellQuery, MemberList, StateList, StateQuery, TypeList,
 };
-use cellswarm_types::CellName;
+use cellswarm_types::{CellName, ErrorCode};
 use hyper::Method;
 use hyper::header::CONTENT_TYPE;
 use hyper::http::request::Builder;
@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 
 use crate::attempts::{AttemptHistory, RetryPolicy};
 use crate::http::{add_id_headers, format_cell_path};
-use crate::message::{encode_json, parse_json};
+use crate::message::{Identity, encode_json, parse_json};
 use crate::node::Node;
 use crate::{Client, ClientError};
 
@@ -142,7 +142,13 @@ impl Client {
         method: Method,
         path: String,
     ) -> Result<CellVersion, ClientError> {
-        let identity = self.assign_identity(cell).await?;
+        let identity = match self.assign_identity(cell).await {
+            // A send can have created the cell although its type is not deployed.
+            Err(error) if error.get_code() == ErrorCode::UnknownType => {
+                Identity::Assigned(self.sender.lease_sequence(cell.id(), 0))
+            }
+            result => result?,
+        };
         let add_headers = |request| add_id_headers(request, &identity);
         parse_json(&self.send_request(method, &path, Bytes::new(), add_headers).await?)
     }

@@ -21,7 +21,7 @@ pub struct Client {
     pub(crate) dispatcher: Arc<Dispatcher>,
     pub(crate) timeout: Duration,
     pub(crate) use_direct_routing: bool,
-    sender: Arc<Sender>,
+    pub(crate) sender: Arc<Sender>,
 }
 
 /// The attempts that a client and its clones have sent in addition to the first of each request.
