@@ -49,6 +49,7 @@ use crate::transitions::{Activation, ResignationReason};
 
 /// While a proposal is uncommitted, further changes are merged for this long.
 const BATCH_INTERVAL: Duration = Duration::from_millis(25);
+const CONGESTED_BATCH_INTERVAL: Duration = Duration::from_millis(120);
 /// A host that cannot reach a majority for this long gives the cell up.
 const STALL_TIMEOUT: Duration = Duration::from_millis(1000);
 /// A follower that has not answered a new host after this long is no proxy.
@@ -327,7 +328,9 @@ impl Host {
         context: &mut Context,
         record: &mut Record,
     ) -> Option<Timestamp> {
-        let due_at = self.proposed_at + BATCH_INTERVAL;
+        let is_congested = context.node.scheduler.needs_larger_batches(context.now, record.cell);
+        let interval = if is_congested { CONGESTED_BATCH_INTERVAL } else { BATCH_INTERVAL };
+        let due_at = self.proposed_at + interval;
         if self.replication.commit_waiting_since().is_none() || due_at <= context.now {
             self.propose_changes(context, record);
         }

@@ -52,9 +52,12 @@ impl LoadMonitor {
 
     /// True while congestion persists, so that the node drops work of the class `Background`.
     pub fn is_overloaded(&self) -> bool {
-        self.is_congested()
-            && self.delay > 2 * TARGET_DELAY
-            && self.congested_at.is_some_and(|time| time - self.episode_start >= BURST_TOLERANCE)
+        self.is_congested() && self.delay > 2 * TARGET_DELAY && self.is_long_episode()
+    }
+
+    /// True if the last episode of congestion has outlasted a burst.
+    pub fn is_long_episode(&self) -> bool {
+        self.congested_at.is_some_and(|time| time - self.episode_start >= BURST_TOLERANCE)
     }
 
     pub fn was_recently_congested(&self, now: Timestamp) -> bool {

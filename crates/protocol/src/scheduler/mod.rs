@@ -90,6 +90,13 @@ impl Scheduler {
                 || self.load.get_delay() > MAX_WINDOW_CONTROL_DELAY)
     }
 
+    /// True if the fixed cost of each proposal limits this node. A dominant cell has large batches anyway.
+    pub fn needs_larger_batches(&self, now: Timestamp, cell: CellId) -> bool {
+        self.load.was_recently_congested(now)
+            && self.load.is_long_episode()
+            && !self.hosted_usage.is_dominant(cell.0)
+    }
+
     pub fn push_ready_cell(&mut self, now: Timestamp, class: WorkClass, cell: CellId) {
         self.ready_cells[class as usize].push_back((now, cell));
     }
