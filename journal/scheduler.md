@@ -99,6 +99,24 @@ Connections were not charged at all. Measured with 400 of each kind, in KiB with
 an event stream 17 and 21, the binary protocol 6 and 12. The default limit of 2,560 thus allowed 82 MiB without a token. Refusing only under measured pressure
 would be too late, since a client can connect first and fill the buffers afterwards.
 
+## What a test of every second found
+
+The test on real processes (7 nodes of 0.1 core, two of which fail) now offers three times the measured capacity. Its goodput collapsed for several reasons.
+Each row is one run on a 32-core VM, unless it says otherwise, and other speed work was merged in between.
+
+| Cause | Change | Worst second, before and after |
+| --- | --- | --- |
+| [Value loads](unreachable-peers.md#takeovers-made-disks-count-as-stalled) | One pass over the log | Binary: 482 and 1,858 |
+| Retries through other nodes looked quiet to the gate, and passed without a bound | Three bounded limits | Binary: 2,338 and 3,241 |
+| The generator repeated 6,000 unknown outcomes ten times a second, which exceeded the offered rate | It backs off. The test also sends through any node. | Binary: 1,952 of a capacity of 14,547, and 4,106 of 10,524 |
+| Under uniform load every cell is above its share, so hosts gave each stream one credit | Streams are left to the window | MQTT on 10 boards, typical second: 5,500 and 9,000 to 16,000 |
+| A script run was deferred while any other was, so a busy node never batched again | The worker drains after 16 fast runs | MQTT, on 8 cores: 1,480 and 4,404 |
+
+Wrong guesses: the growth of the senders' entries was blamed for the binary collapse, but storing replies in blocks changed nothing (1,903).
+Exempting all calls from the hosts' limits, and not only streams, slowed the simulated recovery from a partition: 2,145/s in its fourth second, against 2,717.
+
+Still missed: 80% in every second. On the binary path, goodput after a strip loss falls to about half while checkpoints run.
+
 ## Not solved in 0.3.0
 
 - On the binary path, goodput falls to between 15 and 30% for about 4 s after a board fails, so the testbed's overload check fails. The cause is unknown.

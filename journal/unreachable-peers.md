@@ -29,7 +29,7 @@ Rejected without building: waiting for gossip, which would add its convergence t
 cut off a cell whose host reaches replicas that the ingress cannot.
 
 After a heal on 48 real boards, sessions and subscriptions made about 23,000 reads beside 4,343 first requests to cells. They are committed work, and had
-seven of eight turns at admission: the median first answer took 2.96 s. They now alternate with calls.
+seven of eight turns at admission: the median first answer took 2.96 s. They now alternate with calls. With that and other speed work, 108 boards and a hot cell had a median of 2.74 s and a worst time of 3.86 s.
 
 ## Devices after a blackout
 
@@ -40,8 +40,11 @@ first, and never leave one that answers their pings.
 | --- | --- |
 | Refuse connections while congested | Not built. A board is idle when the devices arrive, because no cell has a majority yet. |
 | Close connections while congested | Not built. It runs wills and disconnects relays, and a device with one address comes straight back. |
-| Accept 48 and 2 more per second, until half of the members are alive | 48 boards: median 0.96 s, worst 6.55 s. The slow answers came just as the limit ended. |
-| The same until three quarters are alive, for at most a minute | Chosen. |
+| Accept 48 and 2 more per second, until half of the members are alive | 48 boards: median 0.96 s, worst 6.55 s. |
+| The same until three quarters are alive, for at most a minute | Chosen. 60 boards: median 0.68 s, worst 2.48 s. |
+
+The last two rows are not comparable. The testbed at first also timed cells that lost their majority again and regained it just before the limit. That explains
+a worst time of 5.81 s on 108 boards, whose slow answers all followed one later takeover, and it may explain the 6.55 s too.
 
 ## Takeovers made disks count as stalled
 
