@@ -115,7 +115,20 @@ Each row is one run on a 32-core VM, unless it says otherwise, and other speed w
 Wrong guesses: the growth of the senders' entries was blamed for the binary collapse, but storing replies in blocks changed nothing (1,903).
 Exempting all calls from the hosts' limits, and not only streams, slowed the simulated recovery from a partition: 2,145/s in its fourth second, against 2,717.
 
-Still missed: 80% in every second. On the binary path, goodput after a strip loss falls to about half while checkpoints run.
+A strip loss on 10 boards (`overload-strip-loss.toml` and `device-overload-strip-loss.toml` with `scale_factor=0.5`, 8 cores of a 32-core VM). The shares are of
+nine tenths of the mean before the fault. The first two runs are from before the last two changes to hosts and scripts.
+
+| Protocol | Offered per second | Goodput before | Mean after; worst second | Worst failover |
+| --- | --- | --- | --- | --- |
+| Binary | 60,000 | 14,600 | 62%; 50% | 1.26 s |
+| Binary | 60,000 | 14,400 | 59%; 44% | 1.40 s |
+| Binary | 156,000 | 10,400 | 79%; 74% | 1.66 s |
+| MQTT | 48,000 | 9,300 | 96%; 80% | 1.68 s |
+| MQTT | 48,000 | 9,900 | 100%; 74% | 1.27 s |
+| MQTT | 160,000 | 11,500 | 91%; 75% | 1.50 s |
+
+Still missed: 80% in every second. The lowest binary seconds coincide with checkpoints. The gate's three limits may also favor retries over direct calls;
+the one run with a single limit kept about 90% on average. Neither cause was isolated.
 
 ## Not solved in 0.3.0
 

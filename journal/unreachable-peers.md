@@ -41,7 +41,7 @@ first, and never leave one that answers their pings.
 | Refuse connections while congested | Not built. A board is idle when the devices arrive, because no cell has a majority yet. |
 | Close connections while congested | Not built. It runs wills and disconnects relays, and a device with one address comes straight back. |
 | Accept 48 and 2 more per second, until half of the members are alive | 48 boards: median 0.96 s, worst 6.55 s. |
-| The same until three quarters are alive, for at most a minute | Chosen. 60 boards: median 0.68 s, worst 2.48 s. |
+| The same until three quarters are alive, for at most a minute | Chosen. 60 boards: median 0.68 s, worst 2.48 s. 108 boards: 0.66 s and 2.84 s. |
 
 The last two rows are not comparable. The testbed at first also timed cells that lost their majority again and regained it just before the limit. That explains
 a worst time of 5.81 s on 108 boards, whose slow answers all followed one later takeover, and it may explain the 6.55 s too.
