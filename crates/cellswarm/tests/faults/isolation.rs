@@ -26,6 +26,7 @@ use crate::harness::*;
 
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(5);
 const FLOOD_DURATION: Duration = Duration::from_secs(10);
+const FAULT_DELAY_SECONDS: u64 = 3;
 const OVERLOAD_FACTOR: f64 = 3.0;
 /// Messages per second.
 const MIN_CAPACITY: f64 = 500.0;
@@ -104,7 +105,8 @@ async fn measure_capacity(generator: &LoadGenerator) -> Result<f64> {
 }
 
 /// Offers [`OVERLOAD_FACTOR`] times `capacity`. In each second, the nodes must answer
-/// [`MIN_GOODPUT_SHARE`] of what `surviving_share` of them can.
+/// [`MIN_GOODPUT_SHARE`] of what `surviving_share` of them can. After the fault, the baseline is the
+/// goodput before it, which includes the cost of refusing the excess.
 async fn run_overload(
     generator: &LoadGenerator,
     capacity: f64,
@@ -120,11 +122,15 @@ async fn run_overload(
     );
     let summary = report.summary;
     ensure!(summary.late_count * 3 > summary.message_count, "no overload: {summary:?}");
-    let expected = MIN_GOODPUT_SHARE * surviving_share * capacity;
-    ensure!(
-        goodputs.iter().all(|&goodput| goodput >= expected),
-        "expected at least {expected:.0}/s"
-    );
+    let early_goodputs = &goodputs[..FAULT_DELAY_SECONDS as usize];
+    let early_mean = early_goodputs.iter().sum::<f64>() / early_goodputs.len() as f64;
+    for (goodputs, baseline) in [(early_goodputs, capacity), (&goodputs, early_mean)] {
+        let expected = MIN_GOODPUT_SHARE * surviving_share * baseline;
+        ensure!(
+            goodputs.iter().all(|&goodput| goodput >= expected),
+            "expected at least {expected:.0}/s"
+        );
+    }
     Ok(())
 }
 
@@ -146,7 +152,7 @@ async fn lose_strip_during_flood(
     affected_cells.retain(|cell| testbed.idle_cells.contains(cell));
     ensure!(!affected_cells.is_empty(), "the strip hosts no idle cell");
     let fail_strip = async {
-        sleep_seconds(3).await;
+        sleep_seconds(FAULT_DELAY_SECONDS).await;
         let tick_count = ticker.list_sent_ids().await?.len();
         testbed.inject_fault(&strip, NodeFault::PowerLoss)?;
         tokio::join!(testbed.measure_failover(&affected_cells), sleep_seconds(7)).0?;
