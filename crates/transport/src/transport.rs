@@ -60,7 +60,7 @@ pub struct Transport {
     initiators: FxHashMap<HandshakeId, Box<Initiator>>,
     scheduler: Scheduler,
     setup_packets: VecDeque<(SocketAddr, Vec<u8>)>,
-    /// The rate limiter's state: each reply to an unauthenticated packet advances this time.
+    /// Limits the replies to unauthenticated packets.
     error_replies: RateBucket,
     identifications: RateBucket,
     events: VecDeque<Event>,
