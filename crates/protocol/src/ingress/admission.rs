@@ -42,6 +42,9 @@ const MIN_ANSWER_TIME: Duration = Duration::from_millis(250);
 const REFUSAL_INTERVAL_PER_WINDOW: Duration = Duration::from_millis(400);
 /// The windows of waiting and recently refused requests at which each of its limits is reached.
 const QUEUED_WINDOWS: [u32; 3] = [2, 3, 4];
+/// This part of the free window is always offered. Otherwise the refusals for the cells of a failed
+/// host would leave the window of a congested node nearly empty, and its batches small.
+const FREE_WINDOW_DIVISOR: u32 = 8;
 
 /// How many more requests it is useful to submit during overload.
 #[derive(Clone, Copy, Debug)]
@@ -235,9 +238,12 @@ impl Ingress {
         let window_size = admission.window.get_size();
         let refused_windows =
             admission.refusals.get_debt(now).div_duration_f32(REFUSAL_INTERVAL_PER_WINDOW);
+        let min_queue_size =
+            window_size.saturating_sub(admission.window.in_flight_cost) / FREE_WINDOW_DIVISOR;
         let request_counts = QUEUED_WINDOWS.map(|window_count| {
             let queue_size =
                 (window_size as f32 * (window_count as f32 - refused_windows)) as usize;
+            let queue_size = queue_size.max(min_queue_size as usize);
             queue_size.saturating_sub(admission.ready_request_count).max(window_count as usize)
         });
         QueueCapacity {
