@@ -71,10 +71,13 @@ pub fn create_overload_error(retry_delay: Duration) -> CellError {
     CellError { retry_after_ms: delay_ms.or(Some(RETRY_DELAYS_MS[0])), ..error }
 }
 
-/// The deliveries that this node's replicas hold, by ingress and request number.
+/// The ingress of a request, and its number there.
+pub(crate) type DeliveryKey = (ReplicaId, RequestNumber);
+
+/// The deliveries that this node's replicas and proxies hold.
 #[derive(Default)]
 pub(crate) struct DeliveryRegistry {
-    keys: FxHashSet<(ReplicaId, RequestNumber)>,
+    keys: FxHashSet<DeliveryKey>,
     memory: RequestMemory,
 }
 
@@ -89,7 +92,9 @@ pub(crate) struct Delivery {
     pub forwarded: Box<ForwardedRequest>,
     pub received_at: Timestamp,
     pub feedback: Feedback,
-    sender: ReplicaId,
+    /// True if a proxy has admitted the request, so that the host need not limit its queue.
+    pub is_admitted: bool,
+    pub sender: ReplicaId,
     is_registered: bool,
 }
 
@@ -99,6 +104,7 @@ impl Delivery {
             forwarded,
             received_at: now,
             feedback: Feedback::default(),
+            is_admitted: false,
             sender,
             is_registered: false,
         }
@@ -122,7 +128,11 @@ impl Delivery {
         if !pool.try_take_amount(request.cell.id(), get_request_bytes(request), is_reduced) {
             self.refuse(
                 context,
-                Feedback { is_congested: true, credit_delay_ms: MEMORY_CREDIT_DELAY_MS },
+                Feedback {
+                    is_congested: true,
+                    credit_delay_ms: MEMORY_CREDIT_DELAY_MS,
+                    proxy: None,
+                },
             );
             return None;
         }
@@ -138,7 +148,7 @@ impl Delivery {
 
     /// Answers with `overloaded`. The ingress adds the text, which would double the bytes.
     pub fn refuse(mut self, context: &mut Context, feedback: Feedback) {
-        self.feedback = feedback;
+        self.feedback = Feedback { proxy: self.feedback.proxy, ..feedback };
         self.reply(context, ReplyStatus::Completed(Err(ErrorCode::Overloaded.with_message(""))));
     }
 
@@ -151,7 +161,7 @@ impl Delivery {
         self.sender == replica || self.forwarded.return_path.contains(&replica)
     }
 
-    pub fn reply(self, context: &mut Context, status: ReplyStatus) {
+    pub fn reply(mut self, context: &mut Context, status: ReplyStatus) {
         self.unregister(context);
         let ForwardedRequest { number, return_path, was_proposed, .. } = *self.forwarded;
         let feedback = self.feedback;
@@ -159,18 +169,19 @@ impl Delivery {
         context.send(self.sender, Message::Reply(reply));
     }
 
-    pub fn report_gap(&self, context: &mut Context, last_sequence: u64) {
+    /// Sends a `status` that is not final.
+    pub fn report_status(&self, context: &mut Context, status: ReplyStatus) {
         let reply = ForwardedReply {
             number: self.forwarded.number,
             return_path: self.forwarded.return_path.clone(),
             was_proposed: self.forwarded.was_proposed,
             feedback: self.feedback,
-            status: ReplyStatus::Gap { last_sequence },
+            status,
         };
         context.send(self.sender, Message::Reply(reply));
     }
 
-    pub fn relay(mut self, context: &mut Context, destination: ReplicaId) {
+    pub fn relay(self, context: &mut Context, destination: ReplicaId) {
         if self.forwarded.return_path.len() >= MAX_RELAY_COUNT {
             return self.reply(context, ReplyStatus::Refused);
         }
@@ -178,18 +189,28 @@ impl Delivery {
         if context.environment.is_transfer_pending(destination, transfer_key) {
             return self.reply(context, ReplyStatus::Pending);
         }
+        let forwarded = self.into_relayed_request(context);
+        context.send(destination, Message::Request(forwarded));
+    }
+
+    /// Returns the request as the next hop must receive it.
+    pub fn into_relayed_request(mut self, context: &mut Context) -> Box<ForwardedRequest> {
         self.unregister(context);
         self.forwarded.timeout_ms = (self.get_deadline() - context.now).as_millis() as u32;
         self.forwarded.return_path.push(self.sender);
-        context.send(destination, Message::Request(self.forwarded));
+        self.forwarded
     }
 
-    fn get_key(&self) -> (ReplicaId, RequestNumber) {
-        (self.forwarded.return_path.first().copied().unwrap_or(self.sender), self.forwarded.number)
+    pub fn get_ingress(&self) -> ReplicaId {
+        self.forwarded.return_path.first().copied().unwrap_or(self.sender)
     }
 
-    fn unregister(&self, context: &mut Context) {
-        if self.is_registered {
+    pub fn get_key(&self) -> DeliveryKey {
+        (self.get_ingress(), self.forwarded.number)
+    }
+
+    pub fn unregister(&mut self, context: &mut Context) {
+        if std::mem::take(&mut self.is_registered) {
             context.node.deliveries.keys.remove(&self.get_key());
             let request = &self.forwarded.request;
             let pool = context.node.deliveries.memory.get_pool(self.get_class());

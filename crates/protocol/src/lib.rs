@@ -22,6 +22,7 @@ mod maintenance;
 mod message;
 mod peer_monitor;
 mod protocol;
+mod proxy;
 mod record;
 mod replica;
 mod replica_table;

@@ -14,6 +14,7 @@ use crate::delivery::Delivery;
 use crate::ingress::{Caller, Ingress, OverloadPolicy, QueueCapacity, Submission};
 use crate::maintenance::Maintenance;
 use crate::message::{Message, Origin};
+use crate::proxy::Proxies;
 use crate::record::Record;
 use crate::replica::Replica;
 use crate::replica_table::ReplicaTable;
@@ -33,6 +34,7 @@ pub struct Protocol {
 
 struct Components {
     ingress: Ingress,
+    proxies: Proxies,
     replicas: ReplicaTable,
     maintenance: Maintenance,
     subscriptions: Subscriptions,
@@ -44,6 +46,7 @@ impl Protocol {
         let replicas = ReplicaTable::new(stored);
         let components = Components {
             ingress: Ingress::new(&settings),
+            proxies: Proxies::default(),
             replicas,
             maintenance: Maintenance::default(),
             subscriptions: Subscriptions::default(),
@@ -179,6 +182,7 @@ impl Protocol {
             &components.subscriptions,
         );
         components.process_ready_work(context);
+        let proxy_time = components.proxies.advance(context, &mut components.replicas);
         let subscription_time = components.advance_subscriptions(context);
         context.close_batches();
         components.replicas.evict_values(context);
@@ -187,6 +191,7 @@ impl Protocol {
             components.ingress.get_next_timeout(context.now),
             context.node.cell_schedule.get_next_time(),
             subscription_time,
+            proxy_time,
         ];
         timeouts.into_iter().flatten().fold(next_tick_at, Timestamp::min)
     }
@@ -296,18 +301,30 @@ impl Protocol {
 
 impl Components {
     fn dispatch_message(&mut self, context: &mut Context, from: ReplicaId, message: Message) {
-        let Self { ingress, replicas, .. } = self;
+        let Self { ingress, proxies, replicas, .. } = self;
         match message {
             Message::Register { cell, epoch, body } => {
                 replicas.handle_message(context, from, cell, epoch, body)
             }
+            Message::Request(forwarded)
+                if forwarded.uses_proxy && forwarded.return_path.is_empty() =>
+            {
+                proxies.handle_request(context, Delivery::new(from, forwarded, context.now))
+            }
+            Message::Requests(batch) => replicas.handle_request_batch(context, from, &batch),
+            Message::RequestsLost { cell, indexes } => {
+                proxies.handle_loss(context, from, cell, indexes)
+            }
             Message::Request(forwarded) => {
                 replicas.handle_request(context, Delivery::new(from, forwarded, context.now))
             }
-            Message::Reply(mut reply) => match reply.return_path.pop() {
-                Some(previous_hop) => context.send(previous_hop, Message::Reply(reply)),
-                None => ingress.handle_reply(context, replicas, from, reply),
-            },
+            Message::Reply(mut reply) => {
+                proxies.record_reply(context.now, from, &mut reply);
+                match reply.return_path.pop() {
+                    Some(previous_hop) => context.send(previous_hop, Message::Reply(reply)),
+                    None => ingress.handle_reply(context, replicas, from, reply),
+                }
+            }
             Message::Ping { sent_at_us } => context.send(
                 from,
                 Message::Pong {

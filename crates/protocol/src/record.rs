@@ -8,13 +8,17 @@
 use bytes::Bytes;
 use cellswarm_types::{
     Ballot, CellId, Config, Epoch, LastValidValue, LoadedValue, LogPosition, LogRecord,
-    RecordHeader, RecordUpdate, ReplicaId, Value, ValueId, ValueStatus,
+    RecordHeader, RecordUpdate, ReplicaId, UnverifiedValue, Value, ValueId, ValueStatus,
 };
 
 use crate::context::Context;
 use crate::message::{Message, RegisterMessage};
 
 const MAX_DEFERRED_MESSAGES: usize = 8;
+/// A busy cell's value is stored anew after this multiple of its size in deltas, and at least after
+/// [`MIN_REWRITE_DELTA_BYTES`]. That adds at most a quarter to its writes.
+const REWRITE_DELTA_FACTOR: usize = 4;
+const MIN_REWRITE_DELTA_BYTES: usize = 1 << 20;
 
 /// A message that needs the value, with its sender and epoch.
 pub(crate) type DeferredMessage = (ReplicaId, Epoch, RegisterMessage);
@@ -34,6 +38,8 @@ enum ValueSlot {
     OnDisk,
     Loading(Box<PendingLoad>),
     Resident(Box<Value>),
+    /// A follower applies each delta of a busy cell, so that a takeover need not fold the log.
+    Standby(Box<UnverifiedValue>),
     /// The stored deltas fail to apply, or fail their checksum.
     Damaged(Box<LastValidValue>),
 }
@@ -43,12 +49,20 @@ pub(crate) struct Record {
     header: RecordHeader,
     value: ValueSlot,
     last_position: LogPosition,
+    /// The length of the deltas that this boot has appended since it last stored the value.
+    delta_bytes: usize,
 }
 
 impl Record {
     /// Wraps a header that is already on disk.
     pub fn new(header: RecordHeader) -> Self {
-        Self { cell: header.name.id(), header, value: ValueSlot::OnDisk, last_position: 0 }
+        Self {
+            cell: header.name.id(),
+            header,
+            value: ValueSlot::OnDisk,
+            last_position: 0,
+            delta_bytes: 0,
+        }
     }
 
     /// Appends a record that replaces whatever is stored for the cell.
@@ -75,16 +89,36 @@ impl Record {
 
     pub fn append_update(&mut self, context: &mut Context, update: RecordUpdate) {
         self.header.apply_update(&update);
+        if let RecordUpdate::Accept { delta, .. } = &update {
+            self.delta_bytes = self.delta_bytes.saturating_add(delta.len());
+        }
         self.last_position =
             context.environment.append_record(LogRecord::Update { cell: self.cell, update });
     }
 
-    /// Accounts for another node's `delta`, which is stored without being applied.
-    pub fn invalidate_value(&mut self, delta: &[u8]) {
-        match &mut self.value {
-            ValueSlot::Loading(load) => load.later_deltas.extend_from_slice(delta),
-            ValueSlot::Resident(_) if !delta.is_empty() => self.value = ValueSlot::OnDisk,
-            _ => {}
+    /// Accounts for another node's `delta`, which is applied in memory only if `is_standby`.
+    pub fn follow_delta(&mut self, delta: &[u8], is_standby: bool) {
+        if let ValueSlot::Resident(value) = &mut self.value
+            && !delta.is_empty()
+        {
+            self.value = match is_standby {
+                true => ValueSlot::Standby(Box::new(UnverifiedValue::new(std::mem::take(value)))),
+                false => ValueSlot::OnDisk,
+            };
+        }
+        if let ValueSlot::Loading(load) = &mut self.value {
+            load.later_deltas.extend_from_slice(delta);
+        } else if let ValueSlot::Standby(value) = &mut self.value
+            && value.apply_delta(delta).is_err()
+        {
+            self.value = ValueSlot::OnDisk;
+        }
+    }
+
+    pub fn estimate_value_bytes(&self) -> usize {
+        match &self.value {
+            ValueSlot::Standby(value) => value.estimate_memory_bytes(),
+            _ => self.get_value().map_or(0, Value::estimate_memory_bytes),
         }
     }
 
@@ -97,6 +131,13 @@ impl Record {
 
     /// Returns the header and the value, or starts to load the value and returns `None`.
     pub fn load_value(&mut self, context: &mut Context) -> Option<(&RecordHeader, &mut Value)> {
+        self.value = match std::mem::take(&mut self.value) {
+            // After a wrong checksum, the load finds the last valid value.
+            ValueSlot::Standby(value) => value
+                .verify_checksum()
+                .map_or(ValueSlot::OnDisk, |value| ValueSlot::Resident(Box::new(value))),
+            slot => slot,
+        };
         if matches!(self.value, ValueSlot::OnDisk) {
             let load_id = context.allocate_id();
             context.environment.request_value(self.cell, load_id);
@@ -166,11 +207,18 @@ impl Record {
         if let ValueSlot::Damaged(last_valid) = &self.value { Some(last_valid) } else { None }
     }
 
+    /// True if storing the value from memory costs much less than a checkpoint's fold of its deltas.
+    pub fn is_rewrite_due(&self) -> bool {
+        self.delta_bytes >= MIN_REWRITE_DELTA_BYTES
+            && (1..=self.delta_bytes / REWRITE_DELTA_FACTOR).contains(&self.estimate_value_bytes())
+    }
+
     /// Replaces the stored value by the resident one, which must have no unproposed changes.
     pub fn store_resident_value(&mut self, context: &mut Context) {
         if let Some(value) = self.get_value() {
             self.last_position =
                 Self::store(context, self.header.clone(), value.encode()).last_position;
+            self.delta_bytes = 0;
         }
     }
 
@@ -189,7 +237,7 @@ impl Record {
     }
 
     pub fn evict_value(&mut self) {
-        if self.get_value().is_some() {
+        if matches!(self.value, ValueSlot::Resident(_) | ValueSlot::Standby(_)) {
             self.value = ValueSlot::OnDisk;
         }
     }

@@ -3,12 +3,14 @@
 //! A cell's deltas are only concatenated until they are as long as its value; then they are folded
 //! into it. So rewriting values costs about as many bytes as the deltas themselves.
 
+use std::cell::Cell;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use cellswarm_types::{CellId, LogRecord, RecordUpdate};
 
 use crate::StorageResult;
-use crate::chain::{CellState, Chain, is_base};
+use crate::chain::{CellState, Chain, IncrementalFold, is_base, prefetch_entries};
 use crate::file_name::get_snapshot_name;
 use crate::layout::Layout;
 use crate::shared::Shared;
@@ -18,8 +20,16 @@ use crate::snapshot::Snapshot;
 const FULL_MERGE_FACTOR: u64 = 2;
 /// Bounds the indexes of all snapshots but the oldest at about 2 MiB.
 const MAX_NEWER_ENTRY_COUNT: u32 = 120_000;
-/// A step reads at most this multiple of the bytes that it may write.
-const STEP_INPUT_FACTOR: u64 = 8;
+/// One pass over the input files reads entries of about this multiple of the step size.
+const PREFETCH_FACTOR: u64 = 4;
+/// The memory that a prefetched entry takes besides its bytes.
+const ENTRY_OVERHEAD_BYTES: u64 = 160;
+/// Applying deltas takes CPU time, so a step of a long fold takes this fraction of the step size.
+const FOLD_STEP_DIVISOR: u64 = 16;
+
+/// Gets the approximate fraction of the checkpoint that is done, after each record. It may block,
+/// and returns false to end the step after the current cell.
+pub(crate) type ProgressCallback<'a> = &'a mut dyn FnMut(f64) -> bool;
 
 pub(crate) struct Checkpoint {
     /// Every source that existed at the start.
@@ -27,6 +37,13 @@ pub(crate) struct Checkpoint {
     /// The suffix of `layout` that `output` replaces.
     inputs: Layout,
     remaining_cells: std::vec::IntoIter<CellId>,
+    /// The next cells, each with its entries in memory, and whether to fold them.
+    prefetched: VecDeque<(CellId, Chain, bool)>,
+    /// The cell whose deltas exceed one step, while they are being folded.
+    long_fold: Option<(CellId, IncrementalFold)>,
+    /// Each entry is read twice: from its file, and then from memory.
+    total_read_count: u32,
+    read_count: u32,
     output: Snapshot,
 }
 
@@ -54,11 +71,22 @@ impl Checkpoint {
         let name = get_snapshot_name(shared.replica, snapshot_number);
         let file = shared.directory.create_file(&name)?;
         let output = Snapshot::new(shared.replica, snapshot_number, file);
-        Ok(Self { remaining_cells: inputs.list_cells().into_iter(), layout, inputs, output })
+        let snapshot_counts = inputs.snapshots.iter().map(|snapshot| snapshot.get_entry_count());
+        let segment_counts = inputs.segments.iter().map(|segment| segment.get_entry_count());
+        Ok(Self {
+            total_read_count: 2 * snapshot_counts.chain(segment_counts).sum::<u32>(),
+            prefetched: VecDeque::new(),
+            read_count: 0,
+            remaining_cells: inputs.list_cells().into_iter(),
+            layout,
+            inputs,
+            long_fold: None,
+            output,
+        })
     }
 
     pub fn is_complete(&self) -> bool {
-        self.remaining_cells.len() == 0
+        self.remaining_cells.len() == 0 && self.prefetched.is_empty() && self.long_fold.is_none()
     }
 
     /// Writes about `step_bytes` and syncs them, so that a commit never queues behind more.
@@ -67,24 +95,79 @@ impl Checkpoint {
         &mut self,
         step_bytes: u64,
         damaged_cells: &mut Vec<CellId>,
+        report_progress: ProgressCallback,
     ) -> StorageResult<()> {
         let offset = self.output.get_length();
-        let (mut buffer, mut input_bytes) = (Vec::new(), 0);
-        while (buffer.len() as u64) < step_bytes
-            && input_bytes < STEP_INPUT_FACTOR * step_bytes
-            && let Some(cell) = self.remaining_cells.next()
-        {
-            let chain = self.select_chain(cell);
-            input_bytes += chain.list_entry_lengths().sum::<u64>();
-            let records = compact_chain(cell, chain, damaged_cells)?;
-            if let Some(first) = records.first() {
-                let index = self.output.get_entry_count();
-                let length = self.output.source.encode_entry(index, &records, &mut buffer);
-                self.output.add_entry(cell, length, is_base(first));
-            }
+        let mut buffer = Vec::new();
+        let (mut read_count, total_count) = (self.read_count, f64::from(self.total_read_count));
+        let may_continue = Cell::new(true);
+        let mut count_reads = |count| {
+            read_count += count;
+            may_continue.set(report_progress((f64::from(read_count) / total_count).min(1.0)));
+        };
+        while may_continue.get() && (buffer.len() as u64) < step_bytes && !self.is_complete() {
+            let (cell, state) = if let Some((cell, chain, needs_fold)) = self.prefetched.pop_front()
+            {
+                if !needs_fold {
+                    let records = concatenate_deltas(chain, || count_reads(1))?;
+                    self.append_entry(cell, &records, &mut buffer);
+                    continue;
+                }
+                (cell, chain.fold_records(|| count_reads(1))?)
+            } else if let Some((cell, mut fold)) = self.long_fold.take() {
+                let Some(state) =
+                    fold.apply_entries(step_bytes / FOLD_STEP_DIVISOR, || count_reads(2))?
+                else {
+                    self.long_fold = Some((cell, fold));
+                    continue;
+                };
+                (cell, state)
+            } else {
+                self.prefetch_chains(step_bytes, || count_reads(1))?;
+                continue;
+            };
+            let records =
+                convert_to_records(cell, state, || self.select_chain(cell), damaged_cells)?;
+            self.append_entry(cell, &records, &mut buffer);
+        }
+        self.read_count = read_count;
+        if buffer.is_empty() && !self.is_complete() {
+            return Ok(());
         }
         self.output.source.file.write_all_at(&buffer, offset)?;
         self.output.source.file.sync_data()
+    }
+
+    /// Reads the entries of the next cells, up to the first that needs a long fold.
+    fn prefetch_chains(
+        &mut self,
+        step_bytes: u64,
+        report_progress: impl FnMut(),
+    ) -> StorageResult<()> {
+        let mut input_bytes = 0;
+        while input_bytes < PREFETCH_FACTOR * step_bytes
+            && let Some(cell) = self.remaining_cells.next()
+        {
+            let chain = self.select_chain(cell);
+            let update_bytes: u64 = chain.list_entry_lengths().skip(1).sum();
+            let needs_fold = chain.has_base() && update_bytes > 0;
+            if needs_fold && update_bytes > step_bytes {
+                self.long_fold = Some((cell, IncrementalFold::new(chain)));
+                break;
+            }
+            input_bytes +=
+                chain.list_entry_lengths().map(|length| length + ENTRY_OVERHEAD_BYTES).sum::<u64>();
+            self.prefetched.push_back((cell, chain, needs_fold));
+        }
+        prefetch_entries(self.prefetched.iter_mut().map(|(_, chain, _)| chain), report_progress)
+    }
+
+    fn append_entry(&mut self, cell: CellId, records: &[LogRecord], buffer: &mut Vec<u8>) {
+        if let Some(first) = records.first() {
+            let index = self.output.get_entry_count();
+            let length = self.output.source.encode_entry(index, &records, buffer);
+            self.output.add_entry(cell, length, is_base(first));
+        }
     }
 
     /// Returns all entries of `cell` if its deltas are due for folding, else those in `inputs`.
@@ -126,32 +209,34 @@ fn count_retained_snapshots(snapshots: &[Arc<Snapshot>], max_count: usize) -> us
     last_retained.map_or(0, |index| index + 1)
 }
 
-/// Returns the fewest records that have the effect of `chain`.
-fn compact_chain(
+/// `state` is the result of folding the chain that `get_chain` returns.
+fn convert_to_records(
     cell: CellId,
-    chain: Chain,
+    state: CellState,
+    get_chain: impl FnOnce() -> Chain,
     damaged_cells: &mut Vec<CellId>,
 ) -> StorageResult<Vec<LogRecord>> {
-    if !chain.has_base() || chain.list_entry_lengths().count() == 1 {
-        return concatenate_deltas(chain);
-    }
-    Ok(match chain.clone().read_state()? {
+    Ok(match state {
         CellState::Absent => Vec::new(),
         CellState::Record(header, value) => {
             vec![LogRecord::Replace { header, value: value.encode() }]
         }
         CellState::Damaged => {
             damaged_cells.push(cell);
-            concatenate_deltas(chain)?
+            concatenate_deltas(get_chain(), || {})?
         }
         CellState::Tombstone(config) => vec![LogRecord::Tombstone { cell, config }],
     })
 }
 
 /// Returns the records of `chain`, with consecutive `Accept`s of one ballot merged into one.
-fn concatenate_deltas(chain: Chain) -> StorageResult<Vec<LogRecord>> {
+fn concatenate_deltas(
+    chain: Chain,
+    mut report_progress: impl FnMut(),
+) -> StorageResult<Vec<LogRecord>> {
     let mut records = Vec::new();
     chain.read_records(|record| {
+        report_progress();
         if let Some(LogRecord::Update { update: previous, .. }) = records.last_mut()
             && let RecordUpdate::Accept { ballot, delta: previous_delta, .. } = previous
             && let LogRecord::Update { update, .. } = &record

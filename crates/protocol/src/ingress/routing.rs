@@ -8,7 +8,7 @@ use cellswarm_types::{
 
 use super::{Caller, Ingress, PROGRESS_TIMEOUT, PendingRequest, Stage};
 use crate::context::Context;
-use crate::delivery::create_overload_error;
+use crate::delivery::{create_overload_error, get_request_cost};
 use crate::message::{
     ForwardedReply, ForwardedRequest, Message, Origin, ReplyStatus, RequestNumber, ReturnPath,
 };
@@ -88,8 +88,14 @@ impl Ingress {
         }
     }
 
-    /// Returns the last known host if it is responsive, and otherwise the best remaining replica.
-    /// The second result is true if the host does not answer.
+    /// A request that fills a packet by itself gains nothing from a proxy.
+    fn get_proxy(&self, pending: &PendingRequest) -> Option<ReplicaId> {
+        let proxy = self.routes.get_proxy(pending.cell);
+        proxy.filter(|_| get_request_cost(&pending.submission.request) == 1)
+    }
+
+    /// Returns the proxy or last known host if it is responsive, and otherwise the best remaining
+    /// replica. The second result is true if the host does not answer.
     fn choose_destination(
         &self,
         context: &mut Context,
@@ -108,9 +114,10 @@ impl Ingress {
             .filter(|ballot| ballot.round > 0);
         let known_host =
             promised.map(|ballot| ballot.proposer).or_else(|| self.routes.get(pending.cell)?.host);
-        let is_host_silent = known_host.is_some_and(|host| context.is_suspected(host));
+        let proxy = self.get_proxy(pending);
+        let is_host_silent = proxy.or(known_host).is_some_and(|host| context.is_suspected(host));
         // Staying with a responsive destination avoids starting a second campaign.
-        for candidate in pending.destination.into_iter().chain(known_host) {
+        for candidate in pending.destination.into_iter().chain(proxy).chain(known_host) {
             if context.is_suspected(candidate) || context.is_unreachable(candidate) {
                 context.probe_peer(candidate);
             } else if !pending.excluded.contains(&candidate) {
@@ -148,7 +155,8 @@ impl Ingress {
             return;
         }
         let (destination, is_host_silent) = self.choose_destination(context, replicas, pending);
-        let (now, cell) = (context.now, pending.cell);
+        let (now, cell, uses_proxy) =
+            (context.now, pending.cell, self.get_proxy(pending).is_some());
         self.suspended.remove_request(counter);
         let Some(pending) = self.pending.get_mut(&counter) else { return };
         if is_host_silent {
@@ -182,7 +190,7 @@ impl Ingress {
             {
                 context.probe_peer(destination);
             }
-            send_copy(context, pending, counter, destination);
+            send_copy(context, pending, counter, destination, uses_proxy);
         }
         let is_probing = context.node.peers.is_awaiting_answer(destination, now);
         let wake_at = if is_probing {
@@ -262,13 +270,16 @@ impl Ingress {
             return;
         };
         pending.credit_delay = Duration::from_millis(reply.feedback.credit_delay_ms.into());
-        if !reply.was_proposed && !matches!(reply.status, ReplyStatus::Gap { .. }) {
+        if !reply.was_proposed && reply.status.is_final() {
             pending.open_copy_count = pending.open_copy_count.saturating_sub(1);
         }
         let (cell, is_from_destination) = (pending.cell, pending.destination == Some(from));
         let config = match reply.status {
             ReplyStatus::Completed(result) => {
                 self.admission.window.record_answer(from, reply.feedback.is_congested);
+                if result.is_ok() || reply.feedback.proxy.is_some() {
+                    self.routes.set_proxy(cell, reply.feedback.proxy);
+                }
                 return self.handle_result(context, replicas, counter, result);
             }
             _ if !is_from_destination => return,
@@ -284,6 +295,7 @@ impl Ingress {
             ReplyStatus::Gap { last_sequence } => {
                 return self.handle_gap_report(context, replicas, counter, last_sequence);
             }
+            ReplyStatus::Lost => return self.resend_request(context, replicas, counter),
             ReplyStatus::Refused => None,
             ReplyStatus::NotReplica(config) => Some(config),
             ReplyStatus::Full => {
@@ -366,6 +378,7 @@ fn send_copy(
     pending: &mut PendingRequest,
     counter: u64,
     destination: ReplicaId,
+    uses_proxy: bool,
 ) {
     let number = RequestNumber { boot_count: context.settings.boot_count, counter };
     if pending.open_copy_count > 0
@@ -382,6 +395,7 @@ fn send_copy(
         return_path: ReturnPath::new(),
         timeout_ms: u32::try_from(timeout.as_millis()).unwrap_or(u32::MAX),
         was_proposed: false,
+        uses_proxy,
         origin: pending.submission.origin,
         request: pending.submission.request.clone(),
     };

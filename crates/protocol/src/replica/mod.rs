@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use candidate::{CampaignReason, Candidate};
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{Ballot, Epoch, ReplicaId, RunCost, Timestamp, WorkClass};
+use cellswarm_types::{Ballot, Epoch, ReplicaId, Timestamp, WorkClass};
 pub(crate) use maintenance::MaintenanceBudget;
 use maintenance::MaintenanceState;
 use pre_vote::Election;
@@ -76,6 +76,12 @@ impl Replica {
         if let Role::Host(host) = &mut self.role { Some(host) } else { None }
     }
 
+    /// Returns the host that this replica follows, if it has just heard from it.
+    pub fn get_responsive_host(&self, context: &Context) -> Option<ReplicaId> {
+        let host = self.record.header().promised.proposer;
+        self.election.get_next_hop(context).filter(|&next_hop| next_hop == host)
+    }
+
     /// True from the start of a campaign until its first commit.
     pub fn is_activating(&self) -> bool {
         match &self.role {
@@ -118,10 +124,15 @@ impl Replica {
         if lacks_majority || self.declines_new_cell(context) {
             return delivery.reply(context, ReplyStatus::Refused);
         }
-        let Some(delivery) = delivery.register(context) else { return };
+        let Some(mut delivery) = delivery.register(context) else { return };
         if let Role::Host(host) = &mut self.role {
             let cell = self.record.cell;
+            host.fan_in.record_request(context, &delivery);
+            // The successors of a refused request would fill the proxies' windows until its retry.
+            delivery.is_admitted |= delivery.forwarded.uses_proxy
+                && delivery.forwarded.request.get_stream_position().is_some();
             if host.admission.must_refuse_request(context, cell, &self.queue, &delivery) {
+                delivery.feedback.proxy = host.fan_in.assign_proxy(delivery.get_ingress());
                 let feedback = host.admission.create_refusal_feedback(context.now);
                 return delivery.refuse(context, feedback);
             }
@@ -146,17 +157,7 @@ impl Replica {
     /// Adds the runs that the next poll will probably start to `forecast`.
     pub fn forecast_runs(&mut self, context: &mut Context, forecast: &mut RunForecast) {
         let Role::Host(host) = &mut self.role else { return };
-        let request_count = host.count_startable_requests(context, &self.record, &self.queue);
-        if request_count > 0
-            && context.environment.get_run_cost(self.record.header().name.type_name())
-                == RunCost::Batchable
-        {
-            let requests =
-                self.queue.iter().take(request_count).map(|delivery| &delivery.forwarded.request);
-            host.transact(context, &mut self.record, |transaction| {
-                forecast.add_requests(transaction, requests)
-            });
-        }
+        host.forecast_runs(context, &mut self.record, &self.queue, forecast);
     }
 
     pub fn count_queued_requests(&self) -> usize {
