@@ -3,6 +3,82 @@
 Each release is checked from outside by an author who did not write its code. The checks are model-written,
 share no code with the project, and are not in the repository.
 
+## The check of 0.4.0
+
+The author wrote both checks from the promises and the manual. Of the source, only the reporting of MQTT drops was read
+beforehand. The final binary was a release build of 807c5f1, on an 8-core VM shared with other builds.
+**The check under load passed there. The relay test failed in one of four runs, with finding 1.**
+
+### Findings
+
+| # | Severity | Finding | State |
+| --- | --- | --- | --- |
+| 1 | High | A new filter across cells, on a node that has just been paused, gets one-shot commands from before its SUBSCRIBE. A relay with a clean session that moved there executed a command twice. | Open at 807c5f1; 0.3.0 has it too |
+| 2 | High | MQTT publishes stalled for up to 10 s while their node and their host ran, also with no fault but 1% loss. It mostly hit clients that were connected to a hot cell's host. | Fixed before 807c5f1 |
+| 3 | Medium | At a saturated hot cell, one MQTT client got no acknowledgement for 64 s while others were served. | Seen once, in an early build; not traced |
+
+**Finding 1** appeared with seed 18 of the relay test. To reproduce it, subscribe one client to `cells/TYPE/+/events/NAME`,
+pause its node for some seconds while ten cells each emit several commands, and send another client's SUBSCRIBE for that
+filter to the node before it resumes. In four of four trials, the second client got 6 to 16 commands that were 1 to 4 s
+older than its SUBSCRIBE. Filters of single cells got none. A first attempt with one command per cell reproduced nothing.
+The likely cause is that `discover_cell` starts a new pattern at any segment from a peer that has not yet listed its cells,
+including a segment that waited in the socket.
+
+### Promises under load
+
+| Promise | Check |
+| --- | --- |
+| Durable, linearizable, once | Each append returns its index in a list. Replies, read-only reads and the final list form one order that follows real time. A Wasm counter returns each value once. |
+| A retry gets the same reply or an explicit error | Concurrent copies through up to three nodes, retries up to 150 messages later, and reused IDs with another payload |
+| No divergence | Nothing is answered while three of a cell's replicas are paused |
+| Failover within 5 s | Time until each busy cell answers a request that began after the fault; each client's longest wait |
+| A failed run changes nothing, and no variable outlives a run | Handlers write, emit, change globals and prototypes, and then throw, reject, loop, recurse, allocate or outgrow the state. Every run tests its globals. No good run may fail. |
+| Each run has its own time and random numbers | `Date.now()` lies within 2.5 s of its request and never falls; `Math.random()` never repeats |
+| Publishes are durable and in order; once with an ID or at QoS 2 | Four connections send 40 to 200/s to one cell each, and reconnect with up to 200 in flight |
+| A send runs once and in order, with one callback; `onError` means no effect | Both cells list each send. Some throw, and some have an expiry. |
+| A timer fires once, and never early | Firings are listed; their events arrive no earlier than the call's start plus the delay |
+| Events are committed and ordered, or a gap is reported | 50 HTTP and MQTT subscribers, most to cells that are idle for 8 s on average. Each must get the last event. |
+
+A run has ten faults in random order: SIGKILL, SIGTERM, SIGSTOP and a quick restart of a host, some with a follower;
+SIGKILL and SIGSTOP of two followers; SIGKILL of a power domain; SIGSTOP of a majority; a partition; and a restart of all nodes.
+48 MQTT and 14 HTTP clients write to one TypeScript cell through all nodes. Seventeen corruptions of a recorded history were
+each detected by the expected check.
+
+| At 807c5f1 | 15 nodes, 1% packet loss | 20 nodes, 3% loss, all faults at the hot cell |
+| --- | --- | --- |
+| Writes; reads | 114,017; 3,345 | 200,385; 3,101 |
+| The hot cell's messages/s | About 450 | About 1,300 |
+| Sends; timers; delivered events | 2,582; 1,965; 33,841 | 2,441; 1,859; 43,366 |
+| Violations | 0 | 0 |
+| Slowest first answer after a minority stopped; after a restart of all nodes | 0.4 s; 0.7 s | 0.5 s; 0.9 s |
+
+While three replicas of the hot cell were paused, other cells took up to 2.2 s. In one partition, two cells had their majority
+on the side that the clients rarely chose, and got no answer until the heal. Four runs on earlier builds, with 433,000 writes,
+and a shorter one gave findings 2 and 3, and no wrong answer.
+
+### Relays
+
+This check is in the repository: `tests/mqtt/test_random_faults.py`.
+
+| Build | Runs | Result |
+| --- | --- | --- |
+| 0.3.0, without fallbacks | 3 | All fail with 20 to 94 cancelled commands delivered. Two also lose commands, and one also has a wrong order and a wrong final value. |
+| Builds before 807c5f1 | 19, one of them without fallbacks | 18 pass; the other failure was the test's own |
+| 807c5f1 | Seeds 1, 18, 19 and 20 | Three pass, with 75,320 deliveries and 1,862 publishes; seed 18 has finding 1 |
+
+The 11 scripts that reproduce faults of 0.3.0 all pass at 807c5f1.
+
+Two failures were the checks' own. The relay test allowed 2 s between a node's write and the relay's callback, but its starved
+proxy read a packet 2.2 s after that node had been killed. It now bounds the write by the last time at which the socket was empty,
+which is stricter and holds under any load. The other check first ordered sends by their calls' start, not by their source's commits.
+
+### Not checked
+
+Commits after 807c5f1. The loss of unsynced writes (SIGKILL keeps the page cache), wiped disks, wrong clocks and outages of
+unknown length, calendar and periodic timers, backups, the binary protocol, floating addresses, TLS, and a board's CPU and link limits.
+Wills and memory were checked only by the 11 scripts. No metric confirmed that the hot cell's requests went through its followers.
+The relay test has no partition and no subscriber that acts at the PUBLISH of a QoS 2 exchange, and its bridges reconnect after 1 s.
+
 ## The check of 0.3.0
 
 The author read the promises and the manual, but no source. The binary was a release build of 26c466b, on an
