@@ -22,6 +22,22 @@ Looking for a later value in the same batch misses three cases: the value has ex
 the value is still behind 64 other commands. One rule covers all. A command that has waited is sent or released only within 1 s after a
 quorum read of its cell's last retained events. A command that does not wait costs no read.
 
+## Commands from before a SUBSCRIBE
+
+A fault test delivered a command twice: a relay with a clean session moved to a node that had been paused, and got it again.
+A new pattern starts each cell at the first segment from a host whose listing is outstanding. That can be a delayed push for
+another client's pattern, or the listing of a deposed host. A filter of one cell starts with a quorum read, and is not affected.
+
+| Option | Verdict |
+| --- | --- |
+| Ignore a host's pushes until its listing | Not built. It misses the deposed host, which is typically the paused node itself. |
+| Compare swarm times | Not built. It would lose the new commands of a host whose clock lags. |
+| A quorum read of every cell before the SUBACK | Not built. It is exact, but the SUBACK would wait for thousands of reads. |
+| Skip a command whose minimum age exceeds the pattern's maximum age | Chosen. Both are bounds on [timelines](swarm-clock.md), so clock skew cannot lose a later command. |
+
+A delayed command is still sent if it precedes the SUBSCRIBE by less than the width of those bounds, or if the
+subscribing node does not know its timeline yet. HTTP event streams lack this check.
+
 ## Unreleased exchanges
 
 | Option | Verdict |

@@ -5,13 +5,22 @@ import os
 import select
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import paho.mqtt.client as mqtt
 import pytest
 from paho.mqtt.packettypes import PacketTypes
-from raw_client import PUBREC, RawClient
-from support import ONE_SHOT, Device, build_properties, run_swarm, stop_process, wait_until
+from raw_client import PUBREC, SUBACK, RawClient, decode_publish
+from support import (
+    ONE_SHOT,
+    Device,
+    build_properties,
+    pause_nodes,
+    run_swarm,
+    stop_process,
+    wait_until,
+)
 from test_tools import find_free_port
 
 
@@ -198,3 +207,39 @@ def test_delays_commands_until_their_record_has_room(tmp_path):
         client.exchange_ping()
         list(executor.map(acknowledge_commands, range(index)))
         assert client.receive_payloads_until(payloads[-1]) == payloads
+
+
+@pytest.mark.parametrize("is_pattern", [True, False], ids=["pattern", "single_cell"])
+def test_sends_no_earlier_command_to_a_new_subscriber_of_a_paused_node(tmp_path, is_pattern):
+    cell_names = [f"cell-{index}" for index in range(20)]
+    selectors = ["+"] if is_pattern else cell_names
+    topic_filters = [f"cells/recorder/{selector}/events/open" for selector in selectors]
+    # These fill a frame, so that the pushes take several round trips after the pause.
+    padding_events = [("padding", "x" * 1000, ONE_SHOT)] * 32
+    with run_swarm(tmp_path) as swarm:
+        existing_client, new_client = RawClient(swarm.get_port(0)), RawClient(swarm.get_port(0))
+        existing_client.open_session(swarm.token, "existing", is_clean=True)
+        new_client.open_session(swarm.token, "new", is_clean=True)
+        for topic_filter in topic_filters:
+            existing_client.add_subscription(topic_filter, 0)
+        for cell_name in cell_names:
+            swarm.emit_events(cell_name, ("open", cell_name, ONE_SHOT))
+            existing_client.receive_publish()
+
+        # Pushes to the node are delayed, and other nodes take over the cells that it hosts.
+        with pause_nodes(swarm.nodes[:1]):
+            for cell_name in cell_names * 2:
+                swarm.emit_events(cell_name, *padding_events, ("open", -1, ONE_SHOT))
+            time.sleep(0.2)
+            new_client.send_subscribe(topic_filters, 0)
+        payloads = []
+        while (packet := new_client.receive_packet())[0] != SUBACK:
+            payloads.append(decode_publish(*packet).payload)
+
+        for index, cell_name in enumerate(cell_names):
+            swarm.emit_events(cell_name, ("open", index, ONE_SHOT))
+        expected_payloads = [str(index) for index in range(len(cell_names))]
+        payloads += new_client.receive_payloads_until(*expected_payloads)
+        assert sorted(payloads) == sorted(expected_payloads)
+        existing_client.close_socket()
+        new_client.close_socket()

@@ -126,6 +126,12 @@ impl CalendarStart {
         }
     }
 
+    /// True if `event` is a one-shot command that precedes this start, whatever the clock skew.
+    pub fn follows_command(self, event: &Event, clock: &ClockReading) -> bool {
+        let ages = event.get_age(clock).zip(clock.get_max_elapsed_ms(self.instant));
+        ages.is_some_and(|(event_age, max_start_age_ms)| event_age.min_ms > max_start_age_ms)
+    }
+
     /// False once an operator has set the calendar, because it may then have gone back.
     fn follows_event(self, event: &Event, clock: &ClockReading) -> bool {
         self.epoch == clock.calendar_epoch && event.time < self.unix_ms
