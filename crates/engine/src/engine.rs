@@ -80,6 +80,9 @@ impl CellEngine {
     }
 
     fn defer_run(&mut self, run: Run) -> RunStatus {
+        if self.workers.is_draining_for(&run) {
+            return RunStatus::NotReady;
+        }
         let (cell, is_compiled) =
             (run.invocation.cell.id(), run.deployment.compiled.get().is_some());
         if self.workers.try_submit_run(run) {

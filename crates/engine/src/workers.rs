@@ -141,14 +141,19 @@ impl Workers {
         is_idle.then(|| self.shared.short_run_process.try_lock()).flatten()
     }
 
+    /// True if `run` should wait until it can run inline again.
+    pub fn is_draining_for(&self, run: &Run) -> bool {
+        run.is_script()
+            && run.started_run.is_none()
+            && self.shared.fast_run_streak.load(Relaxed) >= MAX_FAST_RUN_STREAK
+    }
+
     /// Queues `run`, or returns false if the workers are at capacity.
     pub fn try_submit_run(&self, run: Run) -> bool {
         let limit = MAX_PENDING_BYTES / 4 * if run.invocation.is_committed_work { 4 } else { 3 };
         let (total_bytes, type_bytes) = (&self.shared.pending_bytes, &run.deployment.pending_bytes);
         let is_full = total_bytes.load(Relaxed) >= limit || type_bytes.load(Relaxed) >= limit / 2;
-        let is_draining =
-            run.is_script() && self.shared.fast_run_streak.load(Relaxed) >= MAX_FAST_RUN_STREAK;
-        if (is_full || is_draining) && run.started_run.is_none() {
+        if is_full && run.started_run.is_none() {
             return false;
         }
         total_bytes.fetch_add(count_pending_bytes(&run), Relaxed);
