@@ -23,8 +23,8 @@ use crate::script::ScriptProcess;
 use crate::workers::Workers;
 
 const MAX_REFUSED_CELLS: usize = 4096;
-/// Longer than the CPU time after which the script process ends a batch.
-const BATCH_TIMEOUT: Duration = Duration::from_millis(3);
+/// Longer than the CPU time after which the script process ends a batch, plus a pause by a CPU quota.
+const BATCH_TIMEOUT: Duration = Duration::from_millis(15);
 /// About 250 µs.
 const MAX_FAST_RUN_FUEL: u64 = Budget::INLINE.fuel / 4;
 
