@@ -39,6 +39,16 @@ impl Scenario {
     /// Panics unless `steps` succeed and every promise holds.
     pub fn run_steps(self, steps: impl AsyncFnOnce(&mut Testbed) -> Result<()>) -> Report {
         let _slot = acquire_cluster_slot();
+        self.run_testbed(steps)
+    }
+
+    /// Like [`Self::run_steps`], with no other cluster running, for steps that compare rates.
+    pub fn run_steps_alone(self, steps: impl AsyncFnOnce(&mut Testbed) -> Result<()>) -> Report {
+        let _slots = Vec::from_iter(open_slot_files().inspect(|file| file.lock().unwrap()));
+        self.run_testbed(steps)
+    }
+
+    fn run_testbed(self, steps: impl AsyncFnOnce(&mut Testbed) -> Result<()>) -> Report {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(CORES_PER_CLUSTER)
             .enable_all()
@@ -54,17 +64,20 @@ impl Scenario {
 
 /// Limits the number of concurrent clusters. File locks also work with one process per test.
 fn acquire_cluster_slot() -> File {
-    let core_count = std::thread::available_parallelism().unwrap().get();
     loop {
-        for index in 0..(core_count / CORES_PER_CLUSTER).max(1) {
-            let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("cluster-slot-{index}"));
-            let file = File::create(path).unwrap();
-            if file.try_lock().is_ok() {
-                return file;
-            }
+        if let Some(file) = open_slot_files().find(|file| file.try_lock().is_ok()) {
+            return file;
         }
         std::thread::sleep(Duration::from_millis(100));
     }
+}
+
+fn open_slot_files() -> impl Iterator<Item = File> {
+    let core_count = std::thread::available_parallelism().unwrap().get();
+    (0..(core_count / CORES_PER_CLUSTER).max(1)).map(|index| {
+        let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("cluster-slot-{index}"));
+        File::create(path).unwrap()
+    })
 }
 
 pub async fn sleep_seconds(seconds: u64) {

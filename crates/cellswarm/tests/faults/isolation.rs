@@ -166,7 +166,7 @@ async fn lose_strip_during_flood(
 
 fn lose_strip_during_overload(flood: Flood) {
     let mut groups = Vec::new();
-    Scenario::new(7).run_steps(async |testbed| {
+    Scenario::new(7).run_steps_alone(async |testbed| {
         let generator = create_generator(testbed, flood).await?;
         limit_cpu(testbed, &mut groups)?;
         let capacity = measure_capacity(&generator).await?;
