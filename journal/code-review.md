@@ -213,6 +213,7 @@ changes to existing tests, and only skimmed documentation and new tests. The che
 | Test | Change |
 | --- | --- |
 | `fault_28` | The rate follows from the measured capacity, and each second has a minimum goodput. It counts as overloaded at a third of late messages, not two thirds, which is the whole excess at three times the capacity. |
+| `fault_28`, second change | Its floor of 50% failed in about half of the runs. A floor of 20% was proposed, and the reviewer rejected it. The floor stays; after the fault its baseline is now the goodput before it, instead of a capacity sample that varied by a factor of 2. No other cluster runs beside it. |
 | `simulation/overload.rs` | Each second's goodput counts, instead of a mean from 5 s on. |
 | `fault_09` | The flipped bit avoids a file's padding, where it had no effect. |
 | `ignore_calendar_lease` | A scenario catches this mutation. Random seeds no longer do, because a cell's own lease hides it. |

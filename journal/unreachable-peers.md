@@ -65,3 +65,22 @@ Under overload a ping takes about 200 ms, and every timeout was multiplied by si
 | One step per 100 ms | 1.31 s | 7,400/s; a quarter of the hosts' work was duplicates |
 
 So retransmissions keep the long timeouts, and only the detection of a failure became shorter: 200 ms plus two round trips.
+
+## Goodput after a strip loss
+
+`fault_28` requires that each second has half of the survivors' share of the goodput. The table has the mean of that ratio for the worst second, on 8-core VMs in the dev profile.
+
+| Binary protocol | Runs | Ratio | Failed runs |
+| --- | --- | --- | --- |
+| A larger window | 9 | 0.56 | 1 |
+| At most one proposal in 200 ms | 9 | 0.55 | 1 |
+| Pauses between reads, and fewer refusals past the gate | 9 | 0.59 | 1 |
+| **The gate always offers an eighth of the free window** | 18 | 0.64 | 1 |
+
+We first blamed the cost of refusals, but profiles before and after the fault showed the same share for them. The likely cause is that refusals for the failed hosts' cells closed
+the gate for every cell, so that the window was nearly empty and batches were small. A larger `tcache_count` in glibc gained nothing.
+
+Over MQTT, 6 of 9 runs failed, at ratios down to 0.09. A script that had waited for the worker to drain was then sent to the worker again, so the node never returned to batches.
+With that fixed, 2 of 8 failed, at 0.34 and 0.49. A batch's timeout of 3 ms was also shorter than one pause by the CPU quota, and is now 15 ms. Then 1 of 12 failed. Both tests can therefore still fail.
+
+In the simulator, merging changes for 120 ms on a congested host raised the worst second after a heal from 2,278 to 2,498 messages, and cut the worst answer after a blackout from 5.12 s to at most 3.11 s.

@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! One call of `run_handler` or `prepare_runs` spends at most `Budget::INLINE` on the caller's thread, or waits a few
-//! milliseconds for a script. It never compiles a module or starts a process, so
+//! milliseconds for a script, or twice `BATCH_TIMEOUT` for a batch. It never compiles a module or starts a process, so
 //! no handler can stall the node's event loop.
 
 use std::sync::atomic::Ordering::Relaxed;
