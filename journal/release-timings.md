@@ -81,3 +81,16 @@ On another VM the baseline had held 61,287 to 69,792 ([baseline.md](baseline.md)
 
 A sequential client shows no difference beyond the noise: its median is 3% higher and its mean 2% lower. Four concurrent workloads have a lower median.
 In each of them the new version lost the first two rounds and won the third, so these runs neither show nor exclude a regression. A node has 1 to 4 MiB more resident memory.
+
+So the final commit, 807c5f1, alternated four more times with c2601e9, one workload at a time:
+
+| Per second | 0.3.0 | 807c5f1 | Change of the median |
+| --- | --- | --- | --- |
+| HTTP `add`, 1 connection | 1,051; 1,028; 1,064; 1,147 | 996; 1,056; 1,065; 1,052 | 0% |
+| 256 connections | 28,136; 30,883; 23,018; 31,097 | 30,679; 25,217; 29,557; 34,659 | +2% |
+| 256 connections, one cell | 30,447; 33,467; 29,628; 36,745 | 26,010; 28,699; 29,716; 33,223 | -9% |
+| 64 connections to each node | 62,239; 54,447; 54,683; 64,317 | 54,218; 37,475; 61,090; 57,150 | -5% |
+| HTTP `get`, 256 connections | 27,764; 34,500; 27,587; 34,255 | 33,876; 30,716; 37,239; 34,442 | +10% |
+| `loopback/hot`, held | 47,258; 47,258; 64,000; 30,643 | 43,336; 58,688; 43,336; 51,536 | 0% |
+
+All ranges overlap. The loss on `get` did not repeat. HTTP to one cell, and to all nodes, had a lower median in both sets, so a regression of 5 to 10% there is possible.
