@@ -23,8 +23,8 @@ use crate::script::ScriptProcess;
 use crate::workers::Workers;
 
 const MAX_REFUSED_CELLS: usize = 4096;
-/// Longer than the CPU time after which the script process ends a batch.
-const BATCH_TIMEOUT: Duration = Duration::from_millis(3);
+/// Longer than the CPU time after which the script process ends a batch, plus a pause by a CPU quota.
+const BATCH_TIMEOUT: Duration = Duration::from_millis(15);
 /// About 250 µs.
 const MAX_FAST_RUN_FUEL: u64 = Budget::INLINE.fuel / 4;
 
@@ -80,6 +80,9 @@ impl CellEngine {
     }
 
     fn defer_run(&mut self, run: Run) -> RunStatus {
+        if self.workers.is_draining_for(&run) {
+            return RunStatus::NotReady;
+        }
         let (cell, is_compiled) =
             (run.invocation.cell.id(), run.deployment.compiled.get().is_some());
         if self.workers.try_submit_run(run) {
