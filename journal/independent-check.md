@@ -6,14 +6,15 @@ share no code with the project, and are not in the repository.
 ## The check of 0.4.0
 
 The author wrote both checks from the promises and the manual. Of the source, only the reporting of MQTT drops was read
-beforehand. The final binary was a release build of 807c5f1, on an 8-core VM shared with other builds.
+beforehand. The main runs used a release build of 807c5f1, on an 8-core VM shared with other builds.
 **The check under load passed there. The relay test failed in one of four runs, with finding 1.**
+After its fix, all checks were repeated and passed.
 
 ### Findings
 
 | # | Severity | Finding | State |
 | --- | --- | --- | --- |
-| 1 | High | A new filter across cells, on a node that has just been paused, gets one-shot commands from before its SUBSCRIBE. A relay with a clean session that moved there executed a command twice. | Open at 807c5f1; 0.3.0 has it too |
+| 1 | High | A new filter across cells, on a node that has just been paused, gets one-shot commands from before its SUBSCRIBE. A relay with a clean session that moved there executed a command twice. | Fixed for MQTT in 992d8aa; 0.3.0 has it too |
 | 2 | High | MQTT publishes stalled for up to 10 s while their node and their host ran, also with no fault but 1% loss. It mostly hit clients that were connected to a hot cell's host. | Fixed before 807c5f1 |
 | 3 | Medium | At a saturated hot cell, one MQTT client got no acknowledgement for 64 s while others were served. | Seen once, in an early build; not traced |
 
@@ -72,9 +73,20 @@ Two failures were the checks' own. The relay test allowed 2 s between a node's w
 proxy read a packet 2.2 s after that node had been killed. It now bounds the write by the last time at which the socket was empty,
 which is stricter and holds under any load. The other check first ordered sends by their calls' start, not by their source's commits.
 
+### After the last fixes
+
+| Debug build | Check under load, 15 nodes | Relay test, ten rounds | Other |
+| --- | --- | --- | --- |
+| 992d8aa | 109,128 writes, no violation | Seed 18 passes | The reproduction of finding 1 gets no earlier command |
+| d0b856d | 107,601 writes, no violation | Seeds 18, 21, 22 and 23 pass, with 111,418 deliveries | The 11 scripts pass |
+
+At d0b856d, the slowest first answer took 1.2 s after a minority stopped, and 1.4 s after a restart of all nodes. Two cells again
+got no answer during the partition, probably for the same reason.
+
 ### Not checked
 
-Commits after 807c5f1. The loss of unsynced writes (SIGKILL keeps the page cache), wiped disks, wrong clocks and outages of
+Commits after d0b856d. Finding 1 over HTTP, where its fix does not apply.
+The loss of unsynced writes (SIGKILL keeps the page cache), wiped disks, wrong clocks and outages of
 unknown length, calendar and periodic timers, backups, the binary protocol, floating addresses, TLS, and a board's CPU and link limits.
 Wills and memory were checked only by the 11 scripts. No metric confirmed that the hot cell's requests went through its followers.
 The relay test has no partition and no subscriber that acts at the PUBLISH of a QoS 2 exchange, and its bridges reconnect after 1 s.
