@@ -94,3 +94,20 @@ So the final commit, 807c5f1, alternated four more times with c2601e9, one workl
 | `loopback/hot`, held | 47,258; 47,258; 64,000; 30,643 | 43,336; 58,688; 43,336; 51,536 | 0% |
 
 All ranges overlap. The loss on `get` did not repeat. HTTP to one cell, and to all nodes, had a lower median in both sets, so a regression of 5 to 10% there is possible.
+
+## Single runs of 861f352 on 120 boards
+
+These have no old version for comparison. The first two ran at the same time, each on 16 cores of the VM. All three passed the check of durability and linearizability.
+
+`scripts/site run scenarios/{site,hot-cell-site,ballot-fight}.toml` **failed 3 of 31 checks**, all after the partition that leaves no majority for 8 s.
+The hot cell regained its rate 1.0 s after that heal, but its latency only after 20.5 s, a period that includes the next fault.
+From 5 to 11.75 s after the heal it answered 3,742/s, with 69.27% late and 1,804 errors, and 1.43% of the other cells' messages were late.
+After the other six heals, the rate returned within 3.0 s and the latency within 3.5 s. In the other periods, 0.28 to 0.64% of the hot cell's messages were late.
+
+`scripts/site run scenarios/{site,hot-cell-site,three-way-partition}.toml` **failed 2 of 12 checks**. The hot cell regained its rate in 1.5 s and its latency in 9.25 s.
+From 5 to 17 s after the heal it answered 2,464/s, with 27.74% late and 108 errors. All 11,354 affected cells passed the failover check, the slowest in 3.22 s.
+
+In both runs the hot cell answered more than the offered 2,000/s while it was late, so it was draining the backlog of the partition.
+
+`scripts/site run scenarios/{site,peak-rate}.toml --set scale_factor=0.4` passed all 8 checks. It answered 80,039/s before the strip loss and 80,006/s after,
+with 0.00% late and no error. The worst failover took 1.22 s, a message took 186 µs of CPU, and the peak resident memory was 36.5 MiB.
