@@ -79,13 +79,14 @@ which is stricter and holds under any load. The other check first ordered sends 
 | --- | --- | --- | --- |
 | 992d8aa | 109,128 writes, no violation | Seed 18 passes | The reproduction of finding 1 gets no earlier command |
 | d0b856d | 107,601 writes, no violation | Seeds 18, 21, 22 and 23 pass, with 111,418 deliveries | The 11 scripts pass |
+| 799d784 | 112,797 operations, no violation | Not repeated | Not repeated |
 
 At d0b856d, the slowest first answer took 1.2 s after a minority stopped, and 1.4 s after a restart of all nodes. Two cells again
 got no answer during the partition, probably for the same reason.
 
 ### Not checked
 
-Commits after d0b856d. Finding 1 over HTTP, where its fix does not apply.
+Finding 1 over HTTP, where its fix does not apply.
 The loss of unsynced writes (SIGKILL keeps the page cache), wiped disks, wrong clocks and outages of
 unknown length, calendar and periodic timers, backups, the binary protocol, floating addresses, TLS, and a board's CPU and link limits.
 Wills and memory were checked only by the 11 scripts. No metric confirmed that the hot cell's requests went through its followers.
