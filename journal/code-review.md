@@ -194,8 +194,8 @@ of `fault_01` to `fault_22`. Most hunks only follow a changed signature. These a
 
 ## Fourth review: tests that changed for 0.4.0
 
-Each change was read before its merge by a model that had not written it. That review read source hunks and
-changes to existing tests, and only skimmed documentation and new tests. The checker is unchanged.
+Most changes were read before their merge by a model that had not written them. Some changes to the testbed, the comparison and the manual were not. That review read source hunks and
+changes to existing tests, and only skimmed documentation and new tests.
 
 ### A required behaviour changed
 
@@ -208,12 +208,21 @@ changes to existing tests, and only skimmed documentation and new tests. The che
 | `scripted/subscriptions.rs` | The test of keep-alives went with them. A dead host is found by a gossip verdict. |
 | Tests of the examples | An "on" has a later expiry and a fallback. |
 
-### Stricter, or as strict
+### Stricter
 
 | Test | Change |
 | --- | --- |
-| `fault_28` | The rate follows from the measured capacity, and each second has a minimum goodput. It counts as overloaded at a third of late messages, not two thirds, which is the whole excess at three times the capacity. |
-| `fault_28`, second change | Its floor of 50% failed in about half of the runs. A floor of 20% was proposed, and the reviewer rejected it. The floor stays; after the fault its baseline is now the goodput before it, instead of a capacity sample that varied by a factor of 2. No other cluster runs beside it. |
+| `fault_28` | The rate follows from the measured capacity, and each second has a minimum goodput. |
 | `simulation/overload.rs` | Each second's goodput counts, instead of a mean from 5 s on. |
+
+### Limits, timing or workloads that changed otherwise
+
+| Test | Change |
+| --- | --- |
+| `fault_28`, overload | It counts as overloaded at a third of late messages instead of two thirds, which is the whole excess at three times the capacity. The binary flood goes through any node, not to the host. |
+| `fault_28`, goodput | Its new floor of 50% of the survivors' capacity failed in about half of the runs. The reviewer rejected 20%, and approved 50% of their goodput before the fault, which is usually a lower number. No other cluster runs beside it. |
+| The load generator | Its retries back off from 0.1 to 1.6 s, instead of staying at 0.1 s. That lightens the load after a fault, in `fault_28` and on the site testbed. |
+| The site's failover check | It skips flooded cells, and cells that lose a regained majority again within the limit. |
+| `simulation/overload.rs` | After a heal, seconds count from 3 s on. A draft that counted from 2 s failed. |
 | `fault_09` | The flipped bit avoids a file's padding, where it had no effect. |
 | `ignore_calendar_lease` | A scenario catches this mutation. Random seeds no longer do, because a cell's own lease hides it. |
