@@ -77,6 +77,12 @@ today's.
 - [Run batching](run-batching.md): one exchange for many script runs.
 - [Deduplication](deduplication.md): a constant cost per message.
 - [Batched wake-ups](batched-wake-ups.md): a pause that follows the load.
+- [Run cost](run-cost.md): where the time of a TypeScript run goes.
+- [Hot cell capacity](hot-cell-capacity.md): clearing an outage's backlog with cold caches.
+- [Load shedding](load-shedding.md): refusing calls on arrival, and goodput at 10 times the capacity.
+- [Large heals](large-heals.md): the work that grew with the swarm after a partition or blackout.
+- [Many cells](many-cells.md): 2,000 cells and 400 messages/s per board.
+- [Batch encoding](batch-encoding.md): fewer bytes per write on a full link.
 - [Build options](build-options.md): link-time optimization and another allocator.
 - [Release timings](release-timings.md): 0.4.0 against 0.3.0 and the baseline.
 - [Large runs](large-runs.md): 0.4.0 on 300 and 1,000 boards.

@@ -68,3 +68,21 @@ MQTT had under 4%, tokio under 3% and the protocol 10%, and none of their functi
 
 On a hot cell's host, about half of the kernel's time goes to the exchanges with the script process. Running the testbed under `SCHED_BATCH`, so that
 neither preempts the other, moved their context switches only from 11.9% to 11.0% of the samples, and was not adopted.
+
+## Late relay commands
+
+With QoS 0 devices on 300 boards, 1.07% of the commands were late. Two causes were found.
+
+- The node set its minimum TCP timeout after `accept`. Linux had by then derived the timeout from the handshake, and lowers it only with each acknowledged packet:
+  `TCP_INFO` showed 204, 204, 164, 136, 116 and 100 ms. A node sends such a device few packets. Set on the listening socket, the timeout is 56 ms from the start.
+- A lost publish arrives after about 205 ms, and the commit then waited up to 40 ms for the wear budget. A commit with an event now borrows the next commit's tokens.
+  Each replica finds the event in the delta itself, so no message changed.
+
+| `device-qos-0` on 48 boards, one run each (switches in 42fb535) | Late commands | GB a day |
+| --- | --- | --- |
+| Neither | 25 of 3,983: 0.63% | 9.03 |
+| The listening socket | 9 of 2,040: 0.44% | |
+| Early commits | 6 of 1,952: 0.31% | |
+| Both | 7 of 3,906: 0.18% | 9.11 |
+
+On `device-site`, 0.13% of the commands were late, and 0.67% of the readings. A node cannot tell a repeated publish from a new one, so readings gain nothing, and their goal of 0.5% is still missed.

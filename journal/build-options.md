@@ -43,3 +43,4 @@ So neither option was timed on boards. On loopback, the two together had saved 3
 Nothing changes, and the next commit removes the experiment. The only variant near the memory limit saves 5% of the CPU at a load that is held without it.
 It needs a C library and 80 lines with `unsafe` code. Its return of freed memory and its build for 32-bit ARM were not tested.
 One codegen unit would make a new user wait much longer for the first `cargo run --release`.
+[hot-cell-capacity.md](hot-cell-capacity.md#the-allocator) later tried mimalloc for small blocks again, and removed it for its memory.

@@ -222,7 +222,35 @@ changes to existing tests, and only skimmed documentation and new tests.
 | `fault_28`, overload | It counts as overloaded at a third of late messages instead of two thirds, which is the whole excess at three times the capacity. The binary flood goes through any node, not to the host. |
 | `fault_28`, goodput | Its new floor of 50% of the survivors' capacity failed in about half of the runs. The reviewer rejected 20%, and approved 50% of their goodput before the fault, which is usually a lower number. No other cluster runs beside it. |
 | The load generator | Its retries back off from 0.1 to 1.6 s, instead of staying at 0.1 s. That lightens the load after a fault, in `fault_28` and on the site testbed. |
-| The site's failover check | It skips flooded cells, and cells that lose a regained majority again within the limit. |
-| `simulation/overload.rs` | After a heal, seconds count from 3 s on. A draft that counted from 2 s failed. |
+| The site's failover check | It skipped flooded cells, and cells that lose a regained majority again within the limit. [It times both now](large-heals.md#the-failover-check). |
+| `simulation/overload.rs` | After a heal, seconds counted from 3 s on, because a draft that counted from 2 s failed. They count from 2 s now. |
 | `fault_09` | The flipped bit avoids a file's padding, where it had no effect. |
 | `ignore_calendar_lease` | A scenario catches this mutation. Random seeds no longer do, because a cell's own lease hides it. |
+
+The changes to `fault_28`'s overload and goodput, and to the load generator, were [undone later](load-shedding.md#results). It still runs with no other cluster beside it.
+
+## Fifth review: changes since e16c1e6
+
+A model that had written none of them read each change to an existing test, harness, site check and load generator.
+It compiled nothing, so this says what the tests assert, not that they pass.
+
+| Check that the fourth review found weaker | Now |
+| --- | --- |
+| The load generator | Restored: it retries every 0.1 s. |
+| `simulation/overload.rs` | Restored: seconds count from 2 s after the heal. |
+| `fault_28` | Its assertions and routing are restored: two thirds late, 50% of the survivors' capacity, and calls to the host. It still runs without other clusters. The Rust client now refuses most of a flood itself, and those calls count as late, so the nodes need not receive three times their capacity. The same holds for `overload-strip-loss.toml`. |
+| The site's failover check, flooded cells | Partly restored. They are timed and must answer within 60 s. They are exempt from the 5 s if their uniform flood completes under 95%, which an overload always does. |
+| The same, regained majorities | Restored: every cell counts, less the time of a further outage. |
+
+| Other change | Assessment |
+| --- | --- |
+| The site's goodput check, repair time, and cells of a lost preferred host | Stricter |
+| The setup of a load | A cell is retried beyond 60 s while others succeed. It concerns no measured period. |
+| The scripted cluster | It splits bundles, so that filters keep their meaning. Only tests with `keeps_bundles` deliver one whole. |
+| `limits_the_retries_to_an_overloaded_swarm` | The upper limit is lower. The lower limit counts retries instead of arrivals, since the client refuses some itself. |
+| `pause_grows_with_the_load_on_a_slow_disk` | It expects the new longest pause. |
+| All others | As strict |
+
+The review also read storage checkpoints and merges, batches, bundles and delta packing, and the repair of a damaged replica
+from below its promise (1733aed). It found no fault that loses data or gives a wrong answer. A bundled request that is no call
+decoded correctly only because trailing bytes are ignored; a95eb5c fixed that.

@@ -53,7 +53,7 @@ packet at a site's usual load.
 An earlier pause, for saturated links only, made the task wait on a timer. The kernel still woke the thread for
 each datagram, and replies to clients were not merged. Both cases now sleep in tokio's `on_thread_park` hook.
 With 3 ms, five saturated boards sent 0.71 packets per message, against 0.53 with the timer, which tokio rounds
-up. That pause is therefore 5 ms. batched-wake-ups.md has the rule that replaced the eighth.
+up. That pause was therefore 5 ms, and is now 10 (batch-encoding.md). batched-wake-ups.md has the rule that replaced the eighth.
 
 ## CPU at low rates
 

@@ -48,3 +48,12 @@ With all five boards overloaded (40,000/s offered for 9 s, one run on a shared 8
 
 In 5 of 100,000 simulator seeds an idle node never took its cells back: the invitations that it declined counted as the traffic
 that keeps a low capacity in force. Fewer than 20 register messages a second now count as idle.
+
+## An overloaded swarm exchanged hosts
+
+The 7 moved cells above were too good. `boards-5/large` held 21,000 messages/s, and after 8 s at 32,000 it answered only 15,700 to 18,500 of them.
+Counts by message type showed elections during the overload, and up to 200 declined invitations per second and node after it. Each node had accepted the others' cells
+in a gap of its own congestion. It then refused its own cells back, because it had measured its capacity during the overload.
+
+A node now takes only its own cells for 10 s after a lasting congestion. The search then ends at 21,700 instead of 19,000, in one run each; that build also had
+shorter range edits and a new admission queue. `boards-5/slow-link` still holds 7,000.

@@ -48,6 +48,8 @@ At 4,000 offered per second on 36 boards, the cell answered 2,162/s, and 2,254/s
 
 ## The remaining limit
 
+[hot-cell-capacity.md](hot-cell-capacity.md) later raised this limit to about 5,000/s.
+
 The rate returns within 5 s, but the latency often does not. The host's capacity is 2,200 to 2,900/s, and a device's new
 publishes wait behind its earlier ones. Clearing an outage of 1.5 s within 5 s of its start takes 2,900/s, and clearing
 one of 8 s within 5 s of its end takes 5,200/s. The host's profile is flat: task switches take 13%, copying memory in
@@ -73,3 +75,14 @@ the script process 5%, and allocation and table lookups about 5% each.
 - **A follower that had never answered a new host** remained a proxy, because repair kept resetting its retransmission timer.
 
 The assignment, the standby values and the hand-over of the host's other cells were not measured one by one.
+
+## Errors of other cells
+
+In every run of `hot-cell-site.toml` on 120 boards, the other cells had about 42 errors later than 5 s after the strip loss.
+That looked like a failover that takes too long, but the failover check had seen every cell answer within 2.2 s.
+
+MQTT 3.1.1 has no error reply, so a device counts an error only if it cannot send, waits for 60 s, or loses its connection.
+A run on 36 boards had 10 such late errors, and exactly 90 reconnects: one for each device of the three failed boards.
+No publish was refused, and no connection to a live board ended. A quiet device publishes about once in 2 s, and gives its
+connection up 2.5 to 3 s after its first unanswered publish. So some devices still write to a dead connection after 5 s.
+These publishes reach no node and are never acknowledged. They still count as late, now with the code `connection_lost`.

@@ -3,7 +3,53 @@
 Each release is checked from outside by an author who did not write its code. The checks are model-written,
 share no code with the project, and are not in the repository.
 
-## The check of 0.4.0
+## The second check of 0.4.0
+
+Another author extended the first check, below, and ran it on a release build of c77c844 on an 8-core VM.
+**No write was lost, repeated or reordered, and no reply was wrong. Four of six runs passed; two failed, with findings 3 and 4.**
+
+| # | Severity | Finding | State |
+| --- | --- | --- | --- |
+| 1 | High | A will ran after DISCONNECT, if a new persistent client had connected and left while its record had no majority. | Fixed in ac6ab37, with a test |
+| 2 | High | A will ran twice if the answer to its connection's claim was lost. The connection then had two epochs, and the will two message IDs. | Fixed in be1b601, with a test |
+| 3 | Medium | During a flood of other cells, single MQTT devices of a busy cell wait up to 56 s for an acknowledgement, and a new publish after a fault took 9.7 s. | Open, and not traced. The build of the first check reached 58 s. |
+| 4 | Low | A new HTTP pattern stream got a one-shot command that was acknowledged 7 ms before its request. | Open; once in 6,207 subscriptions. A node drops only commands that are older whatever the clock skew, which probably explains it. |
+
+In **finding 3**, the late cells were offered 40 to 150 messages/s, and most flooded cells about 9, so they were above their fair share.
+In two runs whose logs were read, the hot cell's elections took under 0.5 s, and it answered other devices meanwhile. No write to a cell
+with up to 6 messages/s took over 3.2 s while it had a majority. The longest wait of a device was 8 to 56 s in six runs with faults.
+
+| Added check | At c77c844 |
+| --- | --- |
+| Time never goes back in failed reads and writes, in absent cells, or through a cell's creation | 165,536 readings; one run steps the clock 19 times |
+| A call that is sent once and gets `overloaded` has no effect, over HTTP and raw binary frames | 256,969 refusals |
+| Values of up to 160 KB equal a model after splices and range writes | 60,149 comparisons; all nodes were killed seven times while one merged snapshots beside a checkpoint |
+| Payloads and state decode as `JSON.parse` and Python do | 24,001 documents |
+| A will runs once, and not after DISCONNECT to a healthy node | 7,276 connections |
+| A new HTTP stream, often at a paused node, gets no earlier command, and gets the next one | 6,207 subscriptions |
+| A slow HTTP stream stays in order or reports a gap; a node stays within 64 MiB | The peak was 54 MiB, counting the anonymous memory of its children. |
+
+| Run | Nodes | Writes | Result |
+| --- | --- | --- | --- |
+| Ten faults, 1% loss | 15 | 112,055 | Passed |
+| All faults at the hot cell, 3% loss | 20 | 204,944 | Finding 4 |
+| 300 large cells, 30 slow streams, six restarts of all nodes | 7 | 75,132 | Passed |
+| A flood, with all nodes on two cores | 9 | 54,631 | Finding 3 |
+| Steps of the clock | 9 | 16,783 | Passed |
+| An upgrade under load from the build of the first check | 7 | 46,505 | Passed |
+
+The relay test passed with seed 24, and so did the will tests and the 11 scripts.
+
+The checks can fail. Each of 32 corruptions of a history was detected. The build of the first check fails with earlier commands, and with
+times of absent cells that go back. It does not fail the check of failed runs, which only a corruption has triggered.
+
+Two failures were the check's own. One partition put its supposedly healthy nodes in the minority, and one upgrade run counted a known
+defect of the older build.
+
+Not checked: the loss of unsynced writes, wiped disks, wrong wall clocks, outages of unknown length, calendar and periodic timers, delayed wills,
+backups, floating addresses, TLS, the client libraries, more than 20 nodes, and a board's CPU and link limits. No run was sized to make a node defer its subscriptions' reads.
+
+## The first check of 0.4.0
 
 The author wrote both checks from the promises and the manual. Of the source, only the reporting of MQTT drops was read
 beforehand. The main runs used a release build of 807c5f1, on an 8-core VM shared with other builds.

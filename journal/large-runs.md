@@ -32,7 +32,7 @@ Starting the boards over 25 s avoided it. A node now answers 100 such packets a 
 ## Heals are slower on 300 boards
 
 The 5 s after a heal or a blackout are met on 108 and 120 boards, but not on 300 ([figures](../docs/performance.md#after-a-partition-or-a-blackout)). On 20 VMs, 3.8% of the cells took longer after the heal.
-The longest queues were on two VMs that needed almost twice the CPU for the same work. Their boards stayed at their quota for 4 s, and retransmitted over 15 times as much as those of a fast VM. The profile was flat. This is not fixed.
+The longest queues were on two VMs that needed almost twice the CPU for the same work. Their boards stayed at their quota for 4 s, and retransmitted over 15 times as much as those of a fast VM. The profile was flat. [Counting the messages](large-heals.md) found the causes.
 
 ## The company
 
@@ -40,8 +40,40 @@ The longest queues were on two VMs that needed almost twice the CPU for the same
 | --- | --- |
 | 1 | The join collapsed. |
 | 2, with `setup_requests_per_board=3` | Stopped, because the creation would have missed the start time. |
-| 3, with 4 | Some creations were refused or unanswered for 60 s. We suspect that admission never selects a large payload while small ones wait. This is not fixed. |
+| 3, with 4 | Some creations were refused or unanswered for 60 s. We wrongly suspected admission; [many-cells.md](many-cells.md#bulk-creation) has the cause and its fix. |
 | 4, with 2 | The setup ended over 20 s after the start time. |
 | 5, with 2 | The load ran, and messages stayed open for a minute after it. The time limit that we had set ended the run during its verification, so it has no figures. |
 
 On 24 boards with the same cells and load per board, the loss of two boards gave a failover of 4.2 s in the median and 8.5 s at worst, and 84% of the later messages were late.
+[many-cells.md](many-cells.md) continues from there.
+
+## Two release builds
+
+docs/performance.md has the runs of c77c844. Just before them, be1b601 ran the same scenarios on the same VMs. It differs mainly by using mimalloc,
+which [cost too much memory](hot-cell-capacity.md) with 2,000 cells per board. The two were not alternated, and 63 more VMs were busy during the later series.
+
+| | be1b601 | c77c844 |
+| --- | --- | --- |
+| Device path: late after the fault, % | 0.45; 0.38; 0.41 | 0.81; 0.54; 0.93 |
+| Its peak memory, MiB | 43.6; 42.6; 41.6 | 38.8; 38.5; 39.1 |
+| Direct path: late after the fault, % | 0.01; 0.01; 0.01 | 0.02; 0.02; 0.01 |
+| Worst answer after a partition of 300 boards, s | 3.12; 3.97; 3.11 | 3.61; 24.13; 4.60 |
+| After a blackout, s | 3.47; 3.91; 3.51 | 3.91; 3.64; 3.40 |
+| Hot cell's latency after a three-way partition, s | 2; 4 | 4.75; 5.5; 5.75 |
+| After the worst heal of a ballot fight, s | 4; 6.25 | 5.5; 6.25; 4 |
+| Overload runs with a second below 80%, of 12 | 1 | 3 |
+| `loopback/devices`, times NATS | 19.9 | 15.3 |
+| `boards-5/hot`, messages/s | 10,400 | 16,000 |
+
+In the partition run of 24 s, one VM had half the idle time of two others before the fault, and none after the heal. Its boards got 3.4 of their 6 cores.
+They then sent up to four times the packets of other boards, and stayed saturated until the load ended. The company fails in a similar way, so a saturated board's own retries are the next thing to study.
+
+The company ran three times with a result, each on another build. All three verified every write.
+
+| Build; VMs | Late before; after the fault | Errors after it | Failover: median; p99; worst | Peak MiB |
+| --- | --- | --- | --- | --- |
+| [The first](many-cells.md#the-first-result-on-1000-boards); 56 | 0.27%; 15.4% | 216,833 | 2.15; 6.31; 36.2 s | 63.6 |
+| c77c844; 63 | 0.59%; 11.7% | 156,568 | 2.23; 5.24; 31.3 s | 62.7 |
+| c77c844 with the saturation changes of 024a384, except its pause; the same 63 | 0.49%; 4.6% | 22,869 | 2.24; 5.16; 32.1 s | 65.0 |
+
+Those changes cut the errors to a seventh, but neither met the failover limit nor stayed within 64 MiB, so they are not in the product.

@@ -76,6 +76,13 @@ and the stack on both workers, and repeated deployments of a script at the size 
 
 The suspects had been the script processes, which reach 35 MiB together. The cause was the backlog's values.
 
+## Subscriptions
+
+A catch-up takes about 300 bytes, and an outage gave one to every subscription of a node. Beyond 4,096, a subscription to one cell now only records that it needs a read.
+With 20,000 subscriptions, an outage adds 126 bytes to each instead of 323. The first version had one such set, in which a healthy cell's read could wait a minute behind retries.
+
+An HTTP event stream holds one batch of up to 192 KiB while its client does not read. That batch is now charged to the token's budget for responses, as MQTT deliveries are.
+
 ## What remains
 
 A replica costs about 0.45 KB, and hosting it 0.9 KB more: 6 MiB at twelve times a board's usual cells. Narrower fields would save an estimated 15% of that, and were not built.

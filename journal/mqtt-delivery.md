@@ -35,8 +35,8 @@ another client's pattern, or the listing of a deposed host. A filter of one cell
 | A quorum read of every cell before the SUBACK | Not built. It is exact, but the SUBACK would wait for thousands of reads. |
 | Skip a command whose minimum age exceeds the pattern's maximum age | Chosen. Both are bounds on [timelines](swarm-clock.md), so clock skew cannot lose a later command. |
 
-A delayed command is still sent if it precedes the SUBSCRIBE by less than the width of those bounds, or if the
-subscribing node does not know its timeline yet. HTTP event streams lack this check.
+The subscription applies this check to every delivery, so it covers HTTP streams too. A node that does not know a command's timeline
+reads the cell instead of starting at its push, and uses the age that the host reports. A command within the width of those bounds counts as concurrent with the SUBSCRIBE.
 
 ## Unreleased exchanges
 

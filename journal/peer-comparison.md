@@ -92,6 +92,6 @@ The MQTT listener of NATS acknowledges a publish once JetStream has stored it. W
 Four such groups held 1,000/s, and fifteen collapsed. The driver now uses four, and keeps the messages by the stream's retention, so NATS delivers nothing.
 That gained nothing: it holds 917/s.
 
-All 15 ratios of throughput are lower with 0.4.0 than with 0.2.0, which ran on other VMs. The capped links make `boards-5` comparable:
-our rate fell from 19,000 to 16,000 (uniform), 22,600 to 17,400 (Zipf) and 16,700 to 13,500 (hot). 0.3.0 was not measured, and the cause was not traced.
-In the Zipf runs, the first rate that fails has a median latency below 30 ms and over 1% of errors, which points to early refusals.
+All 15 ratios of throughput were at first lower with 0.4.0 than with 0.2.0, which ran on other VMs. The capped links make `boards-5` comparable:
+our rate fell from 19,000 to 16,000 (uniform), 22,600 to 17,400 (Zipf) and 16,700 to 13,500 (hot). batch-encoding.md has the causes and the remedies,
+and relay.md the hot cell.

@@ -44,7 +44,7 @@ A message is late if it fails or takes over 250 ms. "After" starts 5 s after the
 | Packets per message | 16.7; 16.5; 16.4 | 8.9; 8.8; 8.8 |
 | Peak resident MiB | 34.0; 33.5; 33.9 | 34.0; 34.5; 33.7 |
 
-All twelve runs passed the check of durability and linearizability. The cause of the other cells' errors after the fault was not examined.
+All twelve runs passed the check of durability and linearizability. The other cells' errors after the fault are [publishes to boards without power](hot-cell.md#errors-of-other-cells).
 The VM's host was busiest during the new version's first round and the old version's second: its cores waited 165 and 91 s in total, against 9 to 34 s otherwise.
 Runs of 60 s or more, and `device-site.toml`, were not timed alternately.
 
@@ -111,3 +111,66 @@ In both runs the hot cell answered more than the offered 2,000/s while it was la
 
 `scripts/site run scenarios/{site,peak-rate}.toml --set scale_factor=0.4` passed all 8 checks. It answered 80,039/s before the strip loss and 80,006/s after,
 with 0.00% late and no error. The worst failover took 1.22 s, a message took 186 µs of CPU, and the peak resident memory was 36.5 MiB.
+
+## b234732 against 0.3.0
+
+Release builds of 41c42a3 and b234732 alternated three times on a 32-core VM, with no warm-up round. Each run executed the two commands under [120 boards](#120-boards),
+then `scripts/time-paths target/release/cellswarm http`. The scenario files and both scripts are identical in the two commits, but each ran its own testbed and load generator.
+b234732 contains mimalloc, which 9319b6a removed afterwards, so its CPU, throughput and memory figures may not hold for later commits.
+
+The VM's host was busy in three runs. Its cores waited 1,354, 4 and 388 s in total during the runs of 0.3.0, and 335, 8 and 6 s during those of b234732.
+That favors b234732 in the first and third rounds; only the second had little contention for both.
+
+| Device path | 0.3.0 | b234732 |
+| --- | --- | --- |
+| Failed checks, of 8 | 2; 2; 2 | **1**; 0; 0 |
+| Answers/s before the fault | 45,826; 47,432; 46,916 | 56,617; 47,988; 47,994 |
+| Answers/s after | 41,763; 46,224; 45,864 | 48,009; 48,012; 48,015 |
+| Late before, % | 87.73; 5.18; 87.58 | **39.51**; 0.29; 0.27 |
+| Late after, % | 77.39; 21.38; 81.66 | 0.17; 0.18; 0.18 |
+| Errors before | 28,907; 6,084; 33,554 | 568; 237; 217 |
+| Errors after | 159,107; 27,760; 65,324 | 0; 0; 0 |
+| Errors in the whole run, failover included | 222,959; 48,004; 122,621 | 10,985; 10,755; 10,545 |
+| Median latency, ms | 1,057; 101; 840 | 76; 73; 73 |
+| Worst failover, s | 3.80; 1.83; 3.13 | 1.33; 0.81; 1.24 |
+| CPU per message, µs | 499; 474; 462 | 256; 227; 229 |
+| Peak resident MiB | 33.7; 32.7; 33.0 | 39.7; 38.3; 39.8 |
+
+The first run of b234732 **failed one "load held" check**. Before the fault it answered more than the offered 48,000/s, which suggests a backlog from the scenario's warm-up.
+The host was busy in that run, but the cause was not isolated. Four figures are worse in every run than those of 807c5f1 above, which ran on another VM:
+errors before the fault (0 there), late messages (0.11 to 0.12%), median latency (56 to 58 ms) and peak memory (at most 34.5 MiB).
+
+| Hot cell in a busy site | 0.3.0 | b234732 |
+| --- | --- | --- |
+| Failed checks, of 10 | 5; 5; 5 | 0; 0; 0 |
+| Hot cell: answers/s before the fault | 402; 1,430; 980 | 1,984; 1,985; 1,984 |
+| Hot cell: answers/s after | 691; 893; 957 | 1,981; 1,981; 1,978 |
+| Hot cell: late before, % | 99.91; 83.29; 91.55 | 0.57; 0.58; 0.59 |
+| Hot cell: late after, % | 99.92; 97.55; 96.63 | 0.37; 0.28; 0.27 |
+| Hot cell: errors before | 14,021; 3,931; 7,603 | 0; 0; 0 |
+| Hot cell: errors after | 20,949; 15,747; 15,248 | 0; 0; 0 |
+| Other cells: late before, % | 6.30; 2.05; 1.93 | 0.70; 0.73; 0.73 |
+| Other cells: late after, % | 3.94; 1.77; 1.92 | 0.74; 0.72; 0.75 |
+| Other cells: errors before | 679; 25; 69 | 22; 20; 22 |
+| Other cells: errors after | 180; 44; 45 | 48; 45; 46 |
+| Worst failover, s | 12.88; 21.60; 7.52 | 0.92; 0.80; 0.96 |
+| CPU per message, µs | 2,680; 1,732; 1,960 | 593; 658; 703 |
+| Peak resident MiB | 34.0; 34.0; 33.9 | 37.3; 37.2; 37.5 |
+
+In all twelve site runs, the only checks that failed were "load held" and, for 0.3.0 with the hot cell, "failover".
+
+| HTTP calls/s, samples of 2 s | 0.3.0 | b234732 | Change of the median |
+| --- | --- | --- | --- |
+| `add`, 1 connection | 918; 1,063; 1,059 | 1,130; 1,065; 1,127 | +6% |
+| 1 connection, with message IDs | 832; 1,057; 1,071 | 1,101; 991; 1,052 | 0% |
+| 16 connections | 7,604; 11,101; 10,543 | 11,423; 10,586; 10,065 | 0% |
+| 64 connections | 15,617; 21,992; 21,903 | 23,894; 22,622; 22,986 | +5% |
+| 256 connections | 17,912; 35,578; 34,055 | 34,418; 31,015; 32,376 | -5% |
+| 256 connections, with message IDs | 17,054; 31,791; 28,322 | 35,497; 28,106; 31,085 | +10% |
+| 256 connections, one cell | 22,169; 32,986; 33,669 | 33,687; 30,867; 31,266 | -5% |
+| 64 connections to each node | 60,762; 55,822; 63,343 | 69,506; 55,314; 61,247 | +1% |
+| `get`, 256 connections | 34,063; 40,635; 32,616 | 39,240; 32,397; 33,396 | -2% |
+
+Every change of a median is smaller than the range of 0.3.0's runs. In the second round, b234732 was 6 to 20% slower in all four workloads with 256 connections,
+and HTTP to one cell has a lower median for the third time, so a regression there remains possible. The only errors were 517 in the first run of 0.3.0, at 256 connections with message IDs.
+The sampled node had 32 to 41 MiB of resident memory, against 26 to 33 MiB.

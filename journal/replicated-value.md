@@ -44,6 +44,10 @@ rebuilds a table for each script run, and would hash the whole state each time.
 | Keep promising, with its true value ID | Safe, but each candidate picks it as the holder to fetch from |
 | Keep the header, stop voting, copy the same or a later value | Chosen. Nothing new is stored: after a restart the next load finds the damage again. |
 
+The first version refused a later value whose ballot was below its promise, as an acceptor does. Two damaged replicas of three could elect one of themselves before
+the intact one started, and the cell then stayed unavailable. Faster elections after a start exposed that in 7 of 16 test runs. A repair now stores such a value, keeps
+the promise and sends no vote. That is safe: the value was proposed, and a replica's value ID still never decreases.
+
 A checkpoint leaves such a cell's records unfolded, and reports the cell.
 
 ## Catch-up without history

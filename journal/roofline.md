@@ -39,8 +39,27 @@ called 14,000/s the limit, but that was the limit of its encoding.
   would allow 1.6 µs, less than a Wasm run alone.
 
 **Sustained overload lowers the rate that follows it.** The search offers too much for 20 s before it bisects. In one run each of
-`boards-5/uniform` and `boards-5/large`, not even 16,700/s was held after that, at 340 to 370 bytes per message instead of 310. Catch-up of
-lagging replicas and hand-overs of hosts are candidates; the cause was not isolated.
+`boards-5/uniform` and `boards-5/large`, not even 16,700/s was held after that, at 340 to 370 bytes per message instead of 310. The cause was
+[hand-overs of hosts](host-balancing.md#an-overloaded-swarm-exchanged-hosts).
+
+## The link after batch-encoding.md
+
+These are single runs on `boards-5`. The parts come from counts by message type (`X_COUNT` in 2e8759a) and from the encodings.
+
+| Bytes per message, all five links | `uniform`, sent | `zipf`, sent | `devices`, received |
+| --- | --- | --- | --- |
+| Four copies of the delta, with their subjects | 190 | 150 | 150 |
+| The client's reply, or the device's publish with its TCP packet | 20 | 20 | 176 |
+| The forwarded call and its reply, for four messages in five | | | 78 |
+| Other packet headers, votes and retransmissions | 26 to 37 | 20 | about 50 |
+| Total | 236 to 247 | 190 | 455 |
+| Limit at 6.25 MB/s | 25,300 to 26,500/s | 32,900/s | 13,700/s |
+| Held | 24,000/s | 29,300 to 32,000/s | 12,900 to 13,500/s |
+
+- **Devices miss 20 times NATS**, which is 18,300/s or 341 bytes. A node cannot change the device's 176. Forwarding the payload takes 38, and four copies of the
+  changed bytes, the payload hash and the checksum about 110. That leaves 17 for all names, message IDs and packet headers, which now take 130.
+  Hosting each cell at its device's node would save the 78, for about 17,000/s. It was not built, because on 300 boards that node is rarely a replica.
+- **Zipf misses twice etcd**, which is 43,400/s or 144 bytes. Over half of the messages go to cells that get too few to merge any edits.
 
 ## CPU
 

@@ -88,6 +88,8 @@ by themselves. Nor were the inline key comparison, and decoding timers only afte
 
 ## What remains
 
+[run-cost.md](run-cost.md) continues from here, and corrects the verdict on a permanent affinity.
+
 On a saturated hot host the script process takes about 28% of the quota, or 25 to 28 µs per run: five times the
 estimate. The host runs for 2 ms in every 10, so its caches are probably cold for much of each batch. In the node,
 table lookups take 4.6%, deltas 1.6%, and the engine with its transactions 3.4%, allocation excluded.

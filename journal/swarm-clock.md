@@ -131,3 +131,23 @@ floor can be hours old, and would set the node's other cells back. An epoch can 
 power fails before any node stores it, so after 10 s of hosting the host's own epoch prevails.
 
 A read-only call of a cell that does not exist runs at the ingress. That invocation had no calendar time.
+
+## Failed runs and absent cells
+
+An error message or a log line can show the time, but only a successful run stored a floor. The flag
+`has_read_time` moved from the effects to the outcome. A script whose process dies counts as having read it.
+
+A read of an absent cell used the clock of its ingress, so two ingresses could show times in either order.
+
+| Option | Flaw |
+| --- | --- |
+| Create the register, marked as deleted | Reads of arbitrary names fill the disks and the directory. |
+| A lease in the directory cell, taken by every lookup | Reads that never use the time cause writes. |
+| A new cell asks the directory when it first reads the time | An existing cell would need the directory. |
+| A lease in the directory cell, taken after a run has read the time; the run is repeated (chosen) | Such a read costs two lookups and two runs. |
+
+The directory cell already decides that the cell is absent, so the same step gives it a time. That is at most
+one write per directory cell in 10 s, of constant size. The creation must pass the floor on, or the first
+host could go back. It cannot travel with the creating request, because another request can arrive first. So it
+is part of the initial value. Each repetition of the creation must install the same value, so the directory's
+entry ends with the floor, about 8 bytes, if there is one. Stored entries have none, and read as before.

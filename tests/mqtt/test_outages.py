@@ -2,10 +2,11 @@
 
 import contextlib
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from raw_client import DISCONNECT, PUBACK, encode_packet
+from raw_client import DISCONNECT, PUBACK, RawClient, encode_connect, encode_packet
 from support import pause_nodes, run_swarm, wait_until
 
 SESSION_TAKEN_OVER, SERVER_BUSY = 0x8E, 0x89
@@ -62,6 +63,42 @@ def test_settles_each_will_after_a_long_outage(swarm, connect_raw):
     wait_until(lambda: count_wills() == expected)
     time.sleep(2)
     assert count_wills() == expected
+
+
+def test_discards_the_will_at_a_disconnect_before_the_claim(swarm, connect_raw, name):
+    swarm.call_method(f"recorder/{name}", "record", "start")
+    with pause_majority(swarm):
+        for client_id in ["persistent", "clean", "closed"]:
+            will = (f"cells/recorder/{name}/record", f'"{client_id}"')
+            client = connect_raw(client_id, is_clean=client_id == "clean", will=will)
+            if client_id != "closed":
+                client.send_bytes(encode_packet(DISCONNECT))
+            client.close_socket()
+    wait_until(lambda: "closed" in swarm.list_records(name))
+    # Outlasts the delay of 5 s after which a sweep runs a stored will.
+    time.sleep(7)
+    assert swarm.list_records(name) == ["start", "closed"]
+
+
+def test_runs_the_will_once_after_a_claim_without_an_answer(swarm, connect_raw, name):
+    swarm.call_method(f"recorder/{name}", "record", -1)
+    # This creates the cells of the session records, so that each later claim is quick.
+    for index in range(200):
+        connect_raw(f"device-{index}", is_clean=True).close_socket()
+    clients = [RawClient(swarm.get_port(0)) for _ in range(200)]
+    for index, client in enumerate(clients):
+        time.sleep(0.0005)
+        will = (f"cells/recorder/{name}/record", str(index))
+        client.send_bytes(encode_connect(swarm.token, f"device-{index}", True, will))
+    # The last claims are in flight. The other nodes run the stored wills during the pause.
+    with pause_nodes(swarm.nodes[:1]):
+        for client in clients:
+            client.close_socket()
+        time.sleep(8)
+    time.sleep(7)
+    counts = Counter(swarm.list_records(name))
+    assert len(counts) > 1
+    assert [index for index, count in counts.items() if count > 1] == []
 
 
 def test_keeps_connections_whose_claims_complete_at_the_timeout(swarm, connect_device):

@@ -67,7 +67,7 @@ pub struct RequestFrame<'a> {
 }
 
 /// Encodes or decodes the requests of one connection. The fields hold the previous values.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct RequestCodec {
     cell: String,
     method: String,

@@ -1,6 +1,6 @@
 //! The paths, headers and JSON bodies of the HTTP API, shared by the server and its clients.
 //!
-//! This crate performs no I/O. Outside scripts depend on these names: add fields, never rename them.
+//! This crate transfers no data. Outside scripts depend on these names: add fields, never rename them.
 
 mod addresses;
 mod cell_errors;
@@ -15,6 +15,7 @@ pub mod paths;
 mod routes;
 mod status;
 mod swarm;
+pub mod tcp;
 mod time;
 mod tokens;
 

@@ -32,7 +32,11 @@ struct CommandLine {
 
 fn run_command(command: commands::Command) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
-        .on_thread_park(cellswarm_node::wait_for_pause_end)
+        .on_thread_start(cellswarm_engine::script::clear_inherited_pin)
+        .on_thread_park(|| {
+            cellswarm_engine::script::release_expired_pin();
+            cellswarm_node::wait_for_pause_end();
+        })
         .enable_all()
         .build()?;
     let result = runtime.block_on(command.run());

@@ -2,8 +2,8 @@
 //!
 //! A retry follows a failed attempt. A hedge runs concurrently with an unanswered one. An ingress
 //! performs failover itself, so a hedge helps only if the path to the ingress has failed: it is
-//! sent early only if that node has answered nothing for the hedge delay. An overloaded node keeps
-//! answering, so overload causes few hedges.
+//! sent early only if that node has answered nothing for the hedge delay, and for longer than is usual
+//! for it. An overloaded node keeps answering, so overload causes few hedges.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -151,8 +151,6 @@ impl<'a> Schedule<'a> {
         timeout: Duration,
         history: &'a mut AttemptHistory,
     ) -> Self {
-        dispatcher.hedge_budget.record_request();
-        dispatcher.overload_budget.record_request();
         let is_resend = history.sent_count > 0;
         let hedge_delay = match policy {
             RetryPolicy::Cell(_) if dispatcher.use_hedging && !is_resend => {
@@ -194,7 +192,7 @@ impl<'a> Schedule<'a> {
         }
         let node = match pending_index {
             Some(index) => self.poll_hedge(now, index),
-            None => self.select_untried_node().or_else(|| self.select_idle_node()),
+            None => self.select_next_node(),
         };
         let Some(node) = node else { return Ok(None) };
         if pending_index.is_none() && !self.attempts.is_empty() {
@@ -210,9 +208,12 @@ impl<'a> Schedule<'a> {
     /// Returns the node for a hedge of the attempt at `index`, or postpones the hedge.
     fn poll_hedge(&mut self, now: Instant, index: usize) -> Option<Arc<Node>> {
         let Attempt { node, start_time, .. } = &self.attempts[index];
-        let silence_deadline =
-            node.health.get_last_response_time().map_or(now, |time| time + self.hedge_delay);
-        self.next_attempt_time = silence_deadline.min(*start_time + MAX_HEDGE_DELAY);
+        let delays = *node.delays.lock();
+        let silence_deadline = node.health.get_silence_start_time().map_or(now, |time| {
+            (time + self.hedge_delay).max(*start_time + delays.get_usual_silence())
+        });
+        let max_delay = MAX_HEDGE_DELAY.max(delays.get_usual_latency());
+        self.next_attempt_time = silence_deadline.min(*start_time + max_delay);
         if now < self.next_attempt_time {
             return None;
         }
@@ -220,6 +221,8 @@ impl<'a> Schedule<'a> {
         if is_silent {
             node.health.mark_unresponsive();
         }
+        // A hedge would only add to the load of a node that has just refused a request.
+        let is_overloaded = node.health.is_overloaded();
         // TCP repeats a lost SYN only after a second.
         let is_failover = (is_silent && self.attempts.len() == 1 || node.is_connecting())
             && now - *start_time >= NODE_FAILURE_TIMEOUT;
@@ -227,9 +230,11 @@ impl<'a> Schedule<'a> {
         node.check_health();
         self.hedge_delay = MAX_HEDGE_DELAY.min(self.hedge_delay * 2);
         self.next_attempt_time = now + self.hedge_delay;
-        let node = self.select_untried_node().or_else(|| self.select_idle_node())?;
+        // Without another node, a newer connection still avoids a long TCP backoff of the old one.
+        let has_reconnected = node.has_reconnected_since(*start_time + NODE_FAILURE_TIMEOUT);
+        let node = self.select_next_node().or_else(|| has_reconnected.then(|| node.clone()))?;
         let budget = &self.dispatcher.hedge_budget;
-        let may_spend = !self.is_late(now) || budget.has_surplus();
+        let may_spend = !is_overloaded && (!self.is_late(now) || budget.has_surplus());
         (is_failover || may_spend && budget.try_acquire_attempt()).then(|| {
             self.dispatcher.hedge_count.fetch_add(1, Ordering::Relaxed);
             node
@@ -244,7 +249,12 @@ impl<'a> Schedule<'a> {
 
     fn handle_success(&self, now: Instant, index: usize) {
         let attempt = &self.attempts[index];
-        attempt.node.health.mark_responsive();
+        attempt.node.health.record_success(now);
+        self.dispatcher.hedge_budget.record_success();
+        self.dispatcher.overload_budget.record_success();
+        if let RetryPolicy::Cell(_) = self.policy {
+            attempt.node.delays.lock().record_call(now, now - attempt.start_time);
+        }
         if let (RetryPolicy::Cell(_), false) = (self.policy, self.is_late(now)) {
             self.dispatcher.hedge_delay.record_latency(now - attempt.start_time);
         }
@@ -266,7 +276,8 @@ impl<'a> Schedule<'a> {
         let has_node_failed = is_unsent || is_interrupted;
         if has_node_failed {
             attempt.node.health.mark_unresponsive();
-        } else {
+        } else if error.get_code() != ErrorCode::Overloaded {
+            // A binary connection also refuses requests itself, even after its node has failed.
             attempt.node.health.record_response(Some(error.get_code()));
         }
         let has_pending_attempt = self.attempts.iter().any(|attempt| attempt.is_pending);
@@ -293,6 +304,28 @@ impl<'a> Schedule<'a> {
             self.backoff = MAX_BACKOFF.min(self.backoff * 2);
         }
         Ok(())
+    }
+
+    fn select_next_node(&self) -> Option<Arc<Node>> {
+        let has_pending_attempt = |node: &Arc<Node>| {
+            self.attempts
+                .iter()
+                .any(|attempt| attempt.is_pending && Arc::ptr_eq(&attempt.node, node))
+        };
+        let host = self.select_host_after_refusal().filter(|host| !has_pending_attempt(host));
+        host.or_else(|| self.select_untried_node()).or_else(|| self.select_idle_node())
+    }
+
+    /// Another node would only forward the request to the same host, at several times the cost.
+    fn select_host_after_refusal(&self) -> Option<Arc<Node>> {
+        match (self.policy, self.last_error.as_ref()?.get_code()) {
+            (RetryPolicy::Cell(cell), ErrorCode::Overloaded) => self
+                .dispatcher
+                .router
+                .get_responsive_host(cell)
+                .filter(|host| host.health.has_recent_success()),
+            _ => None,
+        }
     }
 
     fn select_untried_node(&self) -> Option<Arc<Node>> {

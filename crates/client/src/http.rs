@@ -15,9 +15,9 @@ use hyper::http::request::Builder;
 use hyper::{HeaderMap, Method, Request, Response, StatusCode, Uri};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client as ConnectionPool;
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 
+use crate::connector::TcpConnector;
 use crate::error::describe_root_cause;
 use crate::message::{CellRequest, Identity};
 use crate::{ClientConfig, ClientError, HostId, Reply, TlsSettings};
@@ -29,17 +29,14 @@ const MAX_RESPONSE_BYTES: usize = 64 << 20;
 /// The connection pool and credentials that all endpoints of a client share.
 #[derive(Clone)]
 pub(crate) struct HttpClient {
-    pool: ConnectionPool<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    pool: ConnectionPool<HttpsConnector<TcpConnector>, Full<Bytes>>,
     tls: Arc<TlsSettings>,
     authorization: HeaderValue,
 }
 
 impl HttpClient {
     pub fn new(config: &ClientConfig) -> Result<Self, ClientError> {
-        let mut connector = HttpConnector::new();
-        connector.enforce_http(false);
-        connector.set_nodelay(true);
-        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        let connector = TcpConnector::new(CONNECT_TIMEOUT);
         let pool = ConnectionPool::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)

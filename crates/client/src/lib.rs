@@ -17,8 +17,10 @@
 
 mod admin;
 mod attempts;
+mod backpressure;
 mod client;
 mod config;
+mod connector;
 mod error;
 mod event_source;
 mod health;

@@ -14,7 +14,7 @@ use cellswarm_api::frame::{
     compute_write_pause,
 };
 use cellswarm_api::paths;
-use cellswarm_types::{CellResult, ErrorCode, Response};
+use cellswarm_types::{CellId, CellResult, ErrorCode, Response};
 use hyper::Method;
 use hyper::header::{CONNECTION, UPGRADE};
 use hyper::upgrade::Upgraded;
@@ -25,6 +25,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, oneshot};
 use tokio::task::JoinHandle;
 
+use crate::backpressure::Backpressure;
 use crate::health::Health;
 use crate::http::{CONNECT_TIMEOUT, Endpoint, to_timeout_ms};
 use crate::message::CellRequest;
@@ -56,12 +57,14 @@ struct Queue {
     output: Vec<u8>,
     /// Indexed by tag. An entry stays until its response arrives, also if the caller has left.
     requests: Slab<PendingRequest>,
+    backpressure: Backpressure,
     last_latency: Duration,
     is_connected: bool,
     is_closed: bool,
 }
 
 struct PendingRequest {
+    cell: CellId,
     reply_sender: oneshot::Sender<ReplyResult>,
     start_time: Instant,
 }
@@ -116,8 +119,10 @@ impl Pipeline {
             );
             return Err(ErrorCode::Overloaded.with_message(message).into());
         }
+        let (cell_id, now) = (cell.id(), Instant::now());
+        queue.backpressure.start_request(now, cell_id)?;
         let (reply_sender, receiver) = oneshot::channel();
-        let request = PendingRequest { reply_sender, start_time: Instant::now() };
+        let request = PendingRequest { cell: cell_id, reply_sender, start_time: now };
         let frame = RequestFrame {
             tag: queue.requests.insert(request) as u32,
             cell: cell.as_str(),
@@ -213,9 +218,13 @@ impl SharedState {
         let Some(request) = queue.requests.try_remove(tag as usize) else {
             return Err(io::Error::other(format!("unknown response tag {tag}")));
         };
-        queue.last_latency = request.start_time.elapsed();
+        let (now, error) = (Instant::now(), result.as_ref().err());
+        queue.last_latency = now - request.start_time;
+        queue.backpressure.finish_request(now, request.cell, error);
+        let overload_code =
+            queue.backpressure.is_node_overloaded().then_some(ErrorCode::Overloaded);
         drop(queue);
-        self.health.record_response(result.as_ref().err().map(|error| error.code));
+        self.health.record_response(error.map(|error| error.code).or(overload_code));
         let result = result.map(|Response { version, host, is_duplicate, body }| Reply {
             body,
             version,

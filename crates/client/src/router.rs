@@ -1,5 +1,5 @@
-//! Selects the node for each attempt: the cell's host if it is known and responsive, else any
-//! responsive node.
+//! Selects the node for each attempt: the first responsive one of the cell's last host and its
+//! target, else any responsive node. So a failed host's calls go to the replica that takes over.
 //!
 //! A member that is not among the configured URLs is a last resort until a probe reaches it, so
 //! unreachable member addresses, as behind a NAT, add no latency to calls.
@@ -7,7 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellswarm_api::MemberInfo;
+use cellswarm_api::{DEFAULT_REPLICA_COUNT, MemberInfo};
+use cellswarm_membership::{Placement, PlacementMember};
 use cellswarm_types::{CellId, ReplicaId};
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -37,6 +38,8 @@ struct RoutingTable {
     nodes: Vec<Arc<Node>>,
     members: FxHashMap<HostId, Arc<Node>>,
     hosts: FxHashMap<CellId, Arc<Node>>,
+    /// Only a hint: it may be outdated, and it assumes the default replica count.
+    placement: Placement,
     last_refresh_time: Option<Instant>,
 }
 
@@ -70,16 +73,25 @@ impl Router {
     ) -> Option<Arc<Node>> {
         let table = self.table.lock();
         let is_usable = |node: &&Arc<Node>| is_eligible(node) && node.check_health();
+        let get_member = |replica| table.members.get(&HostId::Replica(replica));
         cell.and_then(|cell| table.hosts.get(&cell).filter(is_usable))
+            .or_else(|| {
+                let target = table.placement.select_replicas(cell?);
+                target.into_iter().filter_map(get_member).find(is_usable)
+            })
             .or_else(|| table.nodes.choose(&mut rand::rng()).filter(is_usable))
             .or_else(|| {
                 choose_node(&table.nodes, |node| {
-                    is_eligible(node) && node.health.get_last_response_time().is_some()
+                    is_eligible(node) && node.health.get_silence_start_time().is_some()
                 })
             })
             .or_else(|| choose_node(&self.configured_nodes, &is_eligible))
             .or_else(|| choose_node(&table.nodes, &is_eligible))
             .cloned()
+    }
+
+    pub fn get_responsive_host(&self, cell: CellId) -> Option<Arc<Node>> {
+        self.table.lock().hosts.get(&cell).filter(|node| node.check_health()).cloned()
     }
 
     /// Caches `host` for `cell`. Returns true if the caller must refresh the member list.
@@ -98,7 +110,10 @@ impl Router {
 
     /// Replaces the member list. A node whose URL is unchanged keeps its connection.
     pub fn set_members(&self, members: &[MemberInfo]) {
+        let placed_members = Vec::from_iter(members.iter().filter_map(parse_placement_member));
+        let placement = Placement::new(&placed_members, DEFAULT_REPLICA_COUNT);
         let table = &mut *self.table.lock();
+        table.placement = placement;
         let index_by_url = |nodes: &[Arc<Node>]| -> FxHashMap<_, _> {
             nodes.iter().map(|node| (node.endpoint.url.clone(), node.clone())).collect()
         };
@@ -118,11 +133,27 @@ impl Router {
 
     /// Members are addressed with the scheme of the first configured URL.
     fn parse_member(&self, member: &MemberInfo) -> Option<(ReplicaId, Arc<Node>)> {
-        let replica = ReplicaId(u64::from_str_radix(&member.replica_id, 16).ok()?);
+        let replica = parse_replica_id(member)?;
         let (scheme, _) = self.configured_nodes[0].endpoint.url.split_once("://")?;
         let url = format!("{scheme}://{}", member.http_address.as_ref()?);
         Some((replica, Node::new(self.http.create_endpoint(&url).ok()?, self.protocol)))
     }
+}
+
+fn parse_replica_id(member: &MemberInfo) -> Option<ReplicaId> {
+    u64::from_str_radix(&member.replica_id, 16).ok().map(ReplicaId)
+}
+
+/// Returns `None` for a member that the nodes leave out of their placement.
+fn parse_placement_member(member: &MemberInfo) -> Option<PlacementMember> {
+    let parse_label = |label: &String| (!label.is_empty()).then(|| label.clone());
+    matches!(member.status.as_str(), "alive" | "down" | "draining").then_some(PlacementMember {
+        name: member.name.clone(),
+        replica: parse_replica_id(member)?,
+        power: parse_label(&member.power),
+        rack: parse_label(&member.rack),
+        weight: member.weight,
+    })
 }
 
 fn choose_node(
@@ -139,5 +170,39 @@ impl RoutingTable {
             self.last_refresh_time = Some(Instant::now());
         }
         is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prefers_the_last_host_and_then_the_target_in_order() {
+        let members = Vec::from_iter((1..=20).map(|index| MemberInfo {
+            name: format!("node-{index}"),
+            status: "alive".to_owned(),
+            power: format!("strip-{}", index / 2),
+            rack: String::new(),
+            weight: 100,
+            replica_id: ReplicaId(index).to_string(),
+            address: String::new(),
+            http_address: Some(format!("127.0.0.1:{index}")),
+        }));
+        let format_url = |replica: ReplicaId| format!("http://127.0.0.1:{}", replica.0);
+        let urls = (1..=20).map(ReplicaId).map(format_url);
+        let router = Router::new(&ClientConfig::new(urls, "token")).unwrap();
+        router.set_members(&members);
+        let placed_members = Vec::from_iter(members.iter().filter_map(parse_placement_member));
+        let cell = CellId(7);
+        let target = Placement::new(&placed_members, 5).select_replicas(cell);
+        router.record_host(cell, &HostId::Replica(target[3]));
+        for rank in [3, 0, 1, 2, 4] {
+            let node = router.select_node(Some(cell), |_| true).unwrap();
+            assert_eq!(node.endpoint.url, format_url(target[rank]));
+            node.health.mark_unresponsive();
+        }
+        let node = router.select_node(Some(cell), |_| true).unwrap();
+        assert!(node.health.get_silence_start_time().is_some());
     }
 }

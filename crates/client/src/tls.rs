@@ -4,13 +4,13 @@ use std::net::IpAddr;
 
 use cellswarm_api::TLS_SERVER_NAME;
 use hyper_rustls::{FixedServerNameResolver, HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::connect::HttpConnector;
 use rustls::RootCertStore;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 
 use crate::ClientError;
+use crate::connector::TcpConnector;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -26,8 +26,8 @@ impl TlsSettings {
     /// Any node of the swarm may answer for any URL, so addresses can change or be forwarded.
     pub(crate) fn wrap_connector(
         &self,
-        connector: HttpConnector,
-    ) -> Result<HttpsConnector<HttpConnector>, ClientError> {
+        connector: TcpConnector,
+    ) -> Result<HttpsConnector<TcpConnector>, ClientError> {
         let mut roots = RootCertStore::empty();
         if let Some(pem) = &self.ca_certificate {
             // Concatenated files can each start with a byte order mark.

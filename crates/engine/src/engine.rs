@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! One call of `run_handler` or `prepare_runs` spends at most `Budget::INLINE` on the caller's thread, or waits a few
-//! milliseconds for a script, or twice `BATCH_TIMEOUT` for a batch. It never compiles a module or starts a process, so
+//! milliseconds for a script, or 2 to 4 times `BATCH_TIMEOUT` for a batch. It never compiles a module or starts a process, so
 //! no handler can stall the node's event loop.
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,7 +19,7 @@ use crate::prepared_runs::PreparedRuns;
 use crate::read_log::divert_read_only_lines;
 use crate::registry::{CompiledCode, TypeRegistry};
 use crate::run::{Budget, Limits, Run, create_failed_outcome};
-use crate::script::ScriptProcess;
+use crate::script::{ScriptProcess, release_pin};
 use crate::workers::Workers;
 
 const MAX_REFUSED_CELLS: usize = 4096;
@@ -54,17 +54,14 @@ impl CellEngine {
 
     /// Returns `None` if the run needs a worker.
     fn try_run_inline(&mut self, run: &mut Run) -> Option<RunOutcome> {
-        if let Some(outcome) = self.prepared_runs.take_outcome(run) {
-            return Some(outcome);
-        }
         if !self.refused_cells.is_empty() && self.refused_cells.remove(&run.invocation.cell.id()) {
             return None;
         }
         let budget = self.inline_quota.grant_budget(run.invocation.time);
-        let attempt = if let CompiledCode::Script(script) = run.deployment.compiled.get()? {
-            let (script, limits) = (script.clone(), run.get_script_limits(Budget::SHORT));
+        let attempt = if let CompiledCode::Script(_) = run.deployment.compiled.get()? {
+            let limits = self.limits.get_script_limits(Budget::SHORT);
             let mut process = self.workers.try_lock_script_process()?;
-            process.try_run_inline(run, &script, limits, budget.to_duration())
+            process.try_run_inline(run, limits, budget.to_duration())
         } else {
             Some(run.execute_attempt(&mut ScriptProcess::default(), budget))
         };
@@ -114,31 +111,21 @@ impl Engine for CellEngine {
     }
 
     fn prepare_runs(&mut self, invocations: Vec<Invocation>) {
-        let mut runs: Vec<Run> = Vec::with_capacity(invocations.len());
-        for invocation in invocations {
-            let deployment = match runs.last().filter(|run| run.invocation.cell == invocation.cell)
-            {
-                Some(previous) => Some(previous.deployment.clone()),
-                None => self.registry.find_fast_deployment(invocation.cell.type_name()),
-            };
-            let run = deployment.map(|deployment| Run {
-                deployment,
-                invocation,
-                limits: self.limits,
-                started_run: None,
-            });
-            runs.extend(
-                run.filter(|run| run.deployment.get_script().is_some() && !run.needs_migration()),
-            );
-        }
-        if let [first, _, ..] = &runs[..]
+        let prepared = &mut self.prepared_runs;
+        prepared.select_runs(invocations, &self.registry);
+        let mut consumed_fuel = 0;
+        if let [first, _, ..] = &prepared.invocations[..]
             && let Some(mut process) = self.workers.try_lock_script_process()
-            && self.inline_quota.grant_budget(first.invocation.time).fuel == Budget::INLINE.fuel
+            && self.inline_quota.grant_budget(first.time).fuel == Budget::INLINE.fuel
         {
-            let (outcomes, consumed_fuel) = process.run_batch(&runs, BATCH_TIMEOUT);
-            self.inline_quota.charge_fuel(consumed_fuel, outcomes.len());
-            self.prepared_runs.store_batch(runs, outcomes);
+            consumed_fuel = process.run_batch(prepared, self.limits, BATCH_TIMEOUT);
         }
+        prepared.retain_outcomes();
+        self.inline_quota.charge_fuel(consumed_fuel, prepared.runs.len());
+    }
+
+    fn count_prepared_runs(&self) -> usize {
+        self.prepared_runs.outcome_count
     }
 
     fn run_handler(&mut self, invocation: Invocation) -> RunStatus {
@@ -152,6 +139,10 @@ impl Engine for CellEngine {
             Ok(None) => return RunStatus::NotReady,
             Err(error) => return RunStatus::Finished(create_failed_outcome(0, error)),
         };
+        if let Some(mut outcome) = self.prepared_runs.take_outcome(&invocation, &deployment) {
+            divert_read_only_lines(&invocation, &mut outcome);
+            return RunStatus::Finished(outcome);
+        }
         let mut run = Run { deployment, invocation, limits: self.limits, started_run: None };
         match self.try_run_inline(&mut run) {
             Some(mut outcome) => {
@@ -160,5 +151,12 @@ impl Engine for CellEngine {
             }
             None => self.defer_run(run),
         }
+    }
+}
+
+impl Drop for CellEngine {
+    fn drop(&mut self) {
+        // A node that restarts within its process starts threads, which would inherit the pin.
+        release_pin();
     }
 }

@@ -37,6 +37,20 @@ impl Default for Limits {
     }
 }
 
+impl Limits {
+    pub(crate) fn get_script_limits(self, budget: Budget) -> RunLimits {
+        RunLimits {
+            cpu_time: self.limit_fuel(budget).to_duration(),
+            memory_bytes: budget.memory_bytes,
+            cache_bytes: budget.script_cache_bytes,
+        }
+    }
+
+    fn limit_fuel(self, budget: Budget) -> Budget {
+        Budget { fuel: budget.fuel.min(self.max_fuel), ..budget }
+    }
+}
+
 /// The resources of one attempt. [`Limits::max_fuel`] caps `fuel`.
 #[derive(Clone, Copy)]
 pub(crate) struct Budget {
@@ -85,48 +99,27 @@ impl Run {
     pub fn execute_attempt(&mut self, process: &mut ScriptProcess, budget: Budget) -> Attempt {
         match self.deployment.clone().compiled.get().expect("the module is compiled") {
             CompiledCode::Wasm(module) => {
-                let transaction = self.create_transaction(module.method_names.clone());
+                let transaction = Transaction::new(
+                    self.invocation.clone(),
+                    self.deployment.number,
+                    module.method_names.clone(),
+                    self.limits.max_state_bytes,
+                );
                 let result = module.run_method(
                     &self.invocation.method,
                     transaction,
-                    self.limit_fuel(budget),
+                    self.limits.limit_fuel(budget),
                 );
                 result.unwrap_or_else(|error| self.create_failed_attempt(error))
             }
-            CompiledCode::Script(script) => {
-                process.execute_run(self, script, self.get_script_limits(budget))
+            CompiledCode::Script(_) => {
+                process.execute_run(self, self.limits.get_script_limits(budget))
             }
         }
-    }
-
-    pub fn has_same_cell(&self, other: &Self) -> bool {
-        self.invocation.cell == other.invocation.cell
-    }
-
-    pub fn needs_migration(&self) -> bool {
-        self.invocation.get_migration_source(self.deployment.number).is_some()
     }
 
     pub fn is_script(&self) -> bool {
         crate::Language::from_module(&self.deployment.module) == crate::Language::JavaScript
-    }
-
-    pub fn create_transaction(&self, method_names: Arc<[String]>) -> Transaction {
-        let (number, max_state_bytes) = (self.deployment.number, self.limits.max_state_bytes);
-        Transaction::new(self.invocation.clone(), number, method_names, max_state_bytes)
-    }
-
-    pub fn get_script_limits(&self, budget: Budget) -> RunLimits {
-        let cpu_time = self.limit_fuel(budget).to_duration();
-        RunLimits {
-            cpu_time,
-            memory_bytes: budget.memory_bytes,
-            cache_bytes: budget.script_cache_bytes,
-        }
-    }
-
-    fn limit_fuel(&self, budget: Budget) -> Budget {
-        Budget { fuel: budget.fuel.min(self.limits.max_fuel), ..budget }
     }
 
     pub fn create_failed_attempt(&self, mut error: CellError) -> Attempt {
@@ -139,5 +132,5 @@ impl Run {
 }
 
 pub(crate) fn create_failed_outcome(deployment: DeploymentNumber, error: CellError) -> RunOutcome {
-    RunOutcome { deployment, result: Err(error), log_lines: Vec::new() }
+    RunOutcome::new(deployment, Err(error))
 }

@@ -8,10 +8,12 @@ mod local_time;
 mod manual_clock;
 mod random;
 mod state;
+mod state_key;
 mod transaction;
 
 pub use local_time::{encode_local_time, get_utc_offset_ms};
 pub use manual_clock::ManualClock;
 pub use random::RandomSequence;
 pub use state::StateOverlay;
+pub use state_key::{StateKey, scan_prefix};
 pub use transaction::{Transaction, parse_destination};

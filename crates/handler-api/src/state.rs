@@ -6,12 +6,13 @@
 //! limits however many operations a run performs.
 
 use std::collections::BTreeMap;
-use std::ops::{Bound, Range};
+use std::ops::Range;
 
 use bytes::Bytes;
 use cellswarm_types::{CellError, Effects, ErrorCode, RangeWrite, Table};
 
 use crate::limits::{MAX_KEY_BYTES, MAX_KEY_COUNT, check_limit};
+use crate::state_key::{StateKey, scan_prefix};
 
 /// A shorter value is written whole, and so is one with more edited ranges.
 const MIN_RANGE_WRITE_VALUE_BYTES: usize = 1024;
@@ -26,8 +27,8 @@ struct Write {
 pub struct StateOverlay {
     committed: Table,
     /// The writes of the earlier runs of a batch, which `committed` does not have yet.
-    earlier_writes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
-    writes: BTreeMap<Vec<u8>, Write>,
+    earlier_writes: BTreeMap<StateKey, Option<Vec<u8>>>,
+    writes: BTreeMap<StateKey, Write>,
     byte_count: usize,
     key_count: usize,
     max_state_bytes: usize,
@@ -41,13 +42,17 @@ impl StateOverlay {
     }
 
     pub(crate) fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        self.get_current(&StateKey::new(key))
+    }
+
+    fn get_current(&self, key: &StateKey) -> Option<&[u8]> {
         self.writes.get(key).map_or_else(|| self.get_original(key), |write| write.value.as_deref())
     }
 
     pub(crate) fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), CellError> {
-        self.reserve_entry(key, value.len())?;
-        self.writes
-            .insert(key.to_vec(), Write { value: Some(value.to_vec()), edited_ranges: None });
+        let key = StateKey::new(key);
+        self.reserve_entry(&key, value.len())?;
+        self.writes.insert(key, Write { value: Some(value.to_vec()), edited_ranges: None });
         Ok(())
     }
 
@@ -57,11 +62,12 @@ impl StateOverlay {
         offset: usize,
         data: &[u8],
     ) -> Result<(), CellError> {
-        let length = self.get(key).map_or(0, <[u8]>::len);
+        let key = &StateKey::new(key);
+        let length = self.get_current(key).map_or(0, <[u8]>::len);
         check_limit("the offset of a ranged write", offset, length)?;
         let end = offset + data.len();
         self.reserve_entry(key, length.max(end))?;
-        let write = self.writes.entry(key.to_vec()).or_insert_with(|| Write {
+        let write = self.writes.entry(key.clone()).or_insert_with(|| Write {
             // From now on, only the presence of the earlier value is read, so it moves.
             value: match self.earlier_writes.get_mut(key) {
                 Some(value) => value.as_mut().map(std::mem::take),
@@ -82,11 +88,12 @@ impl StateOverlay {
     }
 
     pub(crate) fn delete(&mut self, key: &[u8]) {
-        let Some(value) = self.get(key) else { return };
+        let key = &StateKey::new(key);
+        let Some(value) = self.get_current(key) else { return };
         self.byte_count -= key.len() + value.len();
         self.key_count -= 1;
         if self.get_original(key).is_some() {
-            self.writes.insert(key.to_vec(), Write { value: None, edited_ranges: None });
+            self.writes.insert(key.clone(), Write { value: None, edited_ranges: None });
         } else {
             self.writes.remove(key);
         }
@@ -95,14 +102,16 @@ impl StateOverlay {
     /// Returns the keys with `prefix` in order, and the number of entries that were visited.
     pub(crate) fn list_keys<'a>(&'a self, prefix: &'a [u8]) -> (Vec<&'a [u8]>, usize) {
         let mut keys: Vec<&[u8]> = self.committed.scan_prefix(prefix).map(|(key, _)| key).collect();
-        keys.extend(scan_keys(&self.earlier_writes, prefix).chain(scan_keys(&self.writes, prefix)));
+        keys.extend(scan_prefix(&self.earlier_writes, prefix).map(|(key, _)| key));
+        keys.extend(scan_prefix(&self.writes, prefix).map(|(key, _)| key));
         let visited_count = keys.len();
         // The stable sort merges the ascending runs in linear time.
         keys.sort();
         keys.dedup();
         keys.retain(|key| {
-            let written = self.writes.get(*key).map(|write| &write.value);
-            written.or_else(|| self.earlier_writes.get(*key)).is_none_or(Option::is_some)
+            let key = &StateKey::new(key);
+            let written = self.writes.get(key).map(|write| &write.value);
+            written.or_else(|| self.earlier_writes.get(key)).is_none_or(Option::is_some)
         });
         (keys, visited_count)
     }
@@ -113,35 +122,35 @@ impl StateOverlay {
 
     /// Moves the run's writes to `effects`. With `keeps_writes`, a further run sees them.
     pub(crate) fn take_writes(&mut self, effects: &mut Effects, keeps_writes: bool) {
+        effects.writes.reserve_exact(self.writes.len());
         while let Some((key, Write { value, edited_ranges })) = self.writes.pop_first() {
             if let Some((ranges, bytes)) = edited_ranges.zip(value.as_ref()) {
                 effects.range_writes.extend(ranges.into_iter().map(|range| RangeWrite {
-                    key: key.clone(),
+                    key: key.to_vec(),
                     offset: range.start,
                     data: bytes[range].to_vec(),
                 }));
                 self.earlier_writes.extend(keeps_writes.then_some((key, value)));
                 continue;
             }
-            match self.earlier_writes.get_mut(&key) {
-                _ if !keeps_writes => {}
-                Some(earlier) => earlier.clone_from(&value),
-                None => _ = self.earlier_writes.insert(key.clone(), value.clone()),
+            let key_bytes = Bytes::copy_from_slice(&key);
+            if keeps_writes {
+                self.earlier_writes.entry(key).or_default().clone_from(&value);
             }
-            effects.writes.push((key.into(), value.map(Bytes::from)));
+            effects.writes.push((key_bytes, value.map(Bytes::from)));
         }
     }
 
     /// Returns the value at `key` before the run.
-    fn get_original(&self, key: &[u8]) -> Option<&[u8]> {
+    fn get_original(&self, key: &StateKey) -> Option<&[u8]> {
         self.earlier_writes.get(key).map_or_else(|| self.committed.get(key), Option::as_deref)
     }
 
     /// Accounts for `key` holding `value_length` bytes. A state that is already above the limit,
     /// because the limit was lowered, may still shrink.
-    fn reserve_entry(&mut self, key: &[u8], value_length: usize) -> Result<(), CellError> {
+    fn reserve_entry(&mut self, key: &StateKey, value_length: usize) -> Result<(), CellError> {
         check_limit("the key length in bytes", key.len(), MAX_KEY_BYTES)?;
-        let previous_bytes = self.get(key).map(|value| key.len() + value.len());
+        let previous_bytes = self.get_current(key).map(|value| key.len() + value.len());
         let byte_count = self.byte_count - previous_bytes.unwrap_or(0) + key.len() + value_length;
         let key_count = self.key_count + usize::from(previous_bytes.is_none());
         for (unit, count, previous_count, limit) in [
@@ -158,12 +167,4 @@ impl StateOverlay {
         (self.byte_count, self.key_count) = (byte_count, key_count);
         Ok(())
     }
-}
-
-fn scan_keys<'a, T>(
-    map: &'a BTreeMap<Vec<u8>, T>,
-    prefix: &'a [u8],
-) -> impl Iterator<Item = &'a [u8]> {
-    let entries = map.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
-    entries.map(|(key, _)| &key[..]).take_while(move |key| key.starts_with(prefix))
 }

@@ -34,6 +34,7 @@ pub struct Transaction {
     log_lines: Vec<String>,
     random: RandomSequence,
     is_read_only: bool,
+    has_read_time: bool,
 }
 
 impl Transaction {
@@ -54,6 +55,7 @@ impl Transaction {
             effect_bytes: 0,
             log_lines: Vec::new(),
             is_read_only: false,
+            has_read_time: false,
         }
     }
 
@@ -152,7 +154,7 @@ impl Transaction {
 
     /// Returns calendar time in Unix milliseconds. It is constant during a run.
     pub fn read_time(&mut self) -> u64 {
-        self.effects.has_read_time = true;
+        self.has_read_time = true;
         self.invocation.calendar.unix_ms
     }
 
@@ -162,7 +164,7 @@ impl Transaction {
 
     /// Returns the fields of [`Self::read_time`] in the site's time zone, as a JSON object.
     pub fn read_local_time(&mut self) -> Result<String, CellError> {
-        self.effects.has_read_time = true;
+        self.has_read_time = true;
         encode_local_time(&self.invocation.calendar)
     }
 
@@ -219,8 +221,7 @@ impl Transaction {
     ) -> (RunOutcome, Option<StateOverlay>) {
         let result = match result {
             Ok(()) if self.discards_writes() => {
-                let Effects { reply, has_read_time, .. } = self.effects;
-                Ok(Effects { reply, has_read_time, ..Effects::default() })
+                Ok(Effects { reply: self.effects.reply, ..Effects::default() })
             }
             Ok(()) => {
                 self.state.take_writes(&mut self.effects, has_successor);
@@ -228,7 +229,12 @@ impl Transaction {
             }
             Err(error) => Err(error.code.with_message(truncate_text(&error.message))),
         };
-        let outcome = RunOutcome { deployment: self.deployment, result, log_lines: self.log_lines };
+        let outcome = RunOutcome {
+            deployment: self.deployment,
+            result,
+            log_lines: self.log_lines,
+            has_read_time: self.has_read_time,
+        };
         (outcome, (has_successor && !self.state.has_writes()).then_some(self.state))
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cellswarm_handler_api::limits::{DEFAULT_MAX_STATE_BYTES, MAX_TEXT_BYTES};
-use cellswarm_handler_api::{Transaction, parse_destination};
+use cellswarm_handler_api::{StateKey, Transaction, parse_destination};
 use cellswarm_types::{
     CellError, CellSend, EmittedEvent, Invocation, MAX_EFFECTS_PER_RUN, Table, TimerSchedule,
     TimerSetting,
@@ -44,6 +44,16 @@ fn create_table(model: &Model) -> Table {
 
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn state_keys_are_ordered_as_their_bytes(
+        prefix in vec(any::<u8>(), 10..18),
+        suffixes in [vec(0..3_u8, 0..5), vec(0..3_u8, 0..5)],
+    ) {
+        let [first, second] = suffixes.map(|suffix| [&prefix[..], &suffix].concat());
+        prop_assert_eq!(StateKey::new(&first).cmp(&StateKey::new(&second)), first.cmp(&second));
+        prop_assert_eq!(StateKey::new(&first).to_vec(), first);
+    }
 
     #[test]
     fn state_behaves_as_a_bounded_map(

@@ -1,4 +1,9 @@
-// The TypeScript equivalents of the `kv` and `blob` methods that engines.rs measures, and a sensor.
+// The TypeScript equivalents of the `kv` and `blob` methods that engines.rs measures, and two sensors.
+
+interface Report {
+  device: { name: string; battery?: number };
+  sample: { kind: "ec" | "ph"; value: number };
+}
 
 export default {
   add({ state }: Cell, { key, amount }: { key: string; amount: number }) {
@@ -15,6 +20,15 @@ export default {
     });
     state.put(`probe-${reading.probe}`, reading.temperature);
     return { value: count + 1 };
+  },
+  smooth(cell: Cell, { device, sample }: Report) {
+    const previous = cell.state.get<{ count: number; values: number[] }>(sample.kind);
+    const values = [...(previous?.values ?? []), sample.value].slice(-8);
+    const mean = values.reduce((sum, value) => sum + value, 0) / values.length;
+    const count = (previous?.count ?? 0) + 1;
+    cell.state.put(sample.kind, { count, values, source: device.name, timeMs: Date.now() });
+    cell.emit("mean", { kind: sample.kind, mean: Number(mean.toFixed(2)) }, { expiresInMs: 5000 });
+    return { value: count };
   },
   put({ state }: Cell, { key, value }: { key: string; value: unknown }) {
     state.put(key, value);

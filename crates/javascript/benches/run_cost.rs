@@ -7,18 +7,21 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use cellswarm_engine::script::set_worker_program;
+use cellswarm_engine::script::{release_expired_pin, set_worker_program};
 use cellswarm_engine::testing::EngineDriver;
 use cellswarm_types::{Engine, Invocation};
 
 const SCRIPT: &str = include_str!("cell.ts");
 const DURATION: Duration = Duration::from_secs(1);
+/// A board with a fifth of a core is throttled for this long, and its caches become cold.
+const PAUSE: Duration = Duration::from_millis(8);
 
 #[derive(Clone, Copy, Default)]
 struct Workload {
     has_varying_key: bool,
     is_range_edit: bool,
     is_reading: bool,
+    is_window: bool,
     batch_size: usize,
     extra_type_count: usize,
     library_bytes: usize,
@@ -34,6 +37,7 @@ fn main() {
         std::env::args().skip(1).find(|argument| argument != "--bench").unwrap_or_default();
     let base = Workload { batch_size: 1, ..Workload::default() };
     let reading = Workload { is_reading: true, ..base };
+    let window = Workload { is_window: true, ..base };
     let site = Workload { extra_type_count: 19, library_bytes: 150_000, ..base };
     for (name, workload) in [
         ("One of 1,024 keys, always the same", base),
@@ -42,6 +46,10 @@ fn main() {
         ("A reading that updates statistics", reading),
         ("The same, 4 runs per batch", Workload { batch_size: 4, ..reading }),
         ("The same, 32 runs per batch", Workload { batch_size: 32, ..reading }),
+        ("A reading after a pause", Workload { pause: PAUSE, ..reading }),
+        ("32 readings after a pause", Workload { batch_size: 32, pause: PAUSE, ..reading }),
+        ("A window of samples, 32 per batch", Workload { batch_size: 32, ..window }),
+        ("A window of samples after a pause", Workload { pause: PAUSE, ..window }),
         (
             "Keys from the payload, 32 per batch",
             Workload { has_varying_key: true, batch_size: 32, ..base },
@@ -91,6 +99,9 @@ fn create_invocation(
     } else if workload.is_reading {
         let (probe, fraction) = (index % 300, index % 97);
         ("record", format!(r#"{{"probe":{probe},"temperature":21.{fraction},"timeMs":{index}}}"#))
+    } else if workload.is_window {
+        let sample = format!(r#"{{"kind":"ph","value":6.{}}}"#, index % 97);
+        ("smooth", format!(r#"{{"device":{{"name":"probe-a","battery":87}},"sample":{sample}}}"#))
     } else {
         ("add", format!(r#"{{"key":"{key:063}","amount":1}}"#))
     };
@@ -106,6 +117,8 @@ fn measure_workload(workload: Workload) -> String {
         let indexes = batch_index * batch_size..(batch_index + 1) * batch_size;
         let (invocations, keys): (Vec<_>, Vec<_>) =
             indexes.map(|index| create_invocation(&mut driver, workload, index)).unzip();
+        // As a node's event loop does when it becomes idle.
+        release_expired_pin();
         std::thread::sleep(workload.pause);
         let start_time = Instant::now();
         if batch_size > 1 {

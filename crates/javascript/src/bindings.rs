@@ -18,7 +18,8 @@ use cellswarm_types::{CellError, CellSend, EmittedEvent, ErrorCode, TimerSchedul
 use rquickjs::{CString, Ctx, Exception, FromJs, Function, Object, TypedArray, Value};
 
 use crate::channel::MAX_CALL_BYTES;
-use crate::json::{EncodeError, copy_json, encode_value, format_value};
+use crate::json::{EncodeError, decode_value, encode_value, format_value};
+use crate::raw::{NativeFunction, RawContext, RawValue, ValueKind};
 use crate::remote_transaction::RemoteTransaction;
 
 pub struct HostState {
@@ -69,7 +70,7 @@ pub fn send_command(
 /// Fails the run if JSON would lose a part of `value`. `root` names `value` in that error.
 pub fn encode_json(
     state: &SharedHostState,
-    value: &Value,
+    value: &RawValue,
     root: fmt::Arguments,
 ) -> rquickjs::Result<Vec<u8>> {
     let message = match encode_value(value, MAX_CALL_BYTES) {
@@ -78,7 +79,11 @@ pub fn encode_json(
         Err(EncodeError::Lost(lost_value)) => lost_value.format_message(&root.to_string()),
         Err(EncodeError::TooLong) => format!("{root} has over {MAX_CALL_BYTES} bytes of JSON"),
     };
-    Err(fail_run(value.ctx(), state, ErrorCode::HandlerError.with_message(message)))
+    Err(fail_run(
+        value.clone().into_value().ctx(),
+        state,
+        ErrorCode::HandlerError.with_message(message),
+    ))
 }
 
 /// Encodes an omitted payload as empty text, which the receiving method sees as `undefined`.
@@ -87,7 +92,11 @@ fn encode_payload(
     payload: &Value,
     root: fmt::Arguments,
 ) -> rquickjs::Result<Vec<u8>> {
-    if payload.is_undefined() { Ok(Vec::new()) } else { encode_json(state, payload, root) }
+    if payload.is_undefined() {
+        Ok(Vec::new())
+    } else {
+        encode_json(state, &RawValue::from_value(payload), root)
+    }
 }
 
 /// Fails for a lone surrogate.
@@ -170,23 +179,60 @@ fn define_run_functions<'js>(host: &Object<'js>, state: &SharedHostState) -> rqu
     })
 }
 
+/// Passes the text of `key` to `body`. Fails for a lone surrogate, and for any other type.
+fn read_key<T>(
+    key: &RawValue,
+    body: impl FnOnce(&str) -> rquickjs::Result<T>,
+) -> rquickjs::Result<T> {
+    if key.get_kind() != ValueKind::String {
+        return Err(rquickjs::Error::new_from_js(key.clone().into_value().type_name(), "string"));
+    }
+    key.read_text(|bytes| body(str::from_utf8(bytes)?))?
+}
+
+/// `state.get`. Nearly every run calls it and `state.put`, so they bypass the conversions of rquickjs.
+struct GetValue(SharedHostState);
+
+impl NativeFunction for GetValue {
+    fn call<'js>(
+        &self,
+        context: &Ctx<'js>,
+        [key, _]: [&RawValue<'js>; 2],
+    ) -> rquickjs::Result<RawValue<'js>> {
+        let result = read_key(key, |key| {
+            call_host(context, &self.0, |transaction| {
+                Ok(transaction.get_value(key)?.map(|json| decode_value(context, json)))
+            })
+        })?;
+        let Some(result) = result else { return Ok(key.context.create_undefined()) };
+        result.or_else(|json| json.parse_with_quickjs(context))
+    }
+}
+
+struct PutValue(SharedHostState);
+
+impl NativeFunction for PutValue {
+    fn call<'js>(
+        &self,
+        context: &Ctx<'js>,
+        [key, value]: [&RawValue<'js>; 2],
+    ) -> rquickjs::Result<RawValue<'js>> {
+        read_key(key, |key| {
+            let json = encode_json(&self.0, value, format_args!("state[{key:?}]"))?;
+            send_command(context, &self.0, Command::PutValue { key, value: Slice(&json) })
+        })?;
+        Ok(key.context.create_undefined())
+    }
+}
+
 fn define_state_functions<'js>(
     host: &Object<'js>,
     state: &SharedHostState,
 ) -> rquickjs::Result<()> {
+    let raw_context = RawContext::new(host.ctx());
+    host.set("getValue", raw_context.create_function(GetValue(state.clone()))?.into_value())?;
+    host.set("putValue", raw_context.create_function(PutValue(state.clone()))?.into_value())?;
     define_functions!(host, context, state, {
-        fn getValue(key: CString<'js>) {
-            let key = convert_to_text(&key)?;
-            let json = call_host(context, state, |transaction| {
-                Ok(transaction.get_value(key)?.map(copy_json))
-            })?;
-            json.map(|json| context.json_parse(json)).transpose()
-        }
-        fn putValue(key: CString<'js>, value: Value<'js>) {
-            let key = convert_to_text(&key)?;
-            let json = encode_json(state, &value, format_args!("state[{key:?}]"))?;
-            send_command(context, state, Command::PutValue { key, value: Slice(&json) })
-        }
         fn deleteValue(key: CString<'js>) {
             send_command(context, state, Command::DeleteValue { key: convert_to_text(&key)? })
         }
@@ -234,7 +280,12 @@ fn define_effect_functions<'js>(
                     call_host(context, state, |_| check_effect_payload(text.as_bytes()))?;
                     Bytes::copy_from_slice(convert_to_text(&text)?.as_bytes())
                 } else {
-                    encode_json(state, &value, format_args!("event {name}: {role}"))?.into()
+                    encode_json(
+                        state,
+                        &RawValue::from_value(&value),
+                        format_args!("event {name}: {role}"),
+                    )?
+                    .into()
                 })
             };
             let payload = encode(payload, "payload")?;

@@ -11,13 +11,15 @@ use serde::{Deserialize, Serialize};
 use crate::bundle::{SourceFile, decode_bundle};
 use crate::exception::{SourceMap, describe_exception};
 use crate::exports::FunctionPosition;
+use crate::image_hints::ImageHints;
 use crate::modules::{CompiledFile, EmptyImports, format_module_name};
 use crate::payload_type::{PayloadTypes, extract_payload_types};
 use crate::sandbox::{Sandbox, create_runtime};
 use crate::transpile::{FunctionMap, TranspiledSource, normalize_source, transpile_source};
 
 /// In order of evaluation. The last module returns the `Cell`.
-const PRELUDE_SOURCES: [(&str, &str); 5] = [
+const PRELUDE_SOURCES: [(&str, &str); 6] = [
+    ("warm-up", include_str!("prelude/warm-up.js")),
     ("loading", include_str!("prelude/loading.js")),
     ("options", include_str!("prelude/options.js")),
     ("date", include_str!("prelude/date.js")),
@@ -32,6 +34,7 @@ pub struct ScriptCode {
     /// An encoded [`SourceMap`], which is decoded only to report an exception.
     pub line_map: bytes::Bytes,
     pub payload_types: PayloadTypes,
+    pub hints: ImageHints,
 }
 
 /// The bytecode of each prelude module.
@@ -54,6 +57,7 @@ pub fn compile_script(source: &str, prelude: &Prelude) -> Result<CompiledScript,
             .map_err(|failure| create_module_error(failure.error.message))?
             .describe_exports();
     code.payload_types = describe_payloads(&files, &mut description.methods, &positions);
+    code.payload_types.add_key_lists(&mut code.hints);
     Ok(CompiledScript { code: codec::encode(&code).into(), description })
 }
 
@@ -94,16 +98,21 @@ pub fn compile_files(files: &[SourceFile]) -> Result<ScriptCode, String> {
 pub fn compile_files_from(files: &[SourceFile], entry_index: usize) -> Result<ScriptCode, String> {
     let mut compiled_files: Vec<_> = files.iter().map(|_| CompiledFile::default()).collect();
     let (mut map, mut pending_indexes) = (SourceMap::new(), vec![entry_index]);
+    let mut hints = ImageHints::default();
+    PRELUDE_SOURCES.iter().for_each(|(_, source)| hints.add_member_names(source));
     while let Some(index) = pending_indexes.pop() {
         if map.contains_key(&index) {
             continue;
         }
         let (file, compiled) = (&files[index], &mut compiled_files[index]);
-        let TranspiledSource { javascript, line_map, imports, .. } = if file.is_dependency {
-            wrap_dependency(file)
-        } else {
-            transpile_source(file).map_err(|error| file.describe_error(error))?
-        };
+        let TranspiledSource { javascript, line_map, imports, key_lists, .. } =
+            if file.is_dependency {
+                wrap_dependency(file)
+            } else {
+                transpile_source(file).map_err(|error| file.describe_error(error))?
+            };
+        hints.add_member_names(&javascript);
+        key_lists.into_iter().for_each(|keys| hints.add_key_list(keys.into_iter()));
         for specifier in imports {
             let target = *file.imports.get(&specifier).ok_or_else(|| {
                 file.describe_error(format!(
@@ -118,7 +127,7 @@ pub fn compile_files_from(files: &[SourceFile], entry_index: usize) -> Result<Sc
         compiled.bytecode = bytecode.map_err(|error| file.describe_error(error))?.into();
     }
     let (line_map, payload_types) = (codec::encode(&map).into(), PayloadTypes::default());
-    Ok(ScriptCode { files: compiled_files, line_map, payload_types })
+    Ok(ScriptCode { files: compiled_files, line_map, payload_types, hints })
 }
 
 /// Marks the top-level code of `file`, which is JavaScript, for prelude/loading.js.

@@ -1,10 +1,11 @@
 //! Reads and validates the exports of a module, which `cell.d.ts` lists.
 
 use cellswarm_engine::Method;
-use rquickjs::{Exception, Function, Object, Persistent, Value};
+use rquickjs::{Exception, Function, Object, Value};
 
 use crate::json::format_value;
 use crate::modules::parse_module_name;
+use crate::raw::ImageValue;
 
 /// The start of a function in the generated JavaScript.
 #[derive(Clone, Copy)]
@@ -16,11 +17,11 @@ pub struct FunctionPosition {
 
 pub struct Exports {
     /// The `this` of each method.
-    pub default_export: Persistent<Object<'static>>,
-    pub methods: Vec<(Method, Persistent<Function<'static>>)>,
+    pub default_export: ImageValue,
+    pub methods: Vec<(Method, ImageValue)>,
     /// The position of each of `methods`. A bound or native function has none.
     pub positions: Vec<Option<FunctionPosition>>,
-    pub migration_hook: Option<Persistent<Function<'static>>>,
+    pub migration_hook: Option<ImageValue>,
 }
 
 pub fn read_exports(namespace: &Object) -> rquickjs::Result<Exports> {
@@ -46,13 +47,13 @@ pub fn read_exports(namespace: &Object) -> rquickjs::Result<Exports> {
         let (is_read_only, has_text_payload) =
             (read_only.contains(&name), text_payload.contains(&name));
         let method = Method { name, is_read_only, has_text_payload, ..Method::default() };
-        (method, Persistent::save(context, function))
+        (method, ImageValue::new(&function))
     });
     Ok(Exports {
-        default_export: Persistent::save(context, default_export),
+        default_export: ImageValue::new(&default_export),
         methods: methods.collect(),
         positions,
-        migration_hook: migration_hook.map(|hook| Persistent::save(context, hook)),
+        migration_hook: migration_hook.map(|hook| ImageValue::new(&hook)),
     })
 }
 

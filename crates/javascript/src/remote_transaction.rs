@@ -62,7 +62,7 @@ impl RemoteTransaction {
             random: RandomSequence::new(task.random_seed),
             cache,
             next_state_id: task.next_state_id,
-            read_keys: Vec::with_capacity(MAX_PREDICTED_KEY_BYTES),
+            read_keys: Vec::new(),
             read_count: 0,
             has_missed_value: false,
             has_written_state: false,
@@ -89,6 +89,9 @@ impl RemoteTransaction {
     }
 
     pub fn get_value(&mut self, key: &str) -> Result<Option<&[u8]>, CellError> {
+        if self.cache.is_complete() {
+            return Ok(self.cache.get_entry(key).flatten());
+        }
         if self.read_count < MAX_PREFETCHED_KEYS && key.len() <= MAX_PREDICTED_KEY_BYTES {
             self.read_count += 1;
             codec::encode_into(key, &mut self.read_keys);

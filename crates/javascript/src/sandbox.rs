@@ -1,6 +1,7 @@
 //! A QuickJS runtime that has evaluated one script. It has no I/O.
 
 use std::cell::RefCell;
+use std::mem::ManuallyDrop;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -9,8 +10,7 @@ use cellswarm_engine::{Language, Method, ModuleDescription};
 use cellswarm_handler_api::limits::MAX_MEMORY_BYTES;
 use cellswarm_types::{ErrorCode, codec};
 use rquickjs::context::intrinsic;
-use rquickjs::function::This;
-use rquickjs::{Context, Ctx, Function, Object, Persistent, Runtime, Value, qjs};
+use rquickjs::{Context, Ctx, Function, Object, Runtime, Value, qjs};
 
 use crate::bindings::{
     HostState, SharedHostState, create_host_object, encode_json, fail_run, send_command,
@@ -21,10 +21,11 @@ use crate::cpu_timer::{has_cpu_timer_expired, set_cpu_timer};
 use crate::exception::{Failure, append_stack, create_memory_failure};
 use crate::exports::{Exports, FunctionPosition, read_exports};
 use crate::heap::{HeapImage, ImageBuilder, PoolAllocator, has_allocation_failed};
-use crate::json::copy_json;
+use crate::json::decode_value;
 use crate::modules::{evaluate_module, install_files};
 use crate::payload_type::PayloadTypes;
 use crate::promises::{fail_on_unhandled_rejection, settle_value, track_rejections};
+use crate::raw::{ImageValue, RawContext, RawValue, ValueKind};
 use crate::remote_transaction::RemoteTransaction;
 use crate::state_cache::StateCache;
 
@@ -53,8 +54,8 @@ pub type Intrinsics = (
 /// The values must be dropped before `context`, and that before `image`.
 pub struct Sandbox {
     /// Keeps the native functions alive. If a run freed one, the image would refer to a freed closure.
-    _host: Persistent<Object<'static>>,
-    cell: Persistent<Value<'static>>,
+    _host: ImageValue,
+    cell: ImageValue,
     exports: Exports,
     context: Context,
     image: HeapImage,
@@ -68,7 +69,7 @@ pub struct Sandbox {
 impl Sandbox {
     /// Runs the top-level code of `code`, an encoded [`ScriptCode`].
     pub fn load_module(prelude: &Prelude, code: &[u8], zone: Arc<str>) -> Result<Self, Failure> {
-        let ScriptCode { files, line_map, payload_types } =
+        let ScriptCode { files, line_map, payload_types, hints } =
             codec::decode(code).expect("this executable encoded the code");
         let builder = ImageBuilder::new();
         let context = Runtime::new_with_alloc(PoolAllocator)
@@ -80,10 +81,12 @@ impl Sandbox {
         let (_host, cell, exports) = context.with(|context| {
             fail_on_unhandled_rejection(&context, &line_map, || {
                 let host = create_host_object(&context, &state)?;
+                host.set("memberNames", hints.member_names)?;
+                host.set("keyLists", hints.key_lists)?;
                 let cell = evaluate_prelude(&context, prelude, &host)?;
                 let exports = read_exports(&evaluate_module(&context, &entry_point)?)?;
                 context.eval::<(), _>(TABLE_RESERVATION)?;
-                Ok((Persistent::save(&context, host), Persistent::save(&context, cell), exports))
+                Ok((ImageValue::new(&host), ImageValue::new(&cell), exports))
             })
         })?;
         runtime.run_gc();
@@ -164,18 +167,24 @@ impl Sandbox {
             let error = ErrorCode::HandlerError.with_message(format!("invalid payload: {cause}"));
             fail_run(context, &self.state, error)
         })?;
-        let cell = self.cell.clone().restore(context)?;
+        // SAFETY: all values of `self` belong to `context`.
+        let borrow_value = |value: &ImageValue| unsafe { value.borrow_value(context) };
+        // The restoration of the heap frees the payload and the reply.
+        let (cell, payload) = (borrow_value(&self.cell), ManuallyDrop::new(payload));
         if let Some((hook, source)) = self.exports.migration_hook.as_ref().zip(migration_source) {
-            settle_value(hook.clone().restore(context)?.call((&cell, source))?)?;
+            let (this, source) =
+                (cell.context.create_undefined(), cell.context.create_number(source.into()));
+            settle_value(borrow_value(hook).call_function(&this, [&cell, &source])?.into_value())?;
         }
         send_command(
             context,
             &self.state,
             Command::BeginMethod { is_read_only: method.is_read_only },
         )?;
-        let this = This(self.exports.default_export.clone().restore(context)?);
-        let reply = settle_value(function.clone().restore(context)?.call((this, cell, payload))?)?;
-        let reply = if reply.is_undefined() {
+        let this = borrow_value(&self.exports.default_export);
+        let reply = borrow_value(function).call_function(&this, [&cell, &payload])?;
+        let reply = ManuallyDrop::new(RawValue::from_value(&settle_value(reply.into_value())?));
+        let reply = if reply.get_kind() == ValueKind::Undefined {
             "null".into()
         } else {
             encode_json(&self.state, &reply, format_args!("reply"))?
@@ -189,14 +198,14 @@ impl Sandbox {
         context: &Ctx<'js>,
         method: &Method,
         payload: &[u8],
-    ) -> rquickjs::Result<Result<Value<'js>, String>> {
+    ) -> rquickjs::Result<Result<RawValue<'js>, String>> {
         let Ok(text) = str::from_utf8(payload) else { return Ok(Err("it is not UTF-8".into())) };
         let value = match text.strip_prefix('\u{feff}').unwrap_or(text) {
-            _ if method.has_text_payload => {
-                rquickjs::String::from_str(context.clone(), text)?.into()
-            }
-            "" => Value::new_undefined(context.clone()),
-            json => match context.json_parse(copy_json(json.as_bytes())) {
+            _ if method.has_text_payload => RawContext::new(context).create_string(text)?,
+            "" => RawContext::new(context).create_undefined(),
+            json => match decode_value(context, json.as_bytes())
+                .or_else(|json| json.parse_with_quickjs(context))
+            {
                 Ok(value) => value,
                 Err(rquickjs::Error::Exception) => return catch_syntax_error(context).map(Err),
                 Err(error) => return Ok(Err(error.to_string())),

@@ -6,9 +6,9 @@
 //! ID to a table only with exactly the writes of the run that produced it.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound;
 
 use cellswarm_engine::script::protocol::{Command, StateExcerpt};
+use cellswarm_handler_api::{StateKey, scan_prefix};
 use cellswarm_types::ContentId;
 
 const MAX_RETAINED_BYTES: usize = 1 << 20;
@@ -20,7 +20,7 @@ const ENTRY_OVERHEAD_BYTES: usize = 128;
 pub struct StateCache {
     pub id: ContentId,
     /// `None` means that the key is absent. Only an excerpt adds such entries.
-    entries: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    entries: BTreeMap<StateKey, Option<Vec<u8>>>,
     byte_count: usize,
     /// True if every key that is not in `entries` is absent.
     is_complete: bool,
@@ -36,29 +36,31 @@ fn count_entry_bytes(key: &[u8], value: &Option<Vec<u8>>) -> usize {
 impl StateCache {
     /// Returns `None` if it is unknown whether `key` has a value.
     pub fn get_entry(&self, key: &str) -> Option<Option<&[u8]>> {
-        self.entries.get(key.as_bytes()).map(Option::as_deref).or(self.is_complete.then_some(None))
+        self.entries
+            .get(&StateKey::new(key.as_bytes()))
+            .map(Option::as_deref)
+            .or(self.is_complete.then_some(None))
     }
 
-    pub fn list_keys(&self, prefix: &str) -> Option<impl Iterator<Item = &[u8]>> {
-        let prefix = self.is_complete.then_some(prefix.as_bytes())?;
-        let entries = self.entries.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
-        let matches = entries.take_while(move |(key, _)| key.starts_with(prefix));
-        Some(matches.filter(|(_, value)| value.is_some()).map(|(key, _)| &key[..]))
+    pub fn list_keys<'a>(&'a self, prefix: &'a str) -> Option<impl Iterator<Item = &'a [u8]>> {
+        let matches = scan_prefix(&self.entries, self.is_complete.then_some(prefix.as_bytes())?);
+        Some(matches.filter(|(_, value)| value.is_some()).map(|(key, _)| key))
     }
 
     pub fn insert_entry(&mut self, key: &[u8], value: Option<Vec<u8>>) {
         self.byte_count += count_entry_bytes(key, &value);
-        match self.entries.get_mut(key) {
-            Some(entry) => {
-                self.byte_count -= count_entry_bytes(key, &std::mem::replace(entry, value))
-            }
-            None => _ = self.entries.insert(key.to_vec(), value),
+        if let Some(previous) = self.entries.insert(StateKey::new(key), value) {
+            self.byte_count -= count_entry_bytes(key, &previous);
         }
     }
 
     /// Declares that every entry of the state has been inserted.
     pub fn mark_complete(&mut self) {
         self.is_complete = true;
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
     }
 
     /// Returns true if fetching the whole state is cheaper than further queries.
@@ -86,7 +88,7 @@ impl StateCache {
     }
 
     fn remove_entry(&mut self, key: &[u8]) -> Option<Vec<u8>> {
-        let value = self.entries.remove(key)?;
+        let value = self.entries.remove(&StateKey::new(key))?;
         self.byte_count -= count_entry_bytes(key, &value);
         value
     }

@@ -20,7 +20,7 @@ use crate::sandbox::Sandbox;
 use crate::state_cache::{RetainedCaches, StateCache};
 
 /// No run of a batch starts after this, so that the batch ends while the event loop still waits.
-const MAX_BATCH_CPU_TIME: Duration = Duration::from_millis(2);
+const MAX_BATCH_CPU_TIME: Duration = Duration::from_millis(4);
 
 /// Serves tasks from standard input until the node closes it or exits.
 pub fn serve_requests() -> io::Result<()> {

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
@@ -16,8 +16,8 @@ use crate::recorder::Measurements;
 use crate::worker::Worker;
 use crate::{Phase, PhaseReport, Target, Verification, Workload};
 
-/// Call `create_cells` once, then `run_phase` any number of times, then `verify_counters`.
-/// After it is dropped, each thread exits when its current command ends.
+/// Call `create_cells` or `read_initial_counters` once, then `run_phase` any number of times, then
+/// `verify_counters`. After it is dropped, each thread exits when its current command ends.
 pub struct LoadGenerator {
     command_senders: Vec<mpsc::Sender<Command>>,
     created_count: Arc<AtomicU64>,
@@ -25,6 +25,7 @@ pub struct LoadGenerator {
 
 enum Command {
     CreateCells(Arc<AtomicU64>, oneshot::Sender<Result<()>>),
+    ReadInitialCounters(oneshot::Sender<Result<()>>),
     RunPhase(Phase, Instant, oneshot::Sender<Measurements>),
     VerifyCounters(oneshot::Sender<Verification>),
 }
@@ -65,6 +66,11 @@ impl LoadGenerator {
         results.await?.into_iter().collect()
     }
 
+    /// Replaces `create_cells` for cells that exist.
+    pub async fn read_initial_counters(&self) -> Result<()> {
+        self.broadcast_command(Command::ReadInitialCounters).await?.into_iter().collect()
+    }
+
     /// The progress of `create_cells`.
     pub fn get_created_count(&self) -> u64 {
         self.created_count.load(Ordering::Relaxed)
@@ -82,6 +88,20 @@ impl LoadGenerator {
         let measurements =
             results.await?.into_iter().reduce(Measurements::merge).unwrap_or_default();
         Ok(PhaseReport::new(&phase, wall_time + delay + phase.warm_up, measurements))
+    }
+
+    /// Doubles `rate` until a third of it goes unanswered, and returns the highest goodput. Each
+    /// rate is measured for `step_duration`, after half of that as a warm-up.
+    pub async fn measure_capacity(&self, mut rate: f64, step_duration: Duration) -> Result<f64> {
+        let mut capacity = 0.0;
+        loop {
+            let phase = Phase { warm_up: step_duration / 2, ..Phase::new(rate, step_duration) };
+            capacity = self.run_phase(phase).await?.summary.throughput.max(capacity);
+            if capacity * 3.0 < rate * 2.0 {
+                return Ok(capacity);
+            }
+            rate *= 2.0;
+        }
     }
 
     pub async fn verify_counters(&self) -> Result<Verification> {
@@ -116,6 +136,9 @@ async fn serve_commands(
         match command {
             Command::CreateCells(created_count, sender) => {
                 let _ = sender.send(worker.create_cells(&created_count).await);
+            }
+            Command::ReadInitialCounters(sender) => {
+                let _ = sender.send(worker.read_initial_counters().await);
             }
             Command::RunPhase(phase, start_time, sender) => {
                 let _ = sender.send(worker.run_phase(&mut sampler, phase, start_time).await);

@@ -14,6 +14,7 @@ mod report;
 mod search;
 mod swarm_target;
 mod target;
+mod thread_target;
 mod worker;
 mod workload;
 

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures_util::FutureExt;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -19,19 +20,18 @@ use crate::{Failure, Phase, Target, Verification, Workload};
 const MAX_OUTSTANDING_MESSAGES: usize = 200_000;
 const BACKLOG_ERROR_CODE: &str = "generator_backlog";
 /// A generator that is behind its schedule lets the message tasks run after this many arrivals.
-const MAX_ARRIVALS_PER_YIELD: usize = 256;
+/// Tokio runs 61 tasks per yield, so with more arrivals the answers would wait in a growing queue.
+const MAX_ARRIVALS_PER_YIELD: usize = 24;
 /// How long an unknown outcome, a creation or a final read is retried.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Quick refusals double the period of a retry up to this. Otherwise the retries after a fault would
-/// exceed the offered rate, and saturate the generator.
-const MAX_RETRY_PERIOD: Duration = Duration::from_millis(1600);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Worker<T> {
     target: T,
     cell_numbers: Vec<u64>,
     setup_concurrency: usize,
+    read_concurrency: usize,
     ledgers: Vec<RefCell<Ledger>>,
     /// The violations found while traffic runs.
     verification: RefCell<Verification>,
@@ -68,23 +68,50 @@ impl<T: Target> Worker<T> {
             ledgers: cell_numbers.iter().map(|_| RefCell::default()).collect(),
             cell_numbers,
             setup_concurrency: workload.setup_concurrency,
+            read_concurrency: workload.read_concurrency,
             verification: RefCell::default(),
         }
     }
 
     pub async fn create_cells(&self, created_count: &AtomicU64) -> Result<()> {
-        let cells = stream::iter(self.cell_numbers.iter().zip(&self.ledgers)).map(Ok);
-        let create_cell = async |(&cell_number, ledger): (&u64, &RefCell<Ledger>)| {
-            let deadline = Instant::now() + RETRY_TIMEOUT;
-            let result =
-                retry_until(deadline, async || self.target.create_cell(cell_number).await).await;
-            ledger.replace(Ledger::new(
-                result.with_context(|| format!("cannot create cell {cell_number}"))?,
-            ));
+        self.initialize_ledgers(self.setup_concurrency, async |cell_number| {
+            let value = self.target.create_cell(cell_number).await?;
             created_count.fetch_add(1, Ordering::Relaxed);
+            Ok(value)
+        })
+        .await
+    }
+
+    pub async fn read_initial_counters(&self) -> Result<()> {
+        let read_counter = async |cell_number| self.target.read_counter(cell_number).await;
+        self.initialize_ledgers(self.read_concurrency, read_counter).await
+    }
+
+    async fn initialize_ledgers(
+        &self,
+        concurrency: usize,
+        get_counter: impl AsyncFn(u64) -> Result<u64, Failure>,
+    ) -> Result<()> {
+        let cells = stream::iter(self.cell_numbers.iter().zip(&self.ledgers)).map(Ok);
+        let success_count = std::cell::Cell::new(0u64);
+        let initialize_ledger = async |(&cell_number, ledger): (&u64, &RefCell<Ledger>)| {
+            // The concurrent requests collect at the slowest host, which may refuse most of them.
+            let result = loop {
+                let (deadline, previous_count) =
+                    (Instant::now() + RETRY_TIMEOUT, success_count.get());
+                match retry_until(deadline, async || get_counter(cell_number).await).await {
+                    Err(failure)
+                        if failure.is_transient && success_count.get() > previous_count => {}
+                    result => break result,
+                }
+            };
+            success_count.update(|count| count + 1);
+            ledger.replace(Ledger::new(
+                result.with_context(|| format!("cannot set up cell {cell_number}"))?,
+            ));
             Ok(())
         };
-        cells.try_for_each_concurrent(self.setup_concurrency, create_cell).await
+        cells.try_for_each_concurrent(concurrency, initialize_ledger).await
     }
 
     /// Sends traffic from `start_time`, and waits for every answer and every resolution.
@@ -141,7 +168,7 @@ impl<T: Target> Worker<T> {
             self.cell_numbers.iter().enumerate().take_while(|_| Instant::now() < deadline.get());
         let results: Vec<_> = stream::iter(cells)
             .map(verify_cell)
-            .buffer_unordered(self.setup_concurrency)
+            .buffer_unordered(self.read_concurrency)
             .collect()
             .await;
         let mut verification = self.verification.borrow().clone();
@@ -164,11 +191,11 @@ impl<T: Target> Worker<T> {
             return message.record_answer(Some(BACKLOG_ERROR_CODE));
         }
         match action {
-            Action::Read => spawn_local(self.clone().run_read(message)),
+            Action::Read => start_task(self.clone().run_read(message)),
             Action::Write { sender_index, is_duplicated } => {
-                spawn_local(self.clone().run_write(message, sender_index, is_duplicated))
+                start_task(self.clone().run_write(message, sender_index, is_duplicated))
             }
-        };
+        }
     }
 
     async fn run_read(self: Rc<Self>, message: TimedMessage) {
@@ -242,6 +269,14 @@ impl<T: Target> Worker<T> {
     }
 }
 
+/// A message that is refused at once needs no task. That lets a thread offer a higher rate.
+fn start_task(task: impl Future<Output = ()> + 'static) {
+    let mut task = Box::pin(task);
+    if task.as_mut().now_or_never().is_none() {
+        spawn_local(task);
+    }
+}
+
 fn is_outcome_unknown<V>(result: &Result<V, Failure>) -> bool {
     matches!(result, Err(Failure { is_outcome_unknown: true, .. }))
 }
@@ -251,13 +286,10 @@ async fn retry_until<V>(
     deadline: Instant,
     mut operation: impl AsyncFnMut() -> Result<V, Failure>,
 ) -> Result<V, Failure> {
-    let mut period = RETRY_DELAY;
     loop {
-        let start_time = Instant::now();
         match operation().await {
             Err(failure) if failure.is_transient && Instant::now() < deadline => {
-                sleep_until((start_time + period).max(Instant::now() + RETRY_DELAY)).await;
-                period = MAX_RETRY_PERIOD.min(period * 2);
+                sleep(RETRY_DELAY).await
             }
             result => return result,
         }

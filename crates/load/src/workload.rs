@@ -34,8 +34,11 @@ pub struct Workload {
     #[serde(skip)]
     pub burst_period: Duration,
     pub thread_count: usize,
-    /// The number of concurrent requests per thread while cells are created or verified.
+    /// The number of concurrent requests per thread while cells are created.
     pub setup_concurrency: usize,
+    /// The same while the counters of all cells are read.
+    #[serde(skip)]
+    pub read_concurrency: usize,
     pub seed: u64,
 }
 
@@ -53,6 +56,7 @@ impl Workload {
             burst_period: Duration::from_secs(1),
             thread_count: 1,
             setup_concurrency: 64,
+            read_concurrency: 64,
             seed: 0,
         }
     }

@@ -160,6 +160,10 @@ impl Member {
         Self { liveness, liveness_time, ..self.clone() }
     }
 
+    pub(crate) fn with_live_incarnation(&self, incarnation: Incarnation) -> Self {
+        Self { incarnation, ..self.with_liveness(Liveness::Alive, 0) }
+    }
+
     /// Compares two records of one replica. The order is total, so all tables converge.
     pub(crate) fn is_newer_than(&self, other: &Self) -> bool {
         let get_key = |member: &Self| (member.name_generation, member.incarnation, member.liveness);

@@ -86,6 +86,10 @@ impl MemberTable {
         self.get_member(replica).is_some_and(Member::is_alive)
     }
 
+    pub fn is_down(&self, replica: ReplicaId) -> bool {
+        self.down_replicas.contains(&replica)
+    }
+
     pub fn get_status(&self, now: Timestamp, replica: ReplicaId) -> PeerStatus {
         let Some(entry) = self.entries.get(&replica) else { return PeerStatus::Unknown };
         match entry.member.mode {

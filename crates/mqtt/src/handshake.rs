@@ -199,7 +199,8 @@ async fn open_session(session: Arc<Session>, connect: &Connect) -> Result<Admiss
         expiry_seconds,
         will: will.clone(),
         arrival_time: server.get_swarm_time(),
-        is_provisional: false,
+        provisional_epoch: None,
+        attempted_epoch: Default::default(),
     };
     let claim_timeout = if connect.clean_start { CLAIM_TIMEOUT } else { RESUMING_CLAIM_TIMEOUT };
     let may_resume = !connect.clean_start && !connect.client_id.is_empty();
@@ -233,9 +234,8 @@ async fn open_session(session: Arc<Session>, connect: &Connect) -> Result<Admiss
                     // so only the record may say that.
                     let is_present = may_resume && (expiry_seconds > 0 || filters.is_some());
                     session.relies_on_stored_session.store(is_present, Ordering::Relaxed);
-                    request.is_provisional = true;
                     (
-                        request.get_provisional_epoch()?,
+                        request.assign_provisional_epoch()?,
                         is_present,
                         Some(async move { request.claim_record().await }.boxed()),
                         filters,

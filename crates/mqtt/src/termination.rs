@@ -59,6 +59,10 @@ impl Termination {
         if server.shutdown.is_cancelled() {
             drain_publishes(link, &mut publishes).await;
         }
+        // The client's next connection makes its own claim, which this one would only delay.
+        if reason == Some(CloseReason::new_isolation()) && !self.has_declared_will {
+            link.record.abandon_claim();
+        }
         if let Some(reason) = reason {
             let CloseReason { code, message } = self.verify_reason(&link.session, reason).await;
             tracing::info!(
@@ -85,7 +89,7 @@ impl Termination {
         // A QoS 0 client may disconnect right after its publish.
         drain_publishes(link, &mut publishes).await;
         if let Some(delay) = self.end_session(link).await {
-            server.sweeper.schedule_sweep(link.session.client_key.get_shard_index(), delay);
+            server.sweeper.schedule_client_sweep(link.session.client_key, delay);
         }
     }
 
@@ -116,13 +120,16 @@ impl Termination {
         };
         let delay_seconds =
             self.will.as_ref().map_or(0, |will| will.delay_seconds.min(self.expiry_seconds));
+        // Any other record only takes space, so the next periodic sweep is soon enough.
+        let sweep_delay =
+            (self.has_declared_will || link.record.is_persistent()).then_some(OPERATION_TIMEOUT);
         let mut disconnection = pin!(self.record_disconnection(link));
         let mut may_skip_record = delay_seconds == 0;
         let result = loop {
             if let Ok(result) = timeout(OPERATION_TIMEOUT, &mut disconnection).await {
                 break result;
             } else if !self.has_declared_will || session.has_successor() {
-                return Some(OPERATION_TIMEOUT);
+                return sweep_delay;
             } else if let Some(will) = self.will.as_ref().filter(|_| may_skip_record)
                 && run_will(will).await.is_ok()
             {
@@ -166,14 +173,30 @@ impl Termination {
     /// Returns the new value of the owner, unless the client has no record.
     async fn record_disconnection(&self, link: &mut Link) -> Result<Option<Owner>, CellError> {
         let disconnect_time = Some(link.session.server.control.node().read_clock().get_instant());
-        let Some(connected) = link.record.flush_changes().await? else { return Ok(None) };
+        let record = link.session.get_record();
+        let (connected, expiry_seconds) = match link.record.flush_changes().await {
+            Ok(Some(owner)) => (owner, self.expiry_seconds),
+            Ok(None) => return Ok(None),
+            // A claim or batch that fails can leave a stored will, which DISCONNECT must still discard.
+            Err(error)
+                if error.code != ErrorCode::Conflict
+                    && self.has_declared_will
+                    && self.will.is_none() =>
+            {
+                let stored = retry_transient(|| record.read_owner()).await?;
+                let owner = stored
+                    .filter(|owner| owner.connection_id == self.connection_id)
+                    .ok_or(error)?;
+                (owner, owner.expiry_seconds.min(self.expiry_seconds))
+            }
+            Err(error) => return Err(error),
+        };
         let owner = Owner {
             disconnect_time,
-            expiry_seconds: self.expiry_seconds,
+            expiry_seconds,
             will_delay_seconds: self.will.as_ref().map(|will| will.delay_seconds),
             ..connected
         };
-        let record = link.session.get_record();
         retry_transient(|| record.replace_owner(&connected, &owner)).await?;
         Ok(Some(owner))
     }

@@ -7,8 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cellswarm_engine::TypeRegistry;
 use cellswarm_membership::{Genesis, Member, Mode};
-use cellswarm_protocol::OverloadPolicy;
-use cellswarm_protocol::ReplicaSummary;
+use cellswarm_protocol::{OfferedCall, OverloadPolicy, ReplicaSummary, Screening};
 use cellswarm_runtime::PeerCall;
 use cellswarm_storage::{NamedFiles, StorageResult, StorageStatistics};
 use cellswarm_transport::SwarmKey;
@@ -18,7 +17,6 @@ use cellswarm_types::{
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::RequestGate;
 use crate::event_loop::EventLoop;
 use crate::lifecycle::run_blocking;
 use crate::shared::{
@@ -77,8 +75,21 @@ impl NodeHandle {
         self.queue_request(request, timeout, OverloadPolicy::Wait, channel);
     }
 
-    pub fn get_request_gate(&self) -> &RequestGate {
-        &self.shared.request_gate
+    /// Like [`Self::submit_tagged`], for a call that [`Self::screen_calls`] has just accepted.
+    pub fn submit_tagged_screened(
+        &self,
+        request: Request,
+        timeout: Duration,
+        tag: u64,
+        results: &mpsc::UnboundedSender<TaggedResult>,
+    ) {
+        let channel = ResultChannel::Tagged(tag, results.clone());
+        self.queue_request(request, timeout, OverloadPolicy::Screened, channel);
+    }
+
+    /// Asks admission which of `calls` it has room for. Returns `None` if the node serves no cells.
+    pub async fn screen_calls(&self, calls: Vec<OfferedCall>) -> Option<Screening> {
+        self.run_job(move |event_loop| event_loop.runtime.screen_calls(&calls)).await.ok()?
     }
 
     /// Calls `service` on `peer`, which may be this node. The handler may run more than once.

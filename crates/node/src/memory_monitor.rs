@@ -9,11 +9,13 @@ use cellswarm_types::memory::{
     BYTES_PER_REPLICA, MemoryState, NODE_BYTES, PRESSURE_BYTES, REPLICA_TABLE_BYTES,
     VALUE_CACHE_BYTES,
 };
+use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::NodeHandle;
+use crate::heap::{collapse_into_huge_pages, release_free_pages};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
-/// Child processes and replicas are counted, and free pages released, once in this many samples.
+/// Child processes and replicas are counted, and the pages of the heap adjusted, once in this many samples.
 const SAMPLES_PER_SURVEY: u32 = 20;
 
 /// Global, because memory belongs to the process.
@@ -59,12 +61,16 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
             })
         })
     };
+    let mut collapse = None;
     while let Ok(replica_count) = publish_state().await {
         let extra_table_bytes = (replica_count.map_or(0, |(count, _)| count) * replica_bytes)
             .saturating_sub(table_bytes);
         let threshold_bytes = PRESSURE_BYTES as u64 + extra_cache_bytes + extra_table_bytes;
         if is_under_memory_pressure() {
             release_free_pages();
+        } else if collapse.as_ref().is_none_or(JoinHandle::is_finished) {
+            collapse =
+                Some(spawn_blocking(|| collapse_into_huge_pages(measure_anonymous_bytes("self"))));
         }
         let child_bytes = measure_child_processes();
         for _ in 0..SAMPLES_PER_SURVEY {
@@ -99,13 +105,4 @@ fn measure_anonymous_bytes(pid: &str) -> u64 {
 fn read_kibibyte_field(path: &Path, name: &str) -> Option<u64> {
     let text = fs::read_to_string(path).ok()?;
     Some(text.split_once(name)?.1.split_whitespace().next()?.parse::<u64>().ok()? << 10)
-}
-
-/// Without this, the memory of a past backlog would keep the node under pressure.
-fn release_free_pages() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    // SAFETY: `malloc_trim` takes no pointer, and locks the allocator.
-    unsafe {
-        libc::malloc_trim(0);
-    }
 }

@@ -17,7 +17,7 @@ use cellswarm_types::{
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::event_loop::EventLoop;
-use crate::{NodeConfig, RequestGate, TaggedResult};
+use crate::{NodeConfig, TaggedResult};
 
 pub const MAX_QUEUED_REQUESTS: usize = 8192;
 
@@ -33,7 +33,6 @@ pub struct Shared {
     pub genesis: watch::Sender<Option<Arc<Genesis>>>,
     pub catalog_version: watch::Sender<u64>,
     pub type_registry: TypeRegistry,
-    pub request_gate: RequestGate,
     pub files: NamedFiles,
     pub file_system: Arc<dyn FileSystem>,
     state: Mutex<MutableState>,
@@ -71,7 +70,6 @@ impl Shared {
             genesis: watch::Sender::default(),
             catalog_version: watch::Sender::default(),
             type_registry: TypeRegistry::default(),
-            request_gate: RequestGate::default(),
             files,
             file_system,
             state: Mutex::new(MutableState {

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use cellswarm_types::{
     CellError, ClockReading, Event, Interest, SubscriberId, SubscriptionCommand, SubscriptionId,
-    Update, UpdateResult,
+    Update, UpdateKind, UpdateResult,
 };
 use tokio::sync::oneshot;
 
@@ -105,9 +105,14 @@ impl Subscriber {
         poll_fn(|context| self.poll_update(context)).await
     }
 
-    /// Returns the updates that have left the node's queues, and are not yet taken.
-    pub fn get_received_updates(&self) -> &VecDeque<Update> {
-        &self.updates
+    /// Counts the memory of the updates that have left the node's queues, and are not yet taken.
+    pub fn count_received_bytes(&self) -> usize {
+        let count_bytes = |update: &Update| match &update.kind {
+            UpdateKind::Batch(batch) => batch.estimate_memory_bytes(),
+            _ => 0,
+        };
+        self.updates.capacity() * size_of::<Update>()
+            + self.updates.iter().map(count_bytes).sum::<usize>()
     }
 
     /// Returns the next update if it arrived together with the last one.

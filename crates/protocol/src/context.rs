@@ -31,6 +31,8 @@ use crate::{Environment, Settings, Statistics};
 
 /// The delay before a run that the engine did not take is offered again.
 pub(crate) const ENGINE_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// 200 ms of a 10 Mbit/s link.
+const MAX_TRANSFER_BACKLOG_BYTES: usize = 256 << 10;
 /// A larger encoding buffer is released after use.
 const MAX_RETAINED_BUFFER_BYTES: usize = 16 << 10;
 
@@ -88,6 +90,8 @@ pub(crate) struct NodeState {
     pub balancer: HostBalancer,
     pub engine_health: EngineHealth,
     pub transition_log: RateBucket,
+    /// Paces the first writes of new cells during a backlog of transfers.
+    pub first_writes: RateBucket,
     pub deliveries: DeliveryRegistry,
     pub batching: Batching,
     pub statistics: Statistics,
@@ -101,6 +105,7 @@ pub(crate) struct NodeState {
     pub event_read_results: Vec<(u64, CellResult)>,
     pub scheduler: Scheduler,
     pub memory: MemoryState,
+    pub is_link_saturated: bool,
     pub cell_schedule: Schedule<CellId>,
     pub deferred_runs: FxHashMap<u64, RunOwner>,
     /// The cells that may have a value in memory, in eviction order.
@@ -169,6 +174,8 @@ impl Context<'_> {
             self.node.awaiting_sync.push_back((position, peer, message));
         } else if peer == self.local_replica() {
             self.node.local_messages.push_back(message);
+        } else if matches!(message, Message::Request(_) | Message::Reply(_)) {
+            self.add_to_bundle(peer, message);
         } else if !self.add_to_batch(peer, &mut message) {
             self.transmit(peer, &message);
         }
@@ -192,6 +199,11 @@ impl Context<'_> {
         is_pending(Priority::Live) || (!is_urgent && is_pending(Priority::Background))
     }
 
+    pub fn has_transfer_backlog(&self, peers: &[ReplicaId]) -> bool {
+        let byte_counts = peers.iter().map(|&peer| self.environment.count_transfer_bytes(peer));
+        byte_counts.sum::<usize>() > MAX_TRANSFER_BACKLOG_BYTES
+    }
+
     /// Returns true if it cancelled a live message about `cell` for which `peer` has no capacity.
     pub fn cancel_deferred_transfer(&mut self, peer: ReplicaId, cell: CellId) -> bool {
         self.environment.cancel_deferred_transfer(peer, get_cell_transfer_key(cell, Priority::Live))
@@ -200,7 +212,7 @@ impl Context<'_> {
     /// Pings `peer`, unless it has just answered or just been pinged.
     pub fn probe_peer(&mut self, peer: ReplicaId) {
         let had_failed = self.has_failed(peer);
-        let is_unreachable = had_failed && self.is_unreachable(peer);
+        let is_unreachable = had_failed && !self.is_alive(peer);
         if peer != self.local_replica()
             && self.node.peers.start_probe(peer, is_unreachable, self.now)
         {

@@ -34,7 +34,10 @@ pub trait Environment: Engine {
     /// True while a multi-packet message with `transfer_key` is queued or unacknowledged.
     fn is_transfer_pending(&self, peer: ReplicaId, transfer_key: u64) -> bool;
 
-    /// Cancels such a message if `peer` has had no capacity for it, and then returns true.
+    /// Returns the remaining bytes of all such messages of live priority.
+    fn count_transfer_bytes(&self, peer: ReplicaId) -> usize;
+
+    /// Cancels such a message if either end has had no capacity for it, and then returns true.
     fn cancel_deferred_transfer(&mut self, peer: ReplicaId, transfer_key: u64) -> bool;
 
     /// Returns how long work currently waits for the CPU, the link or the disk, whichever is longest.

@@ -25,6 +25,9 @@ const MIN_CONGESTION_DURATION: Duration = Duration::from_millis(1500);
 const MIN_CONGESTION_RATE: MessageRate = 200;
 /// The gap below 100 is the hysteresis that prevents oscillation.
 const USABLE_CAPACITY_PERCENT: MessageRate = 85;
+/// After a lasting congestion, a node takes only its own cells for this long. Otherwise the nodes of
+/// an overloaded swarm would exchange cells in each gap of their congestion.
+const RECOVERY_DURATION: Duration = Duration::from_secs(10);
 /// The cause of a low capacity, such as another process, may be gone after this long.
 const CAPACITY_LIFETIME: Duration = Duration::from_secs(300);
 /// A capacity is forgotten once the node's traffic has been halved for this long.
@@ -130,6 +133,12 @@ impl HostBalancer {
         let limit = match (self.congested_since, self.capacity) {
             _ if self.dedicated_until.is_some() => 0,
             (None, None) => MessageRate::MAX,
+            (None, Some(capacity))
+                if !is_preferred
+                    && self.pass_started_at - capacity.measured_at < RECOVERY_DURATION =>
+            {
+                0
+            }
             (None, Some(capacity)) => capacity.hosted_rate / 100 * USABLE_CAPACITY_PERCENT,
             (Some(_), None) if is_preferred => MIN_CONGESTION_RATE,
             (Some(_), _) => 0,
@@ -181,6 +190,17 @@ impl HostBalancer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn recently_congested_node_takes_only_its_own_cells() {
+        let (measured_at, high_traffic_at) = Default::default();
+        let capacity =
+            Capacity { hosted_rate: 900, register_rate: 0, measured_at, high_traffic_at };
+        let mut balancer = HostBalancer { capacity: Some(capacity), ..HostBalancer::default() };
+        assert!(balancer.reserve_capacity(1, true) && !balancer.reserve_capacity(1, false));
+        balancer.pass_started_at = measured_at + RECOVERY_DURATION;
+        assert!(balancer.reserve_capacity(1, false));
+    }
 
     #[test]
     fn declined_invitations_do_not_keep_an_idle_node_limited() {

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use cellswarm_types::{CellId, Timestamp};
+use rustc_hash::FxHashSet;
 
 use crate::context::Context;
 use crate::dormancy::DormantSweep;
@@ -15,6 +16,12 @@ use crate::takeover::Takeovers;
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const TICKS_PER_PASS: usize = 5;
 const MAX_VISITS_PER_TICK: usize = 1000;
+/// Each visit has several cache misses, so a large table is visited more slowly while few of its
+/// replicas need anything.
+const IDLE_VISITS_PER_TICK: usize = 200;
+const IDLE_TICKS_PER_PASS: usize = 50;
+/// A tick is idle if fewer than one in this many visits finds work.
+const IDLE_VISITS_PER_FINDING: usize = 50;
 const ACTIONS_PER_TICK: usize = 48;
 const DRAINING_ACTIONS_PER_TICK: usize = 256;
 /// Keeps the searches during a partition independent of the number of replicas.
@@ -25,6 +32,8 @@ const OVERLOADED_CONCURRENT_REPAIRS: usize = 2;
 /// Every host repairs toward a node that returns, so the hosts share this number of starts per
 /// tick, and of unfinished repairs per lagging node. See journal/congestion.md.
 const SWARM_REPAIR_STARTS_PER_TICK: usize = 256;
+/// With neighbors, a node gets repairs from fewer hosts than this, however large the swarm is.
+const MAX_NEIGHBOR_HOSTS: usize = 32;
 /// A repair that takes longer stops counting against the concurrency limit.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
 /// Cells move only after the placement has been unchanged for this long, so that several joins or
@@ -41,6 +50,7 @@ pub(crate) struct Maintenance {
     takeovers: Takeovers,
     dormant_sweep: DormantSweep,
     unvisited: Vec<CellId>,
+    was_last_tick_idle: bool,
     /// The repairs that the current pass has found, with their counts of current members.
     found_repairs: Vec<(usize, CellId)>,
     /// The unstarted repairs of the previous pass, the most endangered cell last.
@@ -111,8 +121,12 @@ impl Maintenance {
     ) {
         let action_count =
             if context.is_draining() { DRAINING_ACTIONS_PER_TICK } else { ACTIONS_PER_TICK };
-        let visit_count =
-            replicas.iter().len().div_ceil(TICKS_PER_PASS).clamp(1, MAX_VISITS_PER_TICK);
+        let replica_count = replicas.iter().len();
+        let mut visit_count = replica_count.div_ceil(TICKS_PER_PASS).clamp(1, MAX_VISITS_PER_TICK);
+        if self.was_last_tick_idle {
+            visit_count =
+                visit_count.min(IDLE_VISITS_PER_TICK.max(replica_count / IDLE_TICKS_PER_PASS));
+        }
         let search_interval = visit_count.div_ceil(SEARCHING_VISITS_PER_TICK) as u64;
         let allows_optional_move = self.next_optional_move_at <= context.now
             && self.placement.is_some_and(|(version, time)| {
@@ -120,6 +134,7 @@ impl Maintenance {
                     && context.now - time >= OPTIONAL_MOVE_SETTLING_TIME
             });
         let mut budget = MaintenanceBudget { action_count, search_interval, allows_optional_move };
+        let mut finding_count = 0;
         for _ in 0..visit_count {
             let Some(cell) = self.unvisited.pop_if(|_| budget.action_count > 0) else { break };
             let mut may_become_dormant = false;
@@ -129,8 +144,10 @@ impl Maintenance {
                     return self.takeovers.record_failed_peer(host, context.now);
                 }
                 replica.run_maintenance(context, &mut budget);
-                self.found_repairs
-                    .extend(replica.get_repair_priority(context).map(|priority| (priority, cell)));
+                let repair_priority = replica.get_repair_priority(context);
+                self.found_repairs.extend(repair_priority.map(|priority| (priority, cell)));
+                finding_count +=
+                    usize::from(repair_priority.is_some() || replica.awaits_host_check());
                 // A subscriber reads a cell whose host has released it, which would wake it again.
                 may_become_dormant = replica.advance_dormancy(context)
                     && (replica.get_host().is_none() || !subscriptions.has_cell_subscriber(cell));
@@ -139,6 +156,8 @@ impl Maintenance {
                 replicas.make_replica_dormant(context, cell);
             }
         }
+        finding_count += action_count - budget.action_count;
+        self.was_last_tick_idle = finding_count * IDLE_VISITS_PER_FINDING < visit_count;
         if allows_optional_move && !budget.allows_optional_move {
             self.next_optional_move_at = context.now + OPTIONAL_MOVE_INTERVAL;
         }
@@ -173,10 +192,13 @@ impl Maintenance {
         } else {
             MAX_CONCURRENT_REPAIRS
         };
-        if self.queued_repairs.is_empty() {
+        if self.queued_repairs.is_empty() || context.node.peers.is_recovering(now) {
             return;
         }
-        let host_count = context.environment.list_live_peers().len() + 1;
+        let mut host_count = context.environment.list_live_peers().len() + 1;
+        if host_count > MAX_NEIGHBOR_HOSTS && has_few_hosts(replicas) {
+            host_count = MAX_NEIGHBOR_HOSTS;
+        }
         let start_count = SWARM_REPAIR_STARTS_PER_TICK.div_ceil(host_count);
         let limit = limit.min(self.running_repairs.len() + start_count);
         while let Some((_, cell)) =
@@ -194,6 +216,14 @@ impl Maintenance {
             }
         }
     }
+}
+
+/// True if a sample of `replicas` shows that this node shares its cells with few hosts.
+fn has_few_hosts(replicas: &ReplicaTable) -> bool {
+    let sample = replicas.iter().take(2 * MAX_NEIGHBOR_HOSTS);
+    let max_count = sample.len() / 2;
+    FxHashSet::from_iter(sample.map(|replica| replica.record.header().promised.proposer)).len()
+        < max_count
 }
 
 fn balance_hosts(context: &mut Context, replicas: &mut ReplicaTable) {

@@ -8,7 +8,8 @@ use cellswarm_types::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::batching::Batch;
+use crate::batching::{Batch, Bundle};
+use crate::cell::calendar::InitialFloor;
 use crate::proxy::RequestBatch;
 use crate::snapshot::SnapshotPatch;
 use crate::subscription::SubscriptionMessage;
@@ -37,13 +38,17 @@ pub enum Message {
         cell: CellId,
         config: Config,
     },
-    /// Installs the empty value. `config` is the initial config that the directory stores.
+    /// Installs the initial value. `config` and `floor` are those that the directory stores.
     Create {
         name: CellName,
         config: Config,
+        floor: Option<InitialFloor>,
     },
     Subscription(Box<SubscriptionMessage>),
-    Batch(Box<Batch>),
+    Batch(Batch),
+    /// The sender has dropped an abbreviated batch, because it could not restore its subjects.
+    BatchUnresolved,
+    Bundle(Bundle),
     /// Votes for each request of the batch `id` whose bit in `missing_bits` is clear.
     Votes {
         id: u64,
@@ -277,6 +282,7 @@ impl Message {
             self,
             Self::Pong { .. }
                 | Self::Reply(_)
+                | Self::Bundle(Bundle { has_replies: true, .. })
                 | Self::Votes { .. }
                 | Self::Register { body: Accepted { .. } | Confirmed { .. }, .. }
         )
@@ -300,7 +306,7 @@ impl Message {
             },
             Self::Ping { .. } | Self::Pong { .. } | Self::Votes { .. } => Priority::Control,
             Self::Subscription(message) => message.get_priority(),
-            Self::Batch(batch) if !batch.is_write() => Priority::Control,
+            Self::Batch(batch) if !batch.is_write => Priority::Control,
             _ => Priority::Live,
         }
     }

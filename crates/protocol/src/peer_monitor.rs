@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use cellswarm_types::{ReplicaId, Timestamp};
+use cellswarm_types::{RateBucket, ReplicaId, Timestamp};
 use rustc_hash::FxHashMap;
 
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(30);
@@ -27,6 +27,10 @@ const UNREACHABLE_PROBE_INTERVAL_PER_PEER: Duration = Duration::from_millis(20);
 const MAX_UNREACHABLE_PROBE_INTERVAL: Duration = Duration::from_millis(1200);
 /// Peers return together, so after one has returned, that limit is lifted for this long.
 const RECOVERY_PROBE_DURATION: Duration = Duration::from_millis(400);
+/// Each peer that returns makes deferrable work wait for its share of this, while the backlog is served.
+const RECOVERY_TIME_OF_ALL_PEERS: Duration = Duration::from_secs(6);
+const MAX_RECOVERY_TIME_PER_PEER: Duration = Duration::from_millis(250);
+const MAX_RECOVERY_TIME: Duration = Duration::from_millis(2500);
 /// After a slow answer, the next probe waits for this multiple of its delay. Otherwise the pings of
 /// 300 nodes alone keep the link of a congested peer saturated.
 const PAUSE_PER_ANSWER_DELAY: u32 = 8;
@@ -65,6 +69,7 @@ pub(crate) struct PeerMonitor {
     backoff_steps: u32,
     /// When a peer last answered after it had been lost.
     recovered_at: Option<Timestamp>,
+    recovery_time: RateBucket,
 }
 
 fn is_within(time: Option<Timestamp>, now: Timestamp, duration: Duration) -> bool {
@@ -117,6 +122,11 @@ impl PeerMonitor {
         self.backoff_steps > 0
     }
 
+    /// True for a short time after many peers have returned. Work that no answer needs should wait.
+    pub fn is_recovering(&self, now: Timestamp) -> bool {
+        self.recovery_time.get_debt(now) > MAX_RECOVERY_TIME_PER_PEER
+    }
+
     /// Returns true if the caller must now send a ping to `peer`.
     pub fn start_probe(&mut self, peer: ReplicaId, is_unreachable: bool, now: Timestamp) -> bool {
         let mut failed_probe_interval = FAILED_PROBE_INTERVAL;
@@ -128,17 +138,20 @@ impl PeerMonitor {
                 .max(interval.min(MAX_UNREACHABLE_PROBE_INTERVAL) * percent / 100);
         }
         let failure_timeout = self.get_failure_timeout(peer, now);
+        // In a large swarm each request has another destination, so a fixed interval would add
+        // several pings to every request as soon as the round trips grow.
+        let interval = PROBE_INTERVAL + (failure_timeout - FAILURE_TIMEOUT) * 3 / 10;
         let state = self.peers.entry(peer).or_default();
         state.unanswered = Some(match state.get_unanswered(now) {
             None if now < state.paused_until => return false,
             None => (now, now),
             Some((first, last)) if last - first >= failure_timeout => {
-                if now - last < failed_probe_interval {
+                if now - last < failed_probe_interval.max(interval) {
                     return false;
                 }
                 (first, now)
             }
-            Some((_, last)) if now - last < PROBE_INTERVAL => return false,
+            Some((_, last)) if now - last < interval => return false,
             // A gap between two pings counts for only a part of the timeout, so that one lost ping
             // or a pause of this node is not taken for a failure of the peer.
             Some((first, last)) => {
@@ -160,12 +173,15 @@ impl PeerMonitor {
 
     pub fn record_answer(&mut self, peer: ReplicaId, now: Timestamp) {
         let usual_delay = self.scale_timeout(SUSPICION_TIMEOUT);
+        let peer_count = self.peers.len().max(1) as u32;
         let was_lost = self.loss_times.remove(&peer).is_some();
         let state = self.peers.entry(peer).or_default();
         let delay = state.get_unanswered(now).map_or(Duration::ZERO, |(first, _)| now - first);
         let has_recovered = was_lost || delay > MAX_QUEUE_DELAY;
         if has_recovered {
             self.recovered_at = Some(now);
+            let cost = MAX_RECOVERY_TIME_PER_PEER.min(RECOVERY_TIME_OF_ALL_PEERS / peer_count);
+            self.recovery_time.try_charge_cost(now, cost, MAX_RECOVERY_TIME);
         }
         let pause = if delay < usual_delay || has_recovered {
             PROBE_INTERVAL
@@ -201,11 +217,16 @@ impl PeerMonitor {
     }
 
     pub fn has_answered_recently(&self, peer: ReplicaId, now: Timestamp) -> bool {
-        is_within(
-            self.peers.get(&peer).and_then(|state| state.answered_at),
-            now,
-            OBSERVATION_LIFETIME,
-        )
+        self.has_answered_within(peer, now, OBSERVATION_LIFETIME)
+    }
+
+    /// True if `peer` has answered so recently that no other node can have found it to be down.
+    pub fn has_just_answered(&self, peer: ReplicaId, now: Timestamp) -> bool {
+        self.has_answered_within(peer, now, self.scale_peer_timeout(peer, SUSPICION_TIMEOUT, now))
+    }
+
+    fn has_answered_within(&self, peer: ReplicaId, now: Timestamp, duration: Duration) -> bool {
+        is_within(self.peers.get(&peer).and_then(|state| state.answered_at), now, duration)
     }
 
     pub fn is_awaiting_answer(&self, peer: ReplicaId, now: Timestamp) -> bool {
@@ -299,6 +320,34 @@ mod tests {
         let monitor = create_monitor(&[1, 1, 1, 130, 3000]);
         let get_timeout = |peer| monitor.scale_peer_timeout(ReplicaId(peer), FAILURE_TIMEOUT, NOW);
         assert_eq!([1, 4, 5].map(get_timeout), [1, 4, 1].map(|factor| factor * FAILURE_TIMEOUT));
+    }
+
+    #[test]
+    fn longer_round_trips_add_no_pings_and_keep_the_failure_timeout() {
+        for (round_trip_ms, expected_timeout_ms) in [(0, 210), (100, 450), (300, 840)] {
+            let (mut monitor, peer) = (create_monitor(&[round_trip_ms; 3]), ReplicaId(9));
+            let mut ping_count = 0;
+            let timeout_ms = (0..2000).find(|&elapsed_ms| {
+                let now = NOW + Duration::from_millis(elapsed_ms);
+                ping_count += u32::from(monitor.start_probe(peer, false, now));
+                monitor.has_failed(peer, now)
+            });
+            assert_eq!(timeout_ms, Some(expected_timeout_ms));
+            assert!((5..=8).contains(&ping_count), "{ping_count} pings");
+        }
+    }
+
+    #[test]
+    fn only_the_return_of_several_peers_defers_work_and_only_briefly() {
+        for (returning_count, expected) in [(1, false), (200, true)] {
+            let (mut monitor, now) = (PeerMonitor::default(), NOW + MAX_UNREACHABLE_PROBE_INTERVAL);
+            for peer in (0..returning_count).map(ReplicaId) {
+                monitor.start_probe(peer, true, NOW);
+                monitor.record_answer(peer, now);
+            }
+            assert_eq!(monitor.is_recovering(now), expected);
+            assert!(!monitor.is_recovering(now + MAX_RECOVERY_TIME));
+        }
     }
 
     #[test]

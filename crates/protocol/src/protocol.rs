@@ -11,7 +11,7 @@ use cellswarm_types::{
 
 use crate::context::{Context, NodeState, RunOwner};
 use crate::delivery::Delivery;
-use crate::ingress::{Caller, Ingress, OverloadPolicy, QueueCapacity, Submission};
+use crate::ingress::{Caller, Ingress, OfferedCall, OverloadPolicy, Screening, Submission};
 use crate::maintenance::Maintenance;
 use crate::message::{Message, Origin};
 use crate::proxy::Proxies;
@@ -63,7 +63,7 @@ impl Protocol {
         config: Config,
     ) {
         let (components, context) = &mut self.split(environment);
-        components.replicas.create_cell(context, name, config);
+        components.replicas.create_cell(context, name, config, None);
     }
 
     pub fn submit_request(
@@ -84,9 +84,14 @@ impl Protocol {
         components.ingress.submit(context, &components.replicas, submission);
     }
 
-    /// Call it after `advance`, with the same time.
-    pub fn get_queue_capacity(&self, now: Timestamp) -> QueueCapacity {
-        self.components.ingress.get_queue_capacity(now)
+    /// Submit the accepted calls with [`OverloadPolicy::Screened`], in the next turn.
+    pub fn screen_calls(
+        &mut self,
+        environment: &mut dyn Environment,
+        calls: &[OfferedCall],
+    ) -> Screening {
+        let (components, context) = &mut self.split(environment);
+        components.ingress.screen_calls(context, calls)
     }
 
     pub fn handle_subscription_command(
@@ -116,6 +121,11 @@ impl Protocol {
             context.node.peers.record_answer(from, context.now);
         }
         components.dispatch_message(context, from, message);
+    }
+
+    /// Reports a completed handshake, which shows that `peer` receives and answers.
+    pub fn handle_new_session(&mut self, now: Timestamp, peer: ReplicaId) {
+        self.node.peers.record_answer(peer, now);
     }
 
     /// Reports that every record up to `position` is durable.
@@ -244,6 +254,11 @@ impl Protocol {
         self.node.memory = state;
     }
 
+    /// Reports whether the node's link has recently been full.
+    pub fn set_link_saturation(&mut self, is_saturated: bool) {
+        self.node.is_link_saturated = is_saturated;
+    }
+
     /// Counts replicas and tombstones.
     pub fn count_stored_cells(&self) -> u64 {
         self.components.replicas.count_stored_cells()
@@ -319,7 +334,7 @@ impl Components {
                 replicas.handle_request(context, Delivery::new(from, forwarded, context.now))
             }
             Message::Reply(mut reply) => {
-                proxies.record_reply(context.now, from, &mut reply);
+                proxies.record_reply(context, from, &mut reply);
                 match reply.return_path.pop() {
                     Some(previous_hop) => context.send(previous_hop, Message::Reply(reply)),
                     None => ingress.handle_reply(context, replicas, from, reply),
@@ -347,13 +362,19 @@ impl Components {
             Message::Location { cell, config } => {
                 ingress.handle_location(context, replicas, cell, config)
             }
-            Message::Create { name, config } => replicas.create_cell(context, name, config),
+            Message::Create { name, config, floor } => {
+                replicas.create_cell(context, name, config, floor)
+            }
             Message::Subscription(message) => {
                 self.subscriptions.handle_message(context, replicas, from, *message)
             }
-            Message::Batch(batch) => context.answer_batch(from, *batch, |context, request| {
-                self.dispatch_message(context, from, request)
-            }),
+            Message::Batch(batch) => context.answer_batch(replicas, from, &batch),
+            Message::BatchUnresolved => {
+                context.node.batching.suspend_abbreviation(from, context.now)
+            }
+            Message::Bundle(bundle) => bundle
+                .decode_messages()
+                .for_each(|message| self.dispatch_message(context, from, message)),
             Message::Votes { id, missing_bits } => {
                 let votes = context.node.batching.expand_votes(from, id, missing_bits);
                 votes

@@ -5,15 +5,19 @@
 //! A node with no record of an epoch never votes in it, and never enters an epoch twice. So a
 //! tombstone stays for as long as the replica ID does.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use cellswarm_types::memory::{BACKLOG_VALUE_BYTES, DORMANT_REPLICAS_PER_REPLICA};
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     Ballot, CellId, CellName, Config, Epoch, LogRecord, RecordHeader, ReplicaId, StoredCell,
-    Timestamp, Value, ValueId, ValueStatus,
+    Timestamp, ValueId, ValueStatus,
 };
 use rustc_hash::FxHashMap;
 
+use crate::batching::{CellPrefix, Subject};
+use crate::cell::calendar::InitialFloor;
 use crate::context::Context;
 use crate::delivery::Delivery;
 use crate::dormancy::DormantTable;
@@ -27,6 +31,8 @@ use crate::subscription::Notice;
 
 /// Bounds the work of one eviction pass, in which every value may be in use.
 const MAX_EVICTION_STEPS: usize = 512;
+/// The fixed cost of a load equals that of reading and decoding this many bytes.
+const LOAD_OVERHEAD_BYTES: u32 = 32 << 10;
 
 struct Entry {
     replica: Replica,
@@ -37,8 +43,8 @@ struct Entry {
     /// The size with which the host's answers are counted in `withheld_answer_bytes`.
     answer_bytes: u32,
     is_in_eviction_queue: bool,
-    /// Set by each request; gives the value a second chance in the eviction queue.
-    is_recently_used: bool,
+    /// How often the value has passed through the eviction queue since the last request.
+    idle_pass_count: u8,
     /// True if subscribers were last told that this node hosts the cell.
     is_announced: bool,
 }
@@ -52,7 +58,7 @@ impl Entry {
             value_bytes: 0,
             answer_bytes: 0,
             is_in_eviction_queue: false,
-            is_recently_used: false,
+            idle_pass_count: u8::MAX,
             is_announced: false,
         })
     }
@@ -82,6 +88,8 @@ impl Entry {
 #[derive(Default)]
 pub(crate) struct ReplicaTable {
     entries: FxHashMap<CellId, Box<Entry>>,
+    /// The keys of `entries`, for a search by prefix.
+    sorted_cells: BTreeSet<CellId>,
     tombstones: FxHashMap<CellId, Config>,
     dormant: DormantTable,
     /// True if a replica has become dormant since the last `release_memory`.
@@ -97,7 +105,7 @@ impl ReplicaTable {
                     table.dormant.insert_header(&header)
                 }
                 StoredCell::Record(header) => {
-                    table.entries.insert(cell, Entry::new(Replica::new(Record::new(header), true)));
+                    table.insert_replica(cell, Replica::new(Record::new(header), true));
                 }
                 StoredCell::Tombstone(config) => {
                     table.tombstones.insert(cell, config);
@@ -105,6 +113,27 @@ impl ReplicaTable {
             }
         }
         table
+    }
+
+    fn insert_replica(&mut self, cell: CellId, replica: Replica) {
+        self.sorted_cells.insert(cell);
+        self.entries.insert(cell, Entry::new(replica));
+    }
+
+    fn remove_entry(&mut self, cell: CellId) -> Option<Box<Entry>> {
+        self.sorted_cells.remove(&cell);
+        self.entries.remove(&cell)
+    }
+
+    /// Returns the promise and the accepted version of a cell with `prefix` that is promised
+    /// to `proposer`.
+    pub fn find_subject(&self, proposer: ReplicaId, prefix: CellPrefix) -> Option<Subject> {
+        let cells = self.sorted_cells.range(CellId(u64::from(prefix) << CellPrefix::BITS)..);
+        cells.take_while(|cell| cell.0 >> CellPrefix::BITS == u64::from(prefix)).find_map(|&cell| {
+            let RecordHeader { config, promised, accepted, .. } = self.get(cell)?.record.header();
+            let (epoch, round, number) = (config.epoch, promised.round, accepted.version);
+            (promised.proposer == proposer).then_some(Subject { cell, epoch, round, number })
+        })
     }
 
     pub fn get_dormant_table(&self) -> &DormantTable {
@@ -117,13 +146,13 @@ impl ReplicaTable {
             && !self.entries.contains_key(&cell)
             && let Some(header) = self.dormant.remove_header(cell)
         {
-            self.entries.insert(cell, Entry::new(Replica::new(Record::new(header), true)));
+            self.insert_replica(cell, Replica::new(Record::new(header), true));
         }
     }
 
     /// [`Replica::advance_dormancy`] must have just returned true for `cell`.
     pub fn make_replica_dormant(&mut self, context: &mut Context, cell: CellId) {
-        let Some(mut entry) = self.entries.remove(&cell) else { return };
+        let Some(mut entry) = self.remove_entry(cell) else { return };
         let header = entry.replica.record.header().clone();
         self.dormant.insert_header(&header);
         entry.replica = Replica::new(Record::new(header), true);
@@ -209,7 +238,7 @@ impl ReplicaTable {
         entry.report_release(context);
         entry.account_for_memory(context);
         if let Some(config) = tombstone {
-            self.entries.remove(&cell);
+            self.remove_entry(cell);
             context
                 .environment
                 .append_record(LogRecord::Tombstone { cell, config: config.clone() });
@@ -259,17 +288,27 @@ impl ReplicaTable {
     }
 
     pub fn handle_request(&mut self, context: &mut Context, delivery: Delivery) {
-        let cell = delivery.forwarded.request.cell.id();
+        self.handle_requests(context, delivery.forwarded.request.cell.id(), [delivery].into_iter());
+    }
+
+    fn handle_requests(
+        &mut self,
+        context: &mut Context,
+        cell: CellId,
+        deliveries: impl Iterator<Item = Delivery>,
+    ) {
         self.wake_replica(cell);
         let Some(entry) = self.entries.get_mut(&cell) else {
             let status = match self.tombstones.get(&cell) {
                 None if self.is_full(context) => ReplyStatus::Full,
                 config => ReplyStatus::NotReplica(config.cloned()),
             };
-            return delivery.reply(context, status);
+            return deliveries.for_each(|delivery| delivery.reply(context, status.clone()));
         };
-        entry.is_recently_used = true;
-        self.update(context, cell, |replica, context| replica.handle_request(context, delivery));
+        entry.idle_pass_count = 0;
+        self.update(context, cell, |replica, context| {
+            deliveries.for_each(|delivery| replica.handle_request(context, delivery))
+        });
     }
 
     pub fn handle_request_batch(
@@ -278,15 +317,17 @@ impl ReplicaTable {
         proxy: ReplicaId,
         batch: &RequestBatch,
     ) {
-        for forwarded in batch.decode_requests() {
-            let mut delivery = Delivery::new(proxy, forwarded, context.now);
+        let (cell, now) = (batch.cell, context.now);
+        let deliveries = batch.requests.decode_requests().map(|forwarded| {
+            let mut delivery = Delivery::new(proxy, forwarded, now);
             delivery.is_admitted = true;
-            self.handle_request(context, delivery);
-        }
-        let host = self.entries.get_mut(&batch.cell).and_then(|entry| entry.replica.get_host_mut());
+            delivery
+        });
+        self.handle_requests(context, cell, deliveries);
+        let host = self.entries.get_mut(&cell).and_then(|entry| entry.replica.get_host_mut());
         if let Some(indexes) = host.and_then(|host| host.fan_in.detect_loss(proxy, &batch.indexes))
         {
-            context.send(proxy, Message::RequestsLost { cell: batch.cell, indexes });
+            context.send(proxy, Message::RequestsLost { cell, indexes });
         }
     }
 
@@ -333,9 +374,15 @@ impl ReplicaTable {
         }
     }
 
-    /// Installs the empty value of a cell's first epoch.
-    pub fn create_cell(&mut self, context: &mut Context, name: CellName, config: Config) {
-        let cell = name.id();
+    /// Installs the initial value of a cell's first epoch.
+    pub fn create_cell(
+        &mut self,
+        context: &mut Context,
+        name: CellName,
+        config: Config,
+        floor: Option<InitialFloor>,
+    ) {
+        let (cell, value) = (name.id(), floor.map(InitialFloor::create_value).unwrap_or_default());
         let accepted = ValueId { ballot: Ballot::ZERO, version: config.epoch };
         let header = RecordHeader {
             name,
@@ -344,11 +391,9 @@ impl ReplicaTable {
             accepted,
             status: ValueStatus::Idle,
         };
-        if header.config.is_initial()
-            && self.install_record(context, header, Value::default().encode())
-        {
+        if header.config.is_initial() && self.install_record(context, header, value.encode()) {
             self.update(context, cell, |replica, context| {
-                replica.record.set_resident_value(Value::default());
+                replica.record.set_resident_value(value);
                 replica.activate_if_first(context);
             });
         }
@@ -375,15 +420,13 @@ impl ReplicaTable {
             });
         } else {
             self.tombstones.remove(&cell);
-            self.entries.insert(
-                cell,
-                Entry::new(Replica::new(Record::store(context, header, value), false)),
-            );
+            self.insert_replica(cell, Replica::new(Record::store(context, header, value), false));
         }
         true
     }
 
-    /// Evicts values, least recently requested first, until they fit the cache budget.
+    /// Evicts values, least recently requested first, until they fit the cache budget. A value stays
+    /// in proportion to the cost of its load per byte, so a large one displaces few small ones.
     pub fn evict_values(&mut self, context: &mut Context) {
         for _ in 0..MAX_EVICTION_STEPS.min(2 * context.node.resident_cells.len()) {
             let excess_bytes = (context.node.statistics.resident_value_bytes as usize)
@@ -393,10 +436,15 @@ impl ReplicaTable {
             }
             let Some(cell) = context.node.resident_cells.pop_front() else { return };
             let Some(entry) = self.entries.get_mut(&cell) else { continue };
+            entry.idle_pass_count = entry.idle_pass_count.saturating_add(1);
+            let max_pass_count = 1 + LOAD_OVERHEAD_BYTES / entry.value_bytes.max(1 << 10);
+            let is_urgent = excess_bytes > BACKLOG_VALUE_BYTES / 2;
+            if u32::from(entry.idle_pass_count) <= if is_urgent { 1 } else { max_pass_count } {
+                context.node.resident_cells.push_back(cell);
+                continue;
+            }
             entry.is_in_eviction_queue = false;
-            if !std::mem::take(&mut entry.is_recently_used)
-                && entry.replica.can_evict_value(excess_bytes > BACKLOG_VALUE_BYTES)
-            {
+            if entry.replica.can_evict_value(excess_bytes > BACKLOG_VALUE_BYTES) {
                 entry.replica.record.evict_value();
             }
             entry.account_for_memory(context);

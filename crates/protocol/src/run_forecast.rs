@@ -10,7 +10,7 @@ use crate::replica_table::ReplicaTable;
 /// A forecast takes no further cell once it has this many requests.
 const TARGET_REQUEST_COUNT: usize = 48;
 /// Bounds the payloads of a forecast. A small request costs 1.
-const MAX_COST: usize = 128;
+const MAX_COST: usize = 256;
 
 pub(crate) struct RunForecast {
     pub invocations: Vec<Invocation>,

@@ -19,6 +19,8 @@ use crate::replica_table::ReplicaTable;
 pub(crate) const RANK_DELAY: Duration = Duration::from_millis(700);
 /// A cell with a waiting request campaigns at once, outside this limit.
 const MAX_CONCURRENT_TAKEOVERS: usize = 48;
+/// Keeps the scans for cells to take over below 3% of a board's CPU.
+const SCAN_INTERVAL_PER_REPLICA: Duration = Duration::from_micros(70);
 
 #[derive(Default)]
 pub(crate) struct Takeovers {
@@ -27,6 +29,7 @@ pub(crate) struct Takeovers {
     /// The most urgent cell is last.
     queued_cells: Vec<CellId>,
     running_cells: Vec<CellId>,
+    next_scan_at: Timestamp,
 }
 
 impl Takeovers {
@@ -37,9 +40,13 @@ impl Takeovers {
     /// Queues the failed peers' cells for which it is this node's turn, those with timers or sends
     /// first. Takes time linear in the number of replicas while there are such peers.
     pub fn queue_cells(&mut self, context: &Context, replicas: &ReplicaTable) {
-        if self.failure_times.is_empty() || !self.queued_cells.is_empty() {
+        if self.failure_times.is_empty()
+            || !self.queued_cells.is_empty()
+            || context.now < self.next_scan_at
+        {
             return;
         }
+        self.next_scan_at = context.now + SCAN_INTERVAL_PER_REPLICA * replicas.iter().len() as u32;
         let failure_times = std::mem::take(&mut self.failure_times);
         let mut due_cells = Vec::new();
         for replica in replicas.iter() {

@@ -77,6 +77,10 @@ impl<E: Engine> Engine for Context<E> {
         self.engine.prepare_runs(invocations);
     }
 
+    fn count_prepared_runs(&self) -> usize {
+        self.engine.count_prepared_runs()
+    }
+
     fn get_deployment(&self, type_name: &str) -> DeploymentNumber {
         self.engine.get_deployment(type_name)
     }
@@ -118,6 +122,10 @@ impl<E: Engine> Environment for Context<E> {
 
     fn is_transfer_pending(&self, peer: ReplicaId, transfer_key: u64) -> bool {
         self.transport.is_transfer_pending(peer, transfer_key)
+    }
+
+    fn count_transfer_bytes(&self, peer: ReplicaId) -> usize {
+        self.transport.count_transfer_bytes(peer)
     }
 
     fn cancel_deferred_transfer(&mut self, peer: ReplicaId, transfer_key: u64) -> bool {

@@ -140,6 +140,8 @@ pub async fn accept_connections<F: Future<Output = ()> + Send>(
     buffer_bytes: usize,
     serve_connection: impl Fn(ClientStream, Admission) -> F + Clone + Send + 'static,
 ) {
+    #[cfg(target_os = "linux")]
+    cellswarm_api::tcp::shorten_retransmission_timeout(&listener);
     while let Some(result) = state.shutdown.run_until_cancelled(listener.accept()).await {
         let Ok((socket, client_address)) = result else {
             tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -182,8 +184,6 @@ async fn open_transport(
     )?;
     #[cfg(target_os = "linux")]
     options.set_tcp_user_timeout(Some(UNRESPONSIVE_CLIENT_TIMEOUT))?;
-    #[cfg(target_os = "linux")]
-    shorten_retransmission_timeout(&socket);
 
     let mut first_byte = [0];
     socket.peek(&mut first_byte).await?;
@@ -202,21 +202,6 @@ async fn open_transport(
     stream.get_mut().1.set_buffer_limit(Some(MAX_UNSENT_TLS_BYTES));
     SockRef::from(stream.get_ref().0).set_linger(Some(Duration::ZERO))?;
     Ok((Transport(Either::Right(Box::new(stream))), permit))
-}
-
-/// With the default of 200 ms, each lost acknowledgement or command is late. Kernels before 6.15
-/// refuse the option, and need `rto_min` on their route instead. See journal/batched-wake-ups.md.
-#[cfg(target_os = "linux")]
-fn shorten_retransmission_timeout(socket: &TcpStream) {
-    const TCP_RTO_MIN_US: libc::c_int = 45;
-    /// Above the 40 ms by which Linux clients delay an acknowledgement.
-    const MIN_TIMEOUT_US: libc::c_int = 50_000;
-    let (value, length) = (MIN_TIMEOUT_US, size_of::<libc::c_int>() as libc::socklen_t);
-    let pointer = (&raw const value).cast();
-    // SAFETY: `pointer` is valid for `length` bytes, and `socket` is open.
-    unsafe {
-        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, pointer, length)
-    };
 }
 
 /// A TLS connection ends with `close_notify` or, if the process dies, with a reset. OpenSSL reports

@@ -10,6 +10,7 @@ use cellswarm_mqtt::Refusal;
 use cellswarm_types::Quota;
 use cellswarm_types::memory::BYTES_PER_MQTT_CONNECTION;
 use futures_util::FutureExt;
+use futures_util::future::OptionFuture;
 use tokio::net::TcpListener;
 
 use crate::NodeSettings;
@@ -25,6 +26,8 @@ const CONNECTION_LIMIT_PER_SECOND: usize = 2;
 const INITIAL_LIMIT_DURATION: Duration = Duration::from_secs(60);
 /// The devices of this many missing nodes cannot overload the others.
 const MAX_IGNORED_NODES: usize = 4;
+/// A device that is refused at once tries again at once, which would take the CPU from recovery.
+const REFUSAL_DELAY: Duration = Duration::from_millis(750);
 
 /// Returns `None` if the default address is in use, as with several nodes on one machine.
 pub async fn bind_mqtt_listener(settings: &NodeSettings) -> Result<Option<TcpListener>> {
@@ -44,15 +47,14 @@ pub async fn bind_mqtt_listener(settings: &NodeSettings) -> Result<Option<TcpLis
 pub async fn serve_mqtt(listener: TcpListener, state: Arc<ServerState>, allow_plain: bool) {
     let server = state.mqtt.clone();
     let (start_time, connections) = (Instant::now(), Quota::default());
-    let control = state.control.clone();
     accept_connections(
         listener,
-        state,
+        state.clone(),
         allow_plain,
         BYTES_PER_MQTT_CONNECTION,
         move |stream, admission| {
             let is_at_limit =
-                is_at_initial_limit(&control, start_time.elapsed(), connections.get_usage());
+                is_at_initial_limit(&state.control, start_time.elapsed(), connections.get_usage());
             let refusal = match admission {
                 Admission::Accepted if is_at_limit => Some(Refusal::OverLimit),
                 Admission::Accepted => None,
@@ -60,7 +62,11 @@ pub async fn serve_mqtt(listener: TcpListener, state: Arc<ServerState>, allow_pl
                 Admission::OverLimit => Some(Refusal::OverLimit),
             };
             let charge = connections.charge_amount(refusal.is_none().into());
-            server.clone().serve_connection(stream, refusal).map(|()| drop(charge))
+            let limit = &state.connection_limit;
+            let delay = (is_at_limit && limit.count_connections() < limit.max_connections / 4)
+                .then(|| Box::pin(tokio::time::sleep(REFUSAL_DELAY)));
+            let connection = server.clone().serve_connection(stream, refusal);
+            OptionFuture::from(delay).then(|_| connection).map(|()| drop(charge))
         },
     )
     .await;

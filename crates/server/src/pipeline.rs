@@ -18,7 +18,8 @@ use cellswarm_api::frame::{
 use cellswarm_api::headers::MAX_TIMEOUT_MS;
 use cellswarm_control::{Call, Control, Credential, Deadline, Reservation};
 use cellswarm_node::TaggedResult;
-use cellswarm_types::{CellError, CellResult, ErrorCode, Operation, Request};
+use cellswarm_protocol::{OfferedCall, Screening};
+use cellswarm_types::{CellError, CellName, CellResult, ErrorCode, Operation, Request};
 use futures_util::future::{Fuse, FusedFuture, FutureExt};
 use slab::Slab;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -35,6 +36,13 @@ const BACKPRESSURE_BYTES: usize = 64 << 10;
 /// This many response bytes fill a packet, so they do not wait for the end of a pause.
 const FULL_PACKET_BYTES: usize = 1300;
 const MAX_RESULTS_PER_BATCH: usize = 32;
+/// A connection's calls are screened for this long after one was refused.
+const SCREENING_DURATION: Duration = Duration::from_secs(1);
+/// The system calls for a few refusals cost more than the refusals, so an overloaded node reads a
+/// screened connection only at this interval.
+const OVERLOAD_READ_PAUSE: Duration = Duration::from_millis(80);
+/// The input that one screening covers, unless a single frame is longer.
+const MAX_SCREENED_BYTES: usize = 64 << 10;
 
 pub struct Session {
     state: Arc<ServerState>,
@@ -48,6 +56,7 @@ pub struct Session {
     request_memory: Reservation,
     response_memory: Reservation,
     last_latency: Duration,
+    screening_end_time: Instant,
     /// Holds at most one result for each entry of `requests`.
     results: mpsc::UnboundedReceiver<TaggedResult>,
     result_sender: mpsc::UnboundedSender<TaggedResult>,
@@ -74,6 +83,7 @@ impl Session {
             request_memory: memory.requests.create_reservation(UNRESERVED_BYTES),
             response_memory: memory.responses.create_reservation(UNRESERVED_BYTES),
             last_latency: Duration::ZERO,
+            screening_end_time: Instant::now(),
             results,
             result_sender,
         }
@@ -87,10 +97,15 @@ impl Session {
         let mut results = Vec::new();
         let (mut is_open, mut needs_flush) = (true, false);
         let mut write_pause = std::pin::pin!(Fuse::terminated());
-        while is_open || needs_flush || !self.requests.is_empty() {
-            let can_read = is_open && self.can_accept_request();
+        let mut read_pause = std::pin::pin!(Fuse::terminated());
+        let mut screening = std::pin::pin!(Fuse::terminated());
+        while is_open || needs_flush || !self.requests.is_empty() || !screening.is_terminated() {
+            let can_read = is_open
+                && self.can_accept_request()
+                && read_pause.is_terminated()
+                && screening.is_terminated();
             let can_write = write_pause.is_terminated() || self.output.len() >= FULL_PACKET_BYTES;
-            self.input.reserve(READ_BUFFER_BYTES);
+            self.input.reserve(if can_read { READ_BUFFER_BYTES } else { 0 });
             tokio::select! {
                 biased;
                 _ = self.results.recv_many(&mut results, MAX_RESULTS_PER_BATCH) => {
@@ -104,10 +119,33 @@ impl Session {
                     }
                 }
                 () = &mut write_pause => {}
+                () = &mut read_pause => {}
+                result = &mut screening => {
+                    let result: Option<Screening> = result;
+                    if result.as_ref().is_some_and(|result| result.is_node_saturated)
+                        && self.input.len() < MAX_SCREENED_BYTES / 2
+                    {
+                        read_pause.set(tokio::time::sleep(OVERLOAD_READ_PAUSE).fuse());
+                    }
+                    self.start_requests(&mut request_codec, result)?;
+                }
                 () = &mut shutdown, if is_open => is_open = false,
-                length = reader.read_buf(&mut self.input), if can_read => is_open = length? > 0,
+                length = reader.read_buf(&mut self.input), if can_read => {
+                    is_open = length? > 0;
+                    if self.needs_screening() {
+                        self.read_available_input(&mut reader)?;
+                    }
+                }
             }
-            self.start_requests(&mut request_codec)?;
+            if screening.is_terminated() && !self.input.is_empty() {
+                if !(self.needs_screening() && self.can_hold_input()) {
+                    self.start_requests(&mut request_codec, None)?;
+                } else if let Some(calls) = self.list_offered_calls(&request_codec)? {
+                    let control = self.state.control.clone();
+                    screening.set(async move { control.node().screen_calls(calls).await }.fuse());
+                }
+            }
+            self.update_request_memory()?;
             needs_flush |= !self.output.is_empty();
         }
         writer.shutdown().await
@@ -119,41 +157,103 @@ impl Session {
             && self.output.len() < BACKPRESSURE_BYTES
     }
 
-    /// Starts the complete requests in `input`, as far as the limits allow.
-    fn start_requests(&mut self, codec: &mut RequestCodec) -> io::Result<()> {
-        let mut input = std::mem::take(&mut self.input);
-        let (mut remainder, start_time) = (&input[..], Instant::now());
-        let mut refusal_count = 0;
-        while self.can_accept_request()
+    fn needs_screening(&self) -> bool {
+        Instant::now() < self.screening_end_time
+    }
+
+    /// Reads what has already arrived, as far as the token's budget allows.
+    fn read_available_input(&mut self, reader: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+        while self.input.len() < MAX_SCREENED_BYTES && self.reserve_request_bytes(self.input.len())
+        {
+            self.input.reserve(self.input.len());
+            let Some(1..) = reader.read_buf(&mut self.input).now_or_never().transpose()? else {
+                break;
+            };
+        }
+        Ok(())
+    }
+
+    /// Returns the complete requests in `input`, or `None` if none can start.
+    fn list_offered_calls(&mut self, codec: &RequestCodec) -> io::Result<Option<Vec<OfferedCall>>> {
+        if !self.can_accept_request() {
+            return Ok(None);
+        }
+        let (mut codec, mut remainder, mut calls) = (codec.clone(), &self.input[..], Vec::new());
+        while self.requests.len() + calls.len() < MAX_IN_FLIGHT_REQUESTS
             && let Some(frame) = codec.decode_frame(&mut remainder).map_err(io::Error::other)?
         {
-            if !self.state.control.node().get_request_gate().admit_request(frame.cell, |refusal| {
-                self.response_codec.encode_error(frame.tag, refusal, &mut self.output)
-            }) {
-                refusal_count += 1;
-                continue;
+            let sender = frame.message_id.map_or(0, |id| id.sender.0);
+            calls.push(OfferedCall { cell: CellName::compute_id(frame.cell), sender });
+        }
+        Ok(Some(calls).filter(|calls| !calls.is_empty()))
+    }
+
+    /// Starts or refuses the requests that `screening` covers. Without one, starts the complete
+    /// requests in `input`, as far as the limits allow.
+    fn start_requests(
+        &mut self,
+        codec: &mut RequestCodec,
+        screening: Option<Screening>,
+    ) -> io::Result<()> {
+        let mut input = std::mem::take(&mut self.input);
+        let (mut remainder, start_time) = (&input[..], Instant::now());
+        if let Some(Screening { is_accepted, refusal, .. }) = screening {
+            let mut refusal_count = 0;
+            for is_accepted in is_accepted {
+                let frame = codec.decode_frame(&mut remainder).ok().flatten();
+                let frame = frame.expect("a screened frame has been decoded before");
+                if is_accepted {
+                    self.start_request(start_time, frame, true);
+                } else {
+                    self.response_codec.encode_error(frame.tag, &refusal, &mut self.output);
+                    refusal_count += 1;
+                }
             }
-            let (client_tag, payload_bytes) = (frame.tag, 0);
-            let tag =
-                self.requests.insert(PendingRequest { client_tag, payload_bytes, start_time });
-            if let Err(error) = self.start_request(tag, frame) {
-                self.queue_response(start_time, tag as u64, Err(error));
+            if refusal_count > 0 {
+                self.screening_end_time = start_time + SCREENING_DURATION;
+                self.state.metrics.record_refusals(refusal_count);
+            }
+        } else {
+            while self.can_accept_request()
+                && let Some(frame) = codec.decode_frame(&mut remainder).map_err(io::Error::other)?
+            {
+                self.start_request(start_time, frame, false);
             }
         }
-        self.state.metrics.record_refusals(refusal_count);
         let decoded_bytes = input.len() - remainder.len();
         remove_prefix(&mut input, decoded_bytes);
         self.input = input;
+        Ok(())
+    }
+
+    fn update_request_memory(&mut self) -> io::Result<()> {
         if self.requests.is_empty() && self.count_table_bytes() > READ_BUFFER_BYTES {
             self.requests = Slab::new();
         }
-        if !self.reserve_request_bytes(0) && self.input.len() > UNRESERVED_BYTES {
+        if !self.can_hold_input() {
             return Err(io::Error::other("no memory is available for the rest of a frame"));
         }
         Ok(())
     }
 
-    fn start_request(&mut self, tag: usize, frame: RequestFrame) -> Result<(), CellError> {
+    fn can_hold_input(&mut self) -> bool {
+        self.reserve_request_bytes(0) || self.input.len() <= UNRESERVED_BYTES
+    }
+
+    fn start_request(&mut self, start_time: Instant, frame: RequestFrame, is_screened: bool) {
+        let (client_tag, payload_bytes) = (frame.tag, 0);
+        let tag = self.requests.insert(PendingRequest { client_tag, payload_bytes, start_time });
+        if let Err(error) = self.submit_request(tag, frame, is_screened) {
+            self.queue_response(start_time, tag as u64, Err(error));
+        }
+    }
+
+    fn submit_request(
+        &mut self,
+        tag: usize,
+        frame: RequestFrame,
+        is_screened: bool,
+    ) -> Result<(), CellError> {
         let cell = frame.cell.parse()?;
         if !self.reserve_request_bytes(frame.payload.len()) {
             return Err(ErrorCode::Overloaded
@@ -169,6 +269,12 @@ impl Session {
         let (tag, results) = (tag as u64, self.result_sender.clone());
         let mut submission = Box::pin(async move {
             match build_request(&control, &credential, call, deadline).await {
+                Ok(request) if is_screened => control.node().submit_tagged_screened(
+                    request,
+                    deadline.get_remaining_time(),
+                    tag,
+                    &results,
+                ),
                 Ok(request) => control.node().submit_tagged(
                     request,
                     deadline.get_remaining_time(),
@@ -197,6 +303,9 @@ impl Session {
         }
         let status =
             result.as_ref().map_or_else(|error| to_status_code(error.code), |_| StatusCode::OK);
+        if status == StatusCode::TOO_MANY_REQUESTS {
+            self.screening_end_time = now + SCREENING_DURATION;
+        }
         self.last_latency = now - request.start_time;
         self.state.metrics.record_response(status, self.last_latency);
         self.response_codec.encode_frame(request.client_tag, &result, &mut self.output);

@@ -167,12 +167,12 @@ impl Chain {
     }
 
     /// Like [`Self::read_value`], but also finds the last valid state of a damaged value.
-    pub fn load_value(self, report_progress: impl FnMut()) -> StorageResult<LoadedValue> {
+    pub fn load_value(&self, report_progress: impl FnMut()) -> StorageResult<LoadedValue> {
         if let CellState::Record(_, value) = self.clone().fold_records(report_progress)? {
             return Ok(Ok(value));
         }
         let (mut state, mut last_valid) = (CellState::Absent, Box::<LastValidValue>::default());
-        self.read_records(|record| {
+        self.clone().read_records(|record| {
             if matches!(record, LogRecord::Update { update: RecordUpdate::EnterNextEpoch, .. }) {
                 last_valid.id.ballot = Ballot::ZERO;
             }

@@ -1,10 +1,11 @@
-//! Merges the closed log segments, and sometimes the newest snapshots, into one new snapshot.
+//! Writes the closed log segments, the newest snapshots or both into one new snapshot.
 //!
 //! A cell's deltas are only concatenated until they are as long as its value; then they are folded
 //! into it. So rewriting values costs about as many bytes as the deltas themselves.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use cellswarm_types::{CellId, LogRecord, RecordUpdate};
@@ -20,6 +21,8 @@ use crate::snapshot::Snapshot;
 const FULL_MERGE_FACTOR: u64 = 2;
 /// Bounds the indexes of all snapshots but the oldest at about 2 MiB.
 const MAX_NEWER_ENTRY_COUNT: u32 = 120_000;
+/// A merge of up to this multiple of the log size is part of a checkpoint, which saves one copy.
+const SHORT_MERGE_FACTOR: u64 = 2;
 /// One pass over the input files reads entries of about this multiple of the step size.
 const PREFETCH_FACTOR: u64 = 4;
 /// The memory that a prefetched entry takes besides its bytes.
@@ -49,25 +52,38 @@ pub(crate) struct Checkpoint {
 
 /// The replacement of a checkpoint's inputs by its output.
 pub(crate) struct LayoutChange {
-    retained_snapshot_count: usize,
+    merged_snapshots: Range<usize>,
     merged_segment_count: usize,
     output: Arc<Snapshot>,
 }
 
 impl LayoutChange {
     pub fn apply_to(&self, layout: &mut Layout) {
-        layout.snapshots.truncate(self.retained_snapshot_count);
-        layout.snapshots.push(self.output.clone());
+        if self.merged_snapshots.is_empty() {
+            // A long merge may have shortened the list meanwhile.
+            layout.snapshots.push(self.output.clone());
+        } else {
+            layout.snapshots.splice(self.merged_snapshots.clone(), [self.output.clone()]);
+        }
         layout.segments.drain(..self.merged_segment_count);
     }
 }
 
 impl Checkpoint {
-    pub fn start(shared: &Shared, snapshot_number: u64) -> StorageResult<Self> {
-        let layout = shared.lock_state().layout.clone();
-        let mut inputs = layout.clone();
-        let max_count = shared.options.max_snapshot_count;
-        inputs.snapshots.drain(..count_retained_snapshots(&layout.snapshots, max_count));
+    /// Starts to write the closed log segments, with the snapshots that are due for a merge. If those
+    /// are long, it takes only them: see [`Self::is_long_merge`]. `may_merge` is false during one.
+    pub fn start(shared: &Shared, snapshot_number: u64, may_merge: bool) -> StorageResult<Self> {
+        let mut layout = shared.lock_state().layout.clone();
+        let retained_count = match may_merge {
+            true => count_retained_snapshots(&layout.snapshots, shared.options.max_snapshot_count),
+            false => layout.snapshots.len(),
+        };
+        let snapshots = layout.snapshots[retained_count..].to_vec();
+        let merged_bytes: u64 = snapshots.iter().map(|snapshot| snapshot.get_length()).sum();
+        if snapshots.len() > 1 && merged_bytes > SHORT_MERGE_FACTOR * shared.options.log_bytes {
+            layout.segments.clear();
+        }
+        let inputs = Layout { snapshots, segments: layout.segments.clone() };
         let name = get_snapshot_name(shared.replica, snapshot_number);
         let file = shared.directory.create_file(&name)?;
         let output = Snapshot::new(shared.replica, snapshot_number, file);
@@ -83,6 +99,30 @@ impl Checkpoint {
             long_fold: None,
             output,
         })
+    }
+
+    pub fn get_snapshot_number(&self) -> u64 {
+        self.output.number
+    }
+
+    /// True if it leaves the log to other checkpoints, which run concurrently.
+    pub fn is_long_merge(&self) -> bool {
+        self.inputs.segments.is_empty()
+    }
+
+    /// True if this long merge must speed up to end before the snapshots exceed their limit by half.
+    /// `log_fill` is the fraction of the active log file that is in use.
+    pub fn is_merge_behind(&self, shared: &Shared, log_fill: f64) -> bool {
+        let (state, max_count) = (shared.lock_state(), shared.options.max_snapshot_count);
+        let later_snapshots = &state.layout.snapshots[self.layout.snapshots.len().min(max_count)..];
+        let entry_counts = later_snapshots.iter().map(|snapshot| snapshot.get_entry_count());
+        let count_by_memory = MAX_NEWER_ENTRY_COUNT / entry_counts.fold(1, u32::max);
+        let allowed_count = (max_count / 2).min(count_by_memory as usize).max(1);
+        let closed_log_count = later_snapshots.len() + usize::from(state.needs_checkpoint());
+        // One log file was already closed at the start.
+        let due_progress =
+            (closed_log_count as f64 + log_fill.min(1.0) - 1.0) / allowed_count as f64;
+        due_progress >= (f64::from(self.read_count) / f64::from(self.total_read_count)).min(1.0)
     }
 
     pub fn is_complete(&self) -> bool {
@@ -180,8 +220,9 @@ impl Checkpoint {
 
     pub fn into_layout_change(mut self) -> LayoutChange {
         self.output.shrink_index();
+        let end = self.layout.snapshots.len();
         LayoutChange {
-            retained_snapshot_count: self.layout.snapshots.len() - self.inputs.snapshots.len(),
+            merged_snapshots: end - self.inputs.snapshots.len()..end,
             merged_segment_count: self.inputs.segments.len(),
             output: Arc::new(self.output),
         }

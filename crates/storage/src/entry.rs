@@ -100,7 +100,7 @@ impl EntrySource {
                 payloads.push(self.file.decode_payload(&entry[HEADER_BYTES..])?);
             }
             // Releases one copy of a large value before `visit` makes another.
-            buffer.clear();
+            buffer.truncate(READ_AHEAD_BYTES as usize);
             buffer.shrink_to(READ_AHEAD_BYTES as usize);
             payloads.drain(..).try_for_each(&mut visit)?;
         }

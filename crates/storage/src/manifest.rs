@@ -85,9 +85,14 @@ impl Manifest {
     }
 
     /// Call only while both copies on disk list the same snapshots as `self`.
-    pub fn remove_unlisted_snapshots(&self, directory: &Directory) -> StorageResult<()> {
+    pub fn remove_unlisted_snapshots(
+        &self,
+        directory: &Directory,
+        unfinished_numbers: &[u64],
+    ) -> StorageResult<()> {
         directory.remove_files(|name| {
             parse_snapshot_number(self.replica, name)
+                .filter(|number| !unfinished_numbers.contains(number))
                 .is_some_and(|number| self.snapshots.iter().all(|listed| listed.number != number))
         })
     }

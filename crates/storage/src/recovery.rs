@@ -131,7 +131,7 @@ impl Recovery {
         self.manifest.set_layout(&self.layout, self.next_segment);
         self.manifest.write_both_copies(directory)?;
         directory.sync_entries()?;
-        self.manifest.remove_unlisted_snapshots(directory)
+        self.manifest.remove_unlisted_snapshots(directory, &[])
     }
 }
 

@@ -13,6 +13,9 @@ use crate::chain::{ChainPart, RecordList, get_cell, is_base};
 use crate::directory::DataFile;
 use crate::entry::{EntryLocation, EntryScanner, EntrySource};
 
+/// Two interpolations among 10,000 hashes are nearly always this close.
+const SEARCH_RADIUS: usize = 16;
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct SnapshotDescriptor {
     pub number: u64,
@@ -99,8 +102,21 @@ impl Snapshot {
         self.cells.iter().copied()
     }
 
+    /// Cell IDs are hashes, so interpolation needs far fewer cache misses than a binary search.
+    fn find_index(&self, cell: CellId) -> Option<usize> {
+        let count = self.cells.len();
+        let interpolate = |cell: CellId| (((cell.0 >> 32) * count as u64) >> 32) as usize;
+        let estimate = interpolate(cell);
+        let estimate = (2 * estimate).saturating_sub(interpolate(*self.cells.get(estimate)?));
+        let end = count.min(estimate + SEARCH_RADIUS);
+        let start = end.saturating_sub(2 * SEARCH_RADIUS);
+        let is_near = (self.cells[start]..=self.cells[end - 1]).contains(&cell);
+        let (start, end) = if is_near { (start, end) } else { (0, count) };
+        Some(start + self.cells[start..end].binary_search(&cell).ok()?)
+    }
+
     pub fn find_entries(&self, cell: CellId) -> Option<ChainPart> {
-        let index = self.cells.binary_search(&cell).ok()?;
+        let index = self.find_index(cell)?;
         Some(ChainPart {
             source: self.source.clone(),
             locations: vec![self.get_location(index as u32)],

@@ -7,7 +7,7 @@ use cellswarm_types::{CellId, LogPosition, LogRecord, ReplicaId, StoredCell, Val
 
 use crate::directory::Directory;
 use crate::identity::open_replica;
-use crate::log_writer::LogWriter;
+use crate::log_writer::{FULL_PPM, LogWriter};
 use crate::maintenance::Maintenance;
 use crate::recovery::Recovery;
 use crate::segment::Segment;
@@ -100,10 +100,11 @@ impl Store {
         self.maintenance.has_work()
     }
 
-    /// Advances the checkpoint, if one is due, by about `step_bytes` or one value. Returns the
+    /// Advances a checkpoint or merge, if one is due, by about `step_bytes` or one value. Returns the
     /// cells whose deltas it could not fold. Their records stay as they are.
     pub fn run_maintenance_step(&mut self) -> StorageResult<Vec<CellId>> {
-        self.maintenance.run_step(&mut |_| true)
+        let log_fill = self.writer.get_fill_ppm() as f64 / FULL_PPM as f64;
+        self.maintenance.run_step(log_fill, &mut |_| true)
     }
 
     /// Records the synced position if it changed, so that recovery treats damage below it as

@@ -52,6 +52,14 @@ impl SyncPolicy {
         (self.refill_time - now).saturating_sub(self.get_refill_duration(self.budget.burst_bytes))
     }
 
+    /// Like [`Self::get_sync_delay`], for a commit with an event. It may use the tokens of the next
+    /// commit, which then waits longer, but not beyond [`WearBudget::MAX_DELAY`].
+    pub fn get_event_sync_delay(&self, now: Timestamp, unsynced_bytes: u64) -> Duration {
+        let page_duration = self.get_refill_duration(FLASH_PAGE_BYTES);
+        let advance = page_duration.min(WearBudget::MAX_DELAY.saturating_sub(page_duration));
+        self.get_sync_delay(now, unsynced_bytes).saturating_sub(advance)
+    }
+
     /// Charges the padding of a commit of `unsynced_bytes` that starts at `now`.
     pub fn handle_sync(&mut self, now: Timestamp, unsynced_bytes: u64) {
         let cost = self.get_refill_duration(FLASH_PAGE_BYTES.saturating_sub(unsynced_bytes));

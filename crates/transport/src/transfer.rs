@@ -157,13 +157,13 @@ impl TransferSender {
         self.transfers.iter().any(|transfer| transfer.key == key)
     }
 
-    /// Removes the transfers with `key` that the receiver has deferred, and returns their number.
+    /// Removes the transfers with `key` that the receiver has not admitted, and returns their number.
     pub fn cancel_deferred(&mut self, key: u64) -> u64 {
-        self.remove_transfers(|transfer| {
-            transfer.key == key
-                && !transfer.is_admitted
-                && transfer.deferred_until > transfer.queued_at
-        })
+        self.remove_transfers(|transfer| transfer.key == key && !transfer.is_admitted)
+    }
+
+    pub fn count_unacknowledged_bytes(&self) -> usize {
+        self.transfers.iter().map(|transfer| transfer.unacknowledged_count * FRAGMENT_BYTES).sum()
     }
 
     /// Returns `None` if this queue or `memory` is full.

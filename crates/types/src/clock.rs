@@ -9,7 +9,7 @@
 //! The real time since an instant is within the bounds that a [`ClockReading`] returns. News of an
 //! outage changes only the bounds of earlier timelines, so it cannot shorten a later delay.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -45,9 +45,19 @@ pub struct CalendarTime {
     pub zone: Arc<str>,
 }
 
+impl CalendarTime {
+    /// Adopts `unix_ms` from another node. It counts as verified only if this reading confirms it.
+    pub fn replace_time(&mut self, unix_ms: UnixTime) {
+        // The other half of the tolerance is for this reading's own error.
+        self.is_verified &= unix_ms.abs_diff(self.unix_ms) <= CALENDAR_TOLERANCE_MS / 2;
+        self.unix_ms = unix_ms;
+    }
+}
+
 impl Default for CalendarTime {
     fn default() -> Self {
-        Self { unix_ms: 0, is_verified: false, zone: DEFAULT_TIME_ZONE.into() }
+        static ZONE: LazyLock<Arc<str>> = LazyLock::new(|| DEFAULT_TIME_ZONE.into());
+        Self { unix_ms: 0, is_verified: false, zone: ZONE.clone() }
     }
 }
 

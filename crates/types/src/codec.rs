@@ -57,6 +57,32 @@ pub fn decode_next<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Result<T, De
     Ok(value)
 }
 
+/// Equals [`encode_into`] for an unsigned integer, and is always inlined.
+#[inline(always)]
+pub fn append_varint(mut number: u64, output: &mut Vec<u8>) {
+    while number >= 0x80 {
+        output.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    output.push(number as u8);
+}
+
+/// Equals [`decode_next`] for a `u64`, and is always inlined.
+#[inline(always)]
+pub fn decode_varint(input: &mut &[u8]) -> Result<u64, DecodeError> {
+    let (mut number, mut shift) = (0, 0);
+    while let Some(&byte) = input.split_off_first()
+        && (shift < u64::BITS - 1 || byte <= 1)
+    {
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Ok(number);
+        }
+        shift += 7;
+    }
+    Err(DecodeError("varint"))
+}
+
 /// For `#[serde(serialize_with)]` on a `&[u8]`, which serde otherwise writes byte by byte.
 pub fn serialize_bytes<S: serde::Serializer>(
     bytes: &[u8],
@@ -79,14 +105,20 @@ impl LengthField {
 
     pub fn encode_extension(&self, length: usize, output: &mut Vec<u8>) {
         if let Some(excess) = length.checked_sub(self.max_value.into()) {
-            encode_into(&excess, output);
+            append_varint(excess as u64, output);
         }
+    }
+
+    /// Returns the part of the length that `header` holds, and whether an extension follows.
+    pub fn read_bits(&self, header: u8) -> (usize, bool) {
+        let value = header >> self.shift & self.max_value;
+        (value.into(), value == self.max_value)
     }
 
     /// Advances `input` past the extension, if there is one.
     pub fn decode_length(&self, header: u8, input: &mut &[u8]) -> Result<usize, DecodeError> {
-        let value = header >> self.shift & self.max_value;
-        let excess: usize = if value == self.max_value { decode_next(input)? } else { 0 };
-        Ok(excess.saturating_add(value.into()))
+        let (length, has_extension) = self.read_bits(header);
+        let excess: usize = if has_extension { decode_next(input)? } else { 0 };
+        Ok(excess.saturating_add(length))
     }
 }

@@ -136,8 +136,13 @@ impl Event {
     }
 
     pub fn estimate_memory_bytes(&self) -> usize {
+        const ALLOCATION_OVERHEAD_BYTES: usize = 64;
         let fallback_bytes = self.fallback.as_ref().map_or(0, Bytes::len);
-        size_of::<Self>() + self.name.len() + self.payload.len() + fallback_bytes
+        size_of::<Self>()
+            + ALLOCATION_OVERHEAD_BYTES
+            + self.name.len()
+            + self.payload.len()
+            + fallback_bytes
     }
 
     /// Returns the event as an entry of a cell's value.
@@ -264,6 +269,14 @@ pub struct EventBatch {
 }
 
 impl EventBatch {
+    /// Returns the heap memory of its events and ended values.
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let events = self.events.iter().chain(self.current_values.iter().flatten());
+        let ended_bytes =
+            self.ended_values.iter().map(|value| size_of_val(value) + value.name.len());
+        events.map(Event::estimate_memory_bytes).chain(ended_bytes).sum()
+    }
+
     /// Returns a batch without events.
     pub fn new(cell: CellName, cursor: FencingToken) -> Self {
         Self {

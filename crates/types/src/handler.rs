@@ -28,6 +28,11 @@ pub trait Engine {
     /// the state that the previous one leaves.
     fn prepare_runs(&mut self, _invocations: Vec<Invocation>) {}
 
+    /// Counts the outcomes of [`Self::prepare_runs`] that no run has taken yet.
+    fn count_prepared_runs(&self) -> usize {
+        0
+    }
+
     /// Returns the latest deployment of `type_name` that is installed on this node, or 0.
     fn get_deployment(&self, _type_name: &str) -> DeploymentNumber {
         0
@@ -115,9 +120,17 @@ pub struct RunOutcome {
     /// `unknown_type`; or `unavailable` if the node could not run the handler.
     pub result: Result<Effects, CellError>,
     pub log_lines: Vec<String>,
+    /// True if the handler may have read `Invocation::calendar`, which must then be stored. An error
+    /// or a log line can show the time too.
+    pub has_read_time: bool,
 }
 
 impl RunOutcome {
+    /// Returns the outcome of a run that has neither logged nor read the time.
+    pub fn new(deployment: DeploymentNumber, result: Result<Effects, CellError>) -> Self {
+        Self { deployment, result, log_lines: Vec::new(), has_read_time: false }
+    }
+
     pub fn estimate_memory_bytes(&self) -> usize {
         /// The structure, names and allocator overhead of a write, event, send, timer or log line.
         const ITEM_BYTES: usize = 160;
@@ -155,8 +168,6 @@ pub struct Effects {
     pub sends: Vec<CellSend>,
     /// Pairs of timer name and new setting, applied in order. `None` cancels the timer.
     pub timers: Vec<(String, Option<TimerSetting>)>,
-    /// True if the handler read `Invocation::calendar`, which must then be stored.
-    pub has_read_time: bool,
 }
 
 impl Effects {

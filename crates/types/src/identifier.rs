@@ -128,7 +128,12 @@ impl CellName {
     }
 
     pub fn id(&self) -> CellId {
-        CellId(xxh3_64(self.0.as_bytes()))
+        Self::compute_id(&self.0)
+    }
+
+    /// Returns the ID of the cell `TYPE/NAME` in `text`, without validating it.
+    pub fn compute_id(text: &str) -> CellId {
+        CellId(xxh3_64(text.as_bytes()))
     }
 
     pub fn as_str(&self) -> &str {

@@ -20,6 +20,8 @@ pub(crate) struct EndOffsets {
 
 #[derive(Clone)]
 pub(crate) struct Page {
+    /// Of the first key. A search among pages thus reads no buffer of most of them.
+    key_prefix: u64,
     offsets: Box<[EndOffsets]>,
     keys: Box<[u8]>,
     values: Box<[u8]>,
@@ -43,7 +45,8 @@ impl Page {
             keys.extend_from_slice(key);
             values.extend_from_slice(value);
         }
-        Self { offsets, keys: keys.into(), values: values.into() }
+        let key_prefix = entries.first().map_or(0, |(key, _)| get_key_prefix(key));
+        Self { key_prefix, offsets, keys: keys.into(), values: values.into() }
     }
 
     pub fn len(&self) -> usize {
@@ -54,6 +57,7 @@ impl Page {
         size_of_val(&*self.offsets) + self.keys.len() + self.values.len()
     }
 
+    #[inline]
     pub fn get_entry(&self, index: usize) -> Entry<'_> {
         let (keys, values) = self.get_byte_ranges(index..index + 1);
         (&self.keys[keys], &self.values[values])
@@ -62,6 +66,12 @@ impl Page {
     #[inline]
     pub fn get_key(&self, index: usize) -> &[u8] {
         &self.keys[self.get_byte_ranges(index..index + 1).0]
+    }
+
+    /// Compares the first key with `key`, whose [`get_key_prefix`] is `key_prefix`.
+    #[inline]
+    pub fn compare_first_key(&self, key_prefix: u64, key: &[u8]) -> Ordering {
+        self.key_prefix.cmp(&key_prefix).then_with(|| compare_suffixes(self.get_key(0), key))
     }
 
     pub fn get_value_mut(&mut self, index: usize) -> &mut [u8] {
@@ -75,10 +85,12 @@ impl Page {
 
     /// Returns the index of `key`, or as an error the index at which to insert it.
     pub fn find_key(&self, key: &[u8]) -> Result<usize, usize> {
-        let (mut start, mut end) = (0, self.len());
+        let (mut start, mut end, key_prefix) = (0, self.len(), get_key_prefix(key));
         while start < end {
             let middle = start.midpoint(end);
-            match compare_keys(self.get_key(middle), key) {
+            let other = self.get_key(middle);
+            match get_key_prefix(other).cmp(&key_prefix).then_with(|| compare_suffixes(other, key))
+            {
                 Ordering::Less => start = middle + 1,
                 Ordering::Equal => return Ok(middle),
                 Ordering::Greater => end = middle,
@@ -94,6 +106,7 @@ impl Page {
         splice_buffer(&mut self.keys, keys, key);
         self.offsets[index..].iter_mut().for_each(|end| end.key += key.len() as u32);
         self.replace_value(index, value);
+        self.key_prefix = get_key_prefix(self.get_key(0));
     }
 
     pub fn remove_entry(&mut self, index: usize) -> Bytes {
@@ -102,6 +115,9 @@ impl Page {
         self.offsets[index..].iter_mut().for_each(|end| end.key -= keys.len() as u32);
         splice_buffer(&mut self.keys, keys, &[]);
         splice_buffer(&mut self.offsets, index..index + 1, &[]);
+        if self.len() > 0 {
+            self.key_prefix = get_key_prefix(self.get_key(0));
+        }
         previous
     }
 
@@ -120,6 +136,7 @@ impl Page {
     }
 
     /// Returns the ranges of `keys` and `values` that hold the entries at `indexes`.
+    #[inline]
     fn get_byte_ranges(&self, indexes: Range<usize>) -> (Range<usize>, Range<usize>) {
         let get_start = |index: usize| {
             index.checked_sub(1).map(|previous| self.offsets[previous]).unwrap_or_default()
@@ -129,14 +146,29 @@ impl Page {
     }
 }
 
+/// Returns the first eight bytes of `key`, padded with zeros. A lower prefix implies a lower key.
+#[inline]
+pub(crate) fn get_key_prefix(key: &[u8]) -> u64 {
+    match key.first_chunk() {
+        Some(bytes) => u64::from_be_bytes(*bytes),
+        None => key.iter().rfold(0, |prefix, &byte| prefix >> 8 | u64::from(byte) << 56),
+    }
+}
+
 /// Equals `Ord::cmp`. Most keys differ in their first bytes, for which a call of `memcmp` costs more.
 #[inline]
 pub(crate) fn compare_keys(left: &[u8], right: &[u8]) -> Ordering {
-    let prefix_order = match (left.first_chunk(), right.first_chunk()) {
-        (Some(left), Some(right)) => u64::from_be_bytes(*left).cmp(&u64::from_be_bytes(*right)),
-        _ => return left.iter().cmp(right),
-    };
-    prefix_order.then_with(|| left.cmp(right))
+    get_key_prefix(left).cmp(&get_key_prefix(right)).then_with(|| compare_suffixes(left, right))
+}
+
+/// Compares two keys that have the same [`get_key_prefix`].
+#[inline]
+fn compare_suffixes(left: &[u8], right: &[u8]) -> Ordering {
+    if left.len().min(right.len()) <= size_of::<u64>() {
+        left.len().cmp(&right.len())
+    } else {
+        left.cmp(right)
+    }
 }
 
 fn splice_buffer<T: Copy>(buffer: &mut Box<[T]>, range: Range<usize>, replacement: &[T]) {

@@ -70,8 +70,9 @@ pub enum Operation {
     Import { value: Bytes, settings: Box<ImportSettings> },
     /// On a directory cell: inserts `name` if absent, then acts as `Lookup`.
     Register { name: CellName, config: Config },
-    /// On a directory cell: returns `Option<Config>`.
-    Lookup { name: CellName },
+    /// On a directory cell: returns how `name` was created. If it is absent and `reads_time` is true,
+    /// returns the calendar time for a read-only call of it.
+    Lookup { name: CellName, reads_time: bool },
     /// On a directory cell: returns `Vec<CellName>`, at most `limit`, in order of ID after `after`.
     ListCells { after: Option<CellId>, limit: u32 },
     /// Moves the version into at least `generation`. A directory cell creates cells in its own generation.

@@ -8,8 +8,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::mutation::is_mutation_active;
 use crate::{
-    CellError, CellId, CellName, CellPattern, ClockInstant, ClockReading, Event, EventBatch,
-    EventPosition, EventStream, LocatedBatch, SwarmTime, UnixTime,
+    CellError, CellId, CellName, CellPattern, ClockInstant, ClockReading, Event, EventAge,
+    EventBatch, EventPosition, EventStream, LocatedBatch, SwarmTime, UnixTime,
 };
 
 /// One reader of updates, such as a connection. It is unique among a node's open subscribers.
@@ -126,9 +126,9 @@ impl CalendarStart {
         }
     }
 
-    /// True if `event` is a one-shot command that precedes this start, whatever the clock skew.
-    pub fn follows_command(self, event: &Event, clock: &ClockReading) -> bool {
-        let ages = event.get_age(clock).zip(clock.get_max_elapsed_ms(self.instant));
+    /// True if a one-shot command of `age` precedes this start, whatever the clock skew.
+    pub fn follows_command(self, age: Option<EventAge>, clock: &ClockReading) -> bool {
+        let ages = age.zip(clock.get_max_elapsed_ms(self.instant));
         ages.is_some_and(|(event_age, max_start_age_ms)| event_age.min_ms > max_start_age_ms)
     }
 

@@ -5,8 +5,8 @@
 //!
 //! # Invariant
 //!
-//! No page is empty, and only a page with one entry exceeds [`MAX_PAGE_BYTES`]. So a write copies
-//! a bounded number of other entries' bytes.
+//! No page is empty, and only a page with one entry exceeds [`MAX_BULK_PAGE_BYTES`]. So a write
+//! copies a bounded number of other entries' bytes.
 
 use std::fmt;
 use std::ops::Bound;
@@ -19,9 +19,13 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::codec::serialize_bytes;
-use crate::page::{EndOffsets, Entry, Page, compare_keys};
+use crate::page::{EndOffsets, Entry, Page, compare_keys, get_key_prefix};
 
+/// The limit of a page in which an entry has been added, removed or resized.
 const MAX_PAGE_BYTES: usize = 1024;
+/// The limit in a decoded table. Most are evicted after a few writes, so small pages would only
+/// multiply the allocations.
+const MAX_BULK_PAGE_BYTES: usize = 20 << 10;
 /// The allocator's header and mean padding.
 const ALLOCATION_OVERHEAD_BYTES: usize = 16;
 
@@ -90,9 +94,17 @@ impl Table {
         let page_index = find_page(pages, key);
         let page = &mut pages[page_index];
         let previous = match (page.find_key(key), value) {
+            (Ok(index), Some(value)) if value.len() == page.get_entry(index).1.len() => {
+                return Some(page.replace_value(index, value));
+            }
+            (Err(_), None) => return None,
+            (_, value) if page.len() > 1 && page.count_bytes() > MAX_PAGE_BYTES => {
+                let max_bytes = page.count_bytes() - 1;
+                split_page(pages, page_index, max_bytes);
+                return self.set(key, value);
+            }
             (Ok(index), Some(value)) => Some(page.replace_value(index, value)),
             (Ok(index), None) => Some(page.remove_entry(index)),
-            (Err(_), None) => return None,
             (Err(index), Some(value)) if page.count_bytes() > MAX_PAGE_BYTES => {
                 pages.insert(page_index + index, Page::new(&[(key, &value)]));
                 merge_pages(pages, page_index + index);
@@ -107,7 +119,7 @@ impl Table {
         if (added_count, added_bytes) < (removed_count, removed_bytes) {
             merge_pages(pages, page_index);
         } else {
-            split_page(pages, page_index);
+            split_page(pages, page_index, MAX_PAGE_BYTES);
         }
         self.entry_count = self.entry_count + added_count - removed_count;
         self.byte_count = self.byte_count + added_bytes - removed_bytes;
@@ -163,14 +175,18 @@ impl Table {
             .flat_map(move |(index, page)| page.iter_from(if index == 0 { start_index } else { 0 }))
     }
 
-    /// Returns the highest key below `key`.
-    pub fn get_previous_key(&self, key: &[u8]) -> Option<&[u8]> {
+    /// Returns the highest key below `key`, and the value at `key`.
+    pub fn get_with_previous_key(&self, key: &[u8]) -> (Option<&[u8]>, Option<&[u8]>) {
         let pages = self.pages();
-        let page = pages
-            [..pages.partition_point(|page| compare_keys(page.get_key(0), key).is_lt())]
-            .last()?;
-        let (Ok(index) | Err(index)) = page.find_key(key);
-        Some(page.get_entry(index - 1).0)
+        let (earlier_pages, [page, ..]) = pages.split_at(find_page(pages, key)) else {
+            return (None, None);
+        };
+        let position = page.find_key(key);
+        let previous_key = match position {
+            Ok(0) | Err(0) => earlier_pages.last().map(|page| page.get_key(page.len() - 1)),
+            Ok(index) | Err(index) => Some(page.get_key(index - 1)),
+        };
+        (previous_key, position.ok().map(|index| page.get_entry(index).1))
     }
 
     pub fn scan_prefix<'a>(
@@ -205,29 +221,34 @@ impl Table {
 
 /// Returns the index of the last page that starts at or before `key`, or else 0.
 fn find_page(pages: &[Page], key: &[u8]) -> usize {
+    let key_prefix = get_key_prefix(key);
     pages
         .get(1..)
         .unwrap_or_default()
-        .partition_point(|page| compare_keys(page.get_key(0), key).is_le())
+        .partition_point(|page| page.compare_first_key(key_prefix, key).is_le())
 }
 
-/// Divides `entries`, which must be in key order, into pages.
-fn create_pages(entries: &[Entry]) -> Pages {
+/// Divides `entries`, which must be in key order, into pages of at most `max_bytes`.
+fn create_pages(entries: &[Entry], max_bytes: usize) -> Pages {
     let get_size = |(key, value): &Entry| size_of::<EndOffsets>() + key.len() + value.len();
-    if entries.len() == 1 || entries.iter().map(get_size).sum::<usize>() <= MAX_PAGE_BYTES {
+    let mut sizes = entries.iter().map(get_size);
+    // A large entry is alone in its page, so that a write moves it without a copy.
+    if entries.len() == 1
+        || (sizes.clone().sum::<usize>() <= max_bytes && sizes.all(|size| size <= MAX_PAGE_BYTES))
+    {
         return [Page::new(entries)].into();
     }
     let (left, right) = entries.split_at(entries.len() / 2);
-    let mut pages = create_pages(left);
-    pages.extend(create_pages(right));
+    let mut pages = create_pages(left, max_bytes);
+    pages.extend(create_pages(right, max_bytes));
     pages
 }
 
-/// Splits the page at `index` if it is too large.
-fn split_page(pages: &mut Pages, index: usize) {
-    if pages[index].len() > 1 && pages[index].count_bytes() > MAX_PAGE_BYTES {
+/// Splits the page at `index` if it exceeds `max_bytes`.
+fn split_page(pages: &mut Pages, index: usize, max_bytes: usize) {
+    if pages[index].len() > 1 && pages[index].count_bytes() > max_bytes {
         let page = pages.remove(index);
-        pages.insert_many(index, create_pages(&page.iter_from(0).collect::<Vec<_>>()));
+        pages.insert_many(index, create_pages(&page.iter_from(0).collect::<Vec<_>>(), max_bytes));
     }
 }
 
@@ -262,10 +283,12 @@ impl<'a> FromIterator<(&'a [u8], &'a [u8])> for Table {
         if entries.is_empty() {
             return Self::default();
         }
-        entries.reverse();
-        entries.sort_by_key(|&(key, _)| key);
-        entries.dedup_by_key(|&mut (key, _)| key);
-        let mut pages = create_pages(&entries);
+        if !entries.is_sorted_by(|left, right| compare_keys(left.0, right.0).is_lt()) {
+            entries.reverse();
+            entries.sort_by_key(|&(key, _)| key);
+            entries.dedup_by_key(|&mut (key, _)| key);
+        }
+        let mut pages = create_pages(&entries, MAX_BULK_PAGE_BYTES);
         pages.shrink_to_fit();
         Self {
             entry_count: entries.len() as u32,

@@ -3,7 +3,10 @@
 use bytes::Bytes;
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::patch::{apply_patch, create_patch};
-use cellswarm_types::{CellName, DeltaBuilder, FencingToken, LogRecord, Section, Value};
+use cellswarm_types::{
+    CellName, DeltaBuilder, DeltaPacker, FencingToken, LogRecord, RangeWrite, Section, Value,
+    list_changed_sections,
+};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
@@ -96,6 +99,68 @@ proptest! {
     ) {
         let patch = encode(&((0u8, offset), (0xf0u8, length - 15)));
         prop_assert_eq!(apply_patch(&[0; 32], &patch).is_ok(), offset.saturating_add(length) <= 32);
+    }
+
+    #[test]
+    fn packed_deltas_unpack_unchanged_even_if_malformed(
+        batches in vec((generate_writes(), generate_edits()), 0..4),
+        damage in generate_edits(),
+    ) {
+        let (mut value, mut deltas) = (Value::default(), Vec::new());
+        for (writes, edits) in batches {
+            let edit_entry = |(section, key, entry): Write| {
+                (section, key, entry.map(|entry| apply_edits(&entry, &edits).into()))
+            };
+            deltas.push(apply_writes(&mut value, writes.clone()));
+            let delta = apply_writes(&mut value, writes.into_iter().map(edit_entry).collect());
+            deltas.extend([delta.repeat(2).into(), apply_edits(&delta, &damage).into(), delta]);
+        }
+        let (mut packer, mut packed) = (DeltaPacker::default(), Vec::new());
+        deltas.iter().for_each(|delta| packer.pack_delta(delta, &mut packed));
+        let unpack_deltas = |mut input: &[u8]| {
+            let mut packer = DeltaPacker::default();
+            Vec::from_iter(std::iter::from_fn(|| {
+                let mut delta = Vec::new();
+                packer.unpack_delta(&mut input, &mut delta).ok().map(|()| delta)
+            }))
+        };
+        prop_assert_eq!(unpack_deltas(&packed), deltas);
+        // Damaged input must not panic.
+        unpack_deltas(&apply_edits(&packed, &damage));
+    }
+
+    #[test]
+    fn deltas_of_one_builder_reproduce_range_writes_mixed_with_puts(
+        batches in vec(vec((0..2u8, 0..8u8, any::<Index>(), generate_bytes(80)), 0..4), 0..20),
+    ) {
+        let (mut builder, [mut host, mut follower]) = <(DeltaBuilder, [Value; 2])>::default();
+        for writes in batches {
+            for (key, kind, position, data) in writes {
+                let length = host[Section::State].get(&[key]).map_or(0, <[u8]>::len);
+                if kind > 2 && length > data.len() {
+                    let offset = position.index(length - data.len() + 1);
+                    let write = RangeWrite { key: vec![key], offset, data };
+                    builder.write_range(&mut host, &write);
+                } else {
+                    let entry = (kind > 0).then(|| vec![0; if kind == 1 { 100 } else { 1100 }].into());
+                    builder.set(&mut host, Section::State, &[key], entry);
+                }
+            }
+            follower.apply_delta(&builder.take_delta(&host))?;
+            prop_assert_eq!(&follower, &host);
+        }
+    }
+
+    #[test]
+    fn delta_lists_exactly_the_changed_sections(batches in vec(generate_writes(), 0..5)) {
+        let mut value = Value::default();
+        for writes in batches {
+            let original = value.clone();
+            let mut sections = Vec::from_iter(list_changed_sections(&apply_writes(&mut value, writes)));
+            sections.dedup();
+            let is_changed = |&section: &Section| value[section] != original[section];
+            prop_assert_eq!(sections, Vec::from_iter(Section::ALL.into_iter().filter(is_changed)));
+        }
     }
 
     #[test]

@@ -13,8 +13,10 @@ use proptest::test_runner::RngSeed;
 /// The header and mean padding of glibc's allocator.
 const ALLOCATION_OVERHEAD_BYTES: i64 = 16;
 
+/// Some keys differ only after their first eight bytes.
 fn generate_key() -> impl Strategy<Value = Vec<u8>> {
-    vec(0..4u8, 0..4)
+    (prop_oneof![Just(0), Just(7)], vec(0..4u8, 0..4))
+        .prop_map(|(prefix_length, suffix)| [vec![1; prefix_length], suffix].concat())
 }
 
 /// Some values share a page with many others, and some need their own.
@@ -69,6 +71,19 @@ fn removing_entries_releases_their_pages() {
     assert!(remaining_bytes < 40_000, "{remaining_bytes} bytes remain");
 }
 
+#[test]
+fn decoded_table_takes_few_allocations_and_splits_only_around_a_resized_entry() {
+    let encoded_table = encode(&create_table(512, 128));
+    let mut table = Table::default();
+    let usage = allocation_counter::measure(|| table = decode(&encoded_table).unwrap());
+    assert!(usage.count_current <= 14, "{usage:?}");
+    for (value_bytes, max_count) in [(128, 0), (129, 18)] {
+        let write_value = || drop(table.set(&[0; 4], Some(vec![1; value_bytes].into())));
+        let usage = allocation_counter::measure(write_value);
+        assert!(usage.count_current <= max_count, "{usage:?}");
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig {
         rng_seed: RngSeed::Fixed(1),
@@ -79,9 +94,13 @@ proptest! {
     #[test]
     fn table_matches_an_ordered_map(
         writes in vec((generate_key(), proptest::option::weighted(0.6, generate_value())), 0..200),
+        decoding_interval in 1..200usize,
     ) {
         let (mut table, mut expected) = (Table::default(), BTreeMap::new());
-        for (key, value) in writes {
+        for (index, (key, value)) in writes.into_iter().enumerate() {
+            if index % decoding_interval == 0 {
+                table = decode(&encode(&table)).unwrap();
+            }
             let previous = expected.remove(&key);
             expected.extend(value.clone().map(|value| (key.clone(), value)));
             let earlier_clone = table.clone();
@@ -92,7 +111,7 @@ proptest! {
                 prop_assert!(table.iter_from(start).rev().eq(entries.rev()));
             }
             let previous_key = expected.keys().rfind(|&other| *other < key);
-            prop_assert_eq!(table.get_previous_key(&key), previous_key.map(Vec::as_slice));
+            prop_assert_eq!(table.get_with_previous_key(&key), (previous_key.map(Vec::as_slice), expected.get(&key).map(Vec::as_slice)));
         }
         let byte_count = expected.iter().map(|(key, value)| key.len() + value.len()).sum();
         prop_assert_eq!((table.len(), table.byte_count()), (expected.len(), byte_count));

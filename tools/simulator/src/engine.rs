@@ -21,7 +21,7 @@ use crate::EngineParameters;
 use crate::failing_timers::{DOSE_METHOD, FailingTimers, add_dose, check_doses};
 use crate::random::Random;
 use crate::relay::{SWITCH_METHOD, switch_relay_on};
-use crate::time_check::{TimeCheck, run_clock_method};
+use crate::time_check::{CLOCK_TYPE, TimeCheck, run_clock_method};
 
 const EMITTED_KEY: &str = "list-emitted";
 /// Starts the key of the IDs of the sends to one destination whose `onReply` has run.
@@ -108,7 +108,8 @@ impl Engine for NativeEngine {
         };
         let result =
             result.map(|effects| self.time_check.stamp_effects(&invocation, fired_timer, effects));
-        let outcome = RunOutcome { deployment: 1, result, log_lines: Vec::new() };
+        let has_read_time = invocation.cell.type_name() == CLOCK_TYPE;
+        let outcome = RunOutcome { has_read_time, ..RunOutcome::new(1, result) };
         if !is_deferred {
             return RunStatus::Finished(outcome);
         }

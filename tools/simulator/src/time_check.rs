@@ -16,7 +16,7 @@ use crate::node::MAX_DRIFT_PPM;
 use crate::true_clock::TrueClock;
 
 const STAMP_PREFIX: &[u8] = b"\xfftimer";
-const CLOCK_TYPE: &str = "clock";
+pub(crate) const CLOCK_TYPE: &str = "clock";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct TimerStamp {
@@ -101,11 +101,7 @@ pub(crate) fn run_clock_method(invocation: &Invocation) -> Option<Effects> {
     if invocation.cell.type_name() != CLOCK_TYPE {
         return None;
     }
-    let mut effects = Effects {
-        reply: encode(&invocation.calendar).into(),
-        has_read_time: true,
-        ..Effects::default()
-    };
+    let mut effects = Effects { reply: encode(&invocation.calendar).into(), ..Effects::default() };
     if invocation.method == "set" {
         let timers: Vec<(String, Option<TimerSchedule>)> =
             decode(&invocation.payload).expect("payloads arrive intact");

@@ -2,6 +2,7 @@
 //!
 //! Resolution depends only on the scenario, so every machine computes the same schedule.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -19,7 +20,6 @@ use crate::boards::Boards;
 use crate::results::Recovery;
 use crate::scenario::{BoardSet, Fault, FaultAction, Scenario};
 use crate::sweep::CellSweeper;
-use crate::verdicts::FAILOVER_LIMIT_SECONDS;
 
 #[derive(Debug)]
 pub struct ResolvedFault {
@@ -71,6 +71,35 @@ impl Connectivity {
                 |&peer: &_| peer == host || !(is_blocked(host, peer) || is_blocked(peer, host));
             live_boards.clone().filter(is_connected).count() > boards.len() / 2
         })
+    }
+}
+
+/// The connectivity from each event of the faults on, in order of scenario time.
+pub struct Timeline(Vec<(f64, Arc<Connectivity>)>);
+
+impl Timeline {
+    fn new(faults: &[ResolvedFault]) -> Self {
+        let times = list_event_times(faults).into_iter();
+        Self(times.map(|seconds| (seconds, Connectivity::new(faults, seconds).into())).collect())
+    }
+
+    /// Returns the states that overlap `period`, each with the seconds of the overlap.
+    fn list_states(&self, period: Range<f64>) -> impl Iterator<Item = (f64, &Connectivity)> {
+        let end_times = self.0.iter().skip(1).map(|(seconds, _)| *seconds).chain([f64::INFINITY]);
+        let states = self.0.iter().zip(end_times).map(move |((start, state), end)| {
+            (end.min(period.end) - start.max(period.start), &**state)
+        });
+        states.filter(|&(seconds, _)| seconds > 0.0)
+    }
+
+    /// Returns for how long during `period` the replicas on `boards` have no majority.
+    pub fn sum_outage_seconds(&self, boards: &[usize], period: Range<f64>) -> f64 {
+        let outages = self.list_states(period).filter(|(_, state)| !state.has_majority(boards));
+        outages.map(|(seconds, _)| seconds).sum()
+    }
+
+    pub fn is_running_throughout(&self, board: usize, period: Range<f64>) -> bool {
+        self.list_states(period).all(|(_, state)| !state.down_boards.contains(&board))
     }
 }
 
@@ -223,11 +252,12 @@ pub async fn inject_faults(
 ) -> Result<Vec<Recovery>> {
     let mut sweeps = Vec::new();
     let mut current = Arc::new(Connectivity::new(&[], 0.0));
-    for seconds in list_event_times(faults) {
+    let timeline = Arc::new(Timeline::new(faults));
+    for (seconds, connectivity) in timeline.0.iter().cloned() {
         sleep_until(start_time + Duration::from_secs_f64(seconds)).await;
         let event_time = Instant::now();
         apply_network_faults(faults, seconds, network)?;
-        let previous = std::mem::replace(&mut current, Connectivity::new(faults, seconds).into());
+        let previous = std::mem::replace(&mut current, connectivity);
         for &board in
             previous.down_boards.iter().filter(|board| !current.down_boards.contains(board))
         {
@@ -257,14 +287,11 @@ pub async fn inject_faults(
                     current.clone(),
                 ))
             } else if is_ending && scenario.checks_regained_majorities {
-                let period = seconds..=seconds + FAILOVER_LIMIT_SECONDS;
-                let times =
-                    list_event_times(faults).into_iter().filter(|time| period.contains(time));
-                let states = times.map(|time| Connectivity::new(faults, time)).collect();
                 tokio::spawn(sweeper.measure_regained_majorities(
                     event_time,
-                    previous.clone(),
-                    states,
+                    seconds,
+                    [previous.clone(), current.clone()],
+                    timeline.clone(),
                 ))
             } else if fault.end_seconds == Some(seconds) && fault.is_site_outage() {
                 tokio::spawn(sweeper.measure_restart(Instant::now()))
@@ -297,4 +324,19 @@ fn apply_network_faults(faults: &[ResolvedFault], seconds: f64, network: &Networ
     let power_losses = faults.iter().filter(|resolved| resolved.fault.is_power_loss());
     let paths = Connectivity::new(faults, seconds).blocked_paths;
     network.set_faults(&list_down_boards(power_losses, seconds), &paths)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn outage_counts_only_the_time_without_a_majority() {
+        let states = [(10.0, vec![0, 1]), (12.0, vec![0, 1, 2]), (20.0, vec![2])];
+        let timeline = Timeline(Vec::from(states.map(|(seconds, down_boards)| {
+            (seconds, Arc::new(Connectivity { down_boards, blocked_paths: Vec::new() }))
+        })));
+        let sum_outage = |end| timeline.sum_outage_seconds(&[0, 1, 2, 3, 4], 10.0..end);
+        assert_eq!([11.0, 15.0, 24.0, f64::INFINITY].map(sum_outage), [0.0, 3.0, 8.0, 8.0]);
+    }
 }

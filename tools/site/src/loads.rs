@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use cellswarm_board::{NetworkLayout, get_board_address};
 use cellswarm_client::{CellName, ClientConfig, ClientError, Reply};
 use cellswarm_load::{
@@ -17,8 +17,13 @@ use crate::scenario::{Load, Scenario};
 
 /// The traffic before time 0, during which clients open their connections.
 pub const WARM_UP: Duration = Duration::from_secs(5);
+/// The concurrency with which all cells are read before and after the traffic.
+pub const READ_REQUESTS_PER_BOARD: usize = 16;
 /// A send also runs the router and wakes the node, so this rate takes about a quarter of a core.
 const MAX_RATE_PER_THREAD: f64 = 2_500.0;
+const CAPACITY_STEP_DURATION: Duration = Duration::from_secs(3);
+/// The statistic of a load with `measures_capacity`, in messages/s.
+pub const CAPACITY: &str = "capacity";
 
 /// The example type `faulty`, with a handler that uses CPU time.
 struct SlowMethods {
@@ -107,6 +112,7 @@ pub struct LoadRunner {
     pub load_index: usize,
     rate: f64,
     period: Range<f64>,
+    capacity: Option<f64>,
 }
 
 impl LoadRunner {
@@ -125,12 +131,17 @@ impl LoadRunner {
             let share = (cells.end - cells.start) as f64 / load.cell_count as f64;
             let rate = load.rate * scenario.rate_factor * share;
             let thread_count = (rate / MAX_RATE_PER_THREAD).ceil().max(1.0) as usize;
-            let setup_concurrency = (usize::from(scenario.setup_requests_per_board)
-                * layout.board_count)
-                .div_ceil(thread_count * layout.count_machines());
-            let seed = scenario.seed.wrapping_add(load_index as u64);
-            let workload =
-                Workload { thread_count, setup_concurrency, seed, ..load.build_workload(cells) };
+            let compute_concurrency = |requests_per_board: usize| {
+                (requests_per_board * layout.board_count)
+                    .div_ceil(thread_count * layout.count_machines())
+            };
+            let workload = Workload {
+                thread_count,
+                setup_concurrency: compute_concurrency(scenario.setup_requests_per_board.into()),
+                read_concurrency: compute_concurrency(READ_REQUESTS_PER_BOARD),
+                seed: scenario.seed.wrapping_add(load_index as u64),
+                ..load.build_workload(cells)
+            };
             let methods = BlobMethods { size: load.get_state_size()?, layout: load.layout };
             let generator = match load.slow_iterations {
                 Some(iterations) => {
@@ -148,9 +159,29 @@ impl LoadRunner {
                 load_index,
                 rate,
                 period: scenario.get_load_period(load),
+                capacity: None,
             });
         }
         Ok(runners)
+    }
+
+    /// Sets the rate of a load with `measures_capacity`.
+    pub async fn measure_capacity(
+        &mut self,
+        scenario: &Scenario,
+        layout: &NetworkLayout,
+    ) -> Result<()> {
+        let load = &scenario.loads[self.load_index];
+        if load.measures_capacity {
+            ensure!(
+                layout.count_machines() == 1,
+                "measures_capacity requires a run on one machine"
+            );
+            let capacity =
+                self.generator.measure_capacity(load.rate, CAPACITY_STEP_DURATION).await?;
+            (self.capacity, self.rate) = (Some(capacity), capacity * scenario.rate_factor);
+        }
+        Ok(())
     }
 
     /// Sends the traffic. `start_time` is the scenario's time 0.
@@ -166,7 +197,9 @@ impl LoadRunner {
             start_time: Some(start_time + Duration::from_secs_f64(start) - warm_up),
             ..Phase::new(self.rate, Duration::from_secs_f64(end - start))
         };
-        Ok(self.generator.run_phase(phase).await?.into())
+        let mut result = LoadResult::from(self.generator.run_phase(phase).await?);
+        result.statistics.extend(self.capacity.map(|capacity| (CAPACITY.to_owned(), capacity)));
+        Ok(result)
     }
 }
 

@@ -24,8 +24,6 @@ use clap::Parser;
 use crate::results::Results;
 use crate::summary::Summary;
 
-const RESULTS_FILE_NAME: &str = "results.json";
-
 /// Runs a site of cellswarm nodes on capped boards, and checks each promise
 #[derive(Parser)]
 struct Arguments {
@@ -54,24 +52,19 @@ fn main() -> Result<()> {
     let parts = match command {
         Command::Run(options) => {
             let results = run::run_scenario(&options, &output)?;
-            fs::write(output.join(RESULTS_FILE_NAME), serde_json::to_vec(&results)?)?;
+            results.write_file(&output)?;
             if results.machine_count > 1 {
                 println!("Done. Pass every machine's output directory to `report`.");
                 return Ok(());
             }
             vec![results]
         }
-        Command::Report { directories } => {
-            directories.iter().map(|directory| read_results(directory)).collect::<Result<_>>()?
-        }
+        Command::Report { directories } => directories
+            .iter()
+            .map(|directory| Results::read_file(directory))
+            .collect::<Result<_>>()?,
     };
     write_report(&Results::merge(parts)?, &output)
-}
-
-fn read_results(directory: &Path) -> Result<Results> {
-    let path = directory.join(RESULTS_FILE_NAME);
-    cellswarm_launcher::read_json_file(&path)?
-        .with_context(|| format!("{} does not exist", path.display()))
 }
 
 fn write_report(results: &Results, output_directory: &Path) -> Result<()> {

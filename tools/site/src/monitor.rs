@@ -72,12 +72,10 @@ impl Monitor {
         Ok(monitor)
     }
 
-    /// Returns the samples by their time in seconds after `start_time`.
-    pub fn list_samples(&self, start_time: SystemTime) -> BTreeMap<i64, Metrics> {
+    /// Returns the samples by their time in seconds after `start_unix_seconds`.
+    pub fn list_samples(&self, start_unix_seconds: u64) -> BTreeMap<i64, Metrics> {
         let samples = self.state.lock().samples.clone().into_iter();
-        samples
-            .map(|(time, metrics)| (time as i64 - to_unix_seconds(start_time) as i64, metrics))
-            .collect()
+        samples.map(|(time, metrics)| (time as i64 - start_unix_seconds as i64, metrics)).collect()
     }
 
     async fn wait_for_sample_time(&self) -> u64 {

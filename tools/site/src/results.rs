@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use cellswarm_board::LinkMeasurement;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::scenario::Scenario;
 
+const RESULTS_FILE_NAME: &str = "results.json";
 pub const INTERVAL_SECONDS: f64 = 0.25;
 /// The statistic of a load that counts its unacknowledged writes that had no effect.
 pub const UNAPPLIED_WRITES: &str = "unapplied_writes";
@@ -44,6 +46,8 @@ pub struct Results {
     pub verification: Verification,
     /// The cells without five live voters at the end. They are counted only if a repair is due.
     pub degraded_cell_count: usize,
+    /// From the end of the grace period until every cell had five live voters, if it had.
+    pub repair_seconds: Option<f64>,
     pub strip_tolerance: StripTolerance,
     pub crashes: Vec<String>,
 }
@@ -85,12 +89,18 @@ pub struct Recovery {
     pub answer_times_ms: Vec<u32>,
     /// The cells that lost their majority. They are not part of `cell_count`.
     pub minority_cell_count: usize,
+    /// The cells that lost a regained majority before they answered. Their times exclude that outage.
+    pub interrupted_cell_count: usize,
+    /// The members of `answer_times_ms` whose cells belong to a uniform flood, with its load's index.
+    pub flooded_answers: Vec<(usize, u32)>,
 }
 
 impl Recovery {
     pub fn add_cells(&mut self, other: Self) {
         self.cell_count += other.cell_count;
         self.minority_cell_count += other.minority_cell_count;
+        self.interrupted_cell_count += other.interrupted_cell_count;
+        self.flooded_answers.extend(other.flooded_answers);
         self.answer_times_ms.extend(other.answer_times_ms);
     }
 }
@@ -149,6 +159,16 @@ impl From<PhaseReport> for LoadResult {
 }
 
 impl Results {
+    pub fn read_file(directory: &Path) -> Result<Self> {
+        let path = directory.join(RESULTS_FILE_NAME);
+        cellswarm_launcher::read_json_file(&path)?
+            .with_context(|| format!("{} does not exist", path.display()))
+    }
+
+    pub fn write_file(&self, directory: &Path) -> Result<()> {
+        Ok(std::fs::write(directory.join(RESULTS_FILE_NAME), serde_json::to_vec(self)?)?)
+    }
+
     /// Fails unless `parts` has exactly one entry for each machine of one run.
     pub fn merge(mut parts: Vec<Self>) -> Result<Self> {
         parts.sort_by_key(|part| part.machine_index);
@@ -195,6 +215,8 @@ impl Results {
         self.creation_seconds = self.creation_seconds.max(other.creation_seconds);
         self.verification = std::mem::take(&mut self.verification).merge(other.verification);
         self.degraded_cell_count += other.degraded_cell_count;
+        self.repair_seconds =
+            self.repair_seconds.zip(other.repair_seconds).map(|(left, right)| left.max(right));
         let (tolerance, other_tolerance) = (&mut self.strip_tolerance, other.strip_tolerance);
         tolerance.reported_count = tolerance.reported_count.max(other_tolerance.reported_count);
         tolerance.actual_count = tolerance.actual_count.min(other_tolerance.actual_count);

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use cellswarm_board::{Network, NetworkLayout, verify_links};
 use cellswarm_client::ClientConfig;
 use cellswarm_launcher::{SwarmSetup, wait_for_termination};
+use cellswarm_load::Verification;
 use futures_util::future::try_join_all;
 
 use crate::boards::{Boards, NodePaths, ProcessIds};
@@ -20,10 +21,12 @@ use crate::results::{LoadResult, Results, UNAPPLIED_WRITES};
 use crate::scenario::Scenario;
 use crate::swarm::initialize_swarm;
 use crate::sweep::CellSweeper;
-use crate::verdicts::get_repair_start_seconds;
+use crate::verdicts::{get_repair_start_seconds, list_verdicts};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 const CRASH_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Exists beside the boards' disks once they hold every cell.
+const CREATION_MARKER_NAME: &str = "cells-created";
 
 #[derive(clap::Args)]
 pub struct RunOptions {
@@ -36,6 +39,9 @@ pub struct RunOptions {
     /// Where to create the temporary directory that holds the boards' disks
     #[arg(long, value_name = "DIR", default_value = "/var/tmp")]
     disk_dir: PathBuf,
+    /// Keep the disks directly in --disk-dir, and start from those that an earlier run left there
+    #[arg(long)]
+    reuse_disks: bool,
     /// The TCP tunnel endpoint of every machine, in the same order on each
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = resolve_address)]
     #[arg(requires_all = ["machine_index", "key_file", "start_time"])]
@@ -104,17 +110,18 @@ impl Site<'_> {
     }
 
     async fn run_nodes(&self, output_directory: &Path) -> Result<Results> {
-        let data_directory =
-            tempfile::TempDir::with_prefix_in("cellswarm-site-", &self.options.disk_dir)
-                .context("--disk-dir must be a writable directory")?;
-        let new_key_file = data_directory.path().join("swarm.key");
+        let RunOptions { disk_dir, reuse_disks, .. } = self.options;
+        let temporary_directory = tempfile::TempDir::with_prefix_in("cellswarm-site-", disk_dir)
+            .context("--disk-dir must be a writable directory")?;
+        let data_directory = if *reuse_disks { disk_dir } else { temporary_directory.path() };
+        let new_key_file = data_directory.join("swarm.key");
         let paths = NodePaths {
             binary: &std::env::current_exe()?.with_file_name("cellswarm"),
             key_file: self.options.key_file.as_ref().unwrap_or(&new_key_file),
-            data_directory: data_directory.path(),
+            data_directory,
             log_directory: &output_directory.join("logs"),
         };
-        if self.options.key_file.is_none() {
+        if self.options.key_file.is_none() && !new_key_file.exists() {
             SwarmSetup { binary: paths.binary, key_file: paths.key_file }.create_key_file().await?;
         }
         let mut boards = Boards::start(&self.scenario, &self.network, &paths)?;
@@ -125,7 +132,9 @@ impl Site<'_> {
             }
         };
         boards.verify_limits()?;
-        self.measure_scenario(&clients, &mut boards).await
+        let results = self.measure_scenario(&clients, &mut boards).await?;
+        self.report_unverified_results(&results, output_directory)?;
+        self.verify_cells(&clients, &mut boards, results).await
     }
 
     async fn prepare_clients(
@@ -144,12 +153,22 @@ impl Site<'_> {
             &config,
             Duration::from_secs(scenario.sample_interval_seconds),
         )?;
-        let runners = LoadRunner::start_all(scenario, layout, &config)?;
+        let mut runners = LoadRunner::start_all(scenario, layout, &config)?;
         let creation_start_time = Instant::now();
+        let marker_path = paths.data_directory.join(CREATION_MARKER_NAME);
         for runner in &runners {
-            self.create_cells(runner).await?;
+            if marker_path.exists() {
+                runner.generator.read_initial_counters().await?;
+            } else {
+                self.create_cells(runner).await?;
+            }
         }
+        std::fs::write(marker_path, "")?;
+        self.print_progress("locating every cell");
         let creation_seconds = creation_start_time.elapsed().as_secs_f64();
+        for runner in &mut runners {
+            runner.measure_capacity(scenario, layout).await?;
+        }
         let sweeper = Arc::new(CellSweeper::locate_cells(scenario, layout, &config).await?);
         self.print_progress("created and located all cells");
         Ok(Clients { config, monitor, runners, sweeper, creation_seconds })
@@ -184,13 +203,13 @@ impl Site<'_> {
         let Self { scenario, faults, network, .. } = self;
         let start_time = self.select_start_time()?;
         let commands = if network.layout.machine_index == 0 { &scenario.commands[..] } else { &[] };
-        let (load_results, recoveries, command_seconds) = tokio::try_join!(
+        let (load_results, recoveries, command_seconds, repair_seconds) = tokio::try_join!(
             try_join_all(clients.runners.iter().map(|runner| runner.send_traffic(start_time))),
             inject_faults(scenario, faults, start_time, network, boards, &clients.sweeper),
             time_commands(commands, &clients.config, start_time),
+            async { Ok(self.measure_repair(&clients.sweeper, start_time).await) },
         )?;
         sleep_until(start_time + Duration::from_secs_f64(scenario.duration_seconds)).await;
-        self.print_progress("verifying every cell");
         let mut results = Results {
             scenario: scenario.clone(),
             machine_index: network.layout.machine_index,
@@ -200,11 +219,53 @@ impl Site<'_> {
             loads: vec![LoadResult::default(); scenario.loads.len()],
             recoveries,
             command_seconds,
-            strip_tolerance: clients.sweeper.measure_strip_tolerance(scenario).await?,
+            repair_seconds,
+            samples: clients.monitor.list_samples(to_unix_seconds(start_time)),
+            crashes: boards.list_crashes()?,
             ..Results::default()
         };
         for (runner, result) in clients.runners.iter().zip(load_results) {
             results.loads[runner.load_index] = result;
+        }
+        Ok(results)
+    }
+
+    async fn measure_repair(&self, sweeper: &CellSweeper, start_time: SystemTime) -> Option<f64> {
+        let end_seconds = self.scenario.duration_seconds;
+        let delay = Duration::from_secs_f64(get_repair_start_seconds(&self.scenario)?);
+        let timeout = Duration::from_secs_f64(end_seconds) - delay;
+        let lost_boards = list_down_boards(&self.faults, end_seconds);
+        sweeper.measure_repair(start_time + delay, timeout, &lost_boards).await
+    }
+
+    /// Keeps the figures of a run that ends during its verification. The check of the answers fails.
+    fn report_unverified_results(&self, results: &Results, output_directory: &Path) -> Result<()> {
+        let cells =
+            self.scenario.loads.iter().map(|load| load.get_local_cells(&self.network.layout));
+        let verification = Verification {
+            unreadable_cell_count: cells.map(|cells| cells.end - cells.start).sum(),
+            problems: vec!["the run ended before its verification".to_owned()],
+            ..Verification::default()
+        };
+        Results { verification, ..results.clone() }.write_file(output_directory)?;
+        for verdict in list_verdicts(results) {
+            if ["failover", "load held"].contains(&verdict.check) {
+                self.print_progress(&format!("on this machine: {}", verdict.details));
+            }
+        }
+        Ok(())
+    }
+
+    async fn verify_cells(
+        &self,
+        clients: &Clients,
+        boards: &mut Boards,
+        mut results: Results,
+    ) -> Result<Results> {
+        let Self { scenario, faults, network, .. } = self;
+        self.print_progress("verifying every cell");
+        results.strip_tolerance = clients.sweeper.measure_strip_tolerance(scenario).await?;
+        for runner in &clients.runners {
             let verification = runner.generator.verify_counters().await?;
             let statistics = &mut results.loads[runner.load_index].statistics;
             statistics
@@ -217,7 +278,7 @@ impl Site<'_> {
         }
         // The last sample includes the peak memory of the final reads.
         tokio::time::sleep(Duration::from_secs(2 * scenario.sample_interval_seconds)).await;
-        results.samples = clients.monitor.list_samples(start_time);
+        results.samples = clients.monitor.list_samples(results.start_unix_seconds);
         results.crashes = boards.list_crashes()?;
         network.wait_for_other_machines();
         Ok(results)

@@ -18,7 +18,7 @@ pub struct Scenario {
     pub description: String,
     pub duration_seconds: f64,
     pub sample_interval_seconds: u64,
-    /// The concurrency with which cells are created and finally read.
+    /// The concurrency with which cells are created.
     pub setup_requests_per_board: u8,
     pub seed: u64,
     /// False on machines that are too small or too busy for the latency limit.
@@ -108,6 +108,8 @@ pub struct Load {
     pub use_gateways: bool,
     pub use_message_ids: bool,
     pub http_sender_count: usize,
+    /// Replaces `rate` with the highest goodput that a search from it finds before the run.
+    pub measures_capacity: bool,
 }
 
 impl Default for Load {
@@ -134,6 +136,7 @@ impl Default for Load {
             use_gateways: false,
             use_message_ids: false,
             http_sender_count: 0,
+            measures_capacity: false,
         }
     }
 }
@@ -299,6 +302,10 @@ impl Scenario {
             let is_unique = self.loads[..index].iter().all(|other| other.name != *name);
             ensure!(is_unique, "two loads have the name {name}");
             ensure!(rate >= 0.0, "the rate of the load {name} is {rate}, but must be at least 0");
+            ensure!(
+                rate > 0.0 || !load.measures_capacity,
+                "the load {name} has measures_capacity, so its rate must be above 0"
+            );
             load.validate().with_context(|| format!("invalid load {name}"))?;
         }
         let load_periods = self.loads.iter().map(|load| self.get_load_period(load));

@@ -1,19 +1,21 @@
 //! Requests to each of this machine's cells, so that measurements include idle cells.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use cellswarm_board::NetworkLayout;
-use cellswarm_client::api::{DEFAULT_REPLICA_COUNT, SwarmStatus, paths};
+use cellswarm_client::api::{DEFAULT_REPLICA_COUNT, ReplicaInfo, SwarmStatus, paths};
 use cellswarm_client::{CellName, Client, ClientConfig};
 use cellswarm_load::{BlobMethods, CounterMethods};
 use futures_util::{StreamExt, stream};
 
-use crate::faults::{Connectivity, build_placement, list_replica_boards};
+use crate::faults::{Connectivity, Timeline, build_placement, list_replica_boards, sleep_until};
+use crate::loads::READ_REQUESTS_PER_BOARD;
 use crate::results::{Recovery, StripTolerance};
 use crate::scenario::{LoadRole, Scenario, parse_board_name};
+use crate::verdicts::FAILOVER_LIMIT_SECONDS;
 
 /// A cell without an answer by this time counts as unavailable.
 const SWEEP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -21,14 +23,21 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Above the 14 affected cells per board of a strip loss, so those requests all start at once.
 const RECOVERY_REQUESTS_PER_BOARD: usize = 16;
 const INSPECTION_REQUESTS_PER_BOARD: usize = 2;
+const INSPECTION_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_LOST_REPLICAS: usize = DEFAULT_REPLICA_COUNT / 2;
+
+/// The part of a cell's description that the repair check reads.
+#[derive(serde::Deserialize)]
+struct CellVoters {
+    replicas: Vec<ReplicaInfo>,
+}
 
 struct PlacedCell {
     name: CellName,
     host_board: usize,
     replica_boards: Vec<usize>,
-    /// True if the cell is offered more than its fair share, so that its requests may be refused.
-    is_flooded: bool,
+    /// The index of the cell's load, if that is an overload with the same rate for each of its cells.
+    flood_index: Option<usize>,
 }
 
 impl PlacedCell {
@@ -37,6 +46,20 @@ impl PlacedCell {
         let strips = self.replica_boards.iter().map(|&board| scenario.get_strip(board));
         let count_replicas = |strip| strips.clone().filter(|&other| other == strip).count();
         MAX_LOST_REPLICAS / strips.clone().map(count_replicas).fold(1, usize::max)
+    }
+}
+
+/// A cell, and the milliseconds until its first answer.
+type Answer<'a> = (&'a PlacedCell, Option<u32>);
+
+fn collect_answers(answers: Vec<Answer>) -> Recovery {
+    let flooded_answers =
+        answers.iter().filter_map(|&(cell, time_ms)| cell.flood_index.zip(time_ms));
+    Recovery {
+        cell_count: answers.len(),
+        answer_times_ms: answers.iter().filter_map(|&(_, time_ms)| time_ms).collect(),
+        flooded_answers: flooded_answers.collect(),
+        ..Recovery::default()
     }
 }
 
@@ -55,12 +78,16 @@ impl CellSweeper {
         layout: &NetworkLayout,
         config: &ClientConfig,
     ) -> Result<Self> {
-        let loads = scenario.loads.iter().filter(|load| load.slow_iterations.is_none());
-        let (mut names, mut flooded_cells) = (Vec::new(), HashSet::new());
-        for load in loads {
+        let loads =
+            scenario.loads.iter().enumerate().filter(|(_, load)| load.slow_iterations.is_none());
+        let (mut names, mut flood_indexes) = (Vec::new(), HashMap::new());
+        for (index, load) in loads {
+            let is_uniform_flood = load.role == LoadRole::Overload
+                && load.zipf_exponent == 0.0
+                && load.hot_fraction == 0.0;
             for number in load.get_local_cells(layout) {
                 let name = load.build_cell_name(number)?;
-                flooded_cells.extend((load.role == LoadRole::Overload).then(|| name.clone()));
+                flood_indexes.extend(is_uniform_flood.then(|| (name.clone(), index)));
                 names.push(name);
             }
         }
@@ -82,7 +109,7 @@ impl CellSweeper {
         let board_clients = board_clients.collect::<Result<_, _>>()?;
         let mut sweeper = Self { client, board_clients, local_board_count, cells: Vec::new() };
         let hosts =
-            sweeper.visit_cells(names, INSPECTION_REQUESTS_PER_BOARD, |client, name| async move {
+            sweeper.visit_cells(names, READ_REQUESTS_PER_BOARD, |client, name| async move {
                 let mut message =
                     client.prepare_message_for_new_cell(&name, BlobMethods::READ_METHOD, "");
                 let reply = client.with_timeout(SWEEP_TIMEOUT).send_message(&mut message).await;
@@ -95,8 +122,8 @@ impl CellSweeper {
             let host_board =
                 *board.with_context(|| format!("the host of {name} is not a member"))?;
             let replica_boards = list_replica_boards(&placement, &name);
-            let is_flooded = flooded_cells.contains(&name);
-            sweeper.cells.push(PlacedCell { name, host_board, replica_boards, is_flooded });
+            let flood_index = flood_indexes.get(&name).copied();
+            sweeper.cells.push(PlacedCell { name, host_board, replica_boards, flood_index });
         }
         Ok(sweeper)
     }
@@ -112,13 +139,15 @@ impl CellSweeper {
     ) -> Recovery {
         let has_majority = |cell: &&PlacedCell| connectivity.has_majority(&cell.replica_boards);
         let cells = self.cells.iter().filter(|cell| {
-            lost_boards.contains(&cell.host_board)
+            // The preferred host may have taken the cell back since it was located.
+            [cell.host_board, cell.replica_boards[0]]
+                .iter()
+                .any(|board| lost_boards.contains(board))
                 || includes_followers
                     && cell.replica_boards.iter().any(|board| lost_boards.contains(board))
         });
-        let cells = cells.filter(|cell| !cell.is_flooded);
-        let names = cells.filter(has_majority).map(|cell| cell.name.clone()).collect();
-        let recovery = self.time_answers(start_time, names, &[&self.client]).await;
+        let cells = cells.filter(has_majority).collect();
+        let recovery = collect_answers(self.time_answers(start_time, cells, &[&self.client]).await);
         let minority_cell_count = self.cells.len() - self.cells.iter().filter(has_majority).count();
         Recovery { minority_cell_count, ..recovery }
     }
@@ -135,60 +164,116 @@ impl CellSweeper {
 
     /// Times the first answer of every cell.
     pub async fn measure_restart(self: Arc<Self>, start_time: Instant) -> Recovery {
-        let names = self.cells.iter().map(|cell| cell.name.clone()).collect();
-        self.time_answers(start_time, names, &[&self.client]).await
+        let cells = self.cells.iter().collect();
+        collect_answers(self.time_answers(start_time, cells, &[&self.client]).await)
     }
 
-    /// Times the first answer of each cell that had no majority `before`, and has one in all
-    /// `later_states` up to the failover limit. Each request goes through a board that runs in all.
+    /// Times the first answer of each cell that had no majority `before`, and has one at the scenario
+    /// time `seconds`. If it loses that before it answers, the time until its return is subtracted.
+    /// Each request goes through a board that runs until the failover limit.
     pub async fn measure_regained_majorities(
         self: Arc<Self>,
         start_time: Instant,
-        before: Arc<Connectivity>,
-        later_states: Vec<Connectivity>,
+        seconds: f64,
+        [before, after]: [Arc<Connectivity>; 2],
+        timeline: Arc<Timeline>,
     ) -> Recovery {
-        let cells = self.cells.iter().filter(|PlacedCell { replica_boards: boards, .. }| {
-            !before.has_majority(boards)
-                && later_states.iter().all(|state| state.has_majority(boards))
+        let sum_outage = |cell: &PlacedCell, duration_seconds| {
+            timeline.sum_outage_seconds(&cell.replica_boards, seconds..seconds + duration_seconds)
+        };
+        let mut cells = Vec::from_iter(self.cells.iter().filter(|cell| {
+            !before.has_majority(&cell.replica_boards) && after.has_majority(&cell.replica_boards)
+        }));
+        // The requests that may wait through an outage must not keep the others from starting.
+        cells.sort_by_cached_key(|cell| sum_outage(cell, FAILOVER_LIMIT_SECONDS) > 0.0);
+        let boards = (0..self.board_clients.len()).filter(|&board| {
+            timeline.is_running_throughout(board, seconds..seconds + FAILOVER_LIMIT_SECONDS)
         });
-        let is_running =
-            |board: &usize| later_states.iter().all(|state| !state.down_boards.contains(board));
-        let boards = (0..self.board_clients.len()).filter(is_running);
         let clients: Vec<_> = boards.map(|board| &self.board_clients[board]).collect();
-        let names = cells.map(|cell| cell.name.clone()).collect();
-        self.time_answers(start_time, names, &clients).await
+        let mut answers = self.time_answers(start_time, cells, &clients).await;
+        let (mut minority_cell_count, mut interrupted_cell_count) = (0, 0);
+        answers.retain_mut(|(cell, time_ms)| {
+            let elapsed_seconds =
+                time_ms.map_or(SWEEP_TIMEOUT.as_secs_f64(), |time_ms| f64::from(time_ms) / 1e3);
+            let outage_seconds = sum_outage(cell, elapsed_seconds);
+            let Some(time_ms) = time_ms else {
+                let is_overdue = elapsed_seconds - outage_seconds > FAILOVER_LIMIT_SECONDS;
+                minority_cell_count += usize::from(!is_overdue);
+                return is_overdue;
+            };
+            interrupted_cell_count += usize::from(outage_seconds > 0.0);
+            *time_ms -= (outage_seconds * 1e3) as u32;
+            true
+        });
+        Recovery { minority_cell_count, interrupted_cell_count, ..collect_answers(answers) }
+    }
+
+    /// Returns the seconds from `start_time` until each cell with a replica on `lost_boards` was
+    /// seen with a full set of other voters, or `None` if that takes over `timeout`.
+    pub async fn measure_repair(
+        &self,
+        start_time: SystemTime,
+        timeout: Duration,
+        lost_boards: &[usize],
+    ) -> Option<f64> {
+        sleep_until(start_time).await;
+        let cells = self
+            .cells
+            .iter()
+            .filter(|cell| cell.replica_boards.iter().any(|board| lost_boards.contains(board)));
+        let degraded_count = self.wait_for_voters(cells, lost_boards, timeout).await;
+        (degraded_count == 0).then(|| start_time.elapsed().unwrap_or_default().as_secs_f64())
     }
 
     /// Counts the cells whose committed config lacks a full set of voters outside `lost_boards`.
     pub async fn count_degraded_cells(&self, lost_boards: &[usize]) -> usize {
-        let names = self.cells.iter().map(|cell| cell.name.clone()).collect();
-        let configs =
-            self.visit_cells(names, INSPECTION_REQUESTS_PER_BOARD, |client, name| async move {
-                let info = client.inspect_cell(&name).await;
-                let replicas = info.iter().flat_map(|info| &info.replicas);
-                replicas.filter_map(|replica| parse_board_name(&replica.name)).collect::<Vec<_>>()
-            });
-        let is_degraded = |voters: &&Vec<usize>| {
-            voters.iter().filter(|board| !lost_boards.contains(board)).count()
-                < DEFAULT_REPLICA_COUNT
-        };
-        configs.await.iter().filter(is_degraded).count()
+        self.wait_for_voters(self.cells.iter(), lost_boards, Duration::ZERO).await
+    }
+
+    /// Inspects each of `cells` until it has a full set of voters outside `lost_boards`. Returns
+    /// the number that lack it after `timeout`.
+    async fn wait_for_voters(
+        &self,
+        cells: impl Iterator<Item = &PlacedCell>,
+        lost_boards: &[usize],
+        timeout: Duration,
+    ) -> usize {
+        let (deadline, lost_boards) = (Instant::now() + timeout, Arc::<[_]>::from(lost_boards));
+        let names = cells.map(|cell| cell.name.clone()).collect();
+        let results = self.visit_cells(names, INSPECTION_REQUESTS_PER_BOARD, |client, name| {
+            let lost_boards = lost_boards.clone();
+            async move {
+                loop {
+                    let path =
+                        paths::format_path(paths::CELL, &[name.type_name(), name.instance_name()]);
+                    let info = client.get_json::<CellVoters>(&path).await;
+                    let replicas = info.iter().flat_map(|info| &info.replicas);
+                    let voters = replicas.filter_map(|replica| parse_board_name(&replica.name));
+                    let live_count = voters.filter(|board| !lost_boards.contains(board)).count();
+                    if live_count >= DEFAULT_REPLICA_COUNT || Instant::now() >= deadline {
+                        return usize::from(live_count < DEFAULT_REPLICA_COUNT);
+                    }
+                    tokio::time::sleep(INSPECTION_INTERVAL).await;
+                }
+            }
+        });
+        results.await.into_iter().sum()
     }
 
     /// A read is sufficient: a new host answers it only after it has committed under its ballot.
-    async fn time_answers(
+    async fn time_answers<'a>(
         &self,
         start_time: Instant,
-        names: Vec<CellName>,
+        cells: Vec<&'a PlacedCell>,
         clients: &[&Client],
-    ) -> Recovery {
-        let cell_count = names.len();
+    ) -> Vec<Answer<'a>> {
+        let names = cells.iter().map(|cell| cell.name.clone()).collect();
         let times = self.visit_cells(names, RECOVERY_REQUESTS_PER_BOARD, |_, name| {
             let client = clients[rand::random_range(0..clients.len())].clone();
             async move {
                 while start_time.elapsed() < SWEEP_TIMEOUT {
                     match client.get_version(&name).await {
-                        Ok(1..) => return Some(start_time.elapsed().as_millis() as u32),
+                        Ok(1..) => return Some((name, start_time.elapsed().as_millis() as u32)),
                         Err(error) if error.is_transient() => tokio::time::sleep(RETRY_DELAY).await,
                         result => {
                             eprintln!("the existing cell {name} answered {result:?}");
@@ -199,8 +284,8 @@ impl CellSweeper {
                 None
             }
         });
-        let answer_times_ms = times.await.into_iter().flatten().collect();
-        Recovery { cell_count, answer_times_ms, minority_cell_count: 0 }
+        let times_ms: HashMap<_, _> = times.await.into_iter().flatten().collect();
+        cells.into_iter().map(|cell| (cell, times_ms.get(&cell.name).copied())).collect()
     }
 
     /// Runs `visit_cell` in one task per cell, and returns the results in any order.

@@ -1,5 +1,7 @@
 //! Decides from a run's results whether each promise held. A missing measurement fails its check.
 
+mod goodput;
+
 use std::ops::Range;
 
 use cellswarm_client::ErrorCode;
@@ -46,7 +48,7 @@ pub fn list_verdicts(results: &Results) -> Vec<Verdict> {
     verdicts.extend((0..scenario.commands.len()).map(|index| check_command(results, index)));
     for (fault, recovery) in scenario.faults.iter().zip(&results.recoveries) {
         let is_timed = fault.stops_nodes() || scenario.checks_regained_majorities;
-        verdicts.extend(is_timed.then(|| check_recovery(scenario, fault, recovery)));
+        verdicts.extend(is_timed.then(|| check_recovery(results, fault, recovery)));
     }
     for (index, load) in scenario.loads.iter().enumerate() {
         if load.role == LoadRole::Held && load.rate > 0.0 {
@@ -66,6 +68,7 @@ pub fn list_verdicts(results: &Results) -> Vec<Verdict> {
             verdicts.extend(checks_commands.then(|| check_relays(results, index)));
         } else if load.role == LoadRole::Overload {
             verdicts.push(check_overload(results, index));
+            verdicts.extend(load.measures_capacity.then(|| goodput::check_goodput(results, index)));
         }
     }
     verdicts
@@ -196,14 +199,17 @@ fn check_repair(results: &Results, start_seconds: f64) -> Verdict {
     let last_change = rates.iter().rfind(|&&(time, rate)| time > start_seconds && rate > 0.0);
     let seconds = last_change.map_or(f64::NAN, |(time, _)| time - start_seconds);
     let degraded_count = results.degraded_cell_count;
+    let repair_seconds = results.repair_seconds.unwrap_or(f64::INFINITY);
     let details = format!(
-        "the last of {} reconfigurations ended within {seconds} s of the grace period's end; \
-         {degraded_count} cells lack a live voter",
+        "every cell had five live voters {repair_seconds:.1} s after the grace period's end, and \
+         the last of {} reconfigurations ended within {seconds} s; {degraded_count} cells lack a \
+         live voter",
         results.get_maximum("reconfigurations_total")
     );
     Verdict {
         check: "repair",
-        has_passed: degraded_count == 0 && seconds <= REPAIR_LIMIT_SECONDS,
+        has_passed: degraded_count == 0
+            && [repair_seconds, seconds].iter().all(|&seconds| seconds <= REPAIR_LIMIT_SECONDS),
         details,
     }
 }
@@ -216,15 +222,24 @@ fn get_recovery_limit(scenario: &Scenario, fault: &Fault) -> (&'static str, f64)
     }
 }
 
-fn check_recovery(scenario: &Scenario, fault: &Fault, recovery: &Recovery) -> Verdict {
-    let (check, limit_seconds) = get_recovery_limit(scenario, fault);
+/// True if the load was offered more than it got during the failover. In a uniform load, each cell
+/// is then above its fair share.
+fn is_above_fair_share(results: &Results, load_index: usize, fault: &Fault) -> bool {
+    let period = fault.start_seconds..fault.start_seconds + FAILOVER_LIMIT_SECONDS;
+    let sum = results.sum_intervals(load_index, &period);
+    100.0 * sum.completed_count < RECOVERED_PERCENT * sum.message_count as f64
+}
+
+/// Every cell must answer, and only one above its fair share may do so after the limit.
+fn check_recovery(results: &Results, fault: &Fault, recovery: &Recovery) -> Verdict {
+    let (check, limit_seconds) = get_recovery_limit(&results.scenario, fault);
     let mut times_ms = recovery.answer_times_ms.clone();
     times_ms.sort_unstable();
     let [median, p99, worst] = [50, 99, 100].map(|percent| {
         let index = (recovery.cell_count * percent).div_ceil(100).saturating_sub(1);
         times_ms.get(index).map_or(f64::INFINITY, |&time_ms| f64::from(time_ms) / 1e3)
     });
-    let details = format!(
+    let mut details = format!(
         "fault at {} s: {} of {} affected cells answered; median {median:.2} s, p99 {p99:.2} s, \
          worst {worst:.2} s; {} cells had no majority",
         fault.start_seconds,
@@ -232,7 +247,24 @@ fn check_recovery(scenario: &Scenario, fault: &Fault, recovery: &Recovery) -> Ve
         recovery.cell_count,
         recovery.minority_cell_count
     );
-    Verdict { check, has_passed: worst <= limit_seconds, details }
+    let is_on_time = |time_ms: u32| f64::from(time_ms) / 1e3 <= limit_seconds;
+    let is_exempt = |&&(load_index, time_ms): &&(usize, u32)| {
+        !is_on_time(time_ms)
+            && !fault.is_site_outage()
+            && fault.stops_nodes()
+            && is_above_fair_share(results, load_index, fault)
+    };
+    let exempt_count = recovery.flooded_answers.iter().filter(is_exempt).count();
+    if exempt_count > 0 {
+        details += &format!("; {exempt_count} late cells were above their fair share");
+    }
+    if let count @ 1.. = recovery.interrupted_cell_count {
+        details +=
+            &format!("; the times of {count} cells exclude a further loss of their majority");
+    }
+    let on_time_count = times_ms.partition_point(|&time_ms| is_on_time(time_ms));
+    let has_passed = recovery.cell_count > 0 && on_time_count + exempt_count == recovery.cell_count;
+    Verdict { check, has_passed, details }
 }
 
 /// The latency must stay recovered until the next fault or until [`check_latency`] resumes. The

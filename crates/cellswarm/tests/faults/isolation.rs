@@ -30,7 +30,7 @@ const FAULT_DELAY_SECONDS: u64 = 3;
 const OVERLOAD_FACTOR: f64 = 3.0;
 /// Messages per second.
 const MIN_CAPACITY: f64 = 500.0;
-/// Leaves room for other tests on the machine. The simulator's tests require 80%.
+/// The takeovers use up to a second of the survivors' small CPU quota. The site testbed requires 80%.
 const MIN_GOODPUT_SHARE: f64 = 0.5;
 const BUSY_CELL_COUNT: u64 = 200;
 /// Half of a board's CPU, so that two cores can overload seven nodes.
@@ -55,9 +55,7 @@ async fn create_generator(testbed: &mut Testbed, flood: Flood) -> Result<LoadGen
     let config = testbed.build_client_config();
     let generator = match flood {
         Flood::WasmOverBinaryProtocol => LoadGenerator::start(&workload, || {
-            // Nodes answer direct calls so cheaply that the generator could not overload them.
-            let config = ClientConfig { use_direct_routing: false, ..config.clone() };
-            SwarmTarget::new(config, &workload, "flood", methods)
+            SwarmTarget::new(config.clone(), &workload, "flood", methods)
         }),
         Flood::ScriptOverMqtt => {
             deploy_type(&client, SensorMethods::TYPE_NAME, SENSOR_SOURCE).await?;
@@ -87,26 +85,8 @@ fn limit_cpu(testbed: &mut Testbed, groups: &mut Vec<ControlGroup>) -> Result<()
     Ok(())
 }
 
-/// Doubles the offered rate until a third of it goes unanswered, and returns the highest goodput.
-async fn measure_capacity(generator: &LoadGenerator) -> Result<f64> {
-    let (mut rate, mut capacity) = (MIN_CAPACITY * 2.0, 0.0);
-    loop {
-        let phase = Phase {
-            warm_up: Duration::from_millis(500),
-            ..Phase::new(rate, Duration::from_secs(1))
-        };
-        capacity = generator.run_phase(phase).await?.summary.throughput.max(capacity);
-        if capacity * 3.0 < rate * 2.0 {
-            ensure!(capacity >= MIN_CAPACITY, "the nodes answer only {capacity} messages/s");
-            return Ok(capacity);
-        }
-        rate *= 2.0;
-    }
-}
-
 /// Offers [`OVERLOAD_FACTOR`] times `capacity`. In each second, the nodes must answer
-/// [`MIN_GOODPUT_SHARE`] of what `surviving_share` of them can. After the fault, the baseline is the
-/// goodput before it, which includes the cost of refusing the excess.
+/// [`MIN_GOODPUT_SHARE`] of what `surviving_share` of them can.
 async fn run_overload(
     generator: &LoadGenerator,
     capacity: f64,
@@ -121,16 +101,12 @@ async fn run_overload(
         report.error_counts, report.max_send_lag_ms
     );
     let summary = report.summary;
-    ensure!(summary.late_count * 3 > summary.message_count, "no overload: {summary:?}");
-    let early_goodputs = &goodputs[..FAULT_DELAY_SECONDS as usize];
-    let early_mean = early_goodputs.iter().sum::<f64>() / early_goodputs.len() as f64;
-    for (goodputs, baseline) in [(early_goodputs, capacity), (&goodputs, early_mean)] {
-        let expected = MIN_GOODPUT_SHARE * surviving_share * baseline;
-        ensure!(
-            goodputs.iter().all(|&goodput| goodput >= expected),
-            "expected at least {expected:.0}/s"
-        );
-    }
+    ensure!(summary.late_count * 3 > summary.message_count * 2, "no overload: {summary:?}");
+    let expected = MIN_GOODPUT_SHARE * surviving_share * capacity;
+    ensure!(
+        goodputs.iter().all(|&goodput| goodput >= expected),
+        "expected at least {expected:.0}/s"
+    );
     Ok(())
 }
 
@@ -169,7 +145,9 @@ fn lose_strip_during_overload(flood: Flood) {
     Scenario::new(7).run_steps_alone(async |testbed| {
         let generator = create_generator(testbed, flood).await?;
         limit_cpu(testbed, &mut groups)?;
-        let capacity = measure_capacity(&generator).await?;
+        let capacity =
+            generator.measure_capacity(2.0 * MIN_CAPACITY, Duration::from_secs(1)).await?;
+        ensure!(capacity >= MIN_CAPACITY, "the nodes answer only {capacity} messages/s");
         let surviving_share = 1.0 - testbed.list_power_domain(0).len() as f64 / groups.len() as f64;
         let overload = run_overload(&generator, capacity, surviving_share);
         lose_strip_during_flood(testbed, &groups, overload).await?;

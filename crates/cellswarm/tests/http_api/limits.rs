@@ -1,6 +1,6 @@
 //! The limits on request rate, connections and buffered bodies.
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 
 use cellswarm_board::read_resident_bytes;
@@ -120,4 +120,43 @@ async fn slow_readers_deny_only_large_replies_to_their_own_token() {
     });
     drop(slow_readers);
     wait_until(|| read_value(&token).body.contains(&value));
+}
+
+#[tokio::test]
+async fn charges_the_unread_events_of_streams_to_their_token() {
+    const SCRIPT: &str = "export default { fill(cell) {
+        for (let index = 0; index < 60; index++) {
+            cell.emit(`tick-${index % 2}`, 'x'.repeat(2000), { retain: false });
+        }
+    } };";
+    let swarm = Swarm::start(3).await;
+    swarm.deploy_script("source", SCRIPT);
+    // The kernel's socket buffers hold the first few megabytes of a replay.
+    for index in 0..70 {
+        swarm.build_call(0, &format!("source/{index}/fill"), "{}").send().expect_json();
+    }
+    let [token, other_token] =
+        [(); 2].map(|()| swarm.create_token("--scope read --max-request-rate 0").1);
+    let start_replay = |token, path, start| {
+        let mut connection = connect_to_node(&swarm, 0);
+        let head = format_request_head(token, &format!("GET /v1/{path}"), 0);
+        let head = head.replacen("\r\n", &format!("\r\nLast-Event-ID: {start}\r\n"), 1);
+        connection.write_all(head.as_bytes()).unwrap();
+        connection
+    };
+    let is_refused = |token| {
+        let mut lines =
+            BufReader::new(start_replay(token, "cells/source/0/events", "0-0-0")).lines();
+        let status_line = lines.next().unwrap().unwrap();
+        assert!(status_line.contains("200") || status_line.contains("429"), "{status_line}");
+        status_line.contains("429")
+    };
+    let mut slow_readers = Vec::new();
+    wait_until(|| {
+        slow_readers.push(start_replay(&token, "events", "0"));
+        is_refused(&token)
+    });
+    assert!(!is_refused(&other_token));
+    drop(slow_readers);
+    wait_until(|| !is_refused(&token));
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use cellswarm_client::{Client, ClientConfig, ClientError, Reply};
 use cellswarm_types::{CellError, ErrorCode, MAX_PAYLOAD_BYTES, SequenceDetails};
+use futures_util::FutureExt;
 use mock::{INITIAL_VERSION, MockSwarm, ReceivedCall, Step, respond_with_version};
 
 const CURRENT_VERSION: u64 = 90;
@@ -47,6 +48,15 @@ async fn resends_the_same_id_through_another_node() {
         assert_eq!((first.id, first.id.since), (second.id, Some(INITIAL_VERSION)));
         assert_ne!(first.node_index, second.node_index);
     }
+}
+
+#[tokio::test]
+async fn resends_the_same_id_over_a_new_connection_to_the_only_node() {
+    let swarm = MockSwarm::start(1, [Step::Ignore, respond_with_version(41)]).await;
+    let result = send_call(&Client::new(swarm.config.clone()).unwrap()).await;
+    assert_eq!(result.unwrap().version, 41);
+    let [first, second] = swarm.list_calls().try_into().unwrap();
+    assert_eq!(first.id, second.id);
 }
 
 #[tokio::test]
@@ -109,8 +119,31 @@ async fn limits_the_retries_to_an_overloaded_swarm() {
     for result in futures_util::future::join_all((0..2000).map(|_| send_call(&client))).await {
         assert_eq!(result.unwrap_err().get_code(), ErrorCode::Overloaded);
     }
-    // The burst of 1,000, and a tenth of the 2,000 calls and 2,000 version reads.
-    assert!((3000..=3400).contains(&swarm.list_calls().len()));
+    // The burst of 1,000, and a tenth of the 2,000 version reads.
+    assert!((1000..=1200).contains(&client.get_statistics().retry_count));
+    assert!(swarm.list_calls().len() <= 3200);
+}
+
+/// Returns the error of a single attempt.
+async fn send_attempt(client: &Client, cell: &str) -> Option<ErrorCode> {
+    let mut message = client.prepare_message_for_new_cell(&cell.parse().unwrap(), "add", "{}");
+    client.send_single_attempt(&mut message).await.err().map(|error| error.get_code())
+}
+
+#[tokio::test]
+async fn refuses_calls_to_a_refused_cell_itself_until_the_retry_delay_ends() {
+    let refusal = CellError { retry_after_ms: Some(800), ..ErrorCode::Overloaded.with_message("") };
+    let steps = [Step::Ignore, Step::Respond(Err(refusal)), respond_with_version(41)];
+    let swarm = MockSwarm::start(1, steps).await;
+    let client = Client::new(swarm.config.clone()).unwrap();
+    assert_eq!(send_attempt(&client, "kv/a").now_or_never(), None);
+    assert_eq!(send_attempt(&client, "kv/a").await, Some(ErrorCode::Overloaded));
+
+    assert_eq!(send_attempt(&client, "kv/a").await, Some(ErrorCode::Overloaded));
+    assert_eq!(swarm.list_calls().len(), 2);
+    assert_eq!(send_attempt(&client, "kv/b").await, None);
+    tokio::time::sleep(Duration::from_millis(800)).await;
+    assert_eq!(send_attempt(&client, "kv/a").await, None);
 }
 
 #[tokio::test]

@@ -1,14 +1,14 @@
 //! The node's side of a batch of runs, which costs one exchange with the script process.
 
-use std::collections::VecDeque;
 use std::io;
 
-use cellswarm_types::{ErrorCode, RunOutcome, codec};
+use cellswarm_types::{ErrorCode, Invocation, codec};
 
 use super::connection::Output;
-use super::exchange::Exchange;
+use super::exchange::{Exchange, TaskSettings};
 use super::protocol::HostCall;
-use crate::run::{Budget, Run};
+use crate::prepared_runs::{PreparedRun, PreparedRuns};
+use crate::run::{Budget, Limits};
 
 /// A batch ends after the run with which its outcomes exceed this.
 const MAX_OUTCOME_BYTES: usize = 256 << 10;
@@ -16,27 +16,24 @@ const MAX_OUTCOME_BYTES: usize = 256 << 10;
 /// The default has no runs. It serves to end a batch whose outcomes are no longer needed.
 #[derive(Default)]
 pub(super) struct Batch<'a> {
-    unfinished_runs: VecDeque<(&'a Run, Exchange)>,
-    /// Of the first runs.
-    pub outcomes: Vec<RunOutcome>,
+    invocations: &'a [Invocation],
+    runs: &'a mut [PreparedRun],
+    limits: Limits,
+    finished_count: usize,
+    /// Of the run at `finished_count`. `None` if the batch takes no further outcome.
+    exchange: Option<Exchange>,
     outcome_bytes: usize,
 }
 
 impl<'a> Batch<'a> {
-    /// Each of `runs` must have a compiled script. A run inherits the state from the previous one if
-    /// they have the same cell.
-    pub fn send_tasks(runs: &'a [Run], output: &mut Output) -> Self {
-        let unfinished_runs = runs.iter().enumerate().map(|(index, run)| {
-            let script = run.deployment.get_script().expect("the caller has checked it").clone();
-            let exchange = Exchange::new(run, script, run.get_script_limits(Budget::SHORT));
-            exchange.append_task(run, index > 0 && runs[index - 1].has_same_cell(run), output);
-            (run, exchange)
-        });
-        Self {
-            unfinished_runs: unfinished_runs.collect(),
-            outcomes: Vec::with_capacity(runs.len()),
-            outcome_bytes: 0,
+    pub fn send_tasks(prepared: &'a mut PreparedRuns, limits: Limits, output: &mut Output) -> Self {
+        let PreparedRuns { invocations, runs, .. } = prepared;
+        let mut batch = Self { invocations, runs, limits, ..Self::default() };
+        for (invocation, run) in std::iter::zip(batch.invocations, &*batch.runs) {
+            batch.get_settings(run).append_task(invocation, &run.deployment, output);
         }
+        batch.exchange = batch.create_next_exchange();
+        batch
     }
 
     /// Returns `Some` if the child has ended the batch, and otherwise sends a frame to `output`.
@@ -46,7 +43,7 @@ impl<'a> Batch<'a> {
         output: &mut Output,
     ) -> io::Result<Option<()>> {
         while !frame.is_empty() {
-            let Some((run, exchange)) = self.unfinished_runs.front_mut() else {
+            let Some(exchange) = &mut self.exchange else {
                 if let HostCall::Query(_) =
                     codec::decode_next(&mut frame).map_err(io::Error::other)?
                 {
@@ -56,28 +53,47 @@ impl<'a> Batch<'a> {
                 }
                 continue;
             };
-            let Some(result) = exchange.handle_calls(run, &mut frame, output)? else {
+            let index = self.finished_count;
+            let Some(result) =
+                exchange.handle_calls(&self.invocations[index], &mut frame, output)?
+            else {
                 return Ok(None);
             };
             // Such a run is repeated alone, to get the stack of its error or a larger budget.
-            if exchange.has_failed_command()
-                || result.as_ref().is_err_and(|failure| failure.is_exhausted)
-            {
-                self.unfinished_runs.clear();
+            let needs_repetition = exchange.has_failed_command()
+                || result.as_ref().is_err_and(|failure| failure.is_exhausted);
+            let Some(exchange) = self.exchange.take().filter(|_| !needs_repetition) else {
+                continue;
+            };
+            let has_successor = self.runs.get(index + 1).is_some_and(|next| next.inherits_state);
+            let (outcome, state) = exchange.finish_run(result, has_successor);
+            let state_id = outcome.result.as_ref().ok().and_then(|effects| effects.state_id);
+            self.outcome_bytes += outcome.estimate_memory_bytes();
+            self.runs[index].outcome = Some(outcome);
+            self.finished_count += 1;
+            if self.outcome_bytes <= MAX_OUTCOME_BYTES && state.is_some() == has_successor {
+                self.exchange = self.create_next_exchange();
             }
-            let Some((run, exchange)) = self.unfinished_runs.pop_front() else { continue };
-            let successor =
-                self.unfinished_runs.front_mut().filter(|(next, _)| next.has_same_cell(run));
-            let (attempt, state) = exchange.finish_attempt(result, successor.is_some());
-            self.outcome_bytes += attempt.outcome.estimate_memory_bytes();
-            self.outcomes.push(attempt.outcome);
-            match (successor, state) {
-                _ if self.outcome_bytes > MAX_OUTCOME_BYTES => self.unfinished_runs.clear(),
-                (Some((_, next)), Some(state)) => next.transaction.inherit_state(state),
-                (Some(_), None) => self.unfinished_runs.clear(),
-                (None, _) => {}
+            if let Some((exchange, state)) = self.exchange.as_mut().zip(state) {
+                exchange.transaction.inherit_state(state);
+                self.runs[index + 1].state_id = state_id.unwrap_or(self.runs[index].state_id);
             }
         }
         Ok(Some(()))
+    }
+
+    fn get_settings(&self, run: &PreparedRun) -> TaskSettings {
+        TaskSettings {
+            limits: self.limits.get_script_limits(Budget::SHORT),
+            next_state_id: run.next_state_id,
+            inherits_state: run.inherits_state,
+            is_synchronous: false,
+        }
+    }
+
+    fn create_next_exchange(&self) -> Option<Exchange> {
+        let run = self.runs.get(self.finished_count)?;
+        let invocation = &self.invocations[self.finished_count];
+        Some(Exchange::new(invocation, &run.deployment, self.limits, self.get_settings(run)))
     }
 }

@@ -138,17 +138,18 @@ impl Connection {
         result
     }
 
-    /// Handles frames until `handle_frame` returns a value. Returns `None` after twice `timeout`. A step
-    /// counts for at most `timeout`, so that one pause of the whole node, such as by a CPU quota, does
-    /// not end the wait.
+    /// Handles frames until `handle_frame` returns a value. Returns `None` after `pause_count + 1` times
+    /// `timeout`. A step counts for at most `timeout`, so that `pause_count` pauses of the whole node, such
+    /// as by a CPU quota, do not end the wait.
     pub fn try_exchange_frames<T>(
         &mut self,
         timeout: Duration,
+        pause_count: u32,
         mut handle_frame: impl FnMut(&[u8], &mut Output) -> io::Result<Option<T>>,
     ) -> io::Result<Option<T>> {
         let _pinned_thread = self.affinity.pin_to_current_cpu();
         let (mut counted_time, mut step_time) = (Duration::ZERO, Instant::now());
-        while counted_time < 2 * timeout {
+        while counted_time < (pause_count + 1) * timeout {
             self.transfer_bytes(timeout)?;
             if self.has_frame()
                 && let Some(value) = self.consume_frame(&mut handle_frame)?

@@ -4,14 +4,15 @@ use std::io;
 use std::sync::Arc;
 
 use cellswarm_handler_api::{StateOverlay, Transaction};
-use cellswarm_types::{CellError, ContentId, Invocation, codec};
+use cellswarm_types::{CellError, ContentId, Invocation, RunOutcome, codec};
 
 use super::Script;
 use super::connection::Output;
 use super::protocol::{
     Command, Failure, HostCall, Query, RunLimits, RunTask, Slice, StateExcerpt, Task, get_range,
 };
-use crate::run::{Attempt, Run};
+use crate::registry::Deployment;
+use crate::run::Limits;
 
 /// A state within both limits is sent whole.
 const MAX_SMALL_STATE_KEYS: usize = 8;
@@ -44,38 +45,29 @@ fn create_excerpt<'a>(
     StateExcerpt { id: state.get_content_id(), entries, is_complete, max_query_count }
 }
 
-pub(super) struct Exchange {
-    pub script: Arc<Script>,
-    pub transaction: Transaction,
-    pub limits: RunLimits,
-    /// See [`RunTask::is_synchronous`].
-    pub is_synchronous: bool,
-    next_state_id: ContentId,
-    has_written_state: bool,
-    first_error: Option<CellError>,
+fn get_script(deployment: &Deployment) -> &Arc<Script> {
+    deployment.get_script().expect("only a compiled script is sent to a script process")
 }
 
-impl Exchange {
-    pub fn new(run: &Run, script: Arc<Script>, limits: RunLimits) -> Self {
-        Self {
-            transaction: run.create_transaction(script.method_names.clone()),
-            script,
-            limits,
-            is_synchronous: false,
-            next_state_id: ContentId::allocate(),
-            has_written_state: false,
-            first_error: None,
-        }
-    }
+/// The fields of a [`RunTask`] that its invocation does not determine.
+#[derive(Clone, Copy)]
+pub(super) struct TaskSettings {
+    pub limits: RunLimits,
+    pub next_state_id: ContentId,
+    /// True if the run continues from the state of the previous task of its frame.
+    pub inherits_state: bool,
+    pub is_synchronous: bool,
+}
 
-    /// With `inherits_state`, the run continues from the state of the previous task in `output`.
+impl TaskSettings {
     pub fn append_task(
-        &self,
-        Run { invocation, .. }: &Run,
-        inherits_state: bool,
+        self,
+        invocation: &Invocation,
+        deployment: &Deployment,
         output: &mut Output,
     ) {
-        let predictions = (!inherits_state).then(|| self.script.predicted_keys.lock());
+        let script = get_script(deployment);
+        let predictions = (!self.inherits_state).then(|| script.predicted_keys.lock());
         let state = predictions.as_ref().map(|predictions| {
             create_excerpt(
                 invocation,
@@ -83,11 +75,11 @@ impl Exchange {
             )
         });
         output.append_message(&Task::Run(RunTask {
-            script_id: self.script.id,
+            script_id: script.id,
             cell: invocation.cell.as_str(),
             method: &invocation.method,
             payload: Slice(&invocation.payload),
-            migration_source: self.transaction.get_migration_source(),
+            migration_source: invocation.get_migration_source(deployment.number),
             unix_ms: invocation.calendar.unix_ms,
             is_time_verified: invocation.calendar.is_verified,
             zone: &invocation.calendar.zone,
@@ -98,11 +90,37 @@ impl Exchange {
             is_synchronous: self.is_synchronous,
         }));
     }
+}
+
+pub(super) struct Exchange {
+    script: Arc<Script>,
+    pub transaction: Transaction,
+    pub settings: TaskSettings,
+    has_written_state: bool,
+    first_error: Option<CellError>,
+}
+
+impl Exchange {
+    pub fn new(
+        invocation: &Invocation,
+        deployment: &Deployment,
+        limits: Limits,
+        settings: TaskSettings,
+    ) -> Self {
+        let script = get_script(deployment).clone();
+        let transaction = Transaction::new(
+            invocation.clone(),
+            deployment.number,
+            script.method_names.clone(),
+            limits.max_state_bytes,
+        );
+        Self { script, transaction, settings, has_written_state: false, first_error: None }
+    }
 
     /// Consumes the run's calls from `frame`. Returns its result, or else sends a frame to `output`.
     pub fn handle_calls(
         &mut self,
-        run: &Run,
+        invocation: &Invocation,
         frame: &mut &[u8],
         output: &mut Output,
     ) -> io::Result<Option<Result<(), Failure>>> {
@@ -120,7 +138,7 @@ impl Exchange {
                 HostCall::Finish { result, read_keys } => {
                     if !read_keys.is_empty() {
                         let keys = read_keys.into_iter().map(str::to_owned).collect();
-                        let method = run.invocation.method.clone();
+                        let method = invocation.method.clone();
                         self.script.predicted_keys.lock().insert(method, keys);
                     }
                     return Ok(Some(result));
@@ -134,20 +152,19 @@ impl Exchange {
     }
 
     /// See [`Transaction::finish_in_batch`].
-    pub fn finish_attempt(
+    pub fn finish_run(
         self,
         result: Result<(), Failure>,
         has_successor: bool,
-    ) -> (Attempt, Option<StateOverlay>) {
-        let is_exhausted = result.as_ref().is_err_and(|failure| failure.is_exhausted);
+    ) -> (RunOutcome, Option<StateOverlay>) {
         let error = result.err().map(|failure| failure.error).or(self.first_error);
         let changes_state = self.has_written_state && !self.transaction.discards_writes();
         let (mut outcome, state) =
             self.transaction.finish_in_batch(error.map_or(Ok(()), Err), has_successor);
         if let Ok(effects) = &mut outcome.result {
-            effects.state_id = changes_state.then_some(self.next_state_id);
+            effects.state_id = changes_state.then_some(self.settings.next_state_id);
         }
-        (Attempt { outcome, is_exhausted, consumed_fuel: 0 }, state)
+        (outcome, state)
     }
 
     fn apply_command(&mut self, command: Command) -> Result<(), CellError> {

@@ -20,6 +20,8 @@ use cellswarm_types::{CellError, codec};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+pub(crate) use self::affinity::release_pin;
+pub use self::affinity::{clear_inherited_pin, release_expired_pin};
 pub use self::connection::set_worker_program;
 use self::connection::{Connection, ProcessFailure};
 pub(crate) use self::process::{ScriptProcess, StartedRun};

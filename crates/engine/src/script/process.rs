@@ -1,20 +1,21 @@
 //! Executes runs in a script process, which starts on demand and is replaced when it fails.
 
 use std::io;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use cellswarm_types::{ErrorCode, RunOutcome};
+use cellswarm_types::{ContentId, ErrorCode, RunOutcome};
 
-use super::Script;
 use super::batch::Batch;
 use super::connection::{Connection, Output, ProcessFailure};
-use super::exchange::Exchange;
+use super::exchange::{Exchange, TaskSettings};
 use super::protocol::{Failure, RunLimits};
-use crate::run::{Attempt, Run, convert_to_fuel};
+use crate::prepared_runs::PreparedRuns;
+use crate::run::{Attempt, Limits, Run, convert_to_fuel};
 
 /// After a replacement has failed too, runs fail at once for this long.
 const RESTART_DELAY: Duration = Duration::from_millis(500);
+/// A CPU quota may pause the node once more for this many runs of a batch.
+const RUNS_PER_PAUSE: usize = 128;
 
 /// A run in progress, and the process that executes it.
 pub(crate) struct StartedRun {
@@ -23,11 +24,16 @@ pub(crate) struct StartedRun {
 }
 
 impl StartedRun {
-    fn new(mut connection: Connection, run: &Run, script: &Arc<Script>, limits: RunLimits) -> Self {
-        let exchange = Exchange::new(run, script.clone(), limits);
-        exchange.append_task(run, false, &mut connection.output);
-        Self { connection, exchange }
+    fn new(mut connection: Connection, run: &Run, limits: RunLimits) -> Self {
+        Self { exchange: send_task(run, limits, false, &mut connection.output), connection }
     }
+}
+
+fn send_task(run: &Run, limits: RunLimits, is_synchronous: bool, output: &mut Output) -> Exchange {
+    let next_state_id = ContentId::allocate();
+    let settings = TaskSettings { limits, next_state_id, inherits_state: false, is_synchronous };
+    settings.append_task(&run.invocation, &run.deployment, output);
+    Exchange::new(&run.invocation, &run.deployment, run.limits, settings)
 }
 
 /// Returns the result of `run`, or else sends a frame to `output`.
@@ -37,12 +43,10 @@ fn handle_frame(
     mut frame: &[u8],
     output: &mut Output,
 ) -> io::Result<Option<Result<(), Failure>>> {
-    let result = exchange.handle_calls(run, &mut frame, output)?;
+    let result = exchange.handle_calls(&run.invocation, &mut frame, output)?;
     // Runs are deterministic, so a repetition fails at the same call, and has its stack.
-    if result.is_some() && exchange.has_failed_command() && !exchange.is_synchronous {
-        *exchange = Exchange::new(run, exchange.script.clone(), exchange.limits);
-        exchange.is_synchronous = true;
-        exchange.append_task(run, false, output);
+    if result.is_some() && exchange.has_failed_command() && !exchange.settings.is_synchronous {
+        *exchange = send_task(run, exchange.settings.limits, true, output);
         return Ok(None);
     }
     Ok(result)
@@ -64,12 +68,11 @@ impl ScriptProcess {
     pub fn try_run_inline(
         &mut self,
         run: &mut Run,
-        script: &Arc<Script>,
         limits: RunLimits,
         timeout: Duration,
     ) -> Option<Attempt> {
-        let mut started = StartedRun::new(self.connection.take()?, run, script, limits);
-        let result = started.connection.try_exchange_frames(timeout, |frame, output| {
+        let mut started = StartedRun::new(self.connection.take()?, run, limits);
+        let result = started.connection.try_exchange_frames(timeout, 1, |frame, output| {
             handle_frame(&mut started.exchange, run, frame, output)
         });
         if let Ok(Some(result)) = result {
@@ -79,36 +82,34 @@ impl ScriptProcess {
         None
     }
 
-    /// Returns the outcomes of as many of `runs` as finish within twice `timeout`, and the consumed fuel.
-    /// See [`Batch::send_tasks`].
-    pub fn run_batch(&mut self, runs: &[Run], timeout: Duration) -> (Vec<RunOutcome>, u64) {
-        let Some(connection) = &mut self.connection else { return Default::default() };
-        let mut batch = Batch::send_tasks(runs, &mut connection.output);
-        match connection
-            .try_exchange_frames(timeout, |frame, output| batch.handle_frame(frame, output))
-        {
+    /// Sets the outcomes of as many of `runs` as finish within a few times `timeout`. Returns the consumed fuel.
+    pub fn run_batch(&mut self, runs: &mut PreparedRuns, limits: Limits, timeout: Duration) -> u64 {
+        let Some(connection) = &mut self.connection else { return 0 };
+        let pause_count = 1 + (runs.runs.len() / RUNS_PER_PAUSE) as u32;
+        let mut batch = Batch::send_tasks(runs, limits, &mut connection.output);
+        match connection.try_exchange_frames(timeout, pause_count, |frame, output| {
+            batch.handle_frame(frame, output)
+        }) {
             Ok(Some(())) => {
                 self.was_used = true;
-                return (batch.outcomes, convert_to_fuel(connection.take_cpu_time()));
+                return convert_to_fuel(connection.take_cpu_time());
             }
             Ok(None) => self.busy_connection = self.connection.take(),
             Err(_) => self.connection = None,
         }
-        (batch.outcomes, convert_to_fuel(2 * timeout))
+        convert_to_fuel(2 * timeout)
     }
 
     /// Continues `run` if it has started.
-    pub fn execute_run(
-        &mut self,
-        run: &mut Run,
-        script: &Arc<Script>,
-        limits: RunLimits,
-    ) -> Attempt {
-        self.execute_with_retry(run, script, limits).unwrap_or_else(|failure| {
+    pub fn execute_run(&mut self, run: &mut Run, limits: RunLimits) -> Attempt {
+        self.execute_with_retry(run, limits).unwrap_or_else(|failure| {
             let is_exhausted = !matches!(failure, ProcessFailure::Unavailable(_));
             let create_trap =
                 |cause| ErrorCode::HandlerTrapped.with_message(format!("the handler {cause}"));
-            Attempt { is_exhausted, ..run.create_failed_attempt(failure.into_error(create_trap)) }
+            let attempt = run.create_failed_attempt(failure.into_error(create_trap));
+            // The calls of the run have ended with its process.
+            let outcome = RunOutcome { has_read_time: true, ..attempt.outcome };
+            Attempt { outcome, is_exhausted, ..attempt }
         })
     }
 
@@ -122,15 +123,14 @@ impl ScriptProcess {
     fn execute_with_retry(
         &mut self,
         run: &mut Run,
-        script: &Arc<Script>,
         limits: RunLimits,
     ) -> Result<Attempt, ProcessFailure> {
         if self.failure_time.is_some_and(|time| time.elapsed() < RESTART_DELAY) {
             return Err(io::Error::other("it has just failed twice").into());
         }
-        let result = match self.execute_once(run, script, limits) {
+        let result = match self.execute_once(run, limits) {
             // An operator or the OOM killer may have ended the process, so a new one retries.
-            Err(ProcessFailure::Unavailable(_)) => self.execute_once(run, script, limits),
+            Err(ProcessFailure::Unavailable(_)) => self.execute_once(run, limits),
             result => result,
         };
         if let Err(failure @ ProcessFailure::Unavailable(_)) = &result
@@ -144,7 +144,6 @@ impl ScriptProcess {
     fn execute_once(
         &mut self,
         run: &mut Run,
-        script: &Arc<Script>,
         limits: RunLimits,
     ) -> Result<Attempt, ProcessFailure> {
         if let Some(mut connection) = self.busy_connection.take() {
@@ -156,7 +155,7 @@ impl ScriptProcess {
             Some(started) => *started,
             None => {
                 let connection = self.connection.take().map_or_else(Connection::spawn, Ok)?;
-                StartedRun::new(connection, run, script, limits)
+                StartedRun::new(connection, run, limits)
             }
         };
         let result = started.connection.exchange_frames(|frame, output| {
@@ -164,15 +163,20 @@ impl ScriptProcess {
         });
         match result {
             Ok(result) => Ok(self.finish_run(started, result)),
-            Err(error) => {
-                Err(started.connection.diagnose_failure(error, started.exchange.limits.cpu_time))
-            }
+            Err(error) => Err(started
+                .connection
+                .diagnose_failure(error, started.exchange.settings.limits.cpu_time)),
         }
     }
 
     fn finish_run(&mut self, mut started: StartedRun, result: Result<(), Failure>) -> Attempt {
         let consumed_fuel = convert_to_fuel(started.connection.take_cpu_time());
         *self = Self { connection: Some(started.connection), was_used: true, ..Self::default() };
-        Attempt { consumed_fuel, ..started.exchange.finish_attempt(result, false).0 }
+        let is_exhausted = result.as_ref().is_err_and(|failure| failure.is_exhausted);
+        Attempt {
+            outcome: started.exchange.finish_run(result, false).0,
+            is_exhausted,
+            consumed_fuel,
+        }
     }
 }

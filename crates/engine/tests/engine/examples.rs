@@ -116,8 +116,9 @@ fn high_ph_reading_starts_a_timed_dose() {
 #[test]
 fn climate_zone_reads_the_time_and_sets_a_periodic_timer() {
     let mut zone = EngineDriver::new(load_example("climate-zone"));
-    let effects = zone.run_method("record_temperature", "21.5").result.unwrap();
-    assert!(effects.has_read_time);
+    let outcome = zone.run_method("record_temperature", "21.5");
+    assert!(outcome.has_read_time);
+    let effects = outcome.result.unwrap();
     assert!(str::from_utf8(&effects.reply).unwrap().contains(r#""reading_time_ms":1000"#));
     assert_eq!(
         effects.timers[0].1.as_ref().unwrap().schedule,

@@ -1,8 +1,8 @@
-//! The heap of a loaded script, and its restoration after each run.
+//! The heap of a loaded script, and its restoration between runs.
 //!
 //! The image is write-protected. The first write to a page raises `SIGSEGV`, whose handler saves the
 //! page and makes it writable. A fault costs as much as copying 200 pages, so the page stays writable,
-//! and is restored after every run. Runs of one method change nearly the same pages.
+//! and is restored before every run. Runs of one method change nearly the same pages.
 //!
 //! # Invariant
 //!
@@ -89,20 +89,21 @@ impl HeapImage {
         self.memory.length + self.dirty_count.load(Relaxed) * self.page_bytes
     }
 
-    /// Lets `body` allocate `scratch_bytes`, and then reverts all that it did to the runtime.
+    /// Reverts all that the previous run did to the runtime, and lets `body` allocate `scratch_bytes`.
+    /// In this order, the copies load the caches with the pages that `body` needs.
     ///
     /// # Safety
     ///
     /// No QuickJS value that `body` creates or clones may outlive it. Calls must not be nested.
     pub unsafe fn isolate_run<T>(&self, scratch_bytes: usize, body: impl FnOnce() -> T) -> T {
-        // SAFETY: every earlier run has been reverted, so nothing refers to the scratch region.
+        self.restore_pages();
+        // SAFETY: each image is restored before its next use, and then does not refer to the region.
         SCRATCH.with(|scratch| unsafe { reset_pool(scratch, scratch_bytes) });
         ACTIVE_IMAGE.store(std::ptr::from_ref(self).cast_mut(), SeqCst);
         let output = body();
         ACTIVE_IMAGE.store(null_mut(), SeqCst);
-        self.restore_pages();
         if close_pool() > MAX_RETAINED_SCRATCH_BYTES {
-            // SAFETY: the restored image does not refer to the scratch region.
+            // SAFETY: as above.
             SCRATCH.with(|scratch| unsafe { scratch.discard_contents() });
         }
         output
@@ -110,6 +111,7 @@ impl HeapImage {
 
     /// Allows the runtime to be destroyed. No run may follow.
     pub fn unprotect(&mut self) {
+        self.restore_pages();
         // SAFETY: no page is restored any more. This makes room within the data limit.
         unsafe { self.originals.truncate(0) };
         set_protection(&self.memory, WRITABLE);

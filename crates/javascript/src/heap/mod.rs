@@ -1,5 +1,5 @@
 //! The memory of QuickJS. A script is loaded once into its own [`HeapImage`]. A run allocates from a
-//! scratch region, and afterwards the pages of the image that it changed are restored.
+//! scratch region, and the pages of the image that it changed are restored before the next use.
 //!
 //! # Invariant
 //!

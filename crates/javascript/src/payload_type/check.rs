@@ -1,18 +1,17 @@
 //! Checks a parsed payload against its method's type.
 
-use rquickjs::{Array, Object, Value};
-
 use super::{Field, PayloadTypes, Type};
 use crate::json::{MAX_DEPTH, PathSegment, format_path, format_value};
+use crate::raw::{RawValue, Thrown, ValueKind};
 
 enum CheckFailure<'a, 'js> {
     Mismatch(Mismatch<'a, 'js>),
     TooDeep,
-    Engine(rquickjs::Error),
+    Engine(Thrown),
 }
 
-impl From<rquickjs::Error> for CheckFailure<'_, '_> {
-    fn from(error: rquickjs::Error) -> Self {
+impl From<Thrown> for CheckFailure<'_, '_> {
+    fn from(error: Thrown) -> Self {
         Self::Engine(error)
     }
 }
@@ -21,7 +20,7 @@ struct Mismatch<'a, 'js> {
     /// The innermost segment is first.
     path: Vec<PathSegment>,
     expected: &'a Type,
-    actual: Value<'js>,
+    actual: RawValue<'js>,
 }
 
 impl Mismatch<'_, '_> {
@@ -53,8 +52,8 @@ impl PayloadTypes {
     pub fn check_payload<'js>(
         &self,
         method: &str,
-        payload: Value<'js>,
-    ) -> rquickjs::Result<Result<Value<'js>, String>> {
+        payload: RawValue<'js>,
+    ) -> rquickjs::Result<Result<RawValue<'js>, String>> {
         let Some(expected) = self.methods.get(method) else { return Ok(Ok(payload)) };
         let checker = Checker { types: self, depth: 0, is_partial: false };
         let Mismatch { path, expected: inner_type, actual } = match checker
@@ -62,53 +61,59 @@ impl PayloadTypes {
         {
             Ok(()) => return Ok(Ok(payload)),
             Err(CheckFailure::Mismatch(mismatch)) => mismatch,
-            Err(CheckFailure::Engine(error)) => return Err(error),
+            Err(CheckFailure::Engine(error)) => return Err(error.into()),
             Err(CheckFailure::TooDeep) => {
                 return Ok(Err(format!("it or its type is nested over {MAX_DEPTH} levels deep")));
             }
         };
-        let undefined = Value::new_undefined(payload.ctx().clone());
-        if payload.is_null() && checker.check_value(expected, &undefined).is_ok() {
+        let undefined = payload.context.create_undefined();
+        if payload.get_kind() == ValueKind::Null
+            && checker.check_value(expected, &undefined).is_ok()
+        {
             return Ok(Ok(undefined));
         }
-        let actual = if actual.is_undefined() { "missing".into() } else { format_value(&actual)? };
+        let actual = if actual.get_kind() == ValueKind::Undefined {
+            "missing".into()
+        } else {
+            format_value(&actual.into_value())?
+        };
         let (path, expected) = (format_path("payload", &path), self.format_type(inner_type));
         Ok(Err(format!("{path} is {actual:.80}, expected {expected}")))
     }
 }
 
 impl<'a> Checker<'a> {
-    fn check_value<'js>(self, expected: &'a Type, value: &Value<'js>) -> CheckResult<'a, 'js> {
+    fn check_value<'js>(self, expected: &'a Type, value: &RawValue<'js>) -> CheckResult<'a, 'js> {
         let is_match = match expected {
             Type::Unchecked(_) => true,
-            Type::Undefined => value.is_undefined(),
-            Type::Null => value.is_null(),
-            Type::Boolean => value.is_bool(),
+            Type::Undefined => value.get_kind() == ValueKind::Undefined,
+            Type::Null => value.get_kind() == ValueKind::Null,
+            Type::Boolean => matches!(value.get_kind(), ValueKind::Boolean(_)),
             Type::Number => value.as_number().is_some_and(f64::is_finite),
-            Type::String => value.is_string(),
-            Type::BooleanLiteral(literal) => value.as_bool() == Some(*literal),
+            Type::String => value.get_kind() == ValueKind::String,
+            Type::BooleanLiteral(literal) => value.get_kind() == ValueKind::Boolean(*literal),
             Type::NumberLiteral(literal) => value.as_number() == Some(*literal),
-            Type::StringLiteral(literal) => value
-                .as_string()
-                .is_some_and(|text| text.to_string().is_ok_and(|text| text == *literal)),
+            Type::StringLiteral(literal) => {
+                value.get_kind() == ValueKind::String
+                    && value.read_text(|text| text == literal.as_bytes())?
+            }
             Type::Union(members) => return self.check_union(expected, members, value),
             Type::Intersection(members) => {
                 return members.iter().try_for_each(|member| self.check_value(member, value));
             }
-            Type::Array(element) if let Some(array) = value.as_array() => {
-                return self.check_elements(std::iter::repeat(&**element), array);
+            Type::Array(element) if value.is_array() => {
+                return self.check_elements(std::iter::repeat(&**element), value);
             }
             Type::Tuple(elements)
-                if let Some(array) = value.as_array()
-                    && (array.len() == elements.len() || self.is_partial) =>
+                if value.is_array()
+                    && (value.get_length()? as usize == elements.len() || self.is_partial) =>
             {
-                return self.check_elements(elements.iter(), array);
+                return self.check_elements(elements.iter(), value);
             }
             Type::Object { fields, value_type }
-                if let Some(object) = value.as_object()
-                    && !value.is_array() =>
+                if value.get_kind() == ValueKind::Object && !value.is_array() =>
             {
-                return self.check_object(fields, value_type.as_deref(), object);
+                return self.check_object(fields, value_type.as_deref(), value);
             }
             Type::Array(_) | Type::Tuple(_) | Type::Object { .. } => false,
             Type::Partial(inner) => {
@@ -130,7 +135,7 @@ impl<'a> Checker<'a> {
         self,
         expected: &'a Type,
         members: &'a [Type],
-        value: &Value<'js>,
+        value: &RawValue<'js>,
     ) -> CheckResult<'a, 'js> {
         let mut closest = Mismatch { path: Vec::new(), expected, actual: value.clone() };
         for member in members {
@@ -147,10 +152,11 @@ impl<'a> Checker<'a> {
     fn check_elements<'js>(
         self,
         element_types: impl Iterator<Item = &'a Type>,
-        array: &Array<'js>,
+        array: &RawValue<'js>,
     ) -> CheckResult<'a, 'js> {
-        for (index, (expected, element)) in element_types.zip(array.iter()).enumerate() {
-            self.check_child(expected, &element?, || PathSegment::Index(index))?;
+        for (expected, index) in element_types.zip(0..array.get_length()?) {
+            let element = array.get_element(index)?;
+            self.check_child(expected, &element, || PathSegment::Index(index as usize))?;
         }
         Ok(())
     }
@@ -159,18 +165,18 @@ impl<'a> Checker<'a> {
         self,
         fields: &'a [Field],
         value_type: Option<&'a Type>,
-        object: &Object<'js>,
+        object: &RawValue<'js>,
     ) -> CheckResult<'a, 'js> {
         for Field { name, is_optional, value_type } in fields {
-            let value: Value = object.get(name.as_str())?;
-            if !(value.is_undefined() && (*is_optional || self.is_partial)) {
+            let value = object.get_property(&object.context.create_key(name)?)?;
+            if !(value.get_kind() == ValueKind::Undefined && (*is_optional || self.is_partial)) {
                 self.check_child(value_type, &value, || PathSegment::Key(name.clone()))?;
             }
         }
         let Some(value_type) = value_type else { return Ok(()) };
-        for property in object.props::<String, Value>() {
-            let (name, value) = property?;
-            self.check_child(value_type, &value, || PathSegment::Key(name))?;
+        for key in object.list_keys(false)? {
+            let value = object.get_property(&key)?;
+            self.check_child(value_type, &value, || PathSegment::Key(key.to_string_lossy()))?;
         }
         Ok(())
     }
@@ -178,7 +184,7 @@ impl<'a> Checker<'a> {
     fn check_child<'js>(
         self,
         expected: &'a Type,
-        value: &Value<'js>,
+        value: &RawValue<'js>,
         create_segment: impl FnOnce() -> PathSegment,
     ) -> CheckResult<'a, 'js> {
         let mut result = Self { is_partial: false, ..self }.check_value(expected, value);

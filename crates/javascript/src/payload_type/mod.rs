@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::convert::extract_payload_types;
 pub use self::declarations::list_type_specifiers;
+use crate::image_hints::ImageHints;
 
 /// The text of a type is truncated at this length.
 const MAX_TYPE_TEXT_BYTES: usize = 400;
@@ -81,11 +82,28 @@ impl PayloadTypes {
 
     /// Returns the source text of each part of `root` that accepts more values than TypeScript does.
     fn list_unchecked_types<'a>(&'a self, root: &'a Type) -> BTreeSet<&'a str> {
-        let (mut pending_types, mut visited_indexes, mut texts) =
-            (vec![root], BTreeSet::new(), BTreeSet::new());
+        let texts = self.list_parts(vec![root]).into_iter().filter_map(|part| match part {
+            Type::Unchecked(text) if !part.is_top_type() => Some(text.as_str()),
+            _ => None,
+        });
+        texts.collect()
+    }
+
+    /// Senders usually write an object's fields in the order of their declaration.
+    pub fn add_key_lists(&self, hints: &mut ImageHints) {
+        for part in self.list_parts(self.methods.values().collect()) {
+            if let Type::Object { fields, .. } = part {
+                hints.add_key_list(fields.iter().map(|field| &field.name));
+            }
+        }
+    }
+
+    /// Returns `pending_types` and all the types that they contain.
+    fn list_parts<'a>(&'a self, mut pending_types: Vec<&'a Type>) -> Vec<&'a Type> {
+        let (mut visited_indexes, mut all_parts) = (BTreeSet::new(), Vec::new());
         while let Some(part) = pending_types.pop() {
+            all_parts.push(part);
             match part {
-                Type::Unchecked(text) if !part.is_top_type() => _ = texts.insert(text.as_str()),
                 Type::Union(parts) | Type::Intersection(parts) | Type::Tuple(parts) => {
                     pending_types.extend(parts);
                 }
@@ -100,7 +118,7 @@ impl PayloadTypes {
                 _ => {}
             }
         }
-        texts
+        all_parts
     }
 
     fn format_type(&self, payload_type: &Type) -> String {

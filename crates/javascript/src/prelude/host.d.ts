@@ -47,6 +47,11 @@ interface Host {
   encodeUtf8(text: string): Uint8Array;
   /** Returns `undefined` if `isFatal` is true and `bytes` is not UTF-8. */
   decodeUtf8(bytes: Uint8Array, isFatal: boolean): string | undefined;
+  /** The fields of `ImageHints`, until warm-up.js has used them. */
+  memberNames?: string[];
+  keyLists?: string[][];
+  /** Keeps the shapes that warm-up.js has created in the image. */
+  shapeOwners?: object[];
   /** Throws unless `options` is an object with fields of `allowedTypes`. Defined by options.js. */
   checkOptions(functionName: string, options: unknown, allowedTypes: Record<string, string>): void;
 }

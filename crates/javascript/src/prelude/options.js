@@ -7,6 +7,7 @@ function checkOptions(functionName, options, allowedTypes) {
   }
   for (const name in options) {
     const value = /** @type {Record<string, unknown>} */ (options)[name];
+    if (typeof value === allowedTypes[name]) continue;
     if (!Object.hasOwn(allowedTypes, name)) {
       const names = Object.keys(allowedTypes).join(", ") || "none";
       throw new TypeError(`${functionName} has no option "${name}"; its options are: ${names}`);

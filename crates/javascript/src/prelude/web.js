@@ -68,6 +68,7 @@ function createContainer(value) {
  * @returns {unknown}
  */
 function cloneValue(value, copies) {
+  if (typeof value !== "symbol" && Object(value) !== value) return value;
   const types = [Function, Promise, WeakMap, WeakSet];
   if (typeof value === "symbol" || types.some((type) => value instanceof type)) {
     const exceptionType = Reflect.get(globalThis, "DOMException");

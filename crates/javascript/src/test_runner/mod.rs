@@ -17,6 +17,7 @@ use crate::compile::compile_files;
 use crate::json::{EncodeError, encode_value, format_value};
 use crate::modules::{evaluate_module, install_files};
 use crate::promises::{fail_on_unhandled_rejection, settle_value};
+use crate::raw::RawValue;
 use crate::sandbox::create_runtime;
 
 const FILE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -61,11 +62,16 @@ fn define_globals<'js>(context: &Ctx<'js>, cells: TestCells) -> rquickjs::Result
     let cells = RefCell::new(cells);
     let execute_request = move |request: Value<'js>| {
         let throw_error = |message: String| Exception::throw_message(request.ctx(), &message);
-        let json = encode_value(&request, MAX_MEMORY_BYTES).map_err(|error| match error {
-            EncodeError::Engine(error) => error,
-            EncodeError::Lost(lost_value) => throw_error(lost_value.format_message("request")),
-            EncodeError::TooLong => throw_error("an argument is too long".into()),
-        })?;
+        let json =
+            encode_value(&RawValue::from_value(&request), MAX_MEMORY_BYTES).map_err(|error| {
+                match error {
+                    EncodeError::Engine(error) => error,
+                    EncodeError::Lost(lost_value) => {
+                        throw_error(lost_value.format_message("request"))
+                    }
+                    EncodeError::TooLong => throw_error("an argument is too long".into()),
+                }
+            })?;
         let request = serde_json::from_slice(&json)
             .map_err(|error| throw_error(format!("invalid argument: {error}")))?;
         let response = cells.borrow_mut().execute_request(request);

@@ -22,6 +22,7 @@ pub use self::class_fields::find_parameter_property_read;
 pub use self::functions::FunctionMap;
 use self::functions::{FunctionOffsets, list_functions};
 use crate::bundle::SourceFile;
+use crate::image_hints::list_object_literals;
 
 /// Pairs of a generated (line, column) and the source line that starts there, all 1-based, sorted.
 #[derive(Default, Serialize, Deserialize)]
@@ -41,6 +42,8 @@ pub struct TranspiledSource {
     /// The specifiers that remain after the imports of types are removed.
     pub imports: BTreeSet<String>,
     pub functions: Vec<FunctionOffsets>,
+    /// The keys of its first object literals.
+    pub key_lists: BTreeSet<Vec<String>>,
 }
 
 pub fn parse_source<'a>(allocator: &'a Allocator, file: &'a SourceFile) -> ParserReturn<'a> {
@@ -106,6 +109,7 @@ pub fn transpile_source(file: &SourceFile) -> Result<TranspiledSource, String> {
         line_map: LineMap(positions),
         imports: list_imports(&parsed.program),
         functions: list_functions(&parsed.program),
+        key_lists: list_object_literals(&parsed.program),
     })
 }
 

@@ -68,7 +68,7 @@ fn time_and_random_numbers_come_from_the_invocation() {
     assert_eq!(outcome, driver.run_invocation(invocation));
     assert_eq!(outcome.log_lines, [r#"1000 "1970-01-01T00:00:01.000Z" 5"#]);
     let effects = outcome.result.unwrap();
-    assert!(effects.has_read_time);
+    assert!(outcome.has_read_time);
     assert_ne!(effects.reply, driver.call_method("run", "").unwrap());
 }
 

@@ -1,5 +1,8 @@
 //! The order of runs while many cells are busy.
 
+use std::time::Duration;
+
+use cellswarm_engine::script::{clear_inherited_pin, release_expired_pin};
 use cellswarm_engine::testing::EngineDriver;
 use cellswarm_types::{Engine, Invocation, RunStatus};
 
@@ -40,4 +43,24 @@ fn timers_and_quiet_cells_precede_busy_cells() {
     count_earlier_runs(&mut driver, 1001, false);
     let run_count = count_earlier_runs(&mut driver, 1002, false);
     assert!(run_count < 50, "{run_count} runs preceded the call of a quiet cell");
+}
+
+#[test]
+fn cpu_pin_of_an_event_loop_expires_and_is_not_inherited() {
+    let get_cpus = || rustix::thread::sched_getaffinity(None).unwrap();
+    let (mut driver, allowed_cpus) = (create_driver("export default { run() {} };"), get_cpus());
+    let mut is_pinned_after_run =
+        || driver.call_method("run", "").is_ok() && get_cpus() != allowed_cpus;
+    assert!(!(0..10).any(|_| is_pinned_after_run()));
+
+    release_expired_pin();
+    assert!(allowed_cpus.count() == 1 || (0..10_000).any(|_| is_pinned_after_run()));
+    let thread = std::thread::spawn(move || {
+        clear_inherited_pin();
+        get_cpus()
+    });
+    assert_eq!(thread.join().unwrap(), allowed_cpus);
+    std::thread::sleep(Duration::from_millis(200));
+    release_expired_pin();
+    assert_eq!(get_cpus(), allowed_cpus);
 }

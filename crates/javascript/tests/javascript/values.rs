@@ -3,7 +3,7 @@
 use cellswarm_engine::testing::assert_error;
 use cellswarm_types::ErrorCode::HandlerError;
 
-use crate::create_evaluator;
+use crate::{create_driver, create_evaluator};
 
 #[test]
 fn value_that_json_would_lose_fails_the_run_at_every_exit() {
@@ -103,4 +103,54 @@ fn web_globals_convert_and_copy_values() {
     ] {
         assert_error(driver.call_method("run", source), HandlerError, expected_text);
     }
+}
+
+#[test]
+fn payload_and_state_are_decoded_as_by_json_parse() {
+    let mut driver = create_driver(
+        "function describe(value) {
+          if (typeof value !== 'object' || value === null) return Object.is(value, -0) ? '-0' : typeof value + escape(value);
+          const prototype = Array.isArray(value) ? Array.prototype : Object.prototype;
+          return [Object.getPrototypeOf(value) === prototype, Array.isArray(value),
+            ...Reflect.ownKeys(value).map((key) => `${escape(key)}:(${describe(value[key])})`)].join();
+        }
+        const latin1 = { '\u{c3}\u{a9}': 1 };
+        export const textPayload = ['parse'];
+        export default {
+          parse: (cell, text) => describe(JSON.parse(text)),
+          payload: (cell, payload) => describe(payload),
+          state: (cell) => describe(cell.state.get('value')),
+        };",
+    );
+    for json in [
+        "[0, -0, -0.0, 1.0, 2147483647, 2147483648, -2147483649, 9007199254740993, 1E2, 0.1]",
+        "[18446744073709551615, 123456789012345678901234567890, 5e-324, 2.2250738585072011e-308]",
+        "[1e999, -1e-999]",
+        r#" {"b": null, "2": true, "1": false, "b": [], "": {}, "01": 1} "#,
+        r#"{"__proto__": {"a": 1}, "é": "é\u0000\n😀\ud83d\ude00", "\u0061": 1}"#,
+        r#"{"\ud800": "\udc00"}"#,
+        &format!("{}{}", "[".repeat(150), "]".repeat(150)),
+        &format!("{:?}", Vec::from_iter(0..300)),
+        "[1,]",
+        "01",
+        "{} 1",
+        "\"\n\"",
+    ] {
+        driver.state.set(b"value", Some(json.to_owned().into()));
+        let expected = driver.call_method("parse", json).ok();
+        assert_eq!(expected.is_some(), json.len() > 4, "{json}");
+        assert_eq!(driver.call_method("payload", json).ok(), expected, "{json}");
+        assert_eq!(driver.call_method("state", "").ok(), expected, "{json}");
+    }
+}
+
+#[test]
+fn state_key_must_be_a_well_formed_string() {
+    let mut driver = create_evaluator();
+    for source in ["cell.state.get()", "cell.state.put(1, 1)", r"cell.state.put('\ud800', 1)"] {
+        assert_error(driver.call_method("run", source), HandlerError, "TypeError");
+    }
+    let source =
+        "cell.state.put('a'.repeat(600) + 'b'.repeat(400), 1); cell.state.listKeys('a')[0].length";
+    assert_eq!(driver.call_method("run", source).unwrap(), "1000");
 }

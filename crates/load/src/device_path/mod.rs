@@ -20,6 +20,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::device::{Action, DeviceGroup, Outcome, Request, start_device};
+use crate::thread_target::ThreadTarget;
 use crate::{
     BlobMethods, CounterMethods, Failure, LoadGenerator, MethodCall, StateLayout, SwarmTarget,
     Target, Workload,
@@ -27,6 +28,8 @@ use crate::{
 
 pub const SENSOR_SOURCE: &[u8] = include_bytes!("sensor.ts");
 pub const DEFAULT_DEVICES_PER_NODE: usize = 30;
+/// The error code of a publish without a message ID whose connection ended before the PUBACK.
+const CONNECTION_LOST: &str = "connection_lost";
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(5);
 const COMMAND_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -126,7 +129,7 @@ pub fn start_device_generator(
 
 /// Like [`start_device_generator`], for any MQTT broker. `create_target(false)` returns the target
 /// that creates and reads the cells, and `create_target(true)` that of the HTTP senders.
-pub fn start_broker_generator<T: Target + Send>(
+pub fn start_broker_generator<T: Target<Write: Send> + Send>(
     settings: DeviceSettings,
     workload: &Workload,
     name_prefix: &str,
@@ -140,7 +143,16 @@ pub fn start_broker_generator<T: Target + Send>(
     );
     let settings = Arc::new(settings);
     LoadGenerator::start_with_local_targets(workload, |thread_index| {
-        let (cells, http_cells) = (create_target(false)?, create_target(true)?);
+        let cells = create_target(false)?;
+        // During an outage each HTTP call opens a TLS connection, which takes most of a core.
+        let http_cells = (settings.http_sender_count > 0)
+            .then(|| {
+                ThreadTarget::start_thread(
+                    format!("load-http-{thread_index}"),
+                    create_target(true)?,
+                )
+            })
+            .transpose()?;
         let topic_prefix = format!("cells/{}/{name_prefix}-", SensorMethods::TYPE_NAME);
         let settings = settings.clone();
         Ok(move || {
@@ -174,7 +186,7 @@ struct DeviceHandle {
 
 struct DeviceTarget<T> {
     cells: T,
-    http_cells: T,
+    http_cells: Option<ThreadTarget<T>>,
     methods: SensorMethods,
     /// The part of a topic that precedes the cell number.
     topic_prefix: String,
@@ -186,7 +198,8 @@ struct DeviceTarget<T> {
 
 enum Write<T> {
     Mqtt(Reading),
-    Http(Box<T>),
+    /// `None` during an attempt.
+    Http(Option<Box<T>>),
 }
 
 struct Reading {
@@ -222,25 +235,26 @@ impl<T> DeviceTarget<T> {
         let (outcome, receiver) = oneshot::channel();
         let request = Request { action, queued_at: Instant::now(), outcome };
         let outcome = match device.requests.try_send(request) {
-            Ok(()) => timeout(ACKNOWLEDGEMENT_TIMEOUT, receiver).await.ok().and_then(Result::ok),
-            Err(_) => Some(Outcome::NotSent),
+            Ok(()) => timeout(ACKNOWLEDGEMENT_TIMEOUT, receiver).await,
+            Err(_) => Ok(Ok(Outcome::NotSent)),
         };
-        let code = match outcome {
-            Some(Outcome::Completed) => return Ok(()),
-            Some(Outcome::NotSent) => ErrorCode::Overloaded,
-            None => ErrorCode::Unavailable,
+        let (code, is_outcome_unknown) = match outcome {
+            Ok(Ok(Outcome::Completed)) => return Ok(()),
+            Ok(Ok(Outcome::NotSent)) => (ErrorCode::Overloaded.as_str(), false),
+            Ok(Err(_)) => (CONNECTION_LOST, true),
+            Err(_) => (ErrorCode::Unavailable.as_str(), true),
         };
         let last_error = self.group.last_error.borrow();
         Err(Failure {
-            code: code.as_str(),
+            code,
             message: format!("no MQTT acknowledgement; last connection error: {last_error}"),
             is_transient: true,
-            is_outcome_unknown: outcome.is_none(),
+            is_outcome_unknown,
         })
     }
 }
 
-impl<T: Target> Target for DeviceTarget<T> {
+impl<T: Target<Write: Send> + Send> Target for DeviceTarget<T> {
     type Write = Write<T::Write>;
 
     async fn create_cell(&self, cell_number: u64) -> Result<u64, Failure> {
@@ -257,17 +271,23 @@ impl<T: Target> Target for DeviceTarget<T> {
     }
 
     async fn prepare_write(&self, cell_number: u64, probe: usize) -> Result<Self::Write, Failure> {
-        if (1..=self.settings.http_sender_count).contains(&probe) {
-            return Ok(Write::Http(
-                self.http_cells.prepare_write(cell_number, probe).await?.into(),
-            ));
+        if let Some(http_cells) = &self.http_cells
+            && (1..=self.settings.http_sender_count).contains(&probe)
+        {
+            return Ok(Write::Http(Some(http_cells.prepare_write(cell_number, probe).await?)));
         }
         Ok(Write::Mqtt(Reading { cell_number, probe, failure: None }))
     }
 
     async fn send_write(&self, write: &mut Self::Write) -> Result<Option<u64>, Failure> {
         match write {
-            Write::Http(message) => self.http_cells.send_write(message).await,
+            Write::Http(slot) => {
+                let (http_cells, message) =
+                    self.http_cells.as_ref().zip(slot.take()).expect("no attempt is cancelled");
+                let (result, message) = http_cells.send_write(message).await;
+                *slot = Some(message);
+                result
+            }
             // Only the device resends, because a new publish could take effect again.
             Write::Mqtt(Reading { failure: Some(failure), .. }) => {
                 Err(Failure { is_transient: false, ..failure.clone() })

@@ -11,17 +11,25 @@ use cellswarm_types::{ReplicaId, Timestamp};
 
 use super::Membership;
 use super::message::{Body, MAX_UPDATE_BYTES, Update, take_updates};
-use crate::Liveness;
+use crate::{Liveness, Member};
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 const RANDOM_PEERS_PER_ROUND: usize = 3;
 const ROUNDS_PER_CHANGE: u32 = 5;
-const MAX_QUEUED_SUBJECTS: usize = 128;
+/// Holds the refutations of a whole site.
+const MAX_QUEUED_SUBJECTS: usize = 512;
+
+struct Subject {
+    replica: ReplicaId,
+    remaining_round_count: u32,
+    /// True if the change leaves the member alive, and concerns no field but its incarnation.
+    is_renewal: bool,
+}
 
 #[derive(Default)]
 pub(super) struct BroadcastState {
-    /// The replicas whose state is to be sent, next first, each with its remaining round count.
-    subjects: VecDeque<(ReplicaId, u32)>,
+    /// The replicas whose state is to be sent, next first.
+    subjects: VecDeque<Subject>,
     /// The rounds to send even without subjects, for the values in the message header.
     header_round_count: u32,
     next_round_time: Timestamp,
@@ -29,9 +37,20 @@ pub(super) struct BroadcastState {
 
 impl BroadcastState {
     pub fn add_subject(&mut self, replica: ReplicaId) {
-        self.subjects.retain(|&(subject, _)| subject != replica);
+        self.push_subject(replica, false);
+    }
+
+    fn push_subject(&mut self, replica: ReplicaId, mut is_renewal: bool) {
+        let index = self.subjects.iter().position(|subject| subject.replica == replica);
+        if let Some(unfinished) = index.and_then(|index| self.subjects.remove(index)) {
+            is_renewal &= unfinished.is_renewal;
+        }
         self.subjects.truncate(MAX_QUEUED_SUBJECTS - 1);
-        self.subjects.push_front((replica, ROUNDS_PER_CHANGE));
+        self.subjects.push_front(Subject {
+            replica,
+            remaining_round_count: ROUNDS_PER_CHANGE,
+            is_renewal,
+        });
     }
 
     pub fn schedule_rounds(&mut self) {
@@ -40,6 +59,16 @@ impl BroadcastState {
 }
 
 impl Membership {
+    /// Stores `member`, and broadcasts the change.
+    pub(super) fn broadcast_member(&mut self, member: Member) {
+        let replica = member.profile.replica;
+        let is_renewal = self
+            .get_member(replica)
+            .is_some_and(|stored| stored.with_live_incarnation(member.incarnation) == member);
+        self.broadcasts.push_subject(replica, is_renewal);
+        self.table.put_member(self.now, member);
+    }
+
     /// Returns the time of the next round, unless there is nothing to send or no peer to send to.
     pub(super) fn advance_broadcasts(&mut self) -> Option<Timestamp> {
         let is_idle =
@@ -67,22 +96,27 @@ impl Membership {
     /// Fills one packet from the front of the queue, and moves those subjects to its back.
     fn take_round_updates(&mut self) -> Vec<Update> {
         let (table, subjects) = (&self.table, &mut self.broadcasts.subjects);
-        subjects.retain(|&(replica, _)| {
+        subjects.retain(|&Subject { replica, .. }| {
             table.get_member(replica).is_some() || table.is_removed(replica)
         });
-        let updates = subjects.iter().map(|&(replica, _)| {
+        let updates = subjects.iter().map(|&Subject { replica, is_renewal, .. }| {
             match table.get_member(replica).filter(|_| !table.is_removed(replica)) {
                 None => Update::Removal(replica),
                 Some(member) if member.liveness == Liveness::Down => {
                     Update::Down { replica, incarnation: member.incarnation }
                 }
+                Some(member) if is_renewal && member.is_alive() => Update::Alive {
+                    replica,
+                    incarnation: member.incarnation,
+                    digest: member.compute_digest().to_le_bytes(),
+                },
                 Some(member) => member.into(),
             }
         });
         let updates = take_updates(updates, MAX_UPDATE_BYTES);
-        subjects.range_mut(..updates.len()).for_each(|(_, round_count)| *round_count -= 1);
+        subjects.range_mut(..updates.len()).for_each(|subject| subject.remaining_round_count -= 1);
         subjects.rotate_left(updates.len());
-        subjects.retain(|&(_, round_count)| round_count > 0);
+        subjects.retain(|subject| subject.remaining_round_count > 0);
         updates
     }
 }

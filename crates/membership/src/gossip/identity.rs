@@ -159,7 +159,6 @@ impl Membership {
         let mut local = self.get_local_member().clone();
         change(&mut local);
         local.incarnation.revision = local.incarnation.revision.saturating_add(1);
-        self.table.put_member(self.now, local);
-        self.broadcasts.add_subject(self.get_local_replica());
+        self.broadcast_member(local);
     }
 }

@@ -4,8 +4,9 @@
 //! A `Join` and its response show each node the other's record of it, so that both can refute.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use cellswarm_types::ReplicaId;
+use cellswarm_types::{ReplicaId, Timestamp};
 use rand::RngExt;
 
 use super::message::{Body, MAX_UPDATE_BYTES, Update, take_updates};
@@ -16,6 +17,9 @@ use crate::Member;
 const INITIAL_CONTACT_COUNT: usize = 3;
 /// A response names a few peers instead of the whole table, which spreads the load of a mass join.
 const RESPONSE_PEER_COUNT: usize = 4;
+/// Each member that returns needs only one `Join`, and gets them from many nodes.
+const REPORTED_JOIN_INTERVAL: Duration = Duration::from_millis(100);
+const REPORTED_JOIN_BURST: u32 = 8;
 
 impl Membership {
     /// Replaces the join addresses of the settings, for example after resolving host names.
@@ -27,6 +31,18 @@ impl Membership {
     pub fn contact_address(&mut self, address: SocketAddr) {
         if self.is_running() {
             self.join_address(address, None);
+        }
+    }
+
+    /// Reports an authentic packet from `peer`. If it counts as down, it is asked to refute that.
+    pub fn report_packet(&mut self, now: Timestamp, peer: ReplicaId) {
+        let max_debt = REPORTED_JOIN_INTERVAL * REPORTED_JOIN_BURST;
+        if self.table.is_down(peer)
+            && self.is_running()
+            && !self.table.is_removed(peer)
+            && self.join_budget.try_charge_cost(now, REPORTED_JOIN_INTERVAL, max_debt)
+        {
+            self.send_join(Destination::Replica(peer), Some(peer));
         }
     }
 

@@ -34,6 +34,9 @@ impl Membership {
                 Update::Down { replica, incarnation } => {
                     self.merge_down(replica, incarnation, source)
                 }
+                Update::Alive { replica, incarnation, digest } => {
+                    self.merge_alive(replica, incarnation, digest, source)
+                }
                 Update::Removal(replica) => self.merge_removal(replica, source),
             }
         }
@@ -65,9 +68,10 @@ impl Membership {
             return;
         }
         self.probes.cancel_probe(replica);
-        self.table.put_member(self.now, member);
         if source == Source::Broadcast {
-            self.broadcasts.add_subject(replica);
+            self.broadcast_member(member);
+        } else {
+            self.table.put_member(self.now, member);
         }
     }
 
@@ -112,6 +116,22 @@ impl Membership {
         {
             let member = stored.with_liveness(Liveness::Down, self.swarm_time);
             self.merge_member(Member { incarnation, ..member }, source);
+        }
+    }
+
+    fn merge_alive(
+        &mut self,
+        replica: ReplicaId,
+        incarnation: Incarnation,
+        digest: [u8; 4],
+        source: Source,
+    ) {
+        if let Some(stored) = self.get_member(replica)
+            && (incarnation, Liveness::Alive) > (stored.incarnation, stored.liveness)
+            && let member = stored.with_live_incarnation(incarnation)
+            && member.compute_digest().to_le_bytes() == digest
+        {
+            self.merge_member(member, source);
         }
     }
 

@@ -74,6 +74,13 @@ pub(super) enum Update {
         incarnation: Incarnation,
     },
     Removal(ReplicaId),
+    /// A short form for a restart or a refutation, which all members make after a partition. It
+    /// applies only if the receiver's record, made alive in `incarnation`, has `digest`.
+    Alive {
+        replica: ReplicaId,
+        incarnation: Incarnation,
+        digest: [u8; 4],
+    },
 }
 
 impl From<&Member> for Update {

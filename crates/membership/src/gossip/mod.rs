@@ -20,7 +20,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use cellswarm_types::codec::{self, DecodeError};
-use cellswarm_types::{CellId, PeerStatus, Priority, ReplicaId, ReplicaSet, SwarmTime, Timestamp};
+use cellswarm_types::{
+    CellId, PeerStatus, Priority, RateBucket, ReplicaId, ReplicaSet, SwarmTime, Timestamp,
+};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
@@ -87,6 +89,8 @@ pub struct Membership {
     now: Timestamp,
     start_time: Timestamp,
     next_maintenance_time: Timestamp,
+    /// Limits the joins for `report_packet`.
+    join_budget: RateBucket,
     swarm_time: SwarmTime,
     catalog_version: u64,
     probes: probe::ProbeState,
@@ -125,6 +129,7 @@ impl Membership {
             now,
             start_time: now,
             next_maintenance_time: now,
+            join_budget: RateBucket::default(),
             swarm_time: 0,
             catalog_version: 0,
             probes: Default::default(),

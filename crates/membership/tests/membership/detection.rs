@@ -121,3 +121,33 @@ fn spreads_catalog_version_and_swarm_time() {
     network.apply_input(9, |membership| membership.raise_swarm_time(time));
     network.wait_until(SECOND / 2, |view| view.get_swarm_time() == time);
 }
+
+#[test]
+fn packet_from_a_down_member_makes_it_refute_at_once() {
+    let mut network = Network::new_converged(30, 6);
+    let replica = network.get_replica(1);
+    network.is_link_up = |from, to| from % 2 == to % 2;
+    network.run_for(10 * SECOND);
+    // Over one link, the periodic attempts would take many seconds.
+    network.is_link_up = |from, to| from % 2 == to % 2 || from + to == 1;
+    let now = network.now;
+    network.apply_input(0, |membership| membership.report_packet(now, replica));
+    network.run_for(SECOND / 20);
+    assert!(network.get_view(0).get_peer_status(replica).is_alive());
+}
+
+#[test]
+fn three_way_partition_of_300_nodes_heals_with_little_traffic() {
+    let mut network = Network::new_converged(300, 7);
+    network.is_link_up = |from, to| from % 3 == to % 3;
+    network.run_for(10 * SECOND);
+    network.is_link_up = |_, _| true;
+    let count_bytes =
+        |network: &Network| network.sum_statistic(|statistics| statistics.sent_byte_count) / 300;
+    let initial_count = count_bytes(&network);
+    let duration = network.wait_until_converged(2 * SECOND);
+    network.run_for(5 * SECOND);
+    let byte_count = count_bytes(&network) - initial_count;
+    println!("converged in {duration:?}, with {byte_count} bytes per node");
+    assert!(byte_count < 150_000);
+}

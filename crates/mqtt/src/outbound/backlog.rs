@@ -181,13 +181,6 @@ impl Outbound {
     fn convert_command(&mut self, link: &mut Link, input: &MatchedEvent) -> bool {
         let &MatchedEvent { feed_index, backlog: Backlog { cell, .. }, event, origin, matches } =
             input;
-        // A delayed push, or the listing of a deposed host, can start a pattern at an old version.
-        let selector_id = input.backlog.subscription.selector_id();
-        if let Some(start) = self.subscriptions.calendar_starts.get(&selector_id)
-            && start.follows_command(event, &link.session.server.control.node().read_clock())
-        {
-            return true;
-        }
         let is_tracked = link.record.is_persistent()
             && matches.iter().any(|matched| matched.qos != QoS::AtMostOnce);
         let is_blocked = !self.deliveries.has_capacity(link, event)

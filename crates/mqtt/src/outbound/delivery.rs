@@ -64,7 +64,8 @@ impl Delivery {
     }
 
     pub fn count_heap_bytes(&self) -> usize {
-        self.cell.as_str().len() + self.topic.len() + count_event_bytes(&self.event)
+        self.cell.as_str().len() + self.topic.len() + self.event.estimate_memory_bytes()
+            - size_of::<Event>()
     }
 
     pub fn build_publish(&self, link: &Link, packet_id: NonZeroU16, is_resend: bool) -> Publish {
@@ -93,11 +94,4 @@ impl Delivery {
             }),
         }
     }
-}
-
-/// Returns the heap memory of `event`.
-pub fn count_event_bytes(event: &Event) -> usize {
-    const ALLOCATION_OVERHEAD_BYTES: usize = 64;
-    let fallback_bytes = event.fallback.as_ref().map_or(0, |fallback| fallback.len());
-    ALLOCATION_OVERHEAD_BYTES + event.name.len() + event.payload.len() + fallback_bytes
 }

@@ -28,7 +28,6 @@ use cellswarm_types::{
     UpdateKind,
 };
 use cursors::Cursors;
-use delivery::count_event_bytes;
 use feed::{FeedState, subscribe_source};
 pub use filter::FilterOptions;
 use filter::{Source, match_event};
@@ -137,16 +136,9 @@ impl Outbound {
 
     /// Returns the memory that depends on the connection's events.
     pub fn count_bytes(&self) -> usize {
-        let updates = self.subscriptions.subscriber.get_received_updates();
-        let batches = updates.iter().filter_map(|update| match &update.kind {
-            UpdateKind::Batch(batch) => Some(batch),
-            _ => None,
-        });
-        let events = batches
-            .flat_map(|batch| batch.events.iter().chain(batch.current_values.iter().flatten()))
-            .chain(self.backlog.iter().flat_map(|backlog| backlog.list_events()));
-        events.map(|event| size_of::<Event>() + count_event_bytes(event)).sum::<usize>()
-            + updates.capacity() * size_of::<Update>()
+        let events = self.backlog.iter().flat_map(|backlog| backlog.list_events());
+        events.map(Event::estimate_memory_bytes).sum::<usize>()
+            + self.subscriptions.subscriber.count_received_bytes()
             + self.cursors.count_bytes()
             + self.deliveries.count_bytes()
     }

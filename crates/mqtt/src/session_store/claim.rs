@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_types::{CellError, ErrorCode, SwarmTime};
+use parking_lot::Mutex;
 
 use super::{EntryKey, KeyKind, Owner, Record, create_takeover_error, encode_value};
 use crate::epoch::ConnectionEpoch;
@@ -30,8 +31,10 @@ pub struct ClaimRequest {
     pub will: Option<Arc<Will>>,
     /// When the CONNECT arrived.
     pub arrival_time: SwarmTime,
-    /// True if the connection was accepted, with its provisional epoch, before its claim completed.
-    pub is_provisional: bool,
+    /// Set if the connection was accepted before its claim completed.
+    pub provisional_epoch: Option<ConnectionEpoch>,
+    /// The epoch of the last write, which may have succeeded without an answer.
+    pub attempted_epoch: Mutex<Option<ConnectionEpoch>>,
 }
 
 pub struct Claim {
@@ -54,7 +57,7 @@ impl Session {
         connection_id: u64,
         epoch: ConnectionEpoch,
     ) -> Result<bool, CellError> {
-        let owner: Option<Owner> = self.get_record().read_value(KeyKind::Owner).await?;
+        let owner: Option<Owner> = self.get_record().read_owner().await?;
         Ok(owner.is_some_and(|owner| {
             owner.connection_id != connection_id
                 && owner.epoch >= epoch
@@ -69,8 +72,16 @@ impl ClaimRequest {
     pub const MIN_PROVISIONAL_DELAY: Duration = Duration::from_millis(2 * MAX_CLOCK_SKEW_MS);
 
     /// Returns an epoch above those of the earlier connections, without reading the record.
-    pub fn get_provisional_epoch(&self) -> Result<ConnectionEpoch, CellError> {
+    fn get_max_arrival_epoch(&self) -> Result<ConnectionEpoch, CellError> {
         self.session.server.convert_to_epoch(self.arrival_time + MAX_CLOCK_SKEW_MS)
+    }
+
+    /// Fixes the connection's epoch before its claim completes. It keeps an epoch that may be
+    /// stored, because a sweep would otherwise run the will under a second message ID.
+    pub fn assign_provisional_epoch(&mut self) -> Result<ConnectionEpoch, CellError> {
+        let max_epoch = self.get_max_arrival_epoch()?;
+        let epoch = self.attempted_epoch.get_mut().map_or(max_epoch, |epoch| epoch.min(max_epoch));
+        Ok(*self.provisional_epoch.insert(epoch))
     }
 
     /// Waits while the record is unavailable. Fails with `conflict` if the record has the epoch of
@@ -91,7 +102,7 @@ impl ClaimRequest {
     /// Returns `None` if the owner changed between the read and the write.
     async fn write_owner(&self) -> Result<Option<Owner>, CellError> {
         let (server, record) = (&self.session.server, &self.record);
-        let previous: Option<Owner> = record.read_value(KeyKind::Owner).await?;
+        let previous: Option<Owner> = record.read_owner().await?;
         let mut owner = self.build_owner(previous)?;
         // Only another CONNACK can tell the client that it must subscribe again. The write is still
         // needed, because an earlier attempt may have started a session.
@@ -104,6 +115,7 @@ impl ClaimRequest {
             (record.build_key(KeyKind::Owner), Some(encode_value(&owner))),
             (record.build_key(KeyKind::Will), self.will.as_ref().map(encode_value)),
         ];
+        *self.attempted_epoch.lock() = Some(owner.epoch);
         match record.write_values(previous.as_ref(), writes).await {
             Err(error) if error.code == ErrorCode::Conflict => return Ok(None),
             result => result?,
@@ -138,17 +150,17 @@ impl ClaimRequest {
         };
         let arrival_epoch = server.convert_to_epoch(self.arrival_time)?;
         let min_epoch = min_epoch.map_or(arrival_epoch, |epoch| epoch.max(arrival_epoch));
-        let provisional_epoch = self.get_provisional_epoch()?;
+        let max_arrival_epoch = self.get_max_arrival_epoch()?;
         // An epoch above this one was stored before the swarm clock went back.
         let max_current_epoch = server.convert_to_epoch(clock.swarm_time + MAX_CLOCK_SKEW_MS)?;
         let has_later_connection = previous.is_some_and(|other| {
             other.connection_id != *connection_id
-                && (provisional_epoch.get_successor()..=max_current_epoch).contains(&other.epoch)
+                && (max_arrival_epoch.get_successor()..=max_current_epoch).contains(&other.epoch)
         });
-        if has_later_connection || (self.is_provisional && min_epoch > provisional_epoch) {
+        if has_later_connection || self.provisional_epoch.is_some_and(|epoch| min_epoch > epoch) {
             return Err(create_takeover_error());
         }
-        let epoch = if self.is_provisional { provisional_epoch } else { min_epoch };
+        let epoch = self.provisional_epoch.unwrap_or(min_epoch);
         Ok(Owner {
             connection_id: *connection_id,
             session_id,

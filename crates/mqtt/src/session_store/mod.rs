@@ -178,6 +178,10 @@ pub struct Record {
 }
 
 impl Record {
+    pub async fn read_owner(&self) -> Result<Option<Owner>, CellError> {
+        self.read_value(KeyKind::Owner).await
+    }
+
     fn build_key(&self, kind: KeyKind) -> Bytes {
         encode_value(&(kind, self.client_key))
     }

@@ -1,8 +1,9 @@
 //! Ends the connections of failed nodes, runs due wills, and deletes the records of ended sessions.
 //!
 //! Rendezvous hashing assigns each shard to one live node, which sweeps it after every change of
-//! the membership. A node also sweeps for its own clients' delayed wills. Concurrent sweeps are
-//! safe, because each write is conditional and a will has a fixed message ID.
+//! the membership. A node also sweeps the records of its own clients, for their delayed wills. It
+//! reads those singly, because after an outage all nodes would otherwise scan all shards. Concurrent
+//! sweeps are safe, because each write is conditional and a will has a fixed message ID.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,9 +26,17 @@ const RECONNECTION_GRACE_PERIOD: Duration = Duration::from_secs(3);
 const PERIODIC_SWEEP_INTERVAL: Duration = Duration::from_secs(300);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_OPERATIONS: usize = 8;
+/// For more clients, a sweep scans the shard.
+const MAX_SINGLE_READS: usize = 8;
 
-/// The time of the next sweep of each shard by this node.
-pub struct Sweeper([watch::Sender<Option<Instant>>; SHARD_COUNT]);
+struct SweepRequest {
+    time: Instant,
+    /// Holds at most one more than [`MAX_SINGLE_READS`].
+    clients: Vec<ClientKey>,
+}
+
+/// The next sweep of each shard by this node.
+pub struct Sweeper([watch::Sender<Option<SweepRequest>>; SHARD_COUNT]);
 
 impl Default for Sweeper {
     fn default() -> Self {
@@ -36,24 +45,36 @@ impl Default for Sweeper {
 }
 
 impl Sweeper {
-    /// Sweeps the shard after `delay`, or earlier.
-    pub fn schedule_sweep(&self, shard_index: usize, delay: Duration) {
-        let time = Instant::now() + delay;
-        self.0[shard_index]
-            .send_modify(|next| *next = Some(next.map_or(time, |next| next.min(time))));
+    /// Sweeps the record of the client after `delay`, or earlier.
+    pub fn schedule_client_sweep(&self, client_key: ClientKey, delay: Duration) {
+        self.schedule_sweep(client_key.get_shard_index(), &[client_key], delay);
     }
 
-    async fn wait_until_due(&self, shard_index: usize) {
+    fn schedule_sweep(&self, shard_index: usize, clients: &[ClientKey], delay: Duration) {
+        let time = Instant::now() + delay;
+        self.0[shard_index].send_modify(|next| {
+            let next = next.get_or_insert(SweepRequest { time, clients: Vec::new() });
+            next.time = next.time.min(time);
+            for client_key in clients {
+                if next.clients.len() <= MAX_SINGLE_READS && !next.clients.contains(client_key) {
+                    next.clients.push(*client_key);
+                }
+            }
+        });
+    }
+
+    /// Returns the clients for which the sweep was requested.
+    async fn wait_until_due(&self, shard_index: usize) -> Vec<ClientKey> {
         let mut next = self.0[shard_index].subscribe();
         loop {
-            let time = *next.borrow_and_update();
+            let time = next.borrow_and_update().as_ref().map(|request| request.time);
             match time {
                 None => drop(next.changed().await),
                 Some(time) if timeout_at(time, next.changed()).await.is_err() => break,
                 Some(_) => {}
             }
         }
-        self.0[shard_index].send_replace(None);
+        self.0[shard_index].send_replace(None).map(|request| request.clients).unwrap_or_default()
     }
 }
 
@@ -70,7 +91,7 @@ async fn schedule_assigned_shards(server: Arc<MqttServer>) {
         sleep(RECONNECTION_GRACE_PERIOD).await;
         // A change during the sleep remains unseen, so it causes a further round.
         for index in (0..SHARD_COUNT).filter(|&index| is_assigned(&server, index)) {
-            server.sweeper.schedule_sweep(index, Duration::ZERO);
+            server.sweeper.schedule_sweep(index, &[], Duration::ZERO);
         }
         if let Ok(Err(_)) = timeout(PERIODIC_SWEEP_INTERVAL, members.changed()).await {
             return;
@@ -106,34 +127,57 @@ impl Shard {
     async fn run_sweeps(self) {
         let mut last_complete_sweep = Instant::now();
         loop {
-            self.server.sweeper.wait_until_due(self.index).await;
+            let clients = self.server.sweeper.wait_until_due(self.index).await;
             if self.server.control.get_genesis().is_err() {
                 continue;
             }
             let is_complete = last_complete_sweep.elapsed() >= PERIODIC_SWEEP_INTERVAL;
-            match Box::pin(self.sweep_records(is_complete)).await {
+            match Box::pin(self.sweep_records(&clients, is_complete)).await {
                 Ok(()) if is_complete => last_complete_sweep = Instant::now(),
                 Ok(()) => {}
                 Err(error) => {
                     tracing::debug!(shard = self.index, %error, "cannot sweep MQTT sessions");
-                    self.server.sweeper.schedule_sweep(self.index, RETRY_INTERVAL);
+                    self.server.sweeper.schedule_sweep(self.index, &clients, RETRY_INTERVAL);
                 }
             }
         }
     }
 
+    /// Returns the owners of at least `clients`, and all owners if `is_assigned`.
+    async fn read_owners(
+        &self,
+        clients: &[ClientKey],
+        is_assigned: bool,
+    ) -> Result<Vec<(ClientKey, Owner)>, CellError> {
+        let (control, mut owners) = (&self.server.control, Vec::new());
+        if is_assigned || clients.len() > MAX_SINGLE_READS {
+            for (key, value) in
+                scan_shard(control, self.index, encode_value(&KeyKind::Owner)).await?
+            {
+                owners.push((decode_value(&key)?, decode_value(&value)?));
+            }
+        } else {
+            for &client_key in clients {
+                let record = Record { control: control.clone(), client_key };
+                let owner = record.read_owner().await?;
+                owners.extend(owner.map(|owner| (client_key, owner)));
+            }
+        }
+        Ok(owners)
+    }
+
     /// A complete sweep also asks the nodes that have not failed, because a node stops trying to
     /// record a disconnection while the shard is unavailable.
-    async fn sweep_records(&self, is_complete: bool) -> Result<(), CellError> {
+    async fn sweep_records(
+        &self,
+        clients: &[ClientKey],
+        is_complete: bool,
+    ) -> Result<(), CellError> {
         let server = &self.server;
         let (is_assigned, local_node) =
             (is_assigned(server, self.index), server.control.node().get_replica_id());
         let (mut ended, mut connected) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for (key, value) in
-            scan_shard(&server.control, self.index, encode_value(&KeyKind::Owner)).await?
-        {
-            let (client_key, owner): (ClientKey, Owner) =
-                (decode_value(&key)?, decode_value(&value)?);
+        for (client_key, owner) in self.read_owners(clients, is_assigned).await? {
             if !is_assigned && owner.node != local_node {
                 continue;
             } else if owner.disconnect_time.is_some() {
@@ -183,7 +227,7 @@ impl Shard {
         }
         match owner.get_remaining_will_delay(&clock) {
             Some(delay) if !delay.is_zero() => {
-                server.sweeper.schedule_sweep(self.index, delay);
+                server.sweeper.schedule_client_sweep(client_key, delay);
                 Ok(())
             }
             Some(_) => {

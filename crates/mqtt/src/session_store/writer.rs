@@ -82,6 +82,13 @@ impl RecordWriter {
         }
     }
 
+    /// Ends an unfinished claim of a connection that has no session to store.
+    pub fn abandon_claim(&mut self) {
+        if !self.is_persistent && matches!(self.state, State::Claiming(_)) {
+            self.state = State::Anonymous;
+        }
+    }
+
     pub fn is_persistent(&self) -> bool {
         self.is_persistent
     }

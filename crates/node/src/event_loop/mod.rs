@@ -31,7 +31,7 @@ use crate::shared::{Job, Receivers, Responder, Shared, Submission};
 use crate::socket::DatagramPort;
 use crate::wall_clock::WallClockSampler;
 use crate::{NodeConfig, NodeError, NodeStatistics};
-use pause::PausePolicy;
+use pause::{PausePolicy, WakeConditions};
 use shutdown::Shutdown;
 use subscribers::Subscribers;
 
@@ -81,7 +81,10 @@ impl EventLoop {
         let sender = completion_sender.clone();
         let registry = shared.type_registry.clone();
         let reserve_memory = create_completion_budget();
-        let send_event = create_storage_callback(sender.clone(), reserve_memory.clone());
+        let pause_policy = PausePolicy::default();
+        let wake_conditions = pause_policy.wake_conditions.clone();
+        let send_event =
+            create_storage_callback(sender.clone(), reserve_memory.clone(), wake_conditions);
         let event_thread = std::thread::current();
         let engine = CellEngine::new(registry, config.engine_limits, move |run_id, outcome| {
             let permit = reserve_memory(outcome.estimate_memory_bytes());
@@ -110,7 +113,7 @@ impl EventLoop {
             completions,
             start_time: Instant::now(),
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
-            pause_policy: PausePolicy::default(),
+            pause_policy,
             submissions: Vec::new(),
             next_request_id: 0,
             responders: FxHashMap::default(),
@@ -162,8 +165,7 @@ impl EventLoop {
     }
 
     pub fn get_statistics(&self) -> NodeStatistics {
-        let mut runtime = self.runtime.get_statistics();
-        runtime.protocol.overloaded_total += self.shared.request_gate.count_refusals();
+        let runtime = self.runtime.get_statistics();
         NodeStatistics { runtime, storage: self.storage.get_statistics() }
     }
 
@@ -204,11 +206,9 @@ impl EventLoop {
         let _ = self.storage.submit_commands(self.runtime.get_storage_commands());
         let now = self.to_timestamp(batch_time);
         port.send_datagrams(context, now, |datagram| self.runtime.poll_transmit(datagram));
-        if let Some(capacity) = self.runtime.get_queue_capacity() {
-            self.shared.request_gate.set_capacity(now, capacity);
-        }
         self.dispatch_events();
         self.deliver_updates(batch_time);
+        self.runtime.set_link_saturation(port.was_recently_saturated(now));
         self.pause_policy.schedule_pause(batch_time, now, port);
         if has_more_requests || has_more_datagrams || self.is_stopped() {
             return Poll::Ready(());
@@ -252,6 +252,7 @@ impl EventLoop {
                 self.socket_drain_time = Instant::now();
                 return false;
             }
+            port.resume_sending(context, now, |datagram| self.runtime.poll_transmit(datagram));
             // An idle node would have woken for the first datagram of this full batch.
             self.runtime.record_input_delay(batch_time - self.socket_drain_time);
             if batch_time.elapsed() > MAX_RECEIVE_DURATION {
@@ -317,6 +318,7 @@ fn create_completion_budget() -> impl Fn(usize) -> Option<OwnedSemaphorePermit> 
 fn create_storage_callback(
     sender: mpsc::UnboundedSender<Completion>,
     reserve_memory: impl Fn(usize) -> Option<OwnedSemaphorePermit>,
+    wake_conditions: Arc<WakeConditions>,
 ) -> impl Fn(StorageEvent) {
     let event_thread = std::thread::current();
     move |event| {
@@ -324,8 +326,11 @@ fn create_storage_callback(
         if let StorageEvent::Loaded { value: Ok(value), .. } = &event {
             permit = reserve_memory(value.estimate_memory_bytes());
         }
+        let ends_pause = wake_conditions.ends_pause(&event);
         let _ = sender.send(Completion::Storage(Box::new(event), permit));
-        event_thread.unpark();
+        if ends_pause {
+            event_thread.unpark();
+        }
     }
 }
 

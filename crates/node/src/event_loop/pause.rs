@@ -5,15 +5,22 @@
 //! for each datagram. A pause starts with the wake-up, so a node that has no idle time never sleeps.
 
 use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use cellswarm_storage::StorageEvent;
 use cellswarm_types::{LogPosition, Timestamp};
 
 use crate::socket::DatagramPort;
 
-/// In this time, a saturated 10 Mbit/s link sends one full packet to each of four peers.
-const SATURATED_LINK_PAUSE: Duration = Duration::from_millis(5);
+/// In this time, a saturated 10 Mbit/s link sends two full packets to each of four peers.
 const MAX_PAUSE: Duration = Duration::from_millis(10);
+/// From this many log records per second, the cold caches and the packets of each wake-up take
+/// much of a board's CPU. The node then wakes only once per [`BUSY_PAUSE`]. See journal/many-cells.md.
+const BUSY_RECORD_RATE: f32 = 1200.0;
+/// It must stay well below the queue delay that counts as congestion.
+const BUSY_PAUSE: Duration = Duration::from_millis(15);
 /// A shorter pause costs more than it saves.
 const MIN_PAUSE: Duration = Duration::from_millis(1);
 /// With a faster disk, such as an SSD, pauses would dominate the latency of a write.
@@ -49,6 +56,24 @@ pub(super) struct PausePolicy {
     interval_seconds: f32,
     record_count: f32,
     synced_at: Timestamp,
+    pub wake_conditions: Arc<WakeConditions>,
+}
+
+/// Which storage events end a pause.
+#[derive(Default)]
+pub(super) struct WakeConditions {
+    ignores_syncs: AtomicBool,
+    ignores_loads: AtomicBool,
+}
+
+impl WakeConditions {
+    pub fn ends_pause(&self, event: &StorageEvent) -> bool {
+        match event {
+            StorageEvent::Synced { .. } => !self.ignores_syncs.load(Ordering::Relaxed),
+            StorageEvent::Loaded { .. } => !self.ignores_loads.load(Ordering::Relaxed),
+            _ => true,
+        }
+    }
 }
 
 impl PausePolicy {
@@ -60,7 +85,7 @@ impl PausePolicy {
         }
         // The limits keep one stalled sync from pausing a node for the following ones.
         for (average, sample) in [
-            (&mut self.record_count, (record_count as f32).min(2.0 * RECORDS_PER_INTERVAL)),
+            (&mut self.record_count, (record_count as f32).min(4.0 * RECORDS_PER_INTERVAL)),
             (&mut self.sync_seconds, duration.min(4 * MAX_PAUSE).as_secs_f32()),
             (&mut self.interval_seconds, interval.min(IDLE_TIMEOUT).as_secs_f32()),
         ] {
@@ -70,18 +95,25 @@ impl PausePolicy {
 
     /// Schedules a pause from `start_time`, unless an earlier iteration of this wake-up has done so.
     pub fn schedule_pause(&self, start_time: Instant, now: Timestamp, port: &DatagramPort) {
-        let link_pause = port.was_recently_saturated(now).then_some(SATURATED_LINK_PAUSE);
+        let link_pause = port.was_recently_saturated(now).then_some(MAX_PAUSE);
         // With unsent datagrams, a pause would leave a fast link idle.
-        let pause =
-            self.compute_pause(now).max(link_pause).filter(|_| !port.has_unsent_datagrams());
+        let pause = link_pause.or(self.compute_pause(now)).filter(|_| !port.has_unsent_datagrams());
+        let (conditions, is_busy) = (&self.wake_conditions, pause == Some(BUSY_PAUSE));
+        conditions.ignores_loads.store(is_busy, Ordering::Relaxed);
+        // A fast disk would end each pause at once.
+        conditions.ignores_syncs.store(is_busy || !self.has_slow_disk(), Ordering::Relaxed);
         PAUSE_END.set(pause.map(|pause| PAUSE_END.get().unwrap_or(start_time + pause)));
     }
 
+    fn has_slow_disk(&self) -> bool {
+        self.sync_seconds >= MIN_SYNC_DURATION.as_secs_f32()
+    }
+
     fn compute_pause(&self, now: Timestamp) -> Option<Duration> {
-        if now - self.synced_at > IDLE_TIMEOUT
-            || self.sync_seconds < MIN_SYNC_DURATION.as_secs_f32()
-        {
+        if now - self.synced_at > IDLE_TIMEOUT || !self.has_slow_disk() {
             return None;
+        } else if self.record_count >= BUSY_RECORD_RATE * self.interval_seconds {
+            return Some(BUSY_PAUSE);
         }
         let seconds = self.interval_seconds * (self.record_count - 1.0) / RECORDS_PER_INTERVAL;
         let pause = Duration::from_secs_f32(seconds.clamp(0.0, self.sync_seconds)).min(MAX_PAUSE);
@@ -105,8 +137,8 @@ mod tests {
 
     #[test]
     fn pause_grows_with_the_load_on_a_slow_disk() {
-        assert_eq!([9, 1000].map(|count| compute_pause_ms(12, 12, count)), [Some(3), Some(10)]);
-        assert_eq!(compute_pause_ms(12, 50, 9), Some(10));
+        assert_eq!([9, 1000].map(|count| compute_pause_ms(12, 12, count)), [Some(3), Some(15)]);
+        assert_eq!([9, 55].map(|count| compute_pause_ms(12, 50, count)), [Some(10); 2]);
     }
 
     #[test]

@@ -123,6 +123,23 @@ impl DatagramPort {
         }
     }
 
+    /// Like `send_datagrams` if packets are waiting, for use in the middle of a long iteration, when
+    /// Tokio has not yet seen the buffer drain. A node that refilled the buffer only once per
+    /// iteration would send the less, the more it receives.
+    pub fn resume_sending(
+        &mut self,
+        context: &mut Context<'_>,
+        now: Timestamp,
+        poll_transmit: impl FnMut(&mut Vec<u8>) -> Option<SocketAddr>,
+    ) {
+        if self.has_unsent_datagrams()
+            && self.send_batch.send_datagrams(self.primary_socket.get_ref()).is_ok()
+        {
+            self.write_registration = None;
+            self.send_datagrams(context, now, poll_transmit);
+        }
+    }
+
     /// True while packets wait for space in the send buffer.
     pub fn has_unsent_datagrams(&self) -> bool {
         !self.send_batch.is_empty()

@@ -11,6 +11,7 @@ use cellswarm_types::codec::encode;
 use cellswarm_types::{BackupNumber, CellError, ErrorCode, Section, Value};
 use serde::{Deserialize, Serialize};
 
+use super::calendar::is_floor_key;
 use super::{MetadataKey, Transaction, decode_entry, get_metadata};
 
 /// The snapshot of an interrupted backup is dropped this long after the backup's start.
@@ -49,11 +50,13 @@ impl Transaction<'_> {
         get_backup_number(self.value)
     }
 
-    /// True if the cell has never stored anything but a snapshot.
+    /// True if the cell has never stored anything but a snapshot and a calendar floor.
     pub(super) fn is_cell_empty(&self) -> bool {
-        Section::ALL
-            .into_iter()
-            .all(|section| self.value[section].iter().all(|(key, _)| is_snapshot_key(section, key)))
+        Section::ALL.into_iter().all(|section| {
+            self.value[section]
+                .iter()
+                .all(|(key, _)| is_snapshot_key(section, key) || is_floor_key(section, key))
+        })
     }
 
     /// Makes the current value the snapshot of `backup`, unless the cell has reached that backup.
@@ -73,7 +76,9 @@ impl Transaction<'_> {
     /// Leaves a new cell out of the backup in progress, which therefore ends while cells are created.
     pub(super) fn exclude_new_cell_from_backup(&mut self) {
         let backup = self.node.latest_backup;
-        if self.value[Section::Metadata].is_empty()
+        let metadata = &self.value[Section::Metadata];
+        if metadata.len() <= 1
+            && metadata.iter().all(|(key, _)| is_floor_key(Section::Metadata, key))
             && !self.has_backup_expired(backup)
             && self.is_cell_empty()
         {

@@ -5,17 +5,19 @@
 //!
 //! A run's result leaves the host only after a floor or a lease that covers the time it has read is
 //! committed. No node's clock has to be stored or current for that.
+//!
+//! A directory cell keeps one floor for all of its names that are absent, and a new cell starts with it.
 
 use std::time::Duration;
 
+use cellswarm_types::codec::encode;
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{
-    CALENDAR_TOLERANCE_MS, ClockInstant, ClockReading, Section, UnixTime, Version,
-};
+use cellswarm_types::{ClockInstant, ClockReading, Section, UnixTime, Value, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{MetadataKey, Transaction};
 
+const FLOOR_KEY: [u8; 1] = [MetadataKey::CalendarFloor as u8];
 /// Read-only methods that read a steady clock cause one write in this time.
 const LEASE_DURATION_MS: u64 = 10_000;
 /// Allows for small corrections of the clock, and for the uncertainty of the elapsed time.
@@ -29,6 +31,28 @@ pub(super) struct CalendarFloor {
     calendar_epoch: u64,
     unix_ms: UnixTime,
     lease: Option<ReadLease>,
+}
+
+pub(super) fn is_floor_key(section: Section, key: &[u8]) -> bool {
+    section == Section::Metadata && key == FLOOR_KEY
+}
+
+/// A bound on the times that read-only calls of a cell have read before its creation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InitialFloor {
+    calendar_epoch: u64,
+    unix_ms: UnixTime,
+}
+
+impl InitialFloor {
+    /// Returns the value with which the cell starts.
+    pub(crate) fn create_value(self) -> Value {
+        let Self { calendar_epoch, unix_ms } = self;
+        let entry = encode(&CalendarFloor { calendar_epoch, unix_ms, lease: None });
+        let mut value = Value::default();
+        value[Section::Metadata].set(&FLOOR_KEY, Some(entry.into()));
+        value
+    }
 }
 
 /// Lets the host that created `version` show later times than the floor, without a write.
@@ -60,18 +84,14 @@ impl Transaction<'_> {
         if floor.calendar_epoch > *calendar_epoch && self.node.hosting_duration < EPOCH_TIMEOUT {
             (calendar.unix_ms, calendar.is_verified, self.host_unix_ms) = (min_ms, false, None);
         } else if floor.calendar_epoch == *calendar_epoch && min_ms > calendar.unix_ms {
-            // The other half of the tolerance is for the host's own error.
-            calendar.is_verified &= min_ms - calendar.unix_ms <= CALENDAR_TOLERANCE_MS / 2;
-            calendar.unix_ms = min_ms;
+            calendar.replace_time(min_ms);
         }
     }
 
     /// Precedes a run. The limit of an earlier host's lease can decrease during the run, as the
     /// bounds on the elapsed time narrow, so a time that derives from it is stored first.
     pub(super) fn store_inherited_limit(&mut self) {
-        // Otherwise the node is starting, and may be about to learn the length of its outage.
-        let is_clock_ready = self.clock.timelines.is_complete || self.clock.calendar.is_verified;
-        if is_clock_ready && self.host_unix_ms < Some(self.clock.calendar.unix_ms) {
+        if self.is_clock_ready() && self.host_unix_ms < Some(self.clock.calendar.unix_ms) {
             self.store_calendar_floor(false);
         }
     }
@@ -97,9 +117,20 @@ impl Transaction<'_> {
         self.set_metadata(MetadataKey::CalendarFloor, floor);
     }
 
-    /// The epochs of another swarm are unrelated to this one's.
-    pub(super) fn remove_imported_floor(&mut self) {
-        self.set(Section::Metadata, &[MetadataKey::CalendarFloor as u8], None);
+    /// False while the node is starting, and may be about to learn the length of its outage.
+    pub(super) fn is_clock_ready(&self) -> bool {
+        self.clock.timelines.is_complete || self.clock.calendar.is_verified
+    }
+
+    /// Returns a bound on the times that this directory cell has shown since the time was last set.
+    pub(super) fn get_initial_floor(&self) -> Option<InitialFloor> {
+        let floor: CalendarFloor = self.get_metadata(MetadataKey::CalendarFloor);
+        let limit_ms = floor.lease.map_or(0, |lease| lease.get_limit_ms(u64::MAX));
+        let unix_ms = floor.unix_ms.max(limit_ms.min(self.clock.calendar.unix_ms));
+        let is_current =
+            floor.calendar_epoch == self.clock.calendar_epoch || self.host_unix_ms.is_none();
+        (is_current && unix_ms > 0)
+            .then_some(InitialFloor { calendar_epoch: floor.calendar_epoch, unix_ms })
     }
 
     fn is_inherited(&self, lease: ReadLease) -> bool {

@@ -56,8 +56,7 @@ impl Transaction<'_> {
     /// Must precede each read of the events or current values. Fails if that would end a value while
     /// this node is still measuring the outage before its start.
     pub(super) fn update_current_values(&mut self) -> Result<(), CellError> {
-        let is_clock_starting =
-            !self.clock.timelines.is_complete && !self.clock.calendar.is_verified;
+        let is_clock_starting = !self.is_clock_ready();
         let may_end =
             |entry| Event::is_legacy_entry(entry) || self.has_event_expired(&decode_event(entry));
         if is_clock_starting

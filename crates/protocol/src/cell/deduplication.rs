@@ -16,8 +16,9 @@ use cellswarm_types::{
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::reply_list::PayloadHash;
 use super::sender_compaction::{EvictionClass, SenderKey, get_sender_key};
-use super::sender_entry::{PayloadHash, SenderEntry};
+use super::sender_entry::SenderEntry;
 use super::{Answer, MetadataKey, Step, Transaction};
 
 /// A longer reply is stored at once, so that compaction keeps the section's size bounded.
@@ -116,8 +117,8 @@ impl Transaction<'_> {
         let id = MessageId::new(SenderId(!send.source.id().0), send.sequence);
         let index = self.load_sender_entry(&id)?;
         let entry = &self.senders.entries[index].entry;
-        match entry.find_reply(send.sequence) {
-            Some(reply) => Some(reply.to_answer().result),
+        match entry.replies.find_reply(send.sequence) {
+            Some(reply) => Some(reply.to_answer().1.result),
             None => entry.is_settled(send.sequence).then(|| Ok(Bytes::new())),
         }
     }
@@ -156,9 +157,12 @@ impl Transaction<'_> {
             Some(index) => &self.senders.entries[index].entry,
             None => &self.create_sender_entry(id),
         };
-        let block_reply = self.find_block_reply(&get_sender_key(id), entry.blocks, id.sequence);
-        let (code, reason) = match entry.find_reply(id.sequence).or(block_reply.as_ref()) {
-            Some(reply) if reply.payload_hash == payload_hash => return Some(reply.to_answer()),
+        let reply = match entry.replies.find_reply(id.sequence) {
+            Some(reply) => Some(reply.to_answer()),
+            None => self.find_block_reply(&get_sender_key(id), entry.blocks, id.sequence),
+        };
+        let (code, reason) = match reply {
+            Some((stored_hash, answer)) if stored_hash == payload_hash => return Some(answer),
             Some(_) => (
                 ErrorCode::SequenceReused,
                 "was used for another method or payload; use a new sequence",
@@ -213,8 +217,9 @@ impl Transaction<'_> {
         // MQTT passes no reply on to its client.
         let is_mqtt = matches!(id.kind, SenderKind::Connection { .. } | SenderKind::Session { .. });
         let result = if is_mqtt && result.is_ok() { &Ok(Bytes::new()) } else { result };
-        let may_release_block = id.retry_window.is_some() || entry.activity.time_s < now_s;
+        let (previous_floor, previous_time_s) = (entry.floor, entry.activity.time_s);
         entry.add_reply(id, self.new_version, now_s, payload_hash, result);
+        let may_release_block = previous_floor < entry.floor || previous_time_s < now_s;
         (*is_changed, self.is_changed) = (true, true);
 
         let class = EvictionClass::from_entry(key, entry);

@@ -6,19 +6,37 @@
 
 use std::ops::Bound;
 
-use cellswarm_types::codec::encode;
+use cellswarm_types::codec::{decode_next, encode, encode_into};
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellError, CellId, CellName, Config, ErrorCode, Section, Value, get_generation,
+    CellError, CellId, CellName, Config, ErrorCode, Section, UnixTime, Value, get_generation,
     get_generation_start,
 };
+use serde::{Deserialize, Serialize};
 
+use super::calendar::InitialFloor;
 use super::{Transaction, decode_entry};
 
 /// Keeps a directory cell small enough to transfer in one message.
 const MAX_DIRECTORY_BYTES: usize = 4 << 20;
 
+/// An [`InitialFloor`] follows it, if the cell has one.
 type DirectoryEntry = (CellName, Config);
+
+/// What a replica needs to install the first record of a cell.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Creation {
+    pub config: Config,
+    pub floor: Option<InitialFloor>,
+}
+
+/// The answer to `Register` and `Lookup`.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum LookupResult {
+    Present(Creation),
+    /// With the calendar time, if it was requested.
+    Absent(Option<UnixTime>),
+}
 
 fn get_key(cell: CellId) -> [u8; 8] {
     cell.0.to_be_bytes()
@@ -39,25 +57,41 @@ pub fn list_directory_entries(value: &Value) -> impl Iterator<Item = (CellName, 
 }
 
 impl Transaction<'_> {
-    fn get_directory_entry(&self, name: &CellName) -> Option<DirectoryEntry> {
-        self.value[Section::State].get(&get_key(name.id())).map(decode_entry)
+    fn get_directory_entry(&self, name: &CellName) -> Option<(CellName, Creation)> {
+        let mut entry = self.value[Section::State].get(&get_key(name.id()))?;
+        let (name, config) = decode_next(&mut entry).expect("entries are protected by checksums");
+        Some((name, Creation { config, floor: (!entry.is_empty()).then(|| decode_entry(entry)) }))
     }
 
-    pub(super) fn look_up_cell(&self, name: &CellName) -> Option<Config> {
-        self.get_directory_entry(name).filter(|entry| entry.0 == *name).map(|entry| entry.1)
+    pub(super) fn look_up_cell(
+        &mut self,
+        name: &CellName,
+        reads_time: bool,
+    ) -> Result<LookupResult, CellError> {
+        match self.get_directory_entry(name).filter(|entry| entry.0 == *name) {
+            Some((_, creation)) => Ok(LookupResult::Present(creation)),
+            None if !reads_time => Ok(LookupResult::Absent(None)),
+            None if !self.is_clock_ready() => Err(ErrorCode::Unavailable
+                .with_message(format!("the host of {} is still comparing clocks", self.name))),
+            None => {
+                self.store_inherited_limit();
+                self.store_calendar_floor(true);
+                Ok(LookupResult::Absent(Some(self.clock.calendar.unix_ms)))
+            }
+        }
     }
 
-    /// Inserts `name` if it is absent, and returns the stored config.
+    /// Inserts `name` if it is absent, and returns its stored creation.
     pub(super) fn register_cell(
         &mut self,
         name: &CellName,
         config: &Config,
-    ) -> Result<Config, CellError> {
+    ) -> Result<Creation, CellError> {
         match self
             .get_directory_entry(name)
             .filter(|_| !is_mutation_active("overwrite_directory_entry"))
         {
-            Some((stored_name, stored_config)) if stored_name == *name => Ok(stored_config),
+            Some((stored_name, creation)) if stored_name == *name => Ok(creation),
             Some((stored_name, _)) => Err(create_collision_error(name, &stored_name)),
             None if self.value[Section::State].byte_count() >= MAX_DIRECTORY_BYTES => {
                 Err(ErrorCode::TooLarge.with_message(format!(
@@ -71,8 +105,10 @@ impl Transaction<'_> {
                 // the new one's fencing tokens must be higher.
                 let epoch = get_generation_start(get_generation(self.new_version));
                 let config = Config { epoch, members: config.members.clone() };
-                self.put_encoded(Section::State, &get_key(name.id()), &(name, &config));
-                Ok(config)
+                let (mut entry, floor) = (encode(&(name, &config)), self.get_initial_floor());
+                floor.inspect(|floor| encode_into(floor, &mut entry));
+                self.set(Section::State, &get_key(name.id()), Some(entry.into()));
+                Ok(Creation { config, floor })
             }
         }
     }

@@ -1,19 +1,14 @@
 //! Predicts whether a queued request will run its handler. A wrong prediction costs only time.
 
 use cellswarm_types::{Invocation, Operation, Request};
+use rustc_hash::FxHashSet;
 
 use super::Transaction;
 use super::inbox::get_inbox_entry;
 
 /// The sender and sequence of each request that is expected to have run.
 #[derive(Default)]
-pub(crate) struct ForecastIds(Vec<(u64, u64)>);
-
-impl ForecastIds {
-    pub fn count_ids(&self) -> usize {
-        self.0.len()
-    }
-}
+pub(crate) struct ForecastIds(FxHashSet<(u64, u64)>);
 
 impl Transaction<'_> {
     /// Returns the invocation that `request` will probably cause after those of `ids`, and adds it to
@@ -29,7 +24,7 @@ impl Transaction<'_> {
             let mut is_settled =
                 |sequence| ids.contains(&(sender, sequence)) || is_stored(sequence);
             (!is_settled(sequence) && predecessor.take().is_none_or(is_settled))
-                .then(|| ids.push((sender, sequence)))
+                .then(|| ids.insert((sender, sequence)))
         };
         match &request.operation {
             Operation::Call { method, payload, is_read_only, .. } => {

@@ -53,13 +53,13 @@ impl Transaction<'_> {
             self.set_metadata(MetadataKey::Deployment, outcome.deployment);
         }
         outcome.log_lines.into_iter().for_each(|line| self.append_log_line(line));
+        if outcome.has_read_time {
+            self.store_calendar_floor(is_read_only);
+        }
         let effects = outcome.result.map_err(|mut error| {
             error.message.truncate(error.message.floor_char_boundary(MAX_ERROR_MESSAGE_BYTES));
             error
         })?;
-        if effects.has_read_time {
-            self.store_calendar_floor(is_read_only);
-        }
         if is_read_only {
             return Ok(effects.reply);
         }

@@ -4,7 +4,7 @@
 //! withholds the result until the transaction's version is committed.
 
 pub(crate) mod backup_snapshot;
-mod calendar;
+pub(crate) mod calendar;
 mod current_values;
 mod deduplication;
 pub(crate) mod deletion;
@@ -19,6 +19,7 @@ mod operations;
 pub(crate) mod outbox;
 mod outbox_quota;
 mod reply_blocks;
+mod reply_list;
 pub(crate) mod restoration;
 mod sender_compaction;
 mod sender_entry;

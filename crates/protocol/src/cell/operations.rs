@@ -12,7 +12,7 @@ use cellswarm_types::{
 use serde::Serialize;
 
 use super::deletion::is_deleted;
-use super::directory::create_collision_error;
+use super::directory::{LookupResult, create_collision_error};
 use super::error_log::list_errors;
 use super::outbox_quota::RunKind;
 use super::{MetadataKey, Transaction};
@@ -116,9 +116,11 @@ impl Transaction<'_> {
             _ if !self.name.is_directory() => Err(ErrorCode::InvalidRequest
                 .with_message(format!("cell {} is not a directory cell", self.name))),
             Operation::Register { name, config } => {
-                self.register_cell(name, config).map(Some).map(encode_body)
+                self.register_cell(name, config).map(LookupResult::Present).map(encode_body)
             }
-            Operation::Lookup { name } => Ok(encode_body(self.look_up_cell(name))),
+            Operation::Lookup { name, reads_time } => {
+                self.look_up_cell(name, *reads_time).map(encode_body)
+            }
             Operation::ListCells { after, limit } => {
                 Ok(encode_body(self.list_cells(*after, *limit)))
             }

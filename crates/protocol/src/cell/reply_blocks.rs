@@ -7,16 +7,17 @@
 //! its ranges.
 
 use bytes::Bytes;
-use cellswarm_types::codec::{decode, decode_next, encode};
-use cellswarm_types::patch::{apply_patch, create_patch};
+use cellswarm_types::codec::{DecodeError, decode_next, encode_into};
+use cellswarm_types::patch::{apply_patch, create_patch_into};
 use cellswarm_types::{Section, Version};
 use serde::{Deserialize, Serialize};
 
+use super::reply_list::{PayloadHash, ReplyList, StoredReply};
 use super::sender_compaction::SenderKey;
 use super::sender_entry::{
-    DEFAULT_LIMITS, RECENT_LIMITS, RECENT_PERIOD_S, SenderEntry, StoredReply, WINDOWED_LIMITS,
+    DEFAULT_LIMITS, RECENT_LIMITS, RECENT_PERIOD_S, SenderEntry, WINDOWED_LIMITS,
 };
-use super::{MetadataKey, Transaction, decode_entry};
+use super::{Answer, MetadataKey, Transaction};
 
 const REPLIES_PER_BLOCK: usize = 16;
 /// Sorts the blocks after nearly all entries, so a replica that is behind fetches few of them.
@@ -65,12 +66,13 @@ impl BlockHeader {
 
 /// The replies are in reverse order of application. The sequence of each is its distance from the
 /// highest, and its version and body are differences from the preceding reply.
-#[derive(Serialize, Deserialize)]
-struct Block(BlockHeader, [StoredReply; REPLIES_PER_BLOCK]);
+struct Block<'a>(BlockHeader, [StoredReply<'a>; REPLIES_PER_BLOCK]);
 
-impl Block {
-    /// `replies` are in reverse order of application.
-    fn new(mut replies: [StoredReply; REPLIES_PER_BLOCK], time_s: u64) -> Self {
+impl<'a> Block<'a> {
+    /// Returns the header and the encoding of a block of the oldest replies of `list`.
+    fn encode_oldest_replies(list: &ReplyList, time_s: u64) -> (BlockHeader, Bytes) {
+        let mut replies = [StoredReply::default(); REPLIES_PER_BLOCK];
+        replies.iter_mut().rev().zip(list.iter()).for_each(|(slot, reply)| *slot = reply);
         let sequences = replies.iter().map(|reply| reply.sequence);
         let highest_sequence = sequences.clone().fold(0, u64::max);
         let header = BlockHeader {
@@ -80,16 +82,32 @@ impl Block {
             time_s,
             body_bytes: replies.iter().map(|reply| reply.body.len() as u32).sum(),
         };
-        let (mut version, mut body) = (header.last_version, Default::default());
-        for reply in &mut replies {
-            reply.sequence = highest_sequence - reply.sequence;
-            (version, reply.version) = (reply.version, version.wrapping_sub(reply.version));
-            let base = std::mem::replace(&mut body, std::mem::take(&mut reply.body));
-            if base != body {
-                reply.body = create_patch(&base, &body).into();
+        let (mut bytes, mut patch) = (Vec::with_capacity(16 * REPLIES_PER_BLOCK), Vec::new());
+        encode_into(&header, &mut bytes);
+        let mut previous = StoredReply { version: header.last_version, ..StoredReply::default() };
+        for reply in replies {
+            patch.clear();
+            if previous.body != reply.body {
+                create_patch_into(previous.body, reply.body, &mut patch);
             }
+            let sequence = highest_sequence - reply.sequence;
+            let version = previous.version.wrapping_sub(reply.version);
+            StoredReply { sequence, version, body: &patch, ..reply }.encode_into(&mut bytes);
+            previous = reply;
         }
-        Self(header, replies)
+        (header, bytes.into())
+    }
+
+    fn decode(mut bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        let mut block = Self(decode_next(&mut bytes)?, Default::default());
+        for reply in &mut block.1 {
+            *reply = StoredReply::decode_next(&mut bytes)?;
+        }
+        Ok(block)
+    }
+
+    fn decode_stored(bytes: &'a [u8]) -> Self {
+        Self::decode(bytes).expect("stored blocks are written or validated by this module")
     }
 
     fn list_sequences(&self) -> impl DoubleEndedIterator<Item = u64> {
@@ -97,16 +115,14 @@ impl Block {
     }
 
     /// Returns `None` if a patch is malformed.
-    fn unpack_reply(self, index: usize) -> Option<StoredReply> {
+    fn unpack_reply(self, index: usize) -> Option<(PayloadHash, Answer)> {
         let Self(header, replies) = self;
         let (mut version, mut body) = (header.last_version, Vec::new());
         for reply in &replies[..=index] {
             version = version.wrapping_sub(reply.version);
-            body = apply_patch(&body, &reply.body).ok()?;
+            body = apply_patch(&body, reply.body).ok()?;
         }
-        let reply = replies.into_iter().nth(index)?;
-        let sequence = header.highest_sequence.wrapping_sub(reply.sequence);
-        Some(StoredReply { sequence, version, body: body.into(), ..reply })
+        Some(StoredReply { version, body: &body, ..replies[index] }.to_answer())
     }
 }
 
@@ -116,7 +132,7 @@ pub(super) fn is_block_key(key: &[u8]) -> bool {
 }
 
 pub(super) fn is_valid_block(bytes: &[u8]) -> bool {
-    decode::<Block>(bytes).is_ok_and(|block| block.unpack_reply(REPLIES_PER_BLOCK - 1).is_some())
+    Block::decode(bytes).is_ok_and(|block| block.unpack_reply(REPLIES_PER_BLOCK - 1).is_some())
 }
 
 impl Transaction<'_> {
@@ -138,7 +154,7 @@ impl Transaction<'_> {
         sender_key: &[u8],
         blocks: BlockList,
         sequence: u64,
-    ) -> Option<StoredReply> {
+    ) -> Option<(PayloadHash, Answer)> {
         if sequence > blocks.highest_sequence {
             return None;
         }
@@ -146,7 +162,7 @@ impl Transaction<'_> {
             if header.highest_sequence.checked_sub(sequence)? > header.sequence_span {
                 return None;
             }
-            let block: Block = decode_entry(bytes);
+            let block = Block::decode_stored(bytes);
             let index = block.list_sequences().position(|other| other == sequence)?;
             block.unpack_reply(index)
         })
@@ -161,16 +177,14 @@ impl Transaction<'_> {
         has_retry_window: bool,
     ) {
         while entry.needs_block() {
-            let mut oldest = entry.replies.drain(..REPLIES_PER_BLOCK);
-            let replies = std::array::from_fn(|_| oldest.next_back().expect("the range is full"));
-            let (block, blocks) = (Block::new(replies, entry.activity.time_s), &mut entry.blocks);
-            self.store_block(
-                &blocks.build_key(sender_key, blocks.count),
-                Some(encode(&block).into()),
-            );
+            let (header, bytes) =
+                Block::encode_oldest_replies(&entry.replies, entry.activity.time_s);
+            entry.replies.retain_replies(|index, _| index >= REPLIES_PER_BLOCK);
+            let blocks = &mut entry.blocks;
+            self.store_block(&blocks.build_key(sender_key, blocks.count), Some(bytes));
             blocks.count = blocks.count.saturating_add(1);
-            blocks.body_bytes = blocks.body_bytes.saturating_add(block.0.body_bytes);
-            blocks.highest_sequence = blocks.highest_sequence.max(block.0.highest_sequence);
+            blocks.body_bytes = blocks.body_bytes.saturating_add(header.body_bytes);
+            blocks.highest_sequence = blocks.highest_sequence.max(header.highest_sequence);
         }
         let now_s = self.get_time_s();
         self.drop_blocks(sender_key, entry, |header, entry| {
@@ -203,8 +217,7 @@ impl Transaction<'_> {
                     return;
                 }
                 if Some(header.highest_sequence) > entry.floor {
-                    entry
-                        .add_applied_sequences(decode_entry::<Block>(bytes).list_sequences().rev());
+                    entry.add_applied_sequences(Block::decode_stored(bytes).list_sequences().rev());
                 }
                 entry.blocks.body_bytes = entry.blocks.body_bytes.saturating_sub(header.body_bytes);
                 self.store_block(&key, None);

@@ -16,6 +16,7 @@ use cellswarm_types::{
 };
 
 use super::backup_snapshot::is_snapshot_key;
+use super::calendar::is_floor_key;
 use super::deletion::is_deleted;
 use super::outbox::{OutboxContent, OutboxEntry};
 use super::sender_compaction::{EvictionClass, list_sender_entries};
@@ -59,7 +60,8 @@ impl Transaction<'_> {
             })?;
         for section in Section::ALL {
             for (key, entry) in imported[section].iter() {
-                if !is_snapshot_key(section, key) {
+                // The calendar epochs of another swarm are unrelated to this one's.
+                if !is_snapshot_key(section, key) && !is_floor_key(section, key) {
                     self.set(section, key, Some(Bytes::copy_from_slice(entry)));
                 }
             }
@@ -69,7 +71,6 @@ impl Transaction<'_> {
         if settings.source_deployment == 0 && is_deleted(&imported) {
             self.set_metadata(MetadataKey::Deployment, 0u32);
         }
-        self.remove_imported_floor();
         self.adapt_imported_senders();
         self.adapt_imported_sends(settings.catalog_revision);
         self.adapt_imported_timers(settings.source_time.max(get_observed_time(&imported)));

@@ -243,7 +243,7 @@ impl Transaction<'_> {
             self.drop_blocks(key, &mut entry, |header, entry| {
                 header.last_version < min_recent_version || !header.is_recent(entry, now_s)
             });
-            let recent_replies = entry.list_recent_replies(now_s).iter();
+            let recent_replies = entry.list_recent_replies(now_s);
             let recent_count =
                 recent_replies.filter(|reply| reply.version >= min_recent_version).count();
             entry.shrink(&LATEST_REPLY_LIMITS, recent_count);

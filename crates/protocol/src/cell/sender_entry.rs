@@ -2,13 +2,12 @@
 //! ones, ranges of still older applied sequences, and a floor.
 
 use bytes::Bytes;
-use cellswarm_types::codec::{DecodeError, decode, decode_next, encode_into, serialize_bytes};
-use cellswarm_types::{CellError, ErrorCode, MessageId, Version};
-use serde::{Deserialize, Deserializer, Serialize};
-use smallvec::SmallVec;
+use cellswarm_types::codec::{DecodeError, decode, decode_next, encode_into};
+use cellswarm_types::{CellError, MessageId, Version};
+use serde::{Deserialize, Serialize};
 
-use super::Answer;
 use super::reply_blocks::BlockList;
+use super::reply_list::{PayloadHash, ReplyList, StoredReply};
 
 /// What one sender's entry may hold.
 pub(super) struct EntryLimits {
@@ -34,26 +33,8 @@ pub(super) const RECENT_PERIOD_S: u64 = 10;
 pub(super) const RECENT_LIMITS: EntryLimits =
     EntryLimits { reply_count: 100, reply_bytes: 16 << 10, ..DEFAULT_LIMITS };
 
-pub(super) type PayloadHash = [u8; 4];
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct StoredReply {
-    pub sequence: u64,
-    pub version: Version,
-    pub payload_hash: PayloadHash,
-    /// If set, `body` is the error message.
-    pub error_code: Option<ErrorCode>,
-    #[serde(serialize_with = "serialize_bytes", deserialize_with = "deserialize_body")]
-    pub body: Body,
-}
-
-type Body = SmallVec<[u8; 32]>;
-
-fn deserialize_body<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Body, D::Error> {
-    <&[u8]>::deserialize(deserializer).map(Body::from_slice)
-}
-
-#[derive(Default, Serialize, Deserialize)]
+/// The fields are encoded in this order.
+#[derive(Default)]
 pub(super) struct SenderEntry {
     pub is_short_lived: bool,
     /// Messages with a lower `since` or `issued_at_s` may belong to an evicted entry of this sender.
@@ -63,13 +44,10 @@ pub(super) struct SenderEntry {
     /// Nothing is known about the sequences at or below this one.
     pub floor: Option<u64>,
     pub last_version: Version,
-    /// In order of application.
-    pub replies: SmallVec<[StoredReply; 2]>,
-    /// Encoded after the other fields. Disk formats 1 and 2 lack it.
-    #[serde(skip)]
+    pub replies: ReplyList,
+    /// Disk formats 1 and 2 lack it.
     pub activity: Activity,
-    /// Encoded last, unless it is empty. Disk formats 1 to 3 lack it.
-    #[serde(skip)]
+    /// Omitted if it is empty. Disk formats 1 to 3 lack it.
     pub blocks: BlockList,
 }
 
@@ -102,7 +80,17 @@ impl Activity {
 
 impl SenderEntry {
     pub fn decode(mut bytes: &[u8]) -> Result<Self, DecodeError> {
-        let mut entry: Self = decode_next(&mut bytes)?;
+        let (is_short_lived, horizon, applied, floor, last_version) = decode_next(&mut bytes)?;
+        let replies = ReplyList::decode_next(&mut bytes)?;
+        let mut entry = Self {
+            is_short_lived,
+            horizon,
+            applied,
+            floor,
+            last_version,
+            replies,
+            ..Self::default()
+        };
         if !bytes.is_empty() {
             entry.activity = decode_next(&mut bytes)?;
         }
@@ -117,9 +105,13 @@ impl SenderEntry {
     }
 
     pub fn encode(&self) -> Bytes {
-        // The capacity fits short replies, so most entries need one allocation.
-        let mut bytes = Vec::with_capacity(64 + 24 * self.replies.len());
-        encode_into(&(self, self.activity), &mut bytes);
+        let mut bytes = Vec::with_capacity(64 + self.replies.count_encoded_bytes());
+        encode_into(
+            &(self.is_short_lived, self.horizon, &self.applied, self.floor, self.last_version),
+            &mut bytes,
+        );
+        self.replies.encode_into(&mut bytes);
+        encode_into(&self.activity, &mut bytes);
         if self.blocks.count > 0 {
             encode_into(&self.blocks, &mut bytes);
         }
@@ -130,16 +122,12 @@ impl SenderEntry {
     pub fn is_settled(&self, sequence: u64) -> bool {
         self.floor.is_some_and(|floor| sequence <= floor)
             || self.is_in_applied_range(sequence)
-            || self.find_reply(sequence).is_some()
+            || self.replies.contains_sequence(sequence)
     }
 
-    pub fn list_recent_replies(&self, now_s: u64) -> &[StoredReply] {
+    pub fn list_recent_replies(&self, now_s: u64) -> impl Iterator<Item = StoredReply<'_>> {
         let recent_count = self.activity.advance_time(now_s).count_recent_messages();
-        &self.replies[self.replies.len().saturating_sub(recent_count)..]
-    }
-
-    pub fn find_reply(&self, sequence: u64) -> Option<&StoredReply> {
-        self.replies.iter().find(|reply| reply.sequence == sequence)
+        self.replies.iter().skip(self.replies.len().saturating_sub(recent_count))
     }
 
     pub fn is_in_applied_range(&self, sequence: u64) -> bool {
@@ -148,8 +136,9 @@ impl SenderEntry {
     }
 
     pub fn get_highest_sequence(&self) -> u64 {
-        let sequences = self.replies.iter().map(|reply| reply.sequence);
-        sequences
+        self.replies
+            .get_highest_sequence()
+            .into_iter()
             .chain(self.applied.last().map(|range| range.1))
             .chain(self.floor)
             .fold(self.blocks.highest_sequence, u64::max)
@@ -157,7 +146,8 @@ impl SenderEntry {
 
     /// Returns the length of the latest reply and of the ranges.
     pub fn count_latest_bytes(&self) -> usize {
-        self.replies.last().map_or(0, |reply| reply.body.len()) + size_of_val(&self.applied[..])
+        self.replies.iter().last().map_or(0, |reply| reply.body.len())
+            + size_of_val(&self.applied[..])
     }
 
     /// Adds the outcome of message `id`, which created `version`.
@@ -170,18 +160,18 @@ impl SenderEntry {
         result: &Result<Bytes, CellError>,
     ) {
         let (error_code, body) = match result {
-            Ok(body) => (None, Body::from_slice(body)),
-            Err(error) => (Some(error.code), Body::from_slice(error.message.as_bytes())),
+            Ok(body) => (None, &body[..]),
+            Err(error) => (Some(error.code), error.message.as_bytes()),
         };
         let floor =
             id.retry_window.and_then(|window| id.sequence.saturating_sub(window).checked_sub(1));
-        if floor > self.floor {
-            self.floor = floor;
-            self.applied.retain(|&(_, end)| Some(end) > floor);
-            self.replies.retain(|reply| Some(reply.sequence) > floor);
+        if let Some(floor) = floor.filter(|_| floor > self.floor) {
+            self.floor = Some(floor);
+            self.applied.retain(|&(_, end)| end > floor);
+            self.replies.remove_sequences_through(floor);
         }
         let sequence = id.sequence;
-        self.replies.push(StoredReply { sequence, version, payload_hash, error_code, body });
+        self.replies.push_reply(StoredReply { sequence, version, payload_hash, error_code, body });
         self.activity = self.activity.advance_time(now_s.max(id.kind.issued_at_s().unwrap_or(0)));
         // The limit keeps the count of a sender with few replies constant, and so out of the delta.
         let max_count = u16::try_from(self.replies.len()).unwrap_or(u16::MAX);
@@ -208,21 +198,28 @@ impl SenderEntry {
 
     /// Returns the number of latest replies that fit into `limits`.
     fn count_replies_within(&self, limits: &EntryLimits) -> usize {
-        let mut older_bytes = 0;
-        let latest = self.replies.iter().rev().take(limits.reply_count).enumerate();
-        latest
-            .take_while(|&(age, reply)| {
-                older_bytes += if age == 0 { 0 } else { reply.body.len() };
-                older_bytes <= limits.reply_bytes
-            })
-            .count()
+        let (count, mut body_bytes) = (self.replies.len(), self.replies.count_body_bytes());
+        let mut excess_count = 0;
+        if body_bytes > limits.reply_bytes {
+            let list_lengths = || self.replies.iter().map(|reply| reply.body.len());
+            let max_bytes = limits.reply_bytes + list_lengths().last().unwrap_or(0);
+            for length in list_lengths() {
+                excess_count += usize::from(body_bytes > max_bytes);
+                body_bytes -= length;
+            }
+        }
+        limits.reply_count.min(count - excess_count)
     }
 
     /// Turns the oldest replies into ranges, and the lowest ranges into the floor.
     pub fn shrink(&mut self, limits: &EntryLimits, min_reply_count: usize) {
         let retained_count = self.count_replies_within(limits).max(min_reply_count);
-        for reply in self.replies.drain(..self.replies.len() - retained_count) {
-            insert_sequence(&mut self.applied, reply.sequence);
+        let dropped_count = self.replies.len() - retained_count;
+        if dropped_count > 0 {
+            for reply in self.replies.iter().take(dropped_count) {
+                insert_sequence(&mut self.applied, reply.sequence);
+            }
+            self.replies.retain_replies(|index, _| index >= dropped_count);
         }
         let excess_count = self.applied.len().saturating_sub(limits.range_count);
         self.floor =
@@ -241,24 +238,5 @@ fn insert_sequence(ranges: &mut Vec<(u64, u64)>, sequence: u64) {
         (true, false) => ranges[index - 1].1 = sequence,
         (false, true) => ranges[index].0 = sequence,
         (false, false) => ranges.insert(index, (sequence, sequence)),
-    }
-}
-
-impl StoredReply {
-    /// Returns the length of the encoding.
-    pub fn count_bytes(&self) -> usize {
-        let numbers = [self.sequence, self.version, self.body.len() as u64];
-        let varint_bytes: u32 =
-            numbers.into_iter().map(|number| (number | 1).ilog2() / 7 + 1).sum();
-        let error_bytes = 1 + usize::from(self.error_code.is_some());
-        varint_bytes as usize + self.payload_hash.len() + error_bytes + self.body.len()
-    }
-
-    pub fn to_answer(&self) -> Answer {
-        let result = match self.error_code {
-            None => Ok(Bytes::copy_from_slice(&self.body)),
-            Some(code) => Err(code.with_message(String::from_utf8_lossy(&self.body))),
-        };
-        Answer { version: self.version, is_duplicate: true, result }
     }
 }

@@ -57,6 +57,11 @@ impl CreditDelay {
     }
 }
 
+/// True if a queue of `length` requests that delays them by `delay` must take no further call.
+pub(crate) fn is_flooded(length: usize, delay: Duration) -> bool {
+    length >= FLOOD_QUEUE_LENGTH && delay > MAX_FLOOD_QUEUE_DELAY
+}
+
 #[derive(Default)]
 pub(crate) struct HostAdmission {
     credit_delay: CreditDelay,
@@ -79,7 +84,7 @@ impl HostAdmission {
         let scheduler = &context.node.scheduler;
 
         let mut max_delay = MAX_QUEUE_DELAY.min(delivery.get_deadline() - context.now);
-        if !delivery.is_admitted && scheduler.must_limit_request(&delivery.forwarded.request) {
+        if !delivery.is_admitted && must_limit_delivery(context, delivery) {
             if scheduler.load.is_overloaded() {
                 return true;
             }
@@ -89,10 +94,9 @@ impl HostAdmission {
         let expected_delay = self.mean_service_time * queue.len() as u32;
         let oldest_delay =
             queue.front().map_or(Duration::ZERO, |oldest| context.now - oldest.received_at);
-        let is_flooded = !delivery.is_admitted
-            && queue.len() >= FLOOD_QUEUE_LENGTH
-            && expected_delay.min(oldest_delay) > MAX_FLOOD_QUEUE_DELAY;
-        is_flooded || expected_delay > max_delay || oldest_delay > MAX_QUEUE_DELAY
+        (!delivery.is_admitted && is_flooded(queue.len(), expected_delay.min(oldest_delay)))
+            || expected_delay > max_delay
+            || oldest_delay > MAX_QUEUE_DELAY
     }
 
     pub fn create_refusal_feedback(&mut self, now: Timestamp) -> Feedback {
@@ -107,7 +111,7 @@ impl HostAdmission {
         self.mean_service_time = (self.mean_service_time * 15 + service_time) / 16;
         let has_excess = !delivery.is_admitted
             && scheduler.load.is_congested()
-            && scheduler.must_limit_request(&delivery.forwarded.request);
+            && must_limit_delivery(context, delivery);
         Feedback {
             is_congested: scheduler.load.is_congested()
                 || now - delivery.received_at > 2 * TARGET_DELAY,
@@ -115,4 +119,9 @@ impl HostAdmission {
             ..delivery.feedback
         }
     }
+}
+
+fn must_limit_delivery(context: &Context, delivery: &Delivery) -> bool {
+    let is_ingress_local = delivery.get_ingress() == context.local_replica();
+    context.node.scheduler.must_limit_request(&delivery.forwarded.request, is_ingress_local)
 }

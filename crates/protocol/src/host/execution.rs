@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use cellswarm_types::memory::WITHHELD_REPLY_BYTES;
 use cellswarm_types::{
-    Invocation, Operation, RunCost, RunOutcome, RunStatus, Timestamp, fits_share,
+    ContentId, Invocation, Operation, RunCost, RunOutcome, RunStatus, Section, Timestamp,
+    WorkClass, fits_share,
 };
 
 use super::{Host, PendingWork};
@@ -21,6 +22,9 @@ const MAX_UNCOMMITTED_BYTES: usize = 64 << 10;
 /// Execution also waits while longer replies than this are withheld, by the cell or by all cells.
 const MAX_CELL_ANSWER_BYTES: usize = 256 << 10;
 
+/// During a backlog, one new cell still starts in this time, so that no other cell can block creations.
+const FIRST_WRITE_COST: Duration = Duration::from_millis(500);
+const FIRST_WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const ANSWER_MEMORY_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// A later timer is left to the polls that maintenance causes, so that it cannot pile up entries
 /// in the schedule.
@@ -41,6 +45,10 @@ pub(super) struct DeferredJob {
 /// Execution cannot continue before the given time, or if `None`, before another input.
 struct Blocked(Option<Timestamp>);
 
+fn get_state_id(record: &Record) -> Option<ContentId> {
+    record.get_value().map(|value| value[Section::State].get_content_id())
+}
+
 impl Host {
     /// Runs what is runnable, and returns the time at which to continue.
     pub(super) fn execute(
@@ -49,6 +57,9 @@ impl Host {
         record: &mut Record,
         queue: &mut VecDeque<Delivery>,
     ) -> Option<Timestamp> {
+        if let Some(time) = self.get_batch_end(context, record, queue) {
+            return Some(time);
+        }
         let has_room = self.replication.count_uncommitted_bytes() <= MAX_UNCOMMITTED_BYTES;
         let continue_at = if has_room { self.run_steps(context, record, queue) } else { None };
         self.discard_blocked_outcome(queue);
@@ -56,6 +67,23 @@ impl Host {
             self.transact(context, record, |transaction| transaction.store_sender_entries());
         }
         continue_at
+    }
+
+    /// Returns the time until which a hot cell collects requests. Their changes could not be proposed
+    /// earlier, and one large batch of runs costs less than several small ones.
+    pub(super) fn get_batch_end(
+        &self,
+        context: &Context,
+        record: &Record,
+        queue: &VecDeque<Delivery>,
+    ) -> Option<Timestamp> {
+        let is_collecting = self.fan_in.is_hot(context.now)
+            && (1..self.get_step_limit(context)).contains(&queue.len())
+            && self.deferred_job.is_none()
+            && context.environment.get_run_cost(record.header().name.type_name()) != RunCost::High;
+        is_collecting
+            .then(|| self.get_proposal_time(context, record))
+            .filter(|&time| time > context.now)
     }
 
     /// True if the next [`Self::execute`] will probably begin with a queued request.
@@ -90,7 +118,9 @@ impl Host {
         record: &mut Record,
         queue: &mut VecDeque<Delivery>,
     ) -> Option<Timestamp> {
-        for step_count in 0..context.node.scheduler.get_step_limit(RunCost::Low) {
+        let initial_prepared_count = context.environment.count_prepared_runs();
+        let step_limit = self.get_step_limit(context);
+        for step_count in 0..step_limit {
             if step_count >= context.node.scheduler.get_step_limit(RunCost::High)
                 && context.environment.get_run_cost(record.header().name.type_name())
                     == RunCost::High
@@ -113,12 +143,47 @@ impl Host {
             if !fits_share(self.gate.byte_count() + next_bytes, next_bytes, free_bytes) {
                 return Some(context.now + ANSWER_MEMORY_RETRY_INTERVAL);
             }
+            if self.must_delay_first_write(context, record, queue) {
+                return Some(context.now + FIRST_WRITE_RETRY_INTERVAL);
+            }
             record.load_value(context)?;
+            let prepared_count = context.environment.count_prepared_runs();
+            let state_id = (prepared_count < initial_prepared_count).then(|| get_state_id(record));
             if let Err(Blocked(time)) = self.run_step(context, record, queue) {
                 return time;
             }
+            // After a write that was not prepared, a new forecast costs less than single runs.
+            if state_id.is_some_and(|id| id != get_state_id(record))
+                && prepared_count == context.environment.count_prepared_runs()
+            {
+                return Some(context.now);
+            }
         }
+        self.fan_in.adjust_step_limit(step_limit, context.node.scheduler.load.get_delay());
         Some(context.now)
+    }
+
+    /// A first write usually holds the whole state, which admission cannot foresee. Without this limit,
+    /// a bulk creation would overflow the transfer queues, and its retransmissions would fill the link.
+    fn must_delay_first_write(
+        &self,
+        context: &mut Context,
+        record: &Record,
+        queue: &VecDeque<Delivery>,
+    ) -> bool {
+        self.version == record.config().epoch
+            && queue.front().is_some_and(|delivery| delivery.get_class() == WorkClass::New)
+            && context.has_transfer_backlog(&record.config().members)
+            && !context.node.first_writes.try_charge_cost(
+                context.now,
+                FIRST_WRITE_COST,
+                FIRST_WRITE_COST,
+            )
+    }
+
+    /// Returns the steps after which a poll with fast handlers ends.
+    pub(super) fn get_step_limit(&self, context: &Context) -> usize {
+        context.node.scheduler.get_step_limit(RunCost::Low).max(self.fan_in.get_step_limit())
     }
 
     fn has_runnable_step(

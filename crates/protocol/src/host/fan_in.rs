@@ -19,6 +19,10 @@ const MAX_IMBALANCE: usize = 2;
 /// Bounds the entries of nodes that have left the swarm.
 const MAX_INGRESSES_PER_PROXY: usize = 1024;
 
+const MAX_STEP_LIMIT: usize = 256;
+/// A backlog lengthens the polls until the node's queue delay exceeds this.
+const MAX_POLL_DELAY: Duration = Duration::from_millis(45);
+
 struct ProxyState {
     replica: ReplicaId,
     ingresses: FxHashSet<ReplicaId>,
@@ -38,6 +42,7 @@ impl ProxyState {
 #[derive(Default)]
 struct HotState {
     proxies: SmallVec<[ProxyState; 4]>,
+    step_limit: usize,
 }
 
 #[derive(Default)]
@@ -72,7 +77,7 @@ impl FanIn {
             self.hot.get_or_insert_default();
         }
         // A new host keeps the earlier assignments, because a change reorders a backlog.
-        if let Some(HotState { proxies }) = self.hot.as_deref_mut()
+        if let Some(HotState { proxies, .. }) = self.hot.as_deref_mut()
             && proxies.iter().all(|proxy| !proxy.ingresses.contains(&ingress))
             && let Some(proxy) = proxies.iter_mut().find(|proxy| proxy.replica == delivery.sender)
         {
@@ -82,6 +87,21 @@ impl FanIn {
 
     pub fn is_hot(&self, now: Timestamp) -> bool {
         self.hot.is_some() && now < self.sample_ends_at + SAMPLE_DURATION
+    }
+
+    /// Returns the steps that a poll may run even beyond the limit of the scheduler.
+    pub fn get_step_limit(&self) -> usize {
+        self.hot.as_ref().map_or(0, |hot| hot.step_limit)
+    }
+
+    /// Follows each poll that leaves a backlog after `step_count` steps.
+    pub fn adjust_step_limit(&mut self, step_count: usize, queue_delay: Duration) {
+        if let Some(hot) = &mut self.hot {
+            hot.step_limit = match queue_delay > MAX_POLL_DELAY {
+                true => step_count * 3 / 4,
+                false => MAX_STEP_LIMIT.min(step_count * 5 / 4),
+            };
+        }
     }
 
     /// Takes the `followers` that can be proxies. Only a hot cell evaluates the iterator.

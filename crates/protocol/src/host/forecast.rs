@@ -1,6 +1,6 @@
 //! Predicts the order in which a host will start its requests.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use cellswarm_types::RunCost;
 
@@ -21,25 +21,34 @@ impl Host {
         forecast: &mut RunForecast,
     ) {
         let cost = context.environment.get_run_cost(record.header().name.type_name());
-        if cost != RunCost::Batchable || !self.can_start_requests(context, record) {
+        if cost != RunCost::Batchable
+            || !self.can_start_requests(context, record)
+            || self.get_batch_end(context, record, queue).is_some()
+        {
             return;
         }
-        let step_limit = context.node.scheduler.get_step_limit(cost);
+        let step_limit = self.get_step_limit(context);
         let reorder_buffer = std::mem::take(&mut self.reorder_buffer);
         self.transact(context, record, |transaction| {
             let (mut queued, mut released, mut ids) = (queue.iter(), None, ForecastIds::default());
+            // The queued requests that will be held or are duplicates, by stream and predecessor.
+            let mut skipped = BTreeMap::new();
             for _ in 0..step_limit {
                 let Some(delivery) = released.take().or_else(|| queued.next()) else { return };
-                let (request, id_count) = (&delivery.forwarded.request, ids.count_ids());
+                let request = &delivery.forwarded.request;
                 if !forecast.try_charge_request(request) {
                     return;
                 }
-                forecast.invocations.extend(transaction.forecast_run(request, &mut ids));
-                if ids.count_ids() > id_count {
-                    released = request
-                        .get_stream_position()
-                        .and_then(|position| reorder_buffer.find_successor(position));
+                let invocation = transaction.forecast_run(request, &mut ids);
+                if let Some(position) = request.get_stream_position() {
+                    if invocation.is_none() {
+                        skipped.insert((position.stream, position.predecessor), delivery);
+                    } else {
+                        released = skipped.remove(&(position.stream, Some(position.sequence)));
+                    }
+                    released = reorder_buffer.find_successor(position).or(released);
                 }
+                forecast.invocations.extend(invocation);
             }
         });
         self.reorder_buffer = reorder_buffer;

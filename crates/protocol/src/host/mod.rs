@@ -22,8 +22,8 @@ mod sends;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-pub(crate) use admission::CreditDelay;
 use admission::HostAdmission;
+pub(crate) use admission::{CreditDelay, is_flooded};
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     Ballot, Config, DeltaBuilder, NextEpochStatus, ReplicaId, RunOutcome, Timestamp, ValueId,
@@ -50,8 +50,14 @@ use crate::transitions::{Activation, ResignationReason};
 /// While a proposal is uncommitted, further changes are merged for this long.
 const BATCH_INTERVAL: Duration = Duration::from_millis(25);
 const CONGESTED_BATCH_INTERVAL: Duration = Duration::from_millis(120);
+/// On a saturated link, a busy cell merges changes for this long, even if all are committed.
+const SATURATED_LINK_BATCH_INTERVAL: Duration = Duration::from_millis(80);
+/// A longer delta would occupy the link for so long that the node counts as congested.
+const MAX_DELAYED_DELTA_BYTES: usize = 4 << 10;
 /// A host that cannot reach a majority for this long gives the cell up.
 const STALL_TIMEOUT: Duration = Duration::from_millis(1000);
+/// The same while a majority answers, and waits for a transfer. A new ballot would void that transfer.
+const TRANSFER_STALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// A follower that has not answered a new host after this long is no proxy.
 const FIRST_VOTE_TIMEOUT: Duration = Duration::from_millis(300);
 /// The longest pause for a successor that has accepted an invitation.
@@ -81,6 +87,8 @@ pub(crate) struct Host {
     /// Empty except during `execute`.
     senders: SenderCache,
     proposed_at: Timestamp,
+    /// True if the last proposal was short and had several versions, unlike a sequential client's.
+    gains_from_merging: bool,
     /// `None` until the adopted value has been examined.
     pending_work: Option<PendingWork>,
     outbox: Option<Box<OutboxSender>>,
@@ -112,6 +120,7 @@ impl Host {
             changes: DeltaBuilder::default(),
             senders: SenderCache::default(),
             proposed_at: Timestamp::default(),
+            gains_from_merging: false,
             pending_work: PendingWork::from_status(&record.header().status),
             outbox: None,
             inbox: None,
@@ -226,11 +235,12 @@ impl Host {
 
     fn is_stalled(&self, context: &Context, record: &Record) -> bool {
         let waits = [self.replication.commit_waiting_since(), self.gate.confirm_waiting_since()];
-        waits
-            .into_iter()
-            .flatten()
-            .any(|since| context.now - since >= context.scale_timeout(STALL_TIMEOUT))
+        let Some(since) = waits.into_iter().flatten().min() else { return false };
+        let timeout = context.scale_timeout(STALL_TIMEOUT);
+        context.now - since >= timeout
             && !self.replication.is_transfer_progressing(context, record)
+            && (context.now - since >= TRANSFER_STALL_TIMEOUT
+                || !self.replication.is_majority_catching_up(context, record, timeout))
     }
 
     /// Proposes the changes so far, if any, without waiting for the batch interval.
@@ -248,6 +258,10 @@ impl Host {
             );
             let delta =
                 record.get_value().map(|value| self.changes.take_delta(value)).unwrap_or_default();
+            let merge_factor =
+                SATURATED_LINK_BATCH_INTERVAL.div_duration_f32(context.now - self.proposed_at);
+            self.gains_from_merging = self.version > self.replication.proposed_version() + 1
+                && delta.len() as f32 * merge_factor <= MAX_DELAYED_DELTA_BYTES as f32;
             self.replication.propose(context, record, self.version, status, delta);
             self.proposed_at = context.now;
         }
@@ -287,10 +301,14 @@ impl Host {
         self.handover = Some(Handover { successor, ends_at, is_granted: false });
     }
 
-    /// Returns the successor that may now take over, once per request from it.
-    pub fn take_handover_grant(&mut self) -> Option<ReplicaId> {
-        let is_idle = self.is_idle();
-        let handover = self.handover.as_mut().filter(|handover| is_idle && !handover.is_granted)?;
+    /// Returns the successor that may now take over, once per request from it. One that lacks the
+    /// last change would stop the cell while it fetches the value.
+    pub fn take_handover_grant(&mut self, context: &Context) -> Option<ReplicaId> {
+        let successor = self.handover.as_ref()?.successor;
+        let is_ready = self.is_idle()
+            && (self.replication.is_acknowledged_by(successor) || context.is_draining());
+        let handover =
+            self.handover.as_mut().filter(|handover| is_ready && !handover.is_granted)?;
         handover.is_granted = true;
         Some(handover.successor)
     }
@@ -328,12 +346,23 @@ impl Host {
         context: &mut Context,
         record: &mut Record,
     ) -> Option<Timestamp> {
-        let is_congested = context.node.scheduler.needs_larger_batches(context.now, record.cell);
-        let interval = if is_congested { CONGESTED_BATCH_INTERVAL } else { BATCH_INTERVAL };
-        let due_at = self.proposed_at + interval;
-        if self.replication.commit_waiting_since().is_none() || due_at <= context.now {
+        let due_at = self.get_proposal_time(context, record);
+        if due_at <= context.now {
             self.propose_changes(context, record);
         }
         self.has_unproposed_changes().then_some(due_at)
+    }
+
+    fn get_proposal_time(&self, context: &Context, record: &Record) -> Timestamp {
+        let saves_bytes = context.node.is_link_saturated && self.gains_from_merging;
+        if self.replication.commit_waiting_since().is_none() && !saves_bytes {
+            context.now
+        } else if context.node.scheduler.needs_larger_batches(context.now, record.cell) {
+            self.proposed_at + CONGESTED_BATCH_INTERVAL
+        } else if saves_bytes {
+            self.proposed_at + SATURATED_LINK_BATCH_INTERVAL
+        } else {
+            self.proposed_at + BATCH_INTERVAL
+        }
     }
 }

@@ -11,61 +11,78 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cellswarm_types::{CellId, CellResult, ErrorCode, RateBucket, Timestamp, WorkClass};
+use cellswarm_types::{CellId, CellResult, ErrorCode, Timestamp, WorkClass};
 use rustc_hash::FxHashMap;
 
 use super::flow::{Flow, FlowOutcome, STALL_TIMEOUT, WaitingRequest};
+use super::shedding::{LoadShedder, MAX_BURST_DURATION, OfferedCall};
 use super::window::Window;
-use super::{Ingress, OverloadPolicy, PendingRequest, Stage};
+use super::{Caller, Ingress, OverloadPolicy, PendingRequest, Stage};
 use crate::context::{Context, Schedule};
 use crate::delivery::{create_overload_error, get_request_cost};
 use crate::replica_table::ReplicaTable;
-use crate::scheduler::{LoadMonitor, UsageTracker};
+use crate::scheduler::UsageTracker;
 
-/// A queue that has not been empty for this long holds an overload, and not a burst.
-const MAX_BURST_DURATION: Duration = Duration::from_millis(500);
-/// During overload, a request is refused after this wait. A cell's first one stays until a less
-/// served cell displaces it.
-const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(100);
+/// A call that waits for a credit is refused after this long, if its host or this node is overloaded.
+const MAX_CREDIT_WAIT: Duration = Duration::from_millis(200);
+/// A cell's turn releases its waiting requests up to this cost, so that they share one proposal.
+const MAX_BATCH_COST: u32 = 128;
+/// During overload, a cell's answers arrive in batches that are up to this far apart.
+const OVERLOAD_STALL_TIMEOUT: Duration = Duration::from_millis(1200);
 /// A request leaves the window after this long, so that unavailable cells cannot fill it.
 const MAX_WINDOW_AGE: Duration = Duration::from_millis(400);
 /// With many cells, most have had no service from one ingress. Refusals count as usage up to this
 /// value, which tells a flood from a quiet cell and does not starve a busy one.
 const MAX_REFUSAL_USAGE: u32 = 3;
-/// During overload, one window of cells may wait, or this many if even the last of them is quiet.
-const MAX_QUIET_WAITING_WINDOWS: usize = 4;
-/// The longer an overload has lasted, the later clients retry.
-const BUSY_TIME_PER_RETRY_DELAY: u32 = 8;
+/// During overload, this many windows of cells may wait.
+const MAX_WAITING_WINDOWS: usize = 4;
+/// The calls without a message ID all have the sender 0, which counts as this many senders.
+const ANONYMOUS_SENDER_COUNT: u32 = 32;
+/// Large requests to idle cells are ranked as small ones, up to one part in this many of all cost.
+/// Otherwise they would never be sent while small ones wait.
+const LARGE_REQUEST_SHARE_DIVISOR: u32 = 4;
 /// A request that has used half of its timeout is not sent with less than this left for the answer.
 const MIN_ANSWER_TIME: Duration = Duration::from_millis(250);
-/// On a congested node, callers that follow [`QueueCapacity`] get one window of refusals in this time.
-const REFUSAL_INTERVAL_PER_WINDOW: Duration = Duration::from_millis(400);
-/// The windows of waiting and recently refused requests at which each of its limits is reached.
-const QUEUED_WINDOWS: [u32; 3] = [2, 3, 4];
-/// This part of the free window is always offered. Otherwise the refusals for the cells of a failed
-/// host would leave the window of a congested node nearly empty, and its batches small.
-const FREE_WINDOW_DIVISOR: u32 = 8;
-
-/// How many more requests it is useful to submit during overload.
-#[derive(Clone, Copy, Debug)]
-pub struct QueueCapacity {
-    /// For cells above their fair share, for cells within it, and for nearly idle cells.
-    pub request_counts: [usize; 3],
-    /// True if a request has just been refused.
-    pub has_refused: bool,
-    pub retry_delay: Duration,
-}
 
 /// The usage of a cell and of its next request's sender, and then that request's counter.
 type ReadyKey = (u64, u64);
+
+#[derive(Default)]
+struct RecentUsage {
+    cells: UsageTracker,
+    senders: UsageTracker,
+    /// The cost to release before the next large request is ranked as a small one.
+    large_request_debt: u32,
+}
+
+impl RecentUsage {
+    /// Returns the cost with which a request of `cost` that starts to wait is ranked.
+    fn assign_rank_cost(&mut self, cell: CellId, cost: u32) -> u32 {
+        if cost == 1
+            || self.large_request_debt > 0
+            || self.cells.get_usage(cell.0) > MAX_REFUSAL_USAGE
+        {
+            return cost;
+        }
+        self.large_request_debt = cost * LARGE_REQUEST_SHARE_DIVISOR;
+        1
+    }
+
+    /// Returns the first part of the [`ReadyKey`] of a request with `cost`.
+    fn compute_rank(&self, cell: CellId, sender: u64, cost: u32) -> u64 {
+        let sender_count = if sender == 0 { ANONYMOUS_SENDER_COUNT } else { 1 };
+        let usages = [self.cells.get_usage(cell.0), self.senders.get_usage(sender) / sender_count];
+        usages.map(|usage| u64::from(usage + cost)).iter().product()
+    }
+}
 
 #[derive(Default)]
 struct FlowEntry {
     flow: Flow,
     /// The flow's position in `ready_cells`.
     ready_key: Option<(WorkClass, ReadyKey)>,
-    /// The flow's part of `ready_request_count`.
-    ready_request_count: usize,
+    /// The flow's part of `waiting_call_count`.
+    waiting_call_count: usize,
     wake_at: Option<Timestamp>,
 }
 
@@ -83,26 +100,16 @@ pub(super) struct Admission {
     flows: FxHashMap<CellId, Box<FlowEntry>>,
     /// The cells that wait only for the window, by class, in order of their recent usage.
     ready_cells: [BTreeSet<(ReadyKey, CellId)>; WorkClass::COUNT],
-    /// The requests that wait only for the window, and that may be refused.
-    ready_request_count: usize,
-    refusals: RateBucket,
-    refused_at: Option<Timestamp>,
+    /// The calls that wait outside a backlog, and that may be refused.
+    waiting_call_count: usize,
+    pub shedder: LoadShedder,
     /// After a heal, the reads of sessions and subscriptions alone fill the window for seconds.
     was_last_committed: bool,
-    /// Since when a cell has always been waiting for the window.
-    busy_since: Option<Timestamp>,
-    busy_duration: Duration,
     flow_schedule: Schedule<CellId>,
-    cell_usage: UsageTracker,
-    sender_usage: UsageTracker,
+    usage: RecentUsage,
 }
 
 impl Admission {
-    /// True while requests that have to wait are refused.
-    pub fn is_shedding(&self) -> bool {
-        self.busy_duration >= MAX_BURST_DURATION
-    }
-
     pub fn get_next_timeout(
         &self,
         now: Timestamp,
@@ -114,17 +121,35 @@ impl Admission {
         window_time.into_iter().chain(self.flow_schedule.get_next_time()).min()
     }
 
-    pub fn record_refusal(&mut self, now: Timestamp, load: &LoadMonitor) {
-        // With spare CPU, the refusals for an unavailable cell must not limit the other cells.
-        if load.was_recently_congested(now) {
-            let cost = REFUSAL_INTERVAL_PER_WINDOW / self.window.get_size();
-            self.refusals.try_charge_cost(
-                now,
-                cost,
-                REFUSAL_INTERVAL_PER_WINDOW * QUEUED_WINDOWS[2],
-            );
+    pub fn get_flow(&self, cell: CellId) -> Option<&Flow> {
+        self.flows.get(&cell).map(|entry| &entry.flow)
+    }
+
+    pub fn count_waiting_calls(&self) -> usize {
+        self.waiting_call_count
+    }
+
+    pub fn get_cell_usage(&self, cell: CellId) -> u32 {
+        self.usage.cells.get_usage(cell.0)
+    }
+
+    pub fn is_above_share(&self, cell: CellId) -> bool {
+        self.usage.cells.is_above_share(cell.0)
+    }
+
+    /// True if the cell of `call` can wait beside `other_cell_count` further ones, or displace one.
+    pub fn has_room_for_cell(&self, call: OfferedCall, other_cell_count: usize) -> bool {
+        let ready_cells = &self.ready_cells[WorkClass::New as usize];
+        ready_cells.len() + other_cell_count < self.get_max_cell_count()
+            || ready_cells.last().is_none_or(|&((last_rank, _), _)| {
+                self.usage.compute_rank(call.cell, call.sender, 1) < last_rank
+            })
+    }
+
+    pub fn record_refusal(&mut self, cell: CellId) {
+        if self.usage.cells.get_usage(cell.0) < MAX_REFUSAL_USAGE {
+            self.usage.cells.record_usage(cell.0, 1);
         }
-        self.refused_at = Some(now);
     }
 
     /// Takes the request with `permit` out of the window if it is too old.
@@ -166,6 +191,9 @@ impl Admission {
                 Err(_) => FlowOutcome::Answered { version: 0 },
             };
             self.window.in_flight_cost -= permit.window_cost;
+            if let FlowOutcome::Answered { .. } = outcome {
+                self.shedder.record_answer(now);
+            }
             entry.flow.record_outcome(now, outcome, permit.uses_credit, request.credit_delay);
         } else {
             entry.flow.remove_request(counter);
@@ -177,26 +205,25 @@ impl Admission {
         self.ready_cells.iter().any(|cells| !cells.is_empty())
     }
 
+    fn get_max_cell_count(&self) -> usize {
+        MAX_WAITING_WINDOWS * self.window.get_size() as usize
+    }
+
     /// Brings the position and the timer of the flow of `cell` up to date, or removes the flow.
     fn update_flow(&mut self, now: Timestamp, cell: CellId) {
         let Some(entry) = self.flows.get_mut(&cell) else { return };
         if let Some((class, key)) = entry.ready_key.take() {
             self.ready_cells[class as usize].remove(&(key, cell));
-            self.ready_request_count -= entry.ready_request_count;
         }
+        let call_count = entry.flow.count_refusable_calls();
+        self.waiting_call_count += call_count;
+        self.waiting_call_count -= std::mem::replace(&mut entry.waiting_call_count, call_count);
         if let Some((class, request)) = entry.flow.peek_request(now) {
             // Credits already pace a backlog. Its cell competes for the window like any other.
             let class = class.min(WorkClass::New);
-            let usages =
-                [self.cell_usage.get_usage(cell.0), self.sender_usage.get_usage(request.sender)];
-            let key = (
-                usages.map(|usage| u64::from(usage + request.cost)).iter().product(),
-                request.counter,
-            );
+            let key =
+                (self.usage.compute_rank(cell, request.sender, request.cost), request.counter);
             entry.ready_key = Some((class, key));
-            entry.ready_request_count =
-                if request.is_ordered { 0 } else { entry.flow.count_new_requests() };
-            self.ready_request_count += entry.ready_request_count;
             self.ready_cells[class as usize].insert((key, cell));
         } else if entry.flow.is_idle(now) {
             self.flows.remove(&cell);
@@ -207,19 +234,13 @@ impl Admission {
         }
     }
 
-    /// Returns a request that is certain to wait too long, now that one for `cell` has arrived.
-    fn find_excess_request(&self, cell: CellId) -> Option<u64> {
+    /// Returns a request of the most served cell, if too many cells are waiting.
+    fn find_displaced_request(&self) -> Option<u64> {
         let ready_cells = &self.ready_cells[WorkClass::New as usize];
-        let mut flow = &self.flows.get(&cell)?.flow;
-        if !flow.has_excess_requests() {
-            let &(_, last_cell) = ready_cells.last().filter(|_| self.is_shedding())?;
-            let is_quiet = self.cell_usage.get_usage(last_cell.0) == 0;
-            let window_count = if is_quiet { MAX_QUIET_WAITING_WINDOWS } else { 1 };
-            if ready_cells.len() <= window_count * self.window.get_size() as usize {
-                return None;
-            }
-            flow = &self.flows.get(&last_cell)?.flow;
+        if !self.shedder.is_shedding() || ready_cells.len() <= self.get_max_cell_count() {
+            return None;
         }
+        let flow = self.get_flow(ready_cells.last()?.1)?;
         flow.get_newest_request()
             .filter(|request| !request.is_ordered)
             .map(|request| request.counter)
@@ -228,31 +249,11 @@ impl Admission {
     /// Returns how long a client should wait before it repeats a refused request to `cell`.
     pub fn compute_retry_delay(&self, now: Timestamp, cell: CellId) -> Duration {
         let credit_time = self.flows.get(&cell).and_then(|entry| entry.flow.get_wake_time(now));
-        (credit_time.unwrap_or(now) - now).max(self.busy_duration / BUSY_TIME_PER_RETRY_DELAY)
+        (credit_time.unwrap_or(now) - now).max(self.shedder.get_retry_delay())
     }
 }
 
 impl Ingress {
-    pub fn get_queue_capacity(&self, now: Timestamp) -> QueueCapacity {
-        let admission = &self.admission;
-        let window_size = admission.window.get_size();
-        let refused_windows =
-            admission.refusals.get_debt(now).div_duration_f32(REFUSAL_INTERVAL_PER_WINDOW);
-        let min_queue_size =
-            window_size.saturating_sub(admission.window.in_flight_cost) / FREE_WINDOW_DIVISOR;
-        let request_counts = QUEUED_WINDOWS.map(|window_count| {
-            let queue_size =
-                (window_size as f32 * (window_count as f32 - refused_windows)) as usize;
-            let queue_size = queue_size.max(min_queue_size as usize);
-            queue_size.saturating_sub(admission.ready_request_count).max(window_count as usize)
-        });
-        QueueCapacity {
-            request_counts,
-            has_refused: admission.refused_at == Some(now),
-            retry_delay: admission.busy_duration / BUSY_TIME_PER_RETRY_DELAY,
-        }
-    }
-
     /// Sends the new request `counter`, or makes it wait.
     pub(super) fn admit_request(
         &mut self,
@@ -262,14 +263,24 @@ impl Ingress {
     ) {
         let Some(pending) = self.pending.get(&counter) else { return };
         let has_room_for_backlog = self.has_room_for_backlog(context, pending);
+        let call = OfferedCall { cell: pending.cell, sender: pending.sender };
+        if pending.class == WorkClass::New
+            && matches!(pending.submission.caller, Caller::Client(_, OverloadPolicy::Refuse))
+            && !self.has_room_for_call(context, call)
+        {
+            return self.refuse_request(context, replicas, counter);
+        }
         let (now, cell, admission) = (context.now, pending.cell, &mut self.admission);
         let has_capacity = admission.window.has_capacity() && !admission.has_ready_cells();
         let is_ordered = pending.get_policy() == OverloadPolicy::Wait;
         let cost = get_request_cost(&pending.submission.request);
-        let request = WaitingRequest { counter, sender: pending.sender, cost, is_ordered };
+        let request =
+            WaitingRequest { counter, sender: pending.sender, cost, is_ordered, arrived_at: now };
         let since = pending.submission.request.message_id.and_then(|id| id.since);
         let flow = &mut admission.flows.entry(cell).or_default().flow;
-        flow.detect_stall(now, context.scale_timeout(STALL_TIMEOUT));
+        let stall_timeout =
+            if admission.shedder.is_shedding() { OVERLOAD_STALL_TIMEOUT } else { STALL_TIMEOUT };
+        flow.detect_stall(now, context.scale_timeout(stall_timeout));
         let class = flow.classify_request(pending.class, request, since.filter(|_| !is_ordered));
         if has_capacity && flow.is_open_for(class) {
             flow.record_release(now, false);
@@ -278,10 +289,11 @@ impl Ingress {
         if flow.is_stalled() && !has_room_for_backlog {
             return self.refuse_request(context, replicas, counter);
         }
-        flow.push_request(class, request);
+        let cost = admission.usage.assign_rank_cost(cell, cost);
+        flow.push_request(class, WaitingRequest { cost, ..request });
         admission.update_flow(now, cell);
-        if let Some(excess) = admission.find_excess_request(cell) {
-            self.refuse_request(context, replicas, excess);
+        while let Some(displaced) = self.admission.find_displaced_request() {
+            self.refuse_request(context, replicas, displaced);
         }
         self.handle_queue_timeout(context, replicas, counter);
     }
@@ -293,19 +305,24 @@ impl Ingress {
         while let Some((_, cell)) = admission.flow_schedule.pop_due(now) {
             admission.update_flow(now, cell);
         }
-        if admission.cell_usage.decay_usage(now) | admission.sender_usage.decay_usage(now) {
+        if admission.usage.cells.decay_usage(now) | admission.usage.senders.decay_usage(now) {
             let ready_cells = Vec::from_iter(admission.ready_cells.iter().flatten().copied());
             ready_cells.into_iter().for_each(|(_, cell)| admission.update_flow(now, cell));
         }
+        while self.suspended.may_exceed_window()
+            && self.resume_next_request(context, replicas).is_some()
+        {}
         // The backlog of an outage and new requests take turns.
         while self.admission.window.has_capacity()
-            && (self.release_next_request(context, replicas).is_some()
+            && (self.release_next_batch(context, replicas).is_some()
                 | self.resume_next_request(context, replicas).is_some())
         {}
         let admission = &mut self.admission;
-        admission.busy_since =
-            admission.has_ready_cells().then(|| admission.busy_since.unwrap_or(now));
-        admission.busy_duration = now - admission.busy_since.unwrap_or(now);
+        // With few cells, the calls wait for the limits of their flows and not for the window.
+        let is_busy = admission.has_ready_cells()
+            || admission.waiting_call_count > 0
+                && context.node.scheduler.load.was_recently_congested(now);
+        admission.shedder.finish_turn(now, is_busy);
     }
 
     /// Refuses the waiting request `counter` if it has waited too long, or schedules the next check.
@@ -321,55 +338,79 @@ impl Ingress {
         let (now, deadline) = (context.now, pending.submission.deadline);
         let (flow, waited) = (&entry.flow, now - pending.started_at);
         let is_refusable = pending.get_policy() == OverloadPolicy::Refuse;
-        let has_no_capacity =
-            flow.is_limited() || (self.admission.is_shedding() && !flow.is_next_request(counter));
         // A backlog ends as `unavailable`, because the cell and not the load is its cause.
         let is_in_backlog = flow.is_stalled() || flow.is_in_backlog(counter);
+        let has_no_capacity = flow.is_limited()
+            || (self.is_shedding() && is_in_backlog && !flow.is_next_probe(counter));
         let end_time = if is_in_backlog {
             deadline
         } else {
             pending.started_at + (deadline - pending.started_at) / 2
         };
+        // Publishes never leave the queue, so they could keep a call waiting until its deadline.
+        let is_starved = is_refusable
+            && waited >= MAX_BURST_DURATION
+            && deadline - now >= waited
+            && !flow.is_limited()
+            && flow.is_only_call(counter)
+            && self.admission.waiting_call_count <= self.admission.window.get_size() as usize;
         if pending.class == WorkClass::Committed {
             self.schedule_wake(counter, deadline);
+        } else if is_starved {
+            self.release_starved_call(context, replicas, pending.cell, counter);
         } else if (now >= end_time && !is_in_backlog)
-            || (is_refusable && has_no_capacity && waited >= MAX_OVERLOAD_WAIT)
+            || (is_refusable && has_no_capacity && waited >= MAX_CREDIT_WAIT)
         {
             self.refuse_request(context, replicas, counter);
         } else if is_refusable && !(is_in_backlog && waited > MAX_BURST_DURATION) {
-            self.schedule_wake(counter, end_time.min(now + MAX_OVERLOAD_WAIT.max(waited / 2)));
+            self.schedule_wake(counter, end_time.min(now + MAX_CREDIT_WAIT.max(waited / 2)));
         } else {
             // The retries of an old backlog would pass the rest of it as new requests.
             self.schedule_wake(counter, end_time);
         }
     }
 
+    fn release_starved_call(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        cell: CellId,
+        counter: u64,
+    ) {
+        let Some(entry) = self.admission.flows.get_mut(&cell) else { return };
+        entry.flow.remove_request(counter);
+        entry.flow.record_release(context.now, false);
+        self.admission.update_flow(context.now, cell);
+        self.release_request(context, replicas, counter, false);
+    }
+
     fn refuse_request(&mut self, context: &mut Context, replicas: &ReplicaTable, counter: u64) {
         let Some(pending) = self.pending.get(&counter) else { return };
-        if self.admission.cell_usage.get_usage(pending.cell.0) < MAX_REFUSAL_USAGE {
-            self.admission.cell_usage.record_usage(pending.cell.0, 1);
-        }
+        self.admission.record_refusal(pending.cell);
         let retry_delay = self.admission.compute_retry_delay(context.now, pending.cell);
         self.complete_request(context, replicas, counter, Err(create_overload_error(retry_delay)));
     }
 
-    /// Returns `None` if no cell is ready.
-    fn release_next_request(
-        &mut self,
-        context: &mut Context,
-        replicas: &ReplicaTable,
-    ) -> Option<()> {
-        let is_shedding = self.admission.is_shedding();
+    /// Sends the waiting requests of the next cell. Returns `None` if no cell is ready.
+    fn release_next_batch(&mut self, context: &mut Context, replicas: &ReplicaTable) -> Option<()> {
+        let is_shedding = self.is_shedding();
         let Admission { was_last_committed, ready_cells, flows, .. } = &mut self.admission;
         let mut classes =
             WorkClass::ALL.into_iter().filter(|&class| !ready_cells[class as usize].is_empty());
         let class = if *was_last_committed { classes.next_back() } else { classes.next() }?;
         *was_last_committed = class == WorkClass::Committed;
         let (now, &(_, cell)) = (context.now, ready_cells[class as usize].first()?);
-        let flow = &mut flows.get_mut(&cell).expect("a ready cell has a flow").flow;
-        if let Some((counter, uses_credit)) = flow.pop_request(now)
+        if is_shedding && replicas.get(cell).is_some_and(|replica| replica.get_host().is_some()) {
+            flows.get_mut(&cell)?.flow.raise_open_limit(MAX_BATCH_COST as usize);
+        }
+        let mut batch_cost = 0;
+        while batch_cost < MAX_BATCH_COST
+            && let Some(FlowEntry { flow, .. }) =
+                self.admission.flows.get_mut(&cell).map(Box::as_mut)
+            && let Some((counter, uses_credit)) = flow.pop_request(now)
             && let Some(pending) = self.pending.get(&counter)
         {
+            batch_cost += get_request_cost(&pending.submission.request);
             let (waited, remaining) = (now - pending.started_at, pending.submission.deadline - now);
             // Overload leaves no spare capacity for the backlog of a cell that has recovered.
             let is_excess = is_shedding
@@ -423,10 +464,12 @@ impl Ingress {
         pending.stage = Stage::Routing;
         pending.permit = Some(Permit { released_at: context.now, uses_credit, window_cost });
         self.admission.window.in_flight_cost += window_cost;
-        self.admission.cell_usage.record_usage(pending.cell.0, window_cost);
+        let usage = &mut self.admission.usage;
+        usage.cells.record_usage(pending.cell.0, window_cost);
+        usage.large_request_debt = usage.large_request_debt.saturating_sub(window_cost);
         // The node's own requests have no sender, like a client's reads, and must not delay those.
         if pending.class == WorkClass::New || pending.sender != 0 {
-            self.admission.sender_usage.record_usage(pending.sender, window_cost);
+            self.admission.usage.senders.record_usage(pending.sender, window_cost);
         }
         self.route_request(context, replicas, counter);
     }

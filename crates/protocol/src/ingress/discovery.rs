@@ -10,11 +10,13 @@ use std::time::Duration;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     CellId, CellResult, Config, ErrorCode, Invocation, Operation, ReplicaSet, Request, Response,
-    RunOutcome, RunStatus,
+    RunOutcome, RunStatus, UnixTime,
 };
 
 use super::routing::charge_retries;
 use super::{Caller, Ingress, Stage, Submission};
+use crate::cell::directory::Creation;
+use crate::cell::directory::LookupResult::{Absent, Present};
 use crate::context::{Context, ENGINE_RETRY_INTERVAL, RunOwner, is_engine_failure};
 use crate::message::{Message, Origin};
 use crate::replica_table::ReplicaTable;
@@ -99,12 +101,23 @@ impl Ingress {
         {
             let config = Config { epoch: 0, members: target };
             if is_mutation_active("create_without_directory") {
-                return self.install_first_config(context, replicas, counter, config);
+                return self.install_first_config(
+                    context,
+                    replicas,
+                    counter,
+                    Creation { config, floor: None },
+                );
             }
             Operation::Register { name: name.clone(), config }
         } else {
-            Operation::Lookup { name: name.clone() }
+            Operation::Lookup { name: name.clone(), reads_time: false }
         };
+        self.submit_to_directory(context, counter, operation);
+    }
+
+    fn submit_to_directory(&mut self, context: &mut Context, counter: u64, operation: Operation) {
+        let Some(pending) = self.pending.get_mut(&counter) else { return };
+        let name = &pending.submission.request.cell;
         pending.stage = Stage::AwaitingDirectory;
         context.node.submissions.push_back(Submission {
             caller: Caller::Discovery(counter),
@@ -151,21 +164,23 @@ impl Ingress {
             (1..context.settings.replica_count).contains(&target.len())
         };
         let error = match result.and_then(|response| response.decode_body()) {
-            Ok(Some(config)) => return self.install_first_config(context, replicas, counter, config),
+            Ok(Present(creation)) => return self.install_first_config(context, replicas, counter, creation),
             // An error would claim that this write has no effect, so it waits for the other copies.
             _ if pending.open_copy_count > 0 && (operation.needs_message_id() || operation.creates_cell()) => return,
-            Ok(None) if operation.creates_cell() && pending.is_target_full => ErrorCode::NodeFull.with_message(format!(
+            Ok(Absent(_)) if operation.creates_cell() && pending.is_target_full => ErrorCode::NodeFull.with_message(format!(
                 "cell {name} cannot be created: its node has no memory for another replica; run \
                  `cellswarm doctor`, and add nodes or raise --memory-mib"
             )),
             // The member table is still unknown, or has grown since the lookup was sent.
-            Ok(None) if operation.creates_cell() && !has_too_few_members() => return,
-            Ok(None) if operation.creates_cell() => ErrorCode::Unavailable.with_message(format!(
+            Ok(Absent(_)) if operation.creates_cell() && !has_too_few_members() => return,
+            Ok(Absent(_)) if operation.creates_cell() => ErrorCode::Unavailable.with_message(format!(
                 "cell {name} cannot be created: the swarm has fewer than {} members; add nodes",
                 context.settings.replica_count
             )),
-            Ok(None) if matches!(operation, Operation::Call { .. }) => return self.run_on_empty_state(context, replicas, counter),
-            Ok(None) => ErrorCode::UnknownCell.with_message(format!(
+            Ok(Absent(unix_ms)) if matches!(operation, Operation::Call { .. }) => {
+                return self.run_on_empty_state(context, replicas, counter, unix_ms);
+            }
+            Ok(Absent(_)) => ErrorCode::UnknownCell.with_message(format!(
                 "cell {name} does not exist; the first call of a method that is not read-only creates it"
             )),
             Err(error) if error.code == ErrorCode::Unavailable => return,
@@ -180,7 +195,7 @@ impl Ingress {
         context: &mut Context,
         replicas: &ReplicaTable,
         counter: u64,
-        config: Config,
+        Creation { config, floor }: Creation,
     ) {
         let Some(pending) = self.pending.get(&counter) else { return };
         if self.get_config(replicas, pending.cell).is_some_and(|known| known.epoch > config.epoch) {
@@ -193,6 +208,7 @@ impl Ingress {
                 Message::Create {
                     name: pending.submission.request.cell.clone(),
                     config: config.clone(),
+                    floor,
                 },
             );
         }
@@ -213,12 +229,14 @@ impl Ingress {
         }
     }
 
-    /// Runs a read-only call of a cell that does not exist.
+    /// Runs a read-only call of a cell that does not exist. Without `directory_unix_ms`, a run that
+    /// reads the time is repeated with it, so only such a run can make the directory write.
     pub(super) fn run_on_empty_state(
         &mut self,
         context: &mut Context,
         replicas: &ReplicaTable,
         counter: u64,
+        directory_unix_ms: Option<UnixTime>,
     ) {
         let Some(pending) = self.pending.get_mut(&counter) else { return };
         let request = &pending.submission.request;
@@ -226,19 +244,23 @@ impl Ingress {
         else {
             return;
         };
+        let mut calendar = context.environment.read_clock().calendar;
+        if let Some(unix_ms) = directory_unix_ms {
+            calendar.replace_time(unix_ms);
+        }
         let invocation = Invocation {
             is_read_only: true,
             min_deployment,
             time: context.environment.get_swarm_time(),
-            calendar: context.environment.read_clock().calendar,
+            calendar,
             ..Invocation::new(request.cell.clone(), method, payload)
         };
+        pending.stage = Stage::Running { has_directory_time: directory_unix_ms.is_some() };
         match context.run_handler(RunOwner::Ingress(counter), invocation).1 {
             RunStatus::Finished(outcome) => {
                 self.handle_run_outcome(context, replicas, counter, outcome)
             }
             RunStatus::Deferred => {
-                pending.stage = Stage::Running;
                 let deadline = pending.submission.deadline;
                 self.schedule_wake(counter, deadline);
             }
@@ -262,6 +284,13 @@ impl Ingress {
     ) {
         if is_engine_failure(&outcome) {
             return self.postpone_run(context, counter);
+        }
+        if let Some(pending) = self.pending.get(&counter).filter(|_| outcome.has_read_time)
+            && pending.stage != (Stage::Running { has_directory_time: true })
+        {
+            let name = pending.submission.request.cell.clone();
+            let lookup = Operation::Lookup { name, reads_time: true };
+            return self.submit_to_directory(context, counter, lookup);
         }
         let host = context.local_replica();
         let result = outcome.result.map(|effects| Response {

@@ -41,10 +41,11 @@ enum FlowState {
 pub(super) struct WaitingRequest {
     pub counter: u64,
     pub sender: u64,
-    /// See [`crate::delivery::get_request_cost`].
+    /// The cost with which admission ranks it.
     pub cost: u32,
     /// True if it must not overtake an earlier request of `sender`. It never joins the backlog.
     pub is_ordered: bool,
+    pub arrived_at: Timestamp,
 }
 
 /// How a request that was sent has ended.
@@ -119,15 +120,19 @@ impl Flow {
             && self.queues[class as usize].is_empty()
     }
 
+    /// Skips the slow start, which a host that is also the ingress does not need.
+    pub fn raise_open_limit(&mut self, limit: usize) {
+        self.open_limit_increase = self.open_limit_increase.max(limit - INITIAL_OPEN_LIMIT);
+    }
+
     pub fn is_limited(&self) -> bool {
         self.state == FlowState::Limited
     }
 
-    /// True if more new requests wait than the next round of credits can release.
-    pub fn has_excess_requests(&self) -> bool {
-        self.is_limited()
-            && self.queues[WorkClass::New as usize].len()
-                > self.in_flight_count + self.credits.len()
+    /// Returns the queue that a new call would join.
+    pub fn get_arrival_queue(&self) -> &VecDeque<WaitingRequest> {
+        let class = if self.is_stalled() { WorkClass::Background } else { WorkClass::New };
+        &self.queues[class as usize]
     }
 
     pub fn push_request(&mut self, class: WorkClass, request: WaitingRequest) {
@@ -151,19 +156,21 @@ impl Flow {
         backlog.binary_search_by_key(&counter, |request| request.counter).is_ok()
     }
 
-    /// True if request `counter` is the call that leaves next, and the host has capacity for it.
-    pub fn is_next_request(&self, counter: u64) -> bool {
-        let [.., new, backlog] = &self.queues;
-        let next = match self.state {
-            FlowState::Open => new.front(),
-            FlowState::Stalled { .. } => backlog.back(),
-            FlowState::Limited => None,
-        };
-        next.is_some_and(|next| next.counter == counter)
+    /// True if request `counter` is the one with which the stalled cell is probed next.
+    pub fn is_next_probe(&self, counter: u64) -> bool {
+        let backlog = &self.queues[WorkClass::Background as usize];
+        self.is_stalled() && backlog.back().is_some_and(|next| next.counter == counter)
     }
 
-    pub fn count_new_requests(&self) -> usize {
-        self.queues[WorkClass::New as usize].len()
+    /// Takes the first request for the kind of all, and omits the backlog.
+    pub fn count_refusable_calls(&self) -> usize {
+        let queue = &self.queues[WorkClass::New as usize];
+        if queue.front().is_some_and(|first| first.is_ordered) { 0 } else { queue.len() }
+    }
+
+    /// True if every waiting request but `counter` is an ordered one.
+    pub fn is_only_call(&self, counter: u64) -> bool {
+        self.queues.iter().flatten().all(|other| other.is_ordered || other.counter == counter)
     }
 
     pub fn get_newest_request(&self) -> Option<WaitingRequest> {
@@ -289,12 +296,35 @@ impl Flow {
     }
 
     fn can_release(&self, now: Timestamp, class: WorkClass) -> bool {
+        // A stalled cell gets one request at a time, and an ordered one waits for its predecessor anyway.
+        let yields_to_backlog = class == WorkClass::New && self.is_stalled() && self.has_backlog();
         !self.queues[class as usize].is_empty()
+            && !yields_to_backlog
             && if self.needs_credit(class) {
                 self.credits.front().is_some_and(|&time| time <= now)
                     || matches!(self.state, FlowState::Stalled { probe_at } if probe_at <= now)
             } else {
                 !self.is_at_open_limit(class)
             }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn call_probes_a_stalled_cell_before_its_ordered_requests() {
+        let (mut flow, start_time) = (Flow::default(), Timestamp(0));
+        flow.record_release(start_time, false);
+        flow.detect_stall(start_time, Duration::ZERO);
+        for (counter, is_ordered) in [(1, true), (2, true), (3, false)] {
+            let request =
+                WaitingRequest { counter, sender: 0, cost: 1, is_ordered, arrived_at: start_time };
+            flow.push_request(flow.classify_request(WorkClass::New, request, None), request);
+        }
+        let probe_time = start_time + STALL_PROBE_INTERVAL;
+        let counters = std::iter::from_fn(|| Some(flow.pop_request(probe_time)?.0));
+        assert_eq!(Vec::from_iter(counters), [3, 1, 2]);
     }
 }

@@ -11,12 +11,12 @@ mod flow;
 mod ordering;
 mod route_cache;
 mod routing;
+mod shedding;
 mod suspension;
 mod window;
 
 use std::time::Duration;
 
-pub use admission::QueueCapacity;
 use admission::{Admission, Permit};
 use cellswarm_types::{
     CellId, CellResult, ErrorCode, MessageId, Operation, RateBucket, ReplicaId, ReplicaSet,
@@ -26,6 +26,7 @@ use ordering::StreamIndex;
 use route_cache::RouteCache;
 use routing::LatencyEstimator;
 use rustc_hash::FxHashMap;
+pub use shedding::{OfferedCall, Screening};
 use smallvec::SmallVec;
 use suspension::SuspendedRequests;
 use xxhash_rust::xxh3::xxh3_64;
@@ -48,6 +49,8 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_millis(1000);
 pub enum OverloadPolicy {
     /// It fails quickly with `overloaded`.
     Refuse,
+    /// Like `Refuse`, for a call that a [`Screening`] has just accepted.
+    Screened,
     /// It waits for up to half of its timeout, in order with its sender's other requests to the
     /// cell. For a caller that limits its own requests, and so passes the delay on to its client.
     Wait,
@@ -83,7 +86,9 @@ enum Stage {
     AwaitingDirectory,
     /// A read-only call of a cell that does not exist, which the engine has not taken yet.
     AwaitingEngine,
-    Running,
+    Running {
+        has_directory_time: bool,
+    },
 }
 
 struct PendingRequest {
@@ -124,10 +129,11 @@ struct PendingRequest {
 
 impl PendingRequest {
     fn get_policy(&self) -> OverloadPolicy {
-        if let Caller::Client(_, policy) = self.submission.caller {
-            policy
-        } else {
-            OverloadPolicy::Wait
+        match self.submission.caller {
+            Caller::Client(_, OverloadPolicy::Refuse | OverloadPolicy::Screened) => {
+                OverloadPolicy::Refuse
+            }
+            _ => OverloadPolicy::Wait,
         }
     }
 
@@ -278,7 +284,7 @@ impl Ingress {
             } else if pending.stage == Stage::Queued {
                 self.handle_queue_timeout(context, replicas, counter);
             } else if pending.stage == Stage::AwaitingEngine {
-                self.run_on_empty_state(context, replicas, counter);
+                self.run_on_empty_state(context, replicas, counter, None);
             } else {
                 self.retry_request(context, replicas, counter);
             }
@@ -301,7 +307,7 @@ impl Ingress {
     }
 
     pub fn is_shedding(&self) -> bool {
-        self.admission.is_shedding()
+        self.admission.shedder.is_shedding()
     }
 
     fn schedule_wake(&mut self, counter: u64, time: Timestamp) {
@@ -319,7 +325,7 @@ impl Ingress {
         result: CellResult,
     ) {
         let Some(pending) = self.pending.remove(&counter) else { return };
-        self.suspended.remove_request(counter);
+        self.suspended.finish_request(counter);
         if pending.memory_bytes > 0 {
             self.memory.get_pool(pending.class).release_amount(pending.cell, pending.memory_bytes);
         }
@@ -352,11 +358,8 @@ impl Ingress {
         result: CellResult,
     ) {
         match caller {
-            Caller::Client(request_id, policy) => {
+            Caller::Client(request_id, _) => {
                 let code = result.as_ref().err().map(|error| error.code);
-                if code == Some(ErrorCode::Overloaded) && policy == OverloadPolicy::Refuse {
-                    self.admission.record_refusal(context.now, &context.node.scheduler.load);
-                }
                 context.node.statistics.overloaded_total +=
                     u64::from(code == Some(ErrorCode::Overloaded));
                 context.node.statistics.unavailable_total +=

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cellswarm_types::{
-    CellId, CellResult, Config, ErrorCode, RateBucket, ReplicaId, ReplicaSet, Timestamp,
+    CellId, CellResult, Config, ErrorCode, PeerStatus, RateBucket, ReplicaId, ReplicaSet, Timestamp,
 };
 
 use super::{Caller, Ingress, PROGRESS_TIMEOUT, PendingRequest, Stage};
@@ -19,6 +19,8 @@ pub(super) const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(30
 const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// The longest interval between two copies of a request that its destination already holds.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(400);
+/// The same under congestion. Only such a copy replaces a lost reply, so it counts toward a failover.
+const MAX_SCALED_CHECK_INTERVAL: Duration = Duration::from_millis(800);
 /// Leaves 40 random bits.
 const SEQUENCE_JUMP_SHIFT: u32 = 24;
 /// The pause after every replica has been tried.
@@ -133,12 +135,9 @@ impl Ingress {
         let is_usable = |member: &ReplicaId| {
             !pending.excluded.contains(member) && !context.is_unreachable(*member)
         };
+        // A member that answers after a heal is still the likely host, before gossip reports it.
         let destination = members.into_iter().filter(is_usable).min_by_key(|&member| {
-            (
-                context.is_suspected(member),
-                !context.is_alive(member),
-                !context.is_willing_to_host(member),
-            )
+            (context.is_suspected(member), context.get_status(member) == PeerStatus::Draining)
         });
         (destination, is_host_silent)
     }
@@ -151,7 +150,7 @@ impl Ingress {
         counter: u64,
     ) {
         let Some(pending) = self.pending.get(&counter) else { return };
-        if matches!(pending.stage, Stage::Queued | Stage::AwaitingEngine | Stage::Running) {
+        if matches!(pending.stage, Stage::Queued | Stage::AwaitingEngine | Stage::Running { .. }) {
             return;
         }
         let (destination, is_host_silent) = self.choose_destination(context, replicas, pending);
@@ -177,7 +176,14 @@ impl Ingress {
             return;
         };
         if pending.resend_at <= now {
-            let timeout = self.latency.get_timeout(pending.get_age(now));
+            // A copy to a local host cannot be lost, so the next one only checks its progress.
+            let is_host_local = destination == context.local_replica()
+                && replicas.get(cell).is_some_and(|replica| replica.get_host().is_some());
+            let timeout = if is_host_local {
+                MAX_CHECK_INTERVAL
+            } else {
+                self.latency.get_timeout(pending.get_age(now))
+            };
             pending.resend_at = now + context.scale_peer_timeout(destination, timeout);
             if pending.permit.is_some_and(|permit| permit.uses_credit) {
                 // The cell has a backlog, so a missing reply is more likely queued than lost.
@@ -289,7 +295,8 @@ impl Ingress {
                     now + context.scale_peer_timeout(from, PROGRESS_TIMEOUT);
                 let check_delay = context
                     .scale_peer_timeout(from, MAX_CHECK_INTERVAL.min(pending.get_age(now) / 4));
-                pending.resend_at = pending.resend_at.max(now + check_delay);
+                pending.resend_at =
+                    pending.resend_at.max(now + check_delay.min(MAX_SCALED_CHECK_INTERVAL));
                 return;
             }
             ReplyStatus::Gap { last_sequence } => {

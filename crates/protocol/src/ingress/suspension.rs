@@ -5,6 +5,7 @@
 //! A suspended request has no timer but its deadline, holds none of the window, and causes no
 //! message of its own. Otherwise a partition would use the CPU that its recovery needs.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -20,7 +21,19 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A cell may have moved, or may have a majority that this node cannot see. So the requests take
 /// turns at a further attempt, which together send 50 messages per second.
 const ATTEMPT_INTERVAL_PER_MESSAGE: Duration = Duration::from_millis(20);
+/// Half of the initial window, so that the backlog of an outage leaves room for new requests.
+const MAX_RESUMED_REQUESTS: usize = 32;
+/// This many may exceed the window, which attempts at cells without a majority can keep full.
+const MIN_RESUMED_REQUESTS: usize = 8;
+/// Admission counts no usage for a subscription's read. This ranks it after the calls of quiet cells.
+const SUBSCRIPTION_READ_USAGE: u32 = 3;
+/// A resumed request counts against that limit for this long at most.
+const RESUMPTION_TIMEOUT: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The recent usage of a request's cell, and the counter of that cell's newest request. So a quiet
+/// cell does not wait for the backlog of a flood, and the requests of one cell keep their order.
+type ResumptionRank = (u32, Reverse<u64>);
 
 #[derive(Default)]
 pub(super) struct SuspendedRequests {
@@ -28,7 +41,10 @@ pub(super) struct SuspendedRequests {
     members: BTreeMap<u64, ReplicaSet>,
     unreachable_peers: BTreeSet<ReplicaId>,
     /// The requests whose cells have a majority again, and that wait for the window.
-    resumable: BTreeSet<u64>,
+    resumable: BTreeMap<u64, ResumptionRank>,
+    resumption_order: BTreeSet<(ResumptionRank, u64)>,
+    /// The resumed requests that count against [`MAX_RESUMED_REQUESTS`], each until its time.
+    resumed: BTreeMap<u64, Timestamp>,
     check_at: Timestamp,
     attempt_at: Timestamp,
     last_attempt_counter: u64,
@@ -37,19 +53,34 @@ pub(super) struct SuspendedRequests {
 impl SuspendedRequests {
     pub fn remove_request(&mut self, counter: u64) {
         self.members.remove(&counter);
-        self.resumable.remove(&counter);
+        if let Some(rank) = self.resumable.remove(&counter) {
+            self.resumption_order.remove(&(rank, counter));
+        }
     }
 
     pub fn has_resumable_request(&self) -> bool {
-        !self.resumable.is_empty()
+        !self.resumable.is_empty() && self.resumed.len() < MAX_RESUMED_REQUESTS
+    }
+
+    pub fn may_exceed_window(&self) -> bool {
+        self.resumed.len() < MIN_RESUMED_REQUESTS
     }
 
     pub fn pop_resumable_request(&mut self) -> Option<u64> {
-        self.resumable.pop_first()
+        let &(_, counter) =
+            self.resumption_order.first().filter(|_| self.has_resumable_request())?;
+        self.remove_request(counter);
+        self.resumed.insert(counter, self.check_at + RESUMPTION_TIMEOUT);
+        Some(counter)
+    }
+
+    pub fn finish_request(&mut self, counter: u64) {
+        self.remove_request(counter);
+        self.resumed.remove(&counter);
     }
 
     pub fn get_next_timeout(&self) -> Option<Timestamp> {
-        (!self.members.is_empty()).then_some(self.check_at)
+        (!self.members.is_empty() || !self.resumable.is_empty()).then_some(self.check_at)
     }
 
     fn record_unreachable_peers(&mut self, context: &Context, members: &[ReplicaId]) {
@@ -57,14 +88,20 @@ impl SuspendedRequests {
     }
 
     /// Takes time linear in the number of requests only after a peer has returned.
-    fn find_resumable_requests(&mut self, context: &Context) {
+    fn find_resumable_requests(
+        &mut self,
+        context: &Context,
+        get_rank: impl Fn(u64) -> ResumptionRank,
+    ) {
         if self.unreachable_peers.iter().all(|&peer| context.is_unreachable(peer)) {
             return;
         }
         self.unreachable_peers.clear();
         for (counter, members) in std::mem::take(&mut self.members) {
             if context.can_reach_majority(&members) {
-                self.resumable.insert(counter);
+                let rank = get_rank(counter);
+                self.resumable.insert(counter, rank);
+                self.resumption_order.insert((rank, counter));
             } else {
                 self.record_unreachable_peers(context, &members);
                 self.members.insert(counter, members);
@@ -84,10 +121,20 @@ impl Ingress {
     /// True if `pending` may wait for a cell that does not answer. Such requests must leave memory
     /// to other cells, and also half of the requests that a binary connection can have in flight.
     pub(super) fn has_room_for_backlog(&self, context: &Context, pending: &PendingRequest) -> bool {
-        let divisor = if pending.get_policy() == OverloadPolicy::Refuse { 4 } else { 2 };
-        let max_bytes = reduce_ceiling(NEW_REQUEST_BYTES, context.node.memory.is_under_pressure);
         pending.class != WorkClass::New
-            || self.memory.count_new_bytes() < max_bytes / divisor + pending.memory_bytes
+            || self.has_room_in_backlog(context, pending.get_policy(), pending.memory_bytes)
+    }
+
+    /// `own_bytes` is the memory that the request has already taken.
+    pub(super) fn has_room_in_backlog(
+        &self,
+        context: &Context,
+        policy: OverloadPolicy,
+        own_bytes: usize,
+    ) -> bool {
+        let divisor = if policy == OverloadPolicy::Refuse { 4 } else { 2 };
+        let max_bytes = reduce_ceiling(NEW_REQUEST_BYTES, context.node.memory.is_under_pressure);
+        self.memory.count_new_bytes() < max_bytes / divisor + own_bytes
     }
 
     /// Suspends request `counter`, which every reachable one of `members` has refused.
@@ -139,7 +186,13 @@ impl Ingress {
             return;
         }
         suspended.check_at = now + CHECK_INTERVAL;
-        suspended.find_resumable_requests(context);
+        suspended.resumed.retain(|_, time| now < *time);
+        suspended.find_resumable_requests(context, |counter| {
+            let PendingRequest { cell, permit, .. } = *self.pending[&counter];
+            let usage =
+                permit.map_or(SUBSCRIPTION_READ_USAGE, |_| self.admission.get_cell_usage(cell));
+            (usage, Reverse(*self.counters_by_cell[&cell].last().unwrap_or(&counter)))
+        });
         suspended.unreachable_peers.iter().for_each(|&peer| context.probe_peer(peer));
         if suspended.attempt_at <= now
             && let Some(counter) = suspended.select_next_attempt()

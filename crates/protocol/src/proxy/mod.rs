@@ -7,6 +7,7 @@
 //! creates no result: a successful reply has passed the host's output gate.
 
 mod queues;
+mod stream_queue;
 mod upstream;
 
 use std::collections::BTreeMap;
@@ -57,13 +58,18 @@ impl Proxies {
     }
 
     /// Notes a `reply` that this node is about to pass on, and puts its own credit delay into it.
-    pub fn record_reply(&mut self, now: Timestamp, from: ReplicaId, reply: &mut ForwardedReply) {
+    pub fn record_reply(
+        &mut self,
+        context: &mut Context,
+        from: ReplicaId,
+        reply: &mut ForwardedReply,
+    ) {
         for Proxy { queues, upstream, .. } in self.0.values_mut().map(Box::as_mut) {
             if let Some(upstream) = upstream.as_mut().filter(|upstream| upstream.host == from)
-                && upstream.record_reply(now, reply)
+                && upstream.record_reply(context, reply)
                 && matches!(reply.status, ReplyStatus::Completed(Ok(_)))
             {
-                reply.feedback.credit_delay_ms = queues.update_credit_delay(now);
+                reply.feedback.credit_delay_ms = queues.update_credit_delay(context.now);
             }
         }
     }

@@ -1,13 +1,13 @@
 //! The requests that wait at a proxy, and the refusal of those that would wait for too long.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use cellswarm_types::{Timestamp, WorkClass};
 
+use super::stream_queue::StreamQueue;
 use crate::context::Context;
 use crate::delivery::Delivery;
-use crate::host::CreditDelay;
+use crate::host::{CreditDelay, is_flooded};
 use crate::message::ReplyStatus;
 
 /// The kinds take turns, so that a backlog of one does not block the others.
@@ -21,23 +21,19 @@ enum RequestKind {
 }
 
 const KIND_COUNT: usize = 3;
-/// From this delay on, the proxy slows the ingresses down with credits.
-const MAX_ORDERED_DELAY: Duration = Duration::from_secs(1);
-/// From this delay on, it also refuses further unordered requests.
-const MAX_UNORDERED_DELAY: Duration = Duration::from_millis(150);
-/// A shorter queue holds the requests of an election, and not a flood.
-const MIN_EXCESS_LENGTH: usize = 64;
+/// Ordered requests may wait this much longer before they count as a flood, and cause credit delays.
+const EXTRA_ORDERED_DELAY: Duration = Duration::from_millis(850);
 
 #[derive(Default)]
 pub(super) struct RequestQueues {
-    queues: [VecDeque<Delivery>; KIND_COUNT],
+    queues: [StreamQueue; KIND_COUNT],
     last_index: usize,
     credit_delay: CreditDelay,
 }
 
 impl RequestQueues {
     pub fn is_empty(&self) -> bool {
-        self.queues.iter().all(VecDeque::is_empty)
+        self.queues.iter().all(|queue| queue.len() == 0)
     }
 
     /// Queues `delivery`, or refuses it.
@@ -47,19 +43,18 @@ impl RequestQueues {
             Some(_) => RequestKind::Ordered,
             None => RequestKind::Unordered,
         };
-        if kind == RequestKind::Unordered && self.has_excess(context.now, kind, MAX_UNORDERED_DELAY)
-        {
+        if kind == RequestKind::Unordered && self.has_excess(context.now, kind) {
             let feedback = self.credit_delay.create_refusal_feedback(context.now);
             return delivery.refuse(context, feedback);
         }
-        self.queues[kind as usize].push_back(delivery);
+        self.queues[kind as usize].push_request(delivery);
     }
 
     /// Returns the next request whose deadline has not passed.
     pub fn pop_request(&mut self, context: &mut Context) -> Option<Delivery> {
         while !self.is_empty() {
             self.last_index = (self.last_index + 1) % KIND_COUNT;
-            match self.queues[self.last_index].pop_front() {
+            match self.queues[self.last_index].pop_request() {
                 Some(expired) if expired.get_deadline() < context.now => {
                     expired.reply(context, ReplyStatus::Pending)
                 }
@@ -72,13 +67,16 @@ impl RequestQueues {
 
     /// Returns the credit delay for a reply, in milliseconds.
     pub fn update_credit_delay(&mut self, now: Timestamp) -> u16 {
-        let has_excess = self.has_excess(now, RequestKind::Ordered, MAX_ORDERED_DELAY)
-            || self.has_excess(now, RequestKind::Unordered, MAX_UNORDERED_DELAY);
+        let has_excess = self.has_excess(now, RequestKind::Ordered)
+            || self.has_excess(now, RequestKind::Unordered);
         self.credit_delay.update_delay(now, has_excess)
     }
 
-    fn has_excess(&self, now: Timestamp, kind: RequestKind, max_delay: Duration) -> bool {
+    fn has_excess(&self, now: Timestamp, kind: RequestKind) -> bool {
         let queue = &self.queues[kind as usize];
-        queue.len() >= MIN_EXCESS_LENGTH && now - queue[0].received_at > max_delay
+        let extra_delay = EXTRA_ORDERED_DELAY * u32::from(kind == RequestKind::Ordered);
+        queue
+            .front()
+            .is_some_and(|first| is_flooded(queue.len(), now - (first.received_at + extra_delay)))
     }
 }

@@ -4,16 +4,14 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
-use cellswarm_types::codec::{decode_next, encode_into};
-use cellswarm_types::{CellId, ErrorCode, ReplicaId, Response, Timestamp};
+use cellswarm_types::{CellId, ErrorCode, ReplicaId, Response, Timestamp, WorkClass};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::batching::MAX_BATCH_BYTES;
+use crate::batching::{Bundle, RequestBundler};
 use crate::context::Context;
 use crate::delivery::{Delivery, DeliveryKey};
-use crate::message::{ForwardedReply, ForwardedRequest, Message, ReplyStatus};
+use crate::message::{ForwardedReply, Message, ReplyStatus};
 
 /// A batch stays open for this fraction of the host's latency, so fast disks keep a low latency.
 const LATENCY_PER_BATCH_DELAY: u32 = 5;
@@ -36,14 +34,7 @@ pub struct RequestBatch {
     pub(crate) cell: CellId,
     /// A proxy numbers the requests that it sends to a host, so that the host can report a gap.
     pub(crate) indexes: Range<u64>,
-    encoded_requests: Bytes,
-}
-
-impl RequestBatch {
-    pub(crate) fn decode_requests(&self) -> impl Iterator<Item = Box<ForwardedRequest>> {
-        let mut input = &self.encoded_requests[..];
-        std::iter::from_fn(move || decode_next(&mut input).ok())
-    }
+    pub requests: Bundle,
 }
 
 enum RequestState {
@@ -57,6 +48,10 @@ struct SentRequest {
     key: DeliveryKey,
     sent_at: Timestamp,
     state: RequestState,
+    /// True for a write without a predecessor, which the host answers before all later writes.
+    is_answered_in_order: bool,
+    /// True for committed work, and for a copy, which may get the reply to an earlier copy.
+    may_overtake: bool,
 }
 
 pub(super) struct Upstream {
@@ -65,7 +60,7 @@ pub(super) struct Upstream {
     /// The recent requests. The last has the index `batch_indexes.end - 1`.
     history: VecDeque<SentRequest>,
     indexes_by_key: FxHashMap<DeliveryKey, u64>,
-    batch: Vec<u8>,
+    batch: RequestBundler,
     batch_indexes: Range<u64>,
     batch_due_at: Timestamp,
     /// The host runs requests in order, so none below this index is still in its queue.
@@ -86,7 +81,7 @@ impl Upstream {
             cell,
             history: VecDeque::new(),
             indexes_by_key: FxHashMap::default(),
-            batch: Vec::new(),
+            batch: RequestBundler::default(),
             batch_indexes: 0..0,
             batch_due_at: Timestamp::default(),
             first_queued_index: 0,
@@ -120,37 +115,51 @@ impl Upstream {
     }
 
     pub fn add_request(&mut self, context: &mut Context, delivery: Delivery) {
-        let (now, key, previous_length) = (context.now, delivery.get_key(), self.batch.len());
-        encode_into(&delivery.into_relayed_request(context), &mut self.batch);
-        if self.batch.len() > MAX_BATCH_BYTES && previous_length > 0 {
-            self.send_batch(context, previous_length);
-        }
-        if self.count_queued_requests() == 0 {
+        let (now, key) = (context.now, delivery.get_key());
+        let (is_host_idle, was_empty) = (self.count_queued_requests() == 0, self.batch.is_empty());
+        let is_repeat = self.indexes_by_key.insert(key, self.batch_indexes.end).is_some();
+        let request = &delivery.forwarded.request;
+        let is_answered_in_order = request.operation.needs_message_id()
+            && request.get_stream_position().is_none_or(|position| position.predecessor.is_none());
+        self.history.push_back(SentRequest {
+            key,
+            sent_at: now,
+            state: RequestState::InFlight,
+            is_answered_in_order,
+            may_overtake: is_repeat || delivery.get_class() == WorkClass::Committed,
+        });
+        let full_batch = self.batch.add_request(*delivery.into_relayed_request(context));
+        if is_host_idle {
             (self.progress_at, self.batch_due_at) = (now, now);
-        } else if self.batch_indexes.is_empty() {
+        } else if was_empty || full_batch.is_some() {
             self.batch_due_at =
                 now + MAX_BATCH_DELAY.min(self.mean_latency / LATENCY_PER_BATCH_DELAY);
         }
-        self.indexes_by_key.insert(key, self.batch_indexes.end);
-        self.history.push_back(SentRequest { key, sent_at: now, state: RequestState::InFlight });
+        if let Some(batch) = full_batch {
+            self.send_batch(context, batch);
+        }
         self.batch_indexes.end += 1;
     }
 
     /// Returns the time at which the open batch is due, if it is not due yet.
     pub fn send_when_due(&mut self, context: &mut Context) -> Option<Timestamp> {
-        if !self.batch.is_empty() && self.batch_due_at <= context.now {
-            self.send_batch(context, self.batch.len());
+        if self.batch_due_at <= context.now
+            && let Some(batch) = self.batch.take_bundle()
+        {
+            self.send_batch(context, batch);
         }
         (!self.batch.is_empty()).then_some(self.batch_due_at)
     }
 
     /// Returns false if `reply` ends no request of this upstream.
-    pub fn record_reply(&mut self, now: Timestamp, reply: &ForwardedReply) -> bool {
+    pub fn record_reply(&mut self, context: &mut Context, reply: &ForwardedReply) -> bool {
+        let now = context.now;
         let ingress = reply.return_path.first().filter(|_| reply.status.is_final());
         let index = ingress.and_then(|&ingress| self.indexes_by_key.get(&(ingress, reply.number)));
         let Some(&index) = index else { return false };
         let offset = (index - self.get_first_index()) as usize;
         let request = &mut self.history[offset];
+        let SentRequest { sent_at, may_overtake, .. } = *request;
         request.state = match &reply.status {
             ReplyStatus::Completed(Ok(response))
                 if response.body.len() <= MAX_CACHED_REPLY_BYTES =>
@@ -162,12 +171,18 @@ impl Upstream {
         if let ReplyStatus::Completed(result) = &reply.status
             && !result.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded)
         {
-            self.first_queued_index = self.first_queued_index.max(index + 1);
-            if reply.was_proposed {
+            if !(may_overtake && reply.was_proposed) {
+                self.first_queued_index = self.first_queued_index.max(index + 1);
+            }
+            if reply.was_proposed && !may_overtake {
+                let skipped_indexes = self.first_uncommitted_index..index;
+                self.close_requests(context, skipped_indexes, |skipped| {
+                    skipped.is_answered_in_order
+                });
                 self.first_uncommitted_index = self.first_uncommitted_index.max(index + 1);
             }
             self.progress_at = now;
-            self.mean_latency = (self.mean_latency * 15 + (now - request.sent_at)) / 16;
+            self.mean_latency = (self.mean_latency * 15 + (now - sent_at)) / 16;
             self.answer_times.push_back(now);
         }
         true
@@ -175,8 +190,19 @@ impl Upstream {
 
     /// Asks the ingresses to repeat the unanswered requests with `indexes`.
     pub fn report_loss(&mut self, context: &mut Context, indexes: Range<u64>) {
-        for (index, request) in (self.get_first_index()..).zip(&mut self.history) {
-            if indexes.contains(&index) && matches!(request.state, RequestState::InFlight) {
+        self.close_requests(context, indexes, |_| true);
+    }
+
+    fn close_requests(
+        &mut self,
+        context: &mut Context,
+        indexes: Range<u64>,
+        is_lost: impl Fn(&SentRequest) -> bool,
+    ) {
+        let first_index = self.get_first_index();
+        for index in indexes.start.max(first_index)..indexes.end.min(self.batch_indexes.end) {
+            let request = &mut self.history[(index - first_index) as usize];
+            if matches!(request.state, RequestState::InFlight) && is_lost(request) {
                 request.state = RequestState::Closed;
                 let (ingress, number) = request.key;
                 let reply = ForwardedReply {
@@ -216,14 +242,10 @@ impl Upstream {
         (self.batch_indexes.end - self.first_queued_index) as usize
     }
 
-    /// Sends the first `byte_count` bytes of the batch, which hold the requests `batch_indexes`.
-    fn send_batch(&mut self, context: &mut Context, byte_count: usize) {
+    fn send_batch(&mut self, context: &mut Context, requests: Bundle) {
         let end = self.batch_indexes.end;
-        let batch = RequestBatch {
-            cell: self.cell,
-            indexes: std::mem::replace(&mut self.batch_indexes, end..end),
-            encoded_requests: Bytes::copy_from_slice(self.batch.drain(..byte_count).as_slice()),
-        };
+        let indexes = std::mem::replace(&mut self.batch_indexes, end..end);
+        let batch = RequestBatch { cell: self.cell, indexes, requests };
         context.send(self.host, Message::Requests(batch));
         if context.now - self.progress_at >= PROBE_DELAY {
             context.probe_peer(self.host);

@@ -266,6 +266,7 @@ impl Replica {
             host.activation = Some(Box::new(candidate.activation));
         }
         self.role = Role::Host(host);
+        self.election.forget_hint();
         self.is_restored = false;
         context.node.statistics.activations_total += 1;
     }

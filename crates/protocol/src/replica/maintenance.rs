@@ -216,6 +216,10 @@ impl Replica {
         }
     }
 
+    pub fn awaits_host_check(&self) -> bool {
+        matches!(self.role, Role::Follower) && self.maintenance.check_needed_since.is_some()
+    }
+
     pub fn is_on_target(&self) -> bool {
         self.maintenance.is_on_target
     }
@@ -366,21 +370,25 @@ impl Replica {
         let host = self.get_host().filter(|_| self.record.get_next_config().is_none())?;
         let is_draining = context.is_draining();
         let members = self.record.config().members.iter().copied();
-        members.take_while(|&member| may_rank_worse || member != context.local_replica()).find(
-            |&member| {
-                let is_willing = if is_draining {
-                    context.is_willing_to_host(member)
-                } else {
-                    context.get_status(member) == PeerStatus::Stable
-                        && member != context.local_replica()
-                        && !context.node.balancer.has_declined(member)
-                };
-                is_willing
-                    && host.replication.is_current(member)
-                    && !context.is_suspected(member)
-                    && !self.is_awaiting_transfer(context, member)
-            },
-        )
+        // After an outage the members become ready in any order, and the cell would visit several.
+        let preferred = members.clone().find(|&member| {
+            context.is_willing_to_host(member)
+                && !context.is_suspected(member)
+                && !context.node.balancer.has_declined(member)
+        });
+        members.filter(|&member| may_rank_worse || Some(member) == preferred).find(|&member| {
+            let is_willing = if is_draining {
+                context.is_willing_to_host(member)
+            } else {
+                context.get_status(member) == PeerStatus::Stable
+                    && member != context.local_replica()
+                    && !context.node.balancer.has_declined(member)
+            };
+            is_willing
+                && host.replication.is_current(member)
+                && !context.is_suspected(member)
+                && !self.is_awaiting_transfer(context, member)
+        })
     }
 
     /// True if `member` would have to fetch a large change after it has deposed this host.

@@ -241,7 +241,10 @@ impl Replica {
         match message {
             Accept(accept) => self.handle_accept(context, get_ballot(accept.round), accept),
             AcceptAndRelay { accept, target_rank } => {
-                if let Some(&target) = self.record.config().members.get(target_rank) {
+                // Behind a backlog, this copy would only duplicate the host's retransmission.
+                if let Some(&target) = self.record.config().members.get(target_rank)
+                    && !context.has_transfer_backlog(&[target])
+                {
                     let relayed = RelayedAccept { accept: accept.clone(), proposer_rank: rank };
                     self.record.send(context, target, relayed);
                 }
@@ -311,7 +314,7 @@ impl Replica {
         {
             context.record_takeover(&self.record.header().name, *activation);
         }
-        if let Some(successor) = host.take_handover_grant() {
+        if let Some(successor) = host.take_handover_grant(context) {
             let promised_round = host.replication.ballot().round;
             self.record.send(
                 context,
@@ -342,8 +345,11 @@ impl Replica {
             && promised != Ballot::ZERO
             && promised.proposer != context.local_replica()
             && !context.is_unreachable(promised.proposer);
-        let next_hop =
-            self.election.get_next_hop(context).or(is_last_resort.then_some(promised.proposer));
+        let next_hop = self
+            .election
+            .get_next_hop(context)
+            .or_else(|| self.election.get_successor(context, promised.proposer))
+            .or(is_last_resort.then_some(promised.proposer));
         if let Some(next_hop) = next_hop {
             context.probe_peer(next_hop);
             for delivery in std::mem::take(&mut self.queue) {
@@ -355,7 +361,15 @@ impl Replica {
             }
         }
         if has_majority && !self.queue.is_empty() {
-            self.start_campaign(context, CampaignReason::Request);
+            // Asking only the host takes 2 messages, and a declined pre-vote 16.
+            let is_host_responsive =
+                context.node.peers.has_just_answered(promised.proposer, context.now);
+            let reason = if is_host_responsive {
+                CampaignReason::HostCheck
+            } else {
+                CampaignReason::Request
+            };
+            self.start_campaign(context, reason);
         }
         if matches!(self.role, Role::Follower) {
             self.answer_queue(context, &ReplyStatus::Refused);

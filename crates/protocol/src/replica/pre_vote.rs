@@ -58,8 +58,21 @@ impl Election {
         self.hint = Some(HostHint { next_hop, time: now, is_direct: false });
     }
 
+    pub fn forget_hint(&mut self) {
+        self.hint = None;
+    }
+
     pub fn get_next_hop(&self, context: &Context) -> Option<ReplicaId> {
         self.get_hint(context).map(|hint| hint.next_hop)
+    }
+
+    /// Returns the last hint of any age, if it shows that `proposer` has a successor.
+    pub fn get_successor(&self, context: &Context, proposer: ReplicaId) -> Option<ReplicaId> {
+        let hint =
+            self.hint.filter(|hint| hint.is_direct || proposer == context.local_replica())?;
+        Some(hint.next_hop).filter(|&next_hop| {
+            next_hop != proposer && context.node.peers.has_just_answered(next_hop, context.now)
+        })
     }
 
     fn get_hint(&self, context: &Context) -> Option<HostHint> {

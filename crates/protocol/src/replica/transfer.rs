@@ -67,7 +67,8 @@ impl Replica {
             return;
         }
         // An overloaded node lags in most of its cells, and their catch-up would keep it overloaded.
-        if !is_urgent && context.is_overloaded() {
+        if !is_urgent && (context.is_overloaded() || context.node.peers.is_recovering(context.now))
+        {
             return;
         }
         match self.encode_patch_base(context) {
@@ -139,7 +140,10 @@ impl Replica {
             };
             self.record = Record::store(context, header, value);
             self.become_host(context, ballot, adopted);
-        } else if accepted <= self.record.header().accepted {
+        } else if accepted <= self.record.header().accepted
+            || (self.record.is_damaged() && accepted.ballot < self.record.header().promised)
+        {
+            // A repair keeps the promise, because it sends no vote for the lower ballot.
             let header = RecordHeader { promised: self.record.header().promised, ..header };
             self.record = Record::store(context, header, value);
         } else if self.admit_ballot(context, accepted.ballot) {

@@ -17,7 +17,7 @@ use cellswarm_types::{CellId, ClassSelector, Request, RunCost, SenderKind, Times
 pub(crate) use load::{CONTROL_INTERVAL, LoadMonitor, TARGET_DELAY};
 pub(crate) use pool::RequestMemory;
 pub use pool::SharedPool;
-pub use usage::UsageTracker;
+pub(crate) use usage::UsageTracker;
 
 /// With fewer steps per poll, the fixed cost of a turn would limit a hot cell, and add to the delay.
 const MIN_FAST_STEP_COUNT: usize = 32;
@@ -79,13 +79,14 @@ impl Scheduler {
 
     /// True if this node, while congested, limits requests like `request` to the cell that it hosts.
     ///
-    /// A connection limits itself, so its load on one of many busy cells is left to the window of its
-    /// ingress. A refusal would leave it with one publish per commit, which costs the most.
-    pub fn must_limit_request(&self, request: &Request) -> bool {
+    /// A connection limits itself, and the window of a local ingress follows this node's delay. So their
+    /// load on one of many busy cells is left to that window. A refusal would leave a flow with one
+    /// request per commit, which costs the most.
+    pub fn must_limit_request(&self, request: &Request, is_ingress_local: bool) -> bool {
         let cell = request.cell.id();
         let kind = request.message_id.map(|id| id.kind);
         self.hosted_usage.is_above_share(cell.0)
-            && (!matches!(kind, Some(SenderKind::Connection { .. }))
+            && (!(is_ingress_local || matches!(kind, Some(SenderKind::Connection { .. })))
                 || self.hosted_usage.is_dominant(cell.0)
                 || self.load.get_delay() > MAX_WINDOW_CONTROL_DELAY)
     }

@@ -46,10 +46,6 @@ impl UsageTracker {
         self.square_sum += u64::from(usage).pow(2) - u64::from(previous).pow(2);
     }
 
-    pub fn is_nearly_idle(&self, key: u64) -> bool {
-        self.get_usage(key) <= MIN_SHARE
-    }
-
     /// True if `key` has so much of all usage that limiting it alone reduces the load.
     pub fn is_dominant(&self, key: u64) -> bool {
         u64::from(self.get_usage(key)) * MAX_DOMINANT_KEYS >= self.usage_sum

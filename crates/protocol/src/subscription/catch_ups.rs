@@ -10,7 +10,9 @@ use cellswarm_types::{
     CellId, CellName, EventPosition, SubscriberId, SubscriptionId, Timestamp, Version,
 };
 
-use super::queues::SharedBatch;
+use super::deferred_reads::DeferredReads;
+use super::queues::{Queues, SharedBatch};
+use super::registry::{CellSubscription, Registry};
 
 /// The limit on running reads that started within [`SLOW_READ_DURATION`]. Older ones do not count,
 /// so reads of unavailable cells delay others only briefly.
@@ -20,6 +22,8 @@ const MAX_READS: usize = 1024;
 /// Retries start only below this number of running reads.
 const MAX_READS_FOR_RETRY: usize = 128;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// With more catch-ups, a subscription only records that it needs a read.
+const MAX_ENTRIES: usize = 4096;
 
 pub(super) type CatchUpKey = (SubscriptionId, CellId);
 
@@ -65,6 +69,9 @@ pub(super) struct CatchUps {
     /// The key and start time of each running read, by ID and thus by time.
     reads: BTreeMap<u64, (CatchUpKey, Timestamp)>,
     last_read_id: u64,
+    /// These continue `queue` and `retries` beyond [`MAX_ENTRIES`].
+    deferred_reads: DeferredReads,
+    deferred_retries: DeferredReads,
 }
 
 fn get_key_range(id: SubscriptionId) -> RangeInclusive<CatchUpKey> {
@@ -80,8 +87,8 @@ impl CatchUps {
         !self.queue.is_empty()
     }
 
-    pub fn count_entries(&self) -> usize {
-        self.entries.len()
+    pub fn is_full(&self) -> bool {
+        self.entries.len() >= MAX_ENTRIES
     }
 
     /// Also discards the result of any running read.
@@ -120,6 +127,51 @@ impl CatchUps {
         catch_up
     }
 
+    pub fn request_cell_read(
+        &mut self,
+        now: Timestamp,
+        id: SubscriptionId,
+        subscription: &CellSubscription,
+    ) {
+        if !self.defer_cell_read(id, subscription) {
+            self.request_read(now, id, &subscription.decode_name());
+        }
+    }
+
+    /// Returns false if `subscription` has an entry or should get one.
+    pub fn defer_cell_read(&mut self, id: SubscriptionId, subscription: &CellSubscription) -> bool {
+        let is_deferred =
+            self.is_full() && subscription.has_cursor() && !self.contains((id, id.selector_id()));
+        if is_deferred {
+            *self.deferred_reads.subscriptions.entry(id).or_default() |=
+                self.deferred_retries.subscriptions.remove(&id) == Some(true);
+        }
+        is_deferred
+    }
+
+    /// The subscription `id` must be to one cell, and have a cursor.
+    pub fn defer_cell_retry(&mut self, id: SubscriptionId, catch_up: &CatchUp) {
+        self.deferred_retries.subscriptions.insert(id, catch_up.is_reported_unavailable);
+    }
+
+    /// True if the subscription `id` to one cell has an entry or a deferred retry.
+    pub fn has_cell_read(&self, id: SubscriptionId) -> bool {
+        self.contains((id, id.selector_id()))
+            || self.deferred_retries.subscriptions.contains_key(&id)
+    }
+
+    pub fn queue_deferred_reads(&mut self, now: Timestamp, registry: &Registry, queues: &Queues) {
+        let mut reads = self.deferred_reads.take_turn(queues);
+        if reads.is_empty() && self.reads.len() < MAX_READS_FOR_RETRY {
+            reads = self.deferred_retries.take_turn(queues);
+        }
+        for (id, is_reported_unavailable) in reads {
+            let Some(subscription) = registry.cells.get(&id) else { continue };
+            self.request_read(now, id, &subscription.decode_name()).is_reported_unavailable |=
+                is_reported_unavailable;
+        }
+    }
+
     pub fn resume_reads(&mut self, subscriber: SubscriberId) {
         for (&key @ (id, _), catch_up) in &mut self.entries {
             if id.subscriber() == subscriber && catch_up.state == State::Paused {
@@ -131,6 +183,8 @@ impl CatchUps {
 
     pub fn remove_subscription(&mut self, id: SubscriptionId) {
         self.entries.extract_if(get_key_range(id), |_, _| true).for_each(drop);
+        self.deferred_reads.subscriptions.remove(&id);
+        self.deferred_retries.subscriptions.remove(&id);
     }
 
     pub fn discard_segments(&mut self) {

@@ -26,8 +26,6 @@ const READ_TIMEOUT: Duration = Duration::from_secs(4);
 /// only after the cursor has not moved for this long.
 const GAP_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SEGMENTS_PER_READ: usize = 256;
-/// With more catch-ups, a failed read of a pattern returns to its unread cells.
-const MAX_RETRYING_CATCH_UPS: usize = 4096;
 
 /// A recovery can discard committed events, so only a read crosses into a new generation.
 fn is_continuation(cursor: Version, base_version: Version, end_version: Version) -> bool {
@@ -60,7 +58,7 @@ impl Subscriptions {
                     });
                 }
             }
-            _ if self.defer_pattern_read((id, cell.id()), EventPosition::Now) => {}
+            _ if self.defer_read((id, cell.id()), EventPosition::Now) => {}
             _ => {
                 let catch_up = self.catch_ups.request_read(now, id, cell);
                 catch_up.committed_version = catch_up.committed_version.max(end.version);
@@ -71,8 +69,17 @@ impl Subscriptions {
         }
     }
 
+    /// Records that `key` needs a read, without a catch-up. Returns false if it must have one.
+    fn defer_read(&mut self, key: CatchUpKey, start: EventPosition) -> bool {
+        match self.registry.cells.get(&key.0) {
+            Some(subscription) => self.catch_ups.defer_cell_read(key.0, subscription),
+            None => self.defer_pattern_read(key, start),
+        }
+    }
+
     fn poll_read(&mut self, now: Timestamp) -> Option<CatchUpKey> {
         if !self.catch_ups.has_queued_reads() {
+            self.catch_ups.queue_deferred_reads(now, &self.registry, &self.queues);
             self.queue_unread_cells(now);
         }
         self.catch_ups.poll_read(now)
@@ -127,9 +134,10 @@ impl Subscriptions {
                     let cell = Some(catch_up.name.clone());
                     self.queues.push_status(id, UpdateKind::Unavailable { cell });
                 }
-                if self.catch_ups.count_entries() < MAX_RETRYING_CATCH_UPS
-                    || !self.defer_pattern_read(key, catch_up.start)
-                {
+                let is_full = self.catch_ups.is_full();
+                if is_full && self.registry.cells.get(&id).is_some_and(|entry| entry.has_cursor()) {
+                    self.catch_ups.defer_cell_retry(id, &catch_up);
+                } else if !is_full || !self.defer_pattern_read(key, catch_up.start) {
                     self.catch_ups.schedule_retry(context.now, key, catch_up);
                 }
                 return;
@@ -140,13 +148,19 @@ impl Subscriptions {
             self.registry.pattern_hosts.insert(cell, (catch_up.name.clone(), Some(host)));
         }
         catch_up.failing_since = None;
-        if let Some(start) =
-            self.registry.patterns.get(&id).and_then(|pattern| pattern.calendar_start)
-            && matches!(catch_up.start, EventPosition::Since(_))
-            && self.registry.get_cursor(id, cell).is_none()
-            && !is_mutation_active("start_pattern_by_swarm_time")
-        {
-            start.remove_earlier_events(&mut page, &context.environment.read_clock());
+        if let Some(start) = self.registry.get_calendar_start(id) {
+            let clock = &context.environment.read_clock();
+            if matches!(catch_up.start, EventPosition::Since(_))
+                && self.registry.get_cursor(id, cell).is_none()
+                && !is_mutation_active("start_pattern_by_swarm_time")
+            {
+                start.remove_earlier_events(&mut page, clock);
+            } else {
+                let mut host_ages = page.event_ages.into_iter();
+                page.batch
+                    .events
+                    .retain(|_| !start.follows_command(host_ages.next().flatten(), clock));
+            }
         }
         self.apply_page(context.now, key, catch_up, page.batch);
     }
@@ -172,7 +186,7 @@ impl Subscriptions {
                     self.registry.set_cursor(id, cell.id(), cursor);
                 }
                 self.catch_ups.remove_entry((id, cell.id()));
-                if !self.defer_pattern_read((id, cell.id()), start) {
+                if !self.defer_read((id, cell.id()), start) {
                     let catch_up = self.catch_ups.request_read(now, id, cell);
                     (catch_up.start, catch_up.state) = (start, State::Paused);
                     catch_up.gap_deadline = cursor.map(|version| (version, now));

@@ -55,6 +55,20 @@ pub(super) struct Channel {
     received_count: u64,
     is_answer_due: bool,
     is_probe_due: bool,
+    /// The index after the last item that must leave without delay.
+    urgent_end_index: u64,
+}
+
+impl Channel {
+    fn push_item(&mut self, item: Bytes, is_urgent: bool) {
+        if self.is_established {
+            self.queued_bytes += item.len();
+            self.queue.push_back(item);
+            if is_urgent {
+                self.urgent_end_index = self.first_index + self.queue.len() as u64;
+            }
+        }
+    }
 }
 
 impl Link {
@@ -76,14 +90,22 @@ impl Link {
     }
 
     pub fn push_item(&mut self, item: Bytes) {
-        if self.channel.is_established {
-            self.channel.queued_bytes += item.len();
-            self.channel.queue.push_back(item);
-        }
+        self.channel.push_item(item, true);
     }
 
+    /// A change that no push depends on yet waits for the next frame or probe.
     pub fn send_change(&mut self, change: InterestChange) {
-        self.push_item(encode(&Notice::Interest(change)).into_boxed_slice().into());
+        let may_wait = matches!(
+            change,
+            InterestChange::AddCell { expects_host: false, .. } | InterestChange::RemoveCell { .. }
+        );
+        let item = encode(&Notice::Interest(change)).into_boxed_slice().into();
+        self.channel.push_item(item, !may_wait);
+    }
+
+    pub fn has_deferred_items(&self) -> bool {
+        let Channel { sent_frame, queue, first_index, urgent_end_index, .. } = &self.channel;
+        sent_frame.is_none() && !queue.is_empty() && urgent_end_index <= first_index
     }
 
     /// Makes the next frame ask for an answer, even if it has no items.
@@ -142,7 +164,11 @@ impl Link {
     pub fn poll_frame(&mut self, context: &Context) -> Option<Frame> {
         let (channel, mut items) = (&mut self.channel, Vec::new());
         let needs_answer = match &channel.sent_frame {
-            None => channel.is_probe_due || !channel.is_established || !channel.queue.is_empty(),
+            None => {
+                channel.is_probe_due
+                    || !channel.is_established
+                    || channel.first_index < channel.urgent_end_index
+            }
             Some(sent) => sent.resend_at <= context.now,
         };
         if needs_answer {

@@ -4,9 +4,10 @@
 //! its peer, or when a third node reports that the peer's frames do not arrive.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{ReplicaId, Timestamp};
+use cellswarm_types::{RateBucket, ReplicaId, Timestamp};
 
 use super::link::Link;
 use super::message::SubscriptionMessage;
@@ -15,6 +16,10 @@ use crate::context::Context;
 /// Gossip needs many seconds to tell an isolated node of all its peers. So each unexpected failure
 /// of a link starts this many further probes.
 const PROBES_PER_FAILURE: usize = 6;
+/// Each subscription changes the interests at five replicas. When all clients of a node subscribe
+/// at once, this limit merges the changes for followers, and sends them after the reads.
+const DEFERRED_FRAME_INTERVAL: Duration = Duration::from_millis(25);
+const DEFERRED_FRAME_BURST: u32 = 32;
 
 /// Stands for a peer in two bytes.
 pub(super) type LinkIndex = u16;
@@ -25,6 +30,9 @@ pub(super) struct Links {
     indexes: BTreeMap<ReplicaId, LinkIndex>,
     /// The links that may have a frame to send.
     active_indexes: BTreeSet<LinkIndex>,
+    /// The links that may have deferred items, each with the time since which it has had them.
+    deferred_indexes: BTreeMap<LinkIndex, Timestamp>,
+    deferred_frames: RateBucket,
     next_probe_index: LinkIndex,
     /// Set when a link becomes unresponsive.
     pub has_new_failure: bool,
@@ -89,10 +97,34 @@ impl Links {
         }
     }
 
+    /// Probes the links whose deferred items have waited longest, as far as the rate limit allows.
+    fn release_deferred_items(&mut self, now: Timestamp) {
+        while self.deferred_frames.get_debt(now) < DEFERRED_FRAME_INTERVAL * DEFERRED_FRAME_BURST
+            && let Some((&index, _)) = self.deferred_indexes.iter().min_by_key(|(_, time)| **time)
+        {
+            self.deferred_indexes.remove(&index);
+            if self.links.get(&index).is_some_and(Link::has_deferred_items) {
+                // Few links need no limit, because each has only one frame in flight.
+                if self.links.len() > DEFERRED_FRAME_BURST as usize {
+                    self.deferred_frames.charge_cost(now, DEFERRED_FRAME_INTERVAL);
+                }
+                self.get_mut(index).start_probe();
+            }
+        }
+    }
+
     pub fn poll_messages(
         &mut self,
         context: &mut Context,
     ) -> Vec<(ReplicaId, SubscriptionMessage)> {
+        for index in &self.active_indexes {
+            if self.links.get(index).is_some_and(Link::has_deferred_items) {
+                self.deferred_indexes.entry(*index).or_insert(context.now);
+            }
+        }
+        if !context.node.peers.is_recovering(context.now) {
+            self.release_deferred_items(context.now);
+        }
         let (mut messages, mut failure_count) = (Vec::new(), 0);
         self.active_indexes.retain(|&index| {
             let Some(link) = self.links.get_mut(&index) else { return false };
@@ -101,7 +133,13 @@ impl Links {
                 return link.get_resend_time().is_some();
             };
             self.has_new_failure |= link.is_unresponsive() && !was_unresponsive;
-            if frame.needs_answer && link.is_unresponsive() && context.is_alive(peer) {
+            // A peer that has just returned has had no frame to answer yet.
+            let has_returned = was_unresponsive && link.partitioned_poll_count <= 1;
+            if frame.needs_answer
+                && link.is_unresponsive()
+                && context.is_alive(peer)
+                && !has_returned
+            {
                 failure_count += usize::from(!was_unresponsive);
                 context.environment.report_unresponsive(peer);
                 let mut relays = context.environment.list_live_peers();

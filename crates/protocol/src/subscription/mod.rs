@@ -13,6 +13,7 @@
 
 mod catch_ups;
 mod cursors;
+mod deferred_reads;
 mod dense_map;
 mod link;
 mod links;
@@ -142,7 +143,9 @@ impl Subscriptions {
         if std::mem::take(&mut self.registry.links.has_new_failure) {
             self.read_unreachable_cells(context);
         }
+        let first_index = self.deliveries.len();
         self.queues.deliver_updates(&mut self.deliveries, &mut self.catch_ups);
+        self.remove_earlier_commands(context, first_index);
         self.enforce_budget(context.now);
         self.start_reads(context);
         let links = &self.registry.links;
@@ -228,13 +231,20 @@ impl Subscriptions {
         let mut ids =
             self.registry.list_matching_patterns(&cell, Some(stream), channel.listed_pattern);
         self.reserve_positions(&ids, &cell, Some(host));
-        ids.iter().for_each(|&id| self.discover_cell(id, cell.id(), link, base_version));
+        let has_undated_command = !ids.is_empty() && {
+            let clock = context.environment.read_clock();
+            let mut ages = batch.value.events.iter().filter_map(|event| event.get_age(&clock));
+            ages.any(|age| !age.is_bounded)
+        };
+        for &id in &ids {
+            self.discover_cell(id, cell.id(), link, base_version, has_undated_command);
+        }
         for (id, subscription) in self.registry.list_cell_subscriptions(cell.id()) {
             if subscription.filter.stream == stream {
                 ids.push(id);
                 // Only a quorum read shows which of two hosts is the current one.
                 if subscription.location.host() != Some(link) {
-                    self.catch_ups.request_read(context.now, id, &cell);
+                    self.catch_ups.request_cell_read(context.now, id, subscription);
                 }
             }
         }
@@ -247,7 +257,7 @@ impl Subscriptions {
         let mut locations = Vec::new();
         for (id, subscription) in self.registry.list_cell_subscriptions(cell) {
             if subscription.location.host() == Some(link) {
-                self.catch_ups.request_read(now, id, &subscription.decode_name());
+                self.catch_ups.request_cell_read(now, id, subscription);
                 locations.push((id, subscription.location.without_host()));
             }
         }
@@ -288,9 +298,9 @@ impl Subscriptions {
     fn read_unreachable_cells(&mut self, context: &Context) {
         for (id, subscription) in self.registry.cells.iter() {
             if subscription.location.is_unreachable(&self.registry.links)
-                && !self.catch_ups.contains((id, id.selector_id()))
+                && !self.catch_ups.has_cell_read(id)
             {
-                self.catch_ups.request_read(context.now, id, &subscription.decode_name());
+                self.catch_ups.request_cell_read(context.now, id, subscription);
             }
         }
     }

@@ -2,6 +2,7 @@
 //!
 //! Tokens order only the events of one cell, so a subscriber to many cells resumes from a time.
 
+use std::cell::LazyCell;
 use std::time::Duration;
 
 use cellswarm_types::memory::PATTERN_BYTES;
@@ -129,13 +130,14 @@ impl Subscriptions {
     }
 
     /// Starts to follow `cell` for the pattern `id`, unless it already does. `host` has sent a segment
-    /// of the cell with `base_version`.
+    /// of the cell with `base_version`. If it `has_undated_command`, only the host can tell its age.
     pub(super) fn discover_cell(
         &mut self,
         id: SubscriptionId,
         cell: CellId,
         host: LinkIndex,
         base_version: Version,
+        has_undated_command: bool,
     ) {
         let Some(subscription) = self.registry.patterns.get_mut(&id) else { return };
         let PatternSubscription { start, cursors, unread_cells, .. } = subscription;
@@ -147,10 +149,26 @@ impl Subscriptions {
         let starts_here =
             *start == EventPosition::Now && subscription.unlisted_peers.contains(&host);
         let needs_history = !starts_here || subscription.filter.includes_current_values;
-        if matches!(start, EventPosition::After(_)) || (needs_history && base_version > 0) {
+        if has_undated_command {
+            unread_cells.insert(cell, 0);
+        } else if matches!(start, EventPosition::After(_)) || (needs_history && base_version > 0) {
             unread_cells.insert(cell, if starts_here { base_version } else { 0 });
         } else {
             cursors.insert(cell, base_version);
+        }
+    }
+
+    /// Removes the one-shot commands that precede their pattern from `deliveries[first_index..]`.
+    /// A delayed push, or the listing of a deposed host, can start a pattern at an old version.
+    pub(super) fn remove_earlier_commands(&mut self, context: &Context, first_index: usize) {
+        let clock = LazyCell::new(|| context.environment.read_clock());
+        let deliveries = self.deliveries[first_index..].iter_mut();
+        for update in deliveries.flat_map(|(_, updates)| updates).flatten() {
+            if let Some(start) = self.registry.get_calendar_start(update.subscription)
+                && let UpdateKind::Batch(batch) = &mut update.kind
+            {
+                batch.events.retain(|event| !start.follows_command(event.get_age(&clock), &clock));
+            }
         }
     }
 

@@ -66,13 +66,6 @@ pub(super) struct Queues {
     memory: Quota,
 }
 
-fn count_batch_bytes(batch: &EventBatch) -> usize {
-    let events = batch.events.iter().chain(batch.current_values.iter().flatten());
-    let ended_values = batch.ended_values.iter();
-    let ended_bytes = ended_values.map(|value| size_of_val(value) + value.name.len());
-    events.map(Event::estimate_memory_bytes).chain(ended_bytes).sum()
-}
-
 impl QueuedBatch {
     fn into_update(self) -> Update {
         let EventBatch { cell, events, current_values, ended_values, gap, cursor } =
@@ -110,7 +103,7 @@ impl Queue {
 impl Queues {
     pub fn share_batch(&self, batch: EventBatch) -> SharedBatch {
         let charge =
-            self.memory.charge_amount(size_of::<ChargedBatch>() + count_batch_bytes(&batch));
+            self.memory.charge_amount(size_of::<ChargedBatch>() + batch.estimate_memory_bytes());
         Arc::new(ChargedBatch { value: batch, charge })
     }
 

@@ -69,6 +69,10 @@ impl CellSubscription {
         Self { encoded_name, filter, location: Location::default(), next_version: None }
     }
 
+    pub fn has_cursor(&self) -> bool {
+        self.next_version.is_some()
+    }
+
     pub fn decode_name(&self) -> CellName {
         decode(&self.encoded_name).expect("`new` has encoded a name")
     }
@@ -141,6 +145,10 @@ impl Registry {
             Some(subscription) => Some(subscription.filter),
             None => Some(self.patterns.get(&id)?.filter),
         }
+    }
+
+    pub fn get_calendar_start(&self, id: SubscriptionId) -> Option<CalendarStart> {
+        self.patterns.get(&id)?.calendar_start
     }
 
     /// Returns the version of `cell` up to which the subscription has been given every event.

@@ -1,5 +1,7 @@
 //! The calendar time that a cell's handlers read.
 
+use cellswarm_types::{CellName, ErrorCode, Operation, Request};
+
 use crate::cluster::*;
 
 const DAY_MS: u64 = 86_400_000;
@@ -50,4 +52,62 @@ fn time_continues_after_the_loss_of_an_epoch() {
     read_time(cluster, "get");
     cluster.run_for(10_000);
     assert!(read_time(cluster, "get") < DAY_MS);
+}
+
+/// Returns the time in the reply or the error message.
+fn read_time_at(cluster: &mut ScriptedCluster, ingress: usize, method: &str, payload: &str) -> u64 {
+    match cluster.execute_request(ingress, create_call(CELL, method, payload)) {
+        Err(error) => error.message.parse().unwrap(),
+        result => get_text(result).unwrap().parse().unwrap(),
+    }
+}
+
+#[test]
+fn time_of_a_failed_run_survives_a_failover() {
+    for method in ["get", "append"] {
+        let cluster = &mut ScriptedCluster::with_active_host();
+        cluster.nodes[0].environment.calendar_offset_ms = DAY_MS;
+        let previous_ms = read_time_at(cluster, 7, method, "read_time_and_fail");
+        assert!(previous_ms >= DAY_MS);
+        cluster.nodes[0].is_running = false;
+        assert!(read_time(cluster, "get") >= previous_ms, "{method}");
+    }
+}
+
+#[test]
+fn time_of_an_absent_cell_never_decreases_through_its_creation() {
+    for payload in ["read_time", "read_time_and_fail"] {
+        for fails_directory_host in [false, true] {
+            // Node 0 hosts the directory. Its clock and that of one ingress are ahead.
+            let cluster = &mut ScriptedCluster::new();
+            cluster.nodes[0].environment.calendar_offset_ms = DAY_MS;
+            cluster.nodes[8].environment.calendar_offset_ms = 2 * DAY_MS;
+            let cell = CELL.parse::<CellName>().unwrap().id();
+            for node in &mut cluster.nodes {
+                node.environment.cell_targets.insert(cell, [1, 2, 3, 4, 5].map(get_replica).into());
+            }
+            let mut times = vec![read_time_at(cluster, 8, "get", payload)];
+            cluster.run_for(3000);
+            times.push(read_time_at(cluster, 7, "get", payload));
+            cluster.nodes[0].is_running = !fails_directory_host;
+            times.push(read_time_at(cluster, 9, "get", payload));
+            times.push(read_time_at(cluster, 7, "append", payload));
+            assert!(times.is_sorted(), "{times:?}");
+        }
+    }
+}
+
+#[test]
+fn reads_of_absent_cells_share_one_write_and_create_nothing() {
+    let cluster = &mut ScriptedCluster::new();
+    for (payload, expected_version) in [("", 0), ("read_time", 1)] {
+        for index in 0..20 {
+            let cell = format!("test/{index}");
+            cluster.execute_request(7, create_call(&cell, "get", payload)).unwrap();
+            let result = cluster.execute_request(7, create_request(&cell, Operation::Inspect));
+            assert_eq!(get_text(result), Err(ErrorCode::UnknownCell));
+        }
+        let request = Request::new(CellName::new_directory(0), Operation::GetVersion);
+        assert_eq!(cluster.execute_request(7, request).unwrap().version, expected_version);
+    }
 }

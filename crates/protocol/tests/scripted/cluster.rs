@@ -33,6 +33,8 @@ pub type RequestHandle = (usize, RequestId);
 pub struct ScriptedCluster {
     pub nodes: Vec<TestNode>,
     pub delivered_bytes: usize,
+    /// If false, the filter decides the fate of each message of a bundle separately.
+    pub keeps_bundles: bool,
     network: Vec<(usize, usize, Vec<u8>)>,
     filter: Filter,
     last_id: u64,
@@ -87,6 +89,7 @@ impl ScriptedCluster {
         let mut cluster = Self {
             nodes: nodes.collect(),
             delivered_bytes: 0,
+            keeps_bundles: false,
             network: Vec::new(),
             filter,
             last_id: 0,
@@ -237,9 +240,15 @@ impl ScriptedCluster {
                 );
             }
             protocol.advance(environment);
-            self.network.extend(
-                environment.sent.drain(..).map(|(peer, bytes)| (index, peer.0 as usize - 1, bytes)),
-            );
+            for (peer, bytes) in environment.sent.drain(..) {
+                let mut send_bytes = |bytes| self.network.push((index, peer.0 as usize - 1, bytes));
+                match codec::decode(&bytes).unwrap() {
+                    Message::Bundle(bundle) if !self.keeps_bundles => bundle
+                        .decode_messages()
+                        .for_each(|message| send_bytes(codec::encode(&message))),
+                    _ => send_bytes(bytes),
+                }
+            }
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Replicas whose stored deltas do not produce the host's value.
 
-use cellswarm_types::{LogRecord, PeerStatus, RecordUpdate, Section};
+use cellswarm_types::{Ballot, LogRecord, PeerStatus, RecordUpdate, Section};
 
 use crate::cluster::*;
 
@@ -88,4 +88,26 @@ fn replica_takes_no_older_value_than_it_has_accepted() {
 
     let mut cluster = start_schedule(Some("repair_from_older_value"));
     assert_eq!(cluster.call(7, "get", "").as_deref(), Ok("a"));
+}
+
+/// Nodes 2 and 3 need node 1 for any new ballot, so they can offer only the value of the old one.
+#[test]
+fn replica_takes_a_later_value_from_below_its_promise() {
+    let mut cluster = commit_bad_delta(&[], 1);
+    set_running(&mut cluster, 1, false);
+    cluster.call(0, "append_quietly", "b").unwrap();
+    cluster.run_for(50);
+    set_running(&mut cluster, 0, false);
+    set_running(&mut cluster, 4, false);
+    let cell = create_call(CELL, "get", "").cell.id();
+    let promised = Ballot { round: 1000, proposer: get_replica(4) };
+    let update = RecordUpdate::Promise(promised);
+    cluster.nodes[1].environment.log.push(LogRecord::Update { cell, update });
+    cluster.nodes[1].environment.synced_count += 1;
+    cluster.restart_node(1);
+    set_running(&mut cluster, 1, true);
+    let TestNode { protocol, environment, .. } = &mut cluster.nodes[1];
+    protocol.handle_damaged_value(environment, cell);
+    assert_eq!(cluster.call(7, "get", ""), Ok(format!("a{TEXT}b")));
+    assert!(cluster.get_record(1).unwrap().0.promised > promised);
 }

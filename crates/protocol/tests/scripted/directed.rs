@@ -265,6 +265,26 @@ fn unsynced_votes_for_a_batch_would_lose_a_write() {
     });
 }
 
+/// Node 2 misses 128 versions, so the low bits of the next one are those that it expects.
+#[test]
+fn wrongly_restored_batch_would_commit_a_write_at_a_minority() {
+    let copy_counts = run_both_variants("ignore_batch_checksum", |cluster| {
+        cluster.execute_request(0, create_call(OTHER_CELL, "append", "")).unwrap();
+        cluster.run_for(3000);
+        cluster.set_filter(|_, to, message| match (to, message) {
+            (2, Message::Register { .. }) => Action::Drop,
+            _ => Action::Deliver,
+        });
+        for _ in 0..128 {
+            cluster.call(0, "append", "a").unwrap();
+        }
+        cluster.isolate_nodes(&[0, 1, 2]);
+        append_in_a_batch(cluster).unwrap();
+        (0..5).filter(|&index| cluster.get_record(index) == cluster.get_record(0)).count()
+    });
+    assert_eq!(copy_counts, [3, 2]);
+}
+
 /// Node 2 votes for the other cell of the batch, but has promised this one to a new host.
 #[test]
 fn missing_vote_of_a_batch_would_commit_a_stale_write() {

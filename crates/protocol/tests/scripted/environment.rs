@@ -23,6 +23,8 @@ pub struct TestEnvironment {
     pub is_engine_busy: bool,
     /// The concatenated payloads of the latest forecast.
     pub forecast_payloads: Vec<u8>,
+    /// The number of runs in each forecast that had any.
+    pub forecast_lengths: Vec<usize>,
     /// The IDs of the runs of the method `defer`. The test supplies their outcomes.
     pub deferred_run_ids: Vec<u64>,
     /// A run with one of these payloads fails.
@@ -36,6 +38,8 @@ pub struct TestEnvironment {
     pub calendar_offset_ms: u64,
     pub calendar_epoch: u64,
     pub is_congested: bool,
+    /// To each peer.
+    pub transfer_bytes: usize,
     pub log: Vec<LogRecord>,
     pub synced_count: usize,
     pub sent: Vec<(ReplicaId, Vec<u8>)>,
@@ -97,6 +101,7 @@ impl Engine for TestEnvironment {
     }
 
     fn prepare_runs(&mut self, invocations: Vec<Invocation>) {
+        self.forecast_lengths.extend(Some(invocations.len()).filter(|&length| length > 0));
         self.forecast_payloads = invocations.into_iter().flat_map(|run| run.payload).collect();
     }
 
@@ -109,19 +114,18 @@ impl Engine for TestEnvironment {
             return RunStatus::Deferred;
         }
         if let Some(effects) = crate::sends::run_sending_method(&invocation) {
-            return RunStatus::Finished(RunOutcome {
-                deployment: 1,
-                result: Ok(effects),
-                log_lines: Vec::new(),
-            });
+            return RunStatus::Finished(RunOutcome::new(1, Ok(effects)));
         }
-        if invocation.payload == "read_time" {
-            let reply = invocation.calendar.unix_ms.to_string().into();
-            let result = Ok(Effects { reply, has_read_time: true, ..Effects::default() });
+        if invocation.payload.starts_with(b"read_time") {
+            let time = invocation.calendar.unix_ms.to_string();
+            let result = if invocation.payload == "read_time_and_fail" {
+                Err(ErrorCode::HandlerError.with_message(time))
+            } else {
+                Ok(Effects { reply: time.into(), ..Effects::default() })
+            };
             return RunStatus::Finished(RunOutcome {
-                deployment: 1,
-                result,
-                log_lines: Vec::new(),
+                has_read_time: true,
+                ..RunOutcome::new(1, result)
             });
         }
         let deployment = self.get_deployment(invocation.cell.type_name());
@@ -167,7 +171,7 @@ impl Engine for TestEnvironment {
         } else {
             Ok(effects)
         };
-        RunStatus::Finished(RunOutcome { deployment, result, log_lines: Vec::new() })
+        RunStatus::Finished(RunOutcome::new(deployment, result))
     }
 }
 
@@ -204,6 +208,10 @@ impl Environment for TestEnvironment {
 
     fn is_transfer_pending(&self, _: ReplicaId, _: u64) -> bool {
         false
+    }
+
+    fn count_transfer_bytes(&self, _: ReplicaId) -> usize {
+        self.transfer_bytes
     }
 
     fn cancel_deferred_transfer(&mut self, _: ReplicaId, _: u64) -> bool {

@@ -1,7 +1,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use cellswarm_types::ErrorCode;
+use cellswarm_protocol::Message;
+use cellswarm_types::{ErrorCode, MessageId, Request, SenderId};
 
 use crate::cluster::*;
 
@@ -96,4 +97,31 @@ fn one_undeliverable_request_does_not_block_the_next_until_its_deadline() {
     cluster.run_for(2000);
     let result = cluster.nodes[ingress].environment.results.remove(&write).map(get_text);
     assert_eq!(result, Some(Ok("ab".to_owned())));
+}
+
+#[test]
+fn large_request_is_admitted_while_small_ones_always_wait() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    // Each call to these cells stays in the window until it is too old.
+    cluster.set_filter(|_, _, message| match message {
+        Message::Request(forwarded) if forwarded.request.cell.type_name() == "slow" => Action::Drop,
+        _ => Action::Deliver,
+    });
+    let mut cell_numbers = 0..;
+    let mut submit_small_requests = |cluster: &mut ScriptedCluster, count| {
+        for number in cell_numbers.by_ref().take(count) {
+            cluster.submit_request(INGRESS, create_call(&format!("slow/{number}"), "get", ""));
+            cluster.nodes[INGRESS].environment.is_congested = true;
+            cluster.run_for(2);
+        }
+    };
+    submit_small_requests(&mut cluster, 500);
+    let request = Request {
+        message_id: Some(MessageId::new(SenderId(7), 1)),
+        ..create_call(CELL, "append_quietly", [b'x'; 60_000])
+    };
+    let (_, request_id) = cluster.submit_request(INGRESS, request);
+    submit_small_requests(&mut cluster, 500);
+    let result = cluster.nodes[INGRESS].environment.results.remove(&request_id);
+    assert_eq!(result.map(get_text), Some(Ok(String::new())));
 }

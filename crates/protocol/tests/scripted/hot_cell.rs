@@ -53,7 +53,11 @@ impl HotCell {
             let network = &mut *shared_network.borrow_mut();
             let has_requests = matches!(message, Message::Request(_) | Message::Requests(_));
             network.request_message_counts[from] += usize::from(to == 0 && has_requests);
-            network.reply_count += usize::from(from == 0 && matches!(message, Message::Reply(_)));
+            network.reply_count += match (from, message) {
+                (0, Message::Reply(_)) => 1,
+                (0, Message::Bundle(bundle)) => bundle.decode_messages().count(),
+                _ => 0,
+            };
             draw_count += 1;
             let is_lost = xxh3_64(&draw_count.to_le_bytes()) % 100 < network.loss_percent
                 || network.isolated_nodes.contains(&from) != network.isolated_nodes.contains(&to);
@@ -121,6 +125,18 @@ fn host_gets_few_messages_and_only_from_its_followers() {
 }
 
 #[test]
+fn host_runs_requests_in_few_batches_and_forecasts_each_once() {
+    let mut cell = HotCell::new();
+    cell.cluster.nodes[0].environment.forecast_lengths.clear();
+    cell.assert_load_is_held(INGRESSES);
+    let lengths = &cell.cluster.nodes[0].environment.forecast_lengths;
+    assert!(
+        lengths.len() < 40 && (990..=1001).contains(&lengths.iter().sum::<usize>()),
+        "{lengths:?}"
+    );
+}
+
+#[test]
 fn cell_that_cools_down_or_has_one_ingress_uses_the_direct_route() {
     for (ingresses, rate) in [(INGRESSES, 50), (9..10, 1000)] {
         let mut cell = HotCell::new();
@@ -134,13 +150,16 @@ fn cell_that_cools_down_or_has_one_ingress_uses_the_direct_route() {
 
 #[test]
 fn lost_messages_cause_little_delay_and_few_copies_at_the_host() {
-    let mut cell = HotCell::new();
-    cell.network.borrow_mut().loss_percent = 2;
-    let outcomes = cell.run_load(INGRESSES, 2000, 3000);
-    assert_eq!(outcomes.refusal_count, 0);
-    assert!(outcomes.get_latency(99) < 170, "{} ms", outcomes.get_latency(99));
-    let reply_count = cell.network.take().reply_count;
-    assert!(reply_count < 6200, "{reply_count} replies to 6,000 requests");
+    for keeps_bundles in [false, true] {
+        let mut cell = HotCell::new();
+        cell.cluster.keeps_bundles = keeps_bundles;
+        cell.network.borrow_mut().loss_percent = 2;
+        let outcomes = cell.run_load(INGRESSES, 2000, 3000);
+        assert_eq!(outcomes.refusal_count, 0);
+        assert!(outcomes.get_latency(99) < 170, "{} ms", outcomes.get_latency(99));
+        let reply_count = cell.network.take().reply_count;
+        assert!(reply_count < 6200, "{reply_count} replies to 6,000 requests");
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Tests that run several protocol instances and decide the fate of each message and sync.
 
 mod backup;
+mod batching;
 mod calendar;
 mod cluster;
 mod current_values;
@@ -15,6 +16,7 @@ mod environment;
 mod flow_control;
 mod host_balancing;
 mod hot_cell;
+mod load_shedding;
 mod memory;
 mod register;
 mod relay;

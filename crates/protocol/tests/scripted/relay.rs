@@ -23,9 +23,8 @@ fn assert_values_equal(cluster: &ScriptedCluster, followers: &[usize]) {
     }
 }
 
-#[test]
-fn host_sends_two_copies_and_all_followers_store_one() {
-    let mut cluster = ScriptedCluster::with_active_host();
+/// Returns the sender and receiver of each copy of one large write.
+fn list_copies(mut cluster: ScriptedCluster) -> Vec<(usize, usize)> {
     let (sender, links) = mpsc::channel();
     cluster.set_filter(move |from, to, message| {
         if encode(message).len() >= PAYLOAD_BYTES {
@@ -35,8 +34,20 @@ fn host_sends_two_copies_and_all_followers_store_one() {
     });
     cluster.call(0, "append_quietly", create_payload(0)).unwrap();
     cluster.run_for(2000);
-    assert_eq!(Vec::from_iter(links.try_iter()), [(0, 1), (0, 2), (1, 3), (2, 4)]);
     assert_values_equal(&cluster, &[1, 2, 3, 4]);
+    links.try_iter().collect()
+}
+
+#[test]
+fn host_sends_two_copies_and_all_followers_store_one() {
+    assert_eq!(list_copies(ScriptedCluster::with_active_host()), [(0, 1), (0, 2), (1, 3), (2, 4)]);
+}
+
+#[test]
+fn relay_with_a_backlog_leaves_its_target_to_the_host() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.nodes[1].environment.transfer_bytes = 1 << 20;
+    assert_eq!(list_copies(cluster), [(0, 1), (0, 2), (2, 4), (0, 3)]);
 }
 
 #[test]
@@ -92,4 +103,20 @@ fn relayed_accept_of_a_stale_host_is_refused() {
     assert_eq!(cluster.call(0, "append_quietly", create_payload(0)), Err(ErrorCode::Unavailable));
     cluster.isolate_nodes(&[]);
     assert_eq!(cluster.call(7, "get", "").as_deref(), Ok("ab"));
+}
+
+#[test]
+fn backlog_of_transfers_slows_only_the_first_writes_of_new_cells() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.nodes[0].environment.transfer_bytes = 1 << 20;
+    for index in 0..20 {
+        cluster.submit_request(9, create_call(&format!("test/{index}"), "append", "a"));
+    }
+    cluster.run_for(2000);
+    assert!((3..8).contains(&cluster.nodes[9].environment.results.len()));
+    (0..20).for_each(|_| drop(cluster.call(0, "append", "b").unwrap()));
+    assert!(cluster.nodes[9].environment.results.len() < 10);
+    cluster.nodes[0].environment.transfer_bytes = 0;
+    cluster.run_for(200);
+    assert_eq!(cluster.nodes[9].environment.results.values().flatten().count(), 20);
 }

@@ -72,7 +72,7 @@ fn outcomes_of_deferred_runs_are_not_held_beyond_the_budget() {
             |run_id| {
                 let reply = Bytes::from(vec![0; 400_000]);
                 let result = Ok(Effects { reply: reply.clone(), ..Effects::default() });
-                let outcome = RunOutcome { deployment: 1, result, log_lines: Vec::new() };
+                let outcome = RunOutcome::new(1, result);
                 node.protocol.handle_run_outcome(&mut node.environment, run_id, outcome);
                 reply
             },

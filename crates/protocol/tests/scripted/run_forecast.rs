@@ -25,18 +25,21 @@ fn forecast_spans_cells_and_omits_duplicates() {
 
 #[test]
 fn forecast_has_held_requests_after_their_predecessor() {
-    let mut cluster = ScriptedCluster::with_active_host();
     let create_publish = |sequence: u64, payload| {
         let kind = SenderKind::Connection { issued_at_s: 0, predecessor: sequence.checked_sub(1) };
         let message_id = Some(MessageId { kind, ..MessageId::new(SenderId(1), sequence) });
         Request { message_id, ..create_call(CELL, "append", payload) }
     };
-    cluster.submit_request(0, create_publish(1, "c"));
-    cluster.submit_request(0, create_publish(2, "d"));
-    cluster.run_for(2);
-    cluster.submit_request(0, create_publish(0, "b"));
-    assert_eq!(cluster.call(0, "append", "e").as_deref(), Ok("abcde"));
-    assert_eq!(cluster.nodes[0].environment.forecast_payloads, b"bcde");
+    // Without a delay, the gap opens and closes within one batch.
+    for delay_ms in [0, 2] {
+        let mut cluster = ScriptedCluster::with_active_host();
+        cluster.submit_request(0, create_publish(1, "c"));
+        cluster.submit_request(0, create_publish(2, "d"));
+        cluster.run_for(delay_ms);
+        cluster.submit_request(0, create_publish(0, "b"));
+        assert_eq!(cluster.call(0, "append", "e").as_deref(), Ok("abcde"));
+        assert_eq!(cluster.nodes[0].environment.forecast_payloads, b"bcde");
+    }
 }
 
 #[test]

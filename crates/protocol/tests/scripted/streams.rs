@@ -108,3 +108,20 @@ fn stream_keeps_its_order_through_a_failover() {
     });
     assert!(latencies[3999] < 2000, "{} ms", latencies[3999]);
 }
+
+#[test]
+fn call_does_not_starve_behind_the_publishes_to_its_cell() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.set_filter(|_, _, message| match message {
+        Message::Request(forwarded) if forwarded.request.get_stream_position().is_some() => {
+            Action::Drop
+        }
+        _ => Action::Deliver,
+    });
+    (1..100).for_each(|sequence| submit_sequence(&mut cluster, sequence, 1));
+    cluster.run_for(400);
+    let start_count = cluster.sum_statistic(|statistics| statistics.writes_total);
+    cluster.submit_request(INGRESS, create_call(CELL, "append", "b"));
+    cluster.run_for(800);
+    assert_eq!(cluster.sum_statistic(|statistics| statistics.writes_total), start_count + 1);
+}

@@ -390,6 +390,89 @@ fn new_pattern_gets_a_one_shot_on_a_timeline_that_only_the_host_knows() {
     assert_eq!(subscriber.list_payloads(), ["after"]);
 }
 
+#[test]
+fn new_pattern_gets_no_earlier_one_shot_from_a_delayed_push() {
+    for host_outage_count in [0, 1] {
+        let mut cluster = ScriptedCluster::with_active_host();
+        cluster.nodes[0].environment.unknown_outage_count = host_outage_count;
+        subscribe(&mut cluster, "test/*");
+        drop_pushes_of_first_node(&mut cluster);
+        emit_one_shot(&mut cluster, "before");
+        cluster.run_for(20);
+        cluster.isolate_nodes(&[]);
+        let mut subscriber =
+            TestSubscriber::subscribe(&mut cluster, 8, 1, create_interest("test/*"));
+        emit_one_shot(&mut cluster, "after");
+        subscriber.read_for(&mut cluster, 1000);
+        assert_eq!(subscriber.list_payloads(), ["after"], "{host_outage_count} outages");
+    }
+}
+
+#[test]
+fn new_pattern_gets_no_earlier_one_shot_after_the_listing_of_a_deposed_host() {
+    for host_outage_count in [0, 1] {
+        let mut cluster = ScriptedCluster::with_active_host();
+        for node in &mut cluster.nodes[1..] {
+            node.environment.unknown_outage_count = host_outage_count;
+        }
+        cluster.isolate_nodes(&[0]);
+        let event = EmittedEvent { is_retained: false, ..create_event("dose", "before") };
+        cluster.execute_request(1, create_emit_call(CELL, [event])).unwrap();
+        cluster.run_for(20);
+        cluster.set_filter(|from, to, message| match message {
+            Message::Register { .. } if from == 0 || to == 0 => Action::Drop,
+            _ => Action::Deliver,
+        });
+        let mut subscriber =
+            TestSubscriber::subscribe(&mut cluster, 0, 0, create_interest("test/*"));
+        cluster.isolate_nodes(&[]);
+        cluster.call(1, "emit", "after").unwrap();
+        subscriber.read_for(&mut cluster, 2000);
+        assert_eq!(subscriber.list_payloads(), ["after"], "{host_outage_count} outages");
+    }
+}
+
+#[test]
+fn outage_costs_little_memory_per_subscription_and_each_gets_the_missed_event() {
+    const SUBSCRIPTION_COUNT: u32 = 20_000;
+    const CELL_COUNT: u32 = 2000;
+    let get_cell = |index| match index % CELL_COUNT {
+        0 => CELL.to_owned(),
+        number => format!("test/{number}"),
+    };
+    let create_cluster = |outage_ms| {
+        let mut cluster = ScriptedCluster::with_active_host();
+        let mut subscriber = subscribe(&mut cluster, CELL);
+        for index in 1..SUBSCRIPTION_COUNT {
+            let interest = Box::new(create_interest(&get_cell(index)));
+            let id = SubscriptionId::new(subscriber.id.subscriber(), index, &interest.cells);
+            send_command(&mut cluster, 8, SubscriptionCommand::Subscribe(id, interest));
+        }
+        subscriber.read_for(&mut cluster, 3000);
+        assert_eq!(subscriber.list_batches().count(), SUBSCRIPTION_COUNT as usize);
+        if outage_ms == 0 {
+            return (cluster, subscriber);
+        }
+        cluster.isolate_nodes(&[8]);
+        for index in 0..CELL_COUNT {
+            cluster.execute_request(0, create_call(&get_cell(index), "emit", "off")).unwrap();
+        }
+        subscriber.read_for(&mut cluster, outage_ms);
+        (cluster, subscriber)
+    };
+    let [idle_bytes, outage_bytes] =
+        [0, 8000].map(|outage_ms| measure_protocol_bytes(create_cluster(outage_ms).0));
+    let added_bytes = (outage_bytes - idle_bytes) / SUBSCRIPTION_COUNT as usize;
+    println!("the outage adds {added_bytes} bytes per subscription");
+    assert!(added_bytes < 200);
+
+    let (mut cluster, mut subscriber) = create_cluster(20_000);
+    cluster.isolate_nodes(&[]);
+    subscriber.read_for(&mut cluster, 5000);
+    let event_count = subscriber.group_payloads().into_values().flatten().count();
+    assert_eq!(event_count, SUBSCRIPTION_COUNT as usize);
+}
+
 /// Node 8 subscribes to `cell_count` cells, and then unsubscribes if `is_unsubscribed`.
 fn create_idle_cluster(cell_count: usize, is_unsubscribed: bool) -> ScriptedCluster {
     let mut cluster = ScriptedCluster::new();

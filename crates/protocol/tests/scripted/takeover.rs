@@ -93,3 +93,66 @@ fn fetching_candidate_grants_the_pre_vote_of_the_invited_holder() {
     assert_eq!(cluster.call(1, "append", "c").as_deref(), Ok("abc"));
     assert_eq!(cluster.sum_statistic(|statistics| statistics.handovers_total), 1);
 }
+
+#[test]
+fn follower_asks_only_a_responsive_host_before_it_relays() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.execute_request(0, create_call(OTHER_CELL, "append", "a")).unwrap();
+    cluster.run_for(2000);
+    let filter_link = |from, to| if (from, to) == (9, 0) { Action::Drop } else { Action::Deliver };
+    cluster.set_filter(move |from, to, _| filter_link(from, to));
+    cluster.call(9, "get", "").unwrap();
+    cluster.set_filter(move |from, to, message| {
+        assert!(!matches!(
+            message,
+            Message::Register { body: RegisterMessage::PreVote { .. }, .. }
+        ));
+        filter_link(from, to)
+    });
+    let result = cluster.execute_request(9, create_call(OTHER_CELL, "get", ""));
+    assert_eq!(get_text(result).as_deref(), Ok("a"));
+}
+
+fn is_large(message: &Message) -> bool {
+    cellswarm_types::codec::encode(message).len() > 10_000
+}
+
+fn create_incompressible_payload() -> Vec<u8> {
+    (0..2500u64).flat_map(|index| index.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes()).collect()
+}
+
+#[test]
+fn host_keeps_its_ballot_while_a_large_change_is_queued_but_not_for_ever() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster
+        .set_filter(|_, _, message| if is_large(message) { Action::Drop } else { Action::Deliver });
+    cluster.submit_request(0, create_call(CELL, "append_quietly", create_incompressible_payload()));
+    cluster.run_for(10_000);
+    assert_eq!(cluster.sum_statistic(|statistics| statistics.resignations_total), 0);
+    cluster.run_for(11_000);
+    assert!(cluster.sum_statistic(|statistics| statistics.resignations_total) > 0);
+}
+
+#[test]
+fn invited_member_that_lacks_the_last_change_does_not_stop_the_cell() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.nodes[0].is_running = false;
+    cluster.call(1, "append", "b").unwrap();
+    cluster.nodes[0].is_running = true;
+    cluster.set_filter(|_, _, message| match message {
+        Message::Register { body: RegisterMessage::Invite { .. }, .. } => Action::Delay,
+        _ => Action::Deliver,
+    });
+    cluster.run_for(3000);
+    let request = create_call(CELL, "append_quietly", create_incompressible_payload());
+    cluster.submit_request(1, request);
+    cluster.set_filter(
+        |_, to, message| if to == 0 && is_large(message) { Action::Drop } else { Action::Deliver },
+    );
+    let ballot = cluster.get_record(1).unwrap().0.promised;
+    cluster.run_for(900);
+    assert_eq!(
+        (cluster.get_record(1).unwrap().0.promised, ballot.proposer),
+        (ballot, get_replica(1))
+    );
+}

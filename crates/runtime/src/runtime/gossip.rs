@@ -72,6 +72,9 @@ impl<E: Engine> Runtime<E> {
         match event {
             TransportEvent::Established { peer, address } => {
                 self.handle_new_session(peer);
+                if let Some(protocol) = &mut self.protocol {
+                    protocol.handle_new_session(self.context.local.now, peer);
+                }
                 if let Some(message) = self.gossip.pending_messages.remove(&address) {
                     self.context.send_to_peer(peer, Priority::Control, 0, &message);
                 }

@@ -16,7 +16,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_membership::{Membership, ProfileError};
-use cellswarm_protocol::{Environment, OverloadPolicy, Protocol, QueueCapacity, ReplicaSummary};
+use cellswarm_protocol::{
+    Environment, OfferedCall, OverloadPolicy, Protocol, ReplicaSummary, Screening,
+};
 use cellswarm_storage::{Command, StorageEvent};
 use cellswarm_transport::{SwarmKey, Transport};
 use cellswarm_types::{CellError, Engine, Request, RunOutcome, Timestamp};
@@ -153,8 +155,8 @@ impl<E: Engine> Runtime<E> {
     }
 
     /// Returns `None` until the swarm is initialized.
-    pub fn get_queue_capacity(&self) -> Option<QueueCapacity> {
-        Some(self.protocol.as_ref()?.get_queue_capacity(self.context.local.now))
+    pub fn screen_calls(&mut self, calls: &[OfferedCall]) -> Option<Screening> {
+        Some(self.protocol.as_mut()?.screen_calls(&mut self.context, calls))
     }
 
     /// After `Ok`, ends in one [`Event::CallCompleted`] within the call's timeout.
@@ -203,6 +205,13 @@ impl<E: Engine> Runtime<E> {
     pub fn handle_run_outcome(&mut self, run_id: u64, outcome: RunOutcome) {
         if let Some(protocol) = &mut self.protocol {
             protocol.handle_run_outcome(&mut self.context, run_id, outcome);
+        }
+    }
+
+    /// Reports whether the link has recently refused a datagram.
+    pub fn set_link_saturation(&mut self, is_saturated: bool) {
+        if let Some(protocol) = &mut self.protocol {
+            protocol.set_link_saturation(is_saturated);
         }
     }
 

@@ -31,6 +31,7 @@ impl<E: Engine> Runtime<E> {
                 tracing::debug!(%peer, %error, "dropped a message");
             }
         }
+        self.context.membership.report_packet(self.context.local.now, peer);
     }
 
     fn dispatch_message(

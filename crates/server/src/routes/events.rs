@@ -13,7 +13,7 @@ use axum::http::HeaderMap;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use cellswarm_api::{EVENT_HEARTBEAT_MS, EventQuery, Scope, paths};
-use cellswarm_control::Resource;
+use cellswarm_control::{Reservation, Resource};
 use cellswarm_node::Subscriber;
 use cellswarm_types::{
     CellError, CellName, CellSelector, ErrorCode, Event, EventBatch, EventPosition, EventStream,
@@ -32,6 +32,8 @@ const LAST_EVENT_ID: &str = "last-event-id";
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(EVENT_HEARTBEAT_MS as u64);
 /// A chunk takes messages until it has this length.
 const CHUNK_BYTES: usize = 4 << 10;
+/// A stream's waiting events need no budget up to this size.
+const EXEMPT_BYTES: usize = 4 << 10;
 
 pub fn create_router() -> ApiRouter {
     ApiRouter::default()
@@ -134,11 +136,24 @@ enum Message {
     },
 }
 
+impl Message {
+    fn estimate_memory_bytes(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Text(text) => text.len(),
+                Self::Event { event, .. } => event.estimate_memory_bytes() - size_of::<Event>(),
+            }
+    }
+}
+
 struct Subscription {
     caller: Caller,
     subscriber: Subscriber,
     format: StreamFormat,
     messages: VecDeque<Message>,
+    /// The memory of `messages`.
+    message_bytes: usize,
+    reservation: Reservation,
 }
 
 fn create_unavailable_error(cell: Option<CellName>) -> CellError {
@@ -158,7 +173,15 @@ impl Subscription {
         let (start, timeout) = (interest.start, caller.deadline.get_remaining_time());
         subscriber.subscribe(interest);
         let budget = caller.credential.memory.responses.clone();
-        let mut subscription = Self { caller, subscriber, format, messages: VecDeque::new() };
+        let reservation = budget.create_reservation(EXEMPT_BYTES);
+        let mut subscription = Self {
+            caller,
+            subscriber,
+            format,
+            messages: VecDeque::new(),
+            message_bytes: 0,
+            reservation,
+        };
         let result = tokio::time::timeout(timeout, subscription.wait_until_started(start)).await;
         result.map_err(|_| create_unavailable_error(None))??;
         // An error closes the connection, and the client resumes after the last ID that it received.
@@ -173,10 +196,13 @@ impl Subscription {
         loop {
             let update = self.subscriber.receive_update().await?.kind;
             if let UpdateKind::Checkpoint { resume_time } = update {
-                self.messages.push_front(Message::Text(format_position(resume_time)));
+                self.queue_messages([Message::Text(format_position(resume_time))]);
+                // The position precedes the events that have arrived meanwhile.
+                self.messages.rotate_right(1);
                 return Ok(());
             }
             self.queue_update(update)?;
+            self.reserve_memory()?;
             if self.format == StreamFormat::OneCell || start != EventPosition::Now {
                 return Ok(());
             }
@@ -203,6 +229,7 @@ impl Subscription {
     async fn wait_for_chunk(&mut self) -> Result<String, CellError> {
         loop {
             let chunk = self.take_chunk();
+            self.reserve_memory()?;
             if !chunk.is_empty() {
                 return Ok(chunk);
             }
@@ -212,9 +239,18 @@ impl Subscription {
         }
     }
 
+    fn reserve_memory(&mut self) -> Result<(), CellError> {
+        if self.reservation.try_resize(self.message_bytes + self.subscriber.count_received_bytes())
+        {
+            return Ok(());
+        }
+        Err(ErrorCode::Overloaded.with_message("this token's memory for unread responses and events is in use; resume the stream with Last-Event-ID"))
+    }
+
     fn take_chunk(&mut self) -> String {
         let mut chunk = String::new();
         while let Some(message) = self.messages.pop_front_if(|_| chunk.len() < CHUNK_BYTES) {
+            self.message_bytes -= message.estimate_memory_bytes();
             match message {
                 Message::Text(text) => chunk += &text,
                 Message::Event { cell, event, expires_at } => {
@@ -229,6 +265,13 @@ impl Subscription {
             }
         }
         chunk
+    }
+
+    fn queue_messages(&mut self, messages: impl IntoIterator<Item = Message>) {
+        for message in messages {
+            self.message_bytes += message.estimate_memory_bytes();
+            self.messages.push_back(message);
+        }
     }
 
     fn queue_update(&mut self, update: UpdateKind) -> Result<(), CellError> {
@@ -251,21 +294,22 @@ impl Subscription {
             UpdateKind::Unavailable { cell } => return Err(create_unavailable_error(cell)),
             UpdateKind::Checkpoint { resume_time } => format_position(resume_time),
         };
-        self.messages.push_back(Message::Text(text));
+        self.queue_messages([Message::Text(text)]);
         Ok(())
     }
 
     fn queue_batch(&mut self, EventBatch { cell, events, mut gap, cursor, .. }: EventBatch) {
         let position =
             (events.is_empty() && self.format == StreamFormat::OneCell).then_some(cursor);
-        let format_gap = |token| Message::Text(self.format.format_gap(&cell, token));
+        let format = self.format;
+        let format_gap = |token| Message::Text(format.format_gap(&cell, token));
         for event in events {
             // A client drops the events that follow a gap with a higher token.
-            self.messages.extend(gap.take_if(|token| *token < event.token).map(format_gap));
+            self.queue_messages(gap.take_if(|token| *token < event.token).map(format_gap));
             let expires_at = self.subscriber.get_expiry_time(&event);
-            self.messages.push_back(Message::Event { cell: cell.clone(), event, expires_at });
+            self.queue_messages([Message::Event { cell: cell.clone(), event, expires_at }]);
         }
-        self.messages.extend(gap.map(format_gap));
-        self.messages.extend(position.map(|cursor| Message::Text(format_position(cursor))));
+        self.queue_messages(gap.map(format_gap));
+        self.queue_messages(position.map(|cursor| Message::Text(format_position(cursor))));
     }
 }

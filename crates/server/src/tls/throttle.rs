@@ -10,7 +10,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use cellswarm_types::{RateBucket, Timestamp};
-use tokio::sync::Mutex;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 /// Handshakes get one part in this many of the event loop's time.
@@ -22,13 +23,25 @@ const MAX_CHARGED_STEP_DURATION: Duration = Duration::from_millis(50);
 
 pub struct HandshakeThrottle {
     start_time: Instant,
-    /// The lock is fair, so it also queues the steps; the connection limit bounds that queue.
     bucket: Mutex<RateBucket>,
+    /// Has one permit, which goes to the newest waiting step. In order of arrival, each client of a
+    /// long queue would time out before its turn. The connection limit bounds that queue.
+    turn: Notify,
+}
+
+struct TurnGuard<'a>(&'a Notify);
+
+impl Drop for TurnGuard<'_> {
+    fn drop(&mut self) {
+        self.0.notify_last();
+    }
 }
 
 impl Default for HandshakeThrottle {
     fn default() -> Self {
-        Self { start_time: Instant::now(), bucket: Mutex::default() }
+        let turn = Notify::new();
+        turn.notify_last();
+        Self { start_time: Instant::now(), bucket: Mutex::default(), turn }
     }
 }
 
@@ -45,16 +58,19 @@ impl HandshakeThrottle {
     }
 
     async fn run_step<F: Future>(&self, mut handshake: Pin<&mut F>) -> Poll<F::Output> {
-        let mut bucket = self.bucket.lock().await;
+        self.turn.notified().await;
+        let _turn = TurnGuard(&self.turn);
         let to_timestamp = |time| Timestamp(0) + (time - self.start_time);
-        let debt = bucket.get_debt(to_timestamp(Instant::now()));
+        let debt = self.bucket.lock().get_debt(to_timestamp(Instant::now()));
         if let Some(delay) = debt.checked_sub(BURST_DURATION * TIME_SHARE_DIVISOR) {
             sleep(delay).await;
         }
         let start_time = Instant::now();
         let result = poll_fn(|context| Poll::Ready(handshake.as_mut().poll(context))).await;
         let step_duration = start_time.elapsed().min(MAX_CHARGED_STEP_DURATION);
-        bucket.charge_cost(to_timestamp(start_time), step_duration * TIME_SHARE_DIVISOR);
+        self.bucket
+            .lock()
+            .charge_cost(to_timestamp(start_time), step_duration * TIME_SHARE_DIVISOR);
         result
     }
 }
@@ -86,6 +102,19 @@ mod tests {
         .await;
         let throttled_duration = step_duration * (handshake_count - 1) - BURST_DURATION;
         assert!(start_time.elapsed() >= throttled_duration * TIME_SHARE_DIVISOR);
+    }
+
+    #[tokio::test]
+    async fn newest_waiting_handshake_goes_first() {
+        let (throttle, order) = (&HandshakeThrottle::default(), &Mutex::new(Vec::new()));
+        join_all((0..5).map(|index| {
+            throttle.run_handshake(async move {
+                order.lock().push(index);
+                std::thread::sleep(MAX_CHARGED_STEP_DURATION * u32::from(index == 0));
+            })
+        }))
+        .await;
+        assert_eq!(*order.lock(), [0, 1, 4, 3, 2]);
     }
 
     #[tokio::test]

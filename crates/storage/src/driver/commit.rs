@@ -12,10 +12,10 @@ use super::load::Load;
 use super::{Command, Context, RETRY_INTERVAL, StorageEvent};
 use crate::log_writer::LogWriter;
 use crate::sync_policy::FLASH_PAGE_BYTES;
-use crate::{StorageError, SyncPolicy, WearBudget};
+use crate::{StorageError, SyncPolicy, WearBudget, lock_mutex};
 
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
-const LOAD_POLL_INTERVAL: Duration = Duration::from_micros(500);
+const MIN_YIELD_DURATION: Duration = Duration::from_micros(500);
 const MAX_YIELD_DURATION: Duration = Duration::from_millis(100);
 /// The capacity that a batch keeps after a burst.
 const RETAINED_COMMAND_COUNT: usize = 2048;
@@ -28,6 +28,7 @@ pub(super) struct CommitLoop {
     maintenance_thread: Thread,
     start_time: Instant,
     batch: Vec<Command>,
+    has_unsynced_event: bool,
     last_commit_duration: Duration,
 }
 
@@ -49,6 +50,7 @@ impl CommitLoop {
             maintenance_thread,
             start_time,
             batch,
+            has_unsynced_event: false,
             last_commit_duration: Duration::ZERO,
         }
     }
@@ -71,13 +73,13 @@ impl CommitLoop {
     }
 
     fn execute_commands(&mut self) {
-        self.context.queue.take_commands(&mut self.batch);
+        self.has_unsynced_event |= self.context.queue.take_commands(&mut self.batch);
         for command in self.batch.drain(..) {
             match command {
                 Command::Append(record) => drop(self.writer.append_record(&record)),
                 Command::Load { cell, load_id } => {
                     let load = Load { cell, load_id, chain: self.writer.find_chain(cell) };
-                    self.context.pending_load_count.fetch_add(1, Ordering::Relaxed);
+                    *lock_mutex(&self.context.pending_load_count) += 1;
                     self.load_sender.send(load).expect("the load thread outlives its sender");
                 }
             }
@@ -91,8 +93,13 @@ impl CommitLoop {
             return self.context.queue.wait_for_commands(1, Duration::MAX);
         }
         let now = Timestamp::default() + self.start_time.elapsed();
-        let delay = self.policy.get_sync_delay(now, unsynced_bytes);
+        let delay = if self.has_unsynced_event {
+            self.policy.get_event_sync_delay(now, unsynced_bytes)
+        } else {
+            self.policy.get_sync_delay(now, unsynced_bytes)
+        };
         if delay.is_zero() {
+            self.has_unsynced_event = false;
             self.policy.handle_sync(now, unsynced_bytes);
             self.yield_to_loads();
             self.commit_records();
@@ -104,12 +111,12 @@ impl CommitLoop {
 
     /// A card serves one request at a time, so back-to-back syncs would let through one read each.
     fn yield_to_loads(&self) {
-        let start_time = Instant::now();
-        while self.context.pending_load_count.load(Ordering::Relaxed) > 0
-            && start_time.elapsed() + LOAD_POLL_INTERVAL
-                <= MAX_YIELD_DURATION.min(self.last_commit_duration / 2)
-        {
-            std::thread::sleep(LOAD_POLL_INTERVAL);
+        let timeout = MAX_YIELD_DURATION.min(self.last_commit_duration / 2);
+        if timeout >= MIN_YIELD_DURATION {
+            let count = lock_mutex(&self.context.pending_load_count);
+            drop(
+                self.context.loads_finished.wait_timeout_while(count, timeout, |count| *count > 0),
+            );
         }
     }
 
@@ -124,8 +131,8 @@ impl CommitLoop {
 
     fn report_commit(&self, position: LogPosition, duration: Duration) {
         self.context.emit_event(StorageEvent::Synced { position, duration });
+        self.context.log_fill_ppm.store(self.writer.get_fill_ppm() as usize, Ordering::Relaxed);
         if self.context.shared.lock_state().needs_checkpoint() {
-            self.context.log_fill_ppm.store(self.writer.get_fill_ppm() as usize, Ordering::Relaxed);
             self.maintenance_thread.unpark();
         }
         let mut statistics = self.context.shared.directory.lock_statistics();

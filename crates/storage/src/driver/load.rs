@@ -1,6 +1,5 @@
 //! The load thread: reads values from the locations that the commit thread resolved.
 
-use std::sync::atomic::Ordering;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
@@ -9,6 +8,7 @@ use cellswarm_types::{CellId, LogRecord};
 
 use super::{Context, MAX_QUEUED_LOAD_COUNT, RETRY_INTERVAL, StorageEvent};
 use crate::chain::{Chain, prefetch_entries};
+use crate::lock_mutex;
 
 /// A value that stays unreadable for this many attempts is lost, which is corruption.
 const MAX_ATTEMPT_COUNT: u32 = 60;
@@ -49,7 +49,12 @@ pub(super) fn run_loads(context: &Context, receiver: &Receiver<Load>) {
             _ = prefetch_entries(chains, &mut report_progress);
             for load in loads.drain(..count.max(1)) {
                 run_load(context, load, &mut report_progress);
-                context.pending_load_count.fetch_sub(1, Ordering::Relaxed);
+                let mut pending_count = lock_mutex(&context.pending_load_count);
+                *pending_count -= 1;
+                if *pending_count == 0 {
+                    drop(pending_count);
+                    context.loads_finished.notify_one();
+                }
             }
         }
     }
@@ -74,7 +79,7 @@ fn run_load(
 ) {
     let shared = &context.shared;
     for attempt_count in 1..=MAX_ATTEMPT_COUNT {
-        let mut result = chain.clone().load_value(&mut report_progress);
+        let mut result = chain.load_value(&mut report_progress);
         if attempt_count == MAX_ATTEMPT_COUNT {
             result = result.map_err(|error| shared.directory.create_corruption_error("", error));
         }

@@ -23,17 +23,17 @@ pub(super) fn run_maintenance(context: &Context, mut maintenance: Maintenance) {
             context.signal_failure(maintenance.record_synced_position());
             position_deadline = Instant::now() + POSITION_INTERVAL;
         } else if maintenance.has_work() {
+            let get_log_fill =
+                || context.log_fill_ppm.load(Ordering::Relaxed) as f64 / FULL_PPM as f64;
             let mut report_progress = |progress| {
                 if context.is_log_closed.load(Ordering::Acquire) {
                     return false;
                 }
-                let log_fill =
-                    context.log_fill_ppm.load(Ordering::Relaxed) as f64 / FULL_PPM as f64;
-                pacer.pause_if_ahead(progress, log_fill);
+                pacer.pause_if_ahead(progress, get_log_fill());
                 Instant::now() < position_deadline
             };
             for cell in context
-                .signal_failure(maintenance.run_step(&mut report_progress))
+                .signal_failure(maintenance.run_step(get_log_fill(), &mut report_progress))
                 .unwrap_or_default()
             {
                 context.emit_event(StorageEvent::ValueDamaged { cell });

@@ -11,11 +11,13 @@ mod queue;
 
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Condvar, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use cellswarm_types::{CellId, LoadedValue, LogPosition, LogRecord, RecordUpdate};
+use cellswarm_types::{
+    CellId, LoadedValue, LogPosition, LogRecord, RecordUpdate, Section, list_changed_sections,
+};
 
 use self::commit::CommitLoop;
 use self::queue::CommandQueue;
@@ -37,6 +39,15 @@ pub enum Command {
 }
 
 impl Command {
+    /// True if the command stores an event, for which a device may be waiting.
+    fn has_event(&self) -> bool {
+        matches!(
+            self,
+            Self::Append(LogRecord::Update { update: RecordUpdate::Accept { delta, .. }, .. })
+                if list_changed_sections(delta).any(|section| section == Section::Events)
+        )
+    }
+
     /// Returns the length of the value or delta that the command holds.
     pub fn get_payload_bytes(&self) -> usize {
         match self {
@@ -97,11 +108,13 @@ struct Context {
     shared: Arc<Shared>,
     queue: CommandQueue,
     callback: Mutex<Box<dyn FnMut(StorageEvent) + Send>>,
-    /// How full the active log file is, in millionths. It is updated only during a checkpoint.
+    /// How full the active log file is, in millionths.
     log_fill_ppm: AtomicUsize,
     /// True once the commit thread has made its last commit.
     is_log_closed: AtomicBool,
-    pending_load_count: AtomicUsize,
+    pending_load_count: Mutex<usize>,
+    /// Notified when `pending_load_count` reaches 0.
+    loads_finished: Condvar,
 }
 
 impl Context {
@@ -134,7 +147,8 @@ impl Driver {
             queue: CommandQueue::new(options.queue_bytes),
             callback: Mutex::new(Box::new(callback)),
             log_fill_ppm: AtomicUsize::new(0),
-            pending_load_count: AtomicUsize::new(0),
+            pending_load_count: Mutex::new(0),
+            loads_finished: Condvar::new(),
             is_log_closed: AtomicBool::new(false),
         });
         let mut driver = Self { context: context.clone(), threads: Vec::new() };

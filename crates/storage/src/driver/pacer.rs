@@ -3,6 +3,8 @@
 
 use std::time::{Duration, Instant};
 
+use crate::maintenance::Progress;
+
 /// A checkpoint is due to finish when the next log file is this full.
 const FINAL_FILL_FRACTION: f64 = 0.8;
 /// A checkpoint that is ahead of that schedule works for this long between two pauses.
@@ -19,8 +21,8 @@ impl CheckpointPacer {
         Self { slice_start_time: Instant::now() }
     }
 
-    /// Sleeps if a pause is due. Both parameters are fractions of 1.
-    pub fn pause_if_ahead(&mut self, progress: f64, log_fill: f64) {
+    /// Sleeps if a pause is due. `log_fill` is a fraction of 1.
+    pub fn pause_if_ahead(&mut self, progress: Progress, log_fill: f64) {
         if let Some(pause) = compute_pause(self.slice_start_time.elapsed(), progress, log_fill) {
             std::thread::sleep(pause);
             self.slice_start_time = Instant::now();
@@ -29,9 +31,12 @@ impl CheckpointPacer {
 }
 
 /// The pause grows with `work_duration`, so that commits get a slow device half of the time.
-fn compute_pause(work_duration: Duration, progress: f64, log_fill: f64) -> Option<Duration> {
-    (work_duration >= WORK_SLICE && progress * FINAL_FILL_FRACTION >= log_fill)
-        .then(|| work_duration.clamp(MIN_PAUSE, MAX_PAUSE))
+fn compute_pause(work_duration: Duration, progress: Progress, log_fill: f64) -> Option<Duration> {
+    let is_ahead = match progress {
+        Progress::Checkpoint { fraction } => fraction * FINAL_FILL_FRACTION >= log_fill,
+        Progress::Merge { is_behind } => !is_behind,
+    };
+    (work_duration >= WORK_SLICE && is_ahead).then(|| work_duration.clamp(MIN_PAUSE, MAX_PAUSE))
 }
 
 #[cfg(test)]
@@ -46,7 +51,8 @@ mod tests {
             (elapsed, slice) = (elapsed + entry_duration, slice + entry_duration);
             max_slice = max_slice.max(slice);
             let log_fill = elapsed.div_duration_f64(fill_duration);
-            if let Some(pause) = compute_pause(slice, f64::from(index) / 1e5, log_fill) {
+            let progress = Progress::Checkpoint { fraction: f64::from(index) / 1e5 };
+            if let Some(pause) = compute_pause(slice, progress, log_fill) {
                 (elapsed, slice) = (elapsed + pause, Duration::ZERO);
             }
         }

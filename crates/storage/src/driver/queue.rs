@@ -15,6 +15,7 @@ struct QueueState {
     payload_bytes: usize,
     /// While the consumer waits: the length of log entries at which it must wake.
     wake_threshold_bytes: Option<usize>,
+    has_event: bool,
     is_wake_requested: bool,
     is_closed: bool,
 }
@@ -22,7 +23,7 @@ struct QueueState {
 impl QueueState {
     fn is_ready(&self, threshold_bytes: usize) -> bool {
         let entry_bytes = self.payload_bytes + ENTRY_OVERHEAD_BYTES * self.commands.len();
-        self.is_wake_requested || self.is_closed || entry_bytes >= threshold_bytes
+        self.has_event || self.is_wake_requested || self.is_closed || entry_bytes >= threshold_bytes
     }
 }
 
@@ -49,6 +50,7 @@ impl CommandQueue {
         }
         let payload_bytes: usize = commands.iter().map(Command::get_payload_bytes).sum();
         let has_load = commands.iter().any(|command| matches!(command, Command::Load { .. }));
+        let has_event = commands.iter().any(Command::has_event);
         self.update_state(|state| {
             let queued_bytes = state.payload_bytes + size_of_val(&state.commands[..]);
             if queued_bytes >= self.capacity_bytes {
@@ -57,6 +59,7 @@ impl CommandQueue {
             state.commands.append(commands);
             state.payload_bytes += payload_bytes;
             state.is_wake_requested |= has_load;
+            state.has_event |= has_event;
             Ok(())
         })
     }
@@ -93,8 +96,8 @@ impl CommandQueue {
         result
     }
 
-    /// Blocks until `threshold_bytes` of log entries or a load are queued, a wake-up is requested,
-    /// or `timeout` elapses.
+    /// Blocks until `threshold_bytes` of log entries, a load or an event are queued, a wake-up is
+    /// requested, or `timeout` elapses.
     pub fn wait_for_commands(&self, threshold_bytes: usize, timeout: Duration) {
         let mut state = lock_mutex(&self.state);
         state.wake_threshold_bytes = Some(threshold_bytes);
@@ -107,9 +110,11 @@ impl CommandQueue {
     }
 
     /// Exchanges the queued commands for the empty `batch`, so that both allocations are reused.
-    pub fn take_commands(&self, batch: &mut Vec<Command>) {
+    /// Returns true if one of them has an event.
+    pub fn take_commands(&self, batch: &mut Vec<Command>) -> bool {
         let mut state = lock_mutex(&self.state);
         state.payload_bytes = 0;
         std::mem::swap(&mut state.commands, batch);
+        std::mem::take(&mut state.has_event)
     }
 }

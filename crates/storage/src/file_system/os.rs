@@ -39,7 +39,11 @@ impl OsFileSystem {
     fn open_handle(&self, name: &str, is_new: bool) -> io::Result<Box<dyn File>> {
         let mut options = fs::File::options();
         options.read(true).write(true).create_new(is_new).mode(0o600);
-        Ok(Box::new(OsFile(options.open(self.path.join(name))?)))
+        let file = options.open(self.path.join(name))?;
+        // Scans do their own read-ahead. The kernel's would evict cached pages for unrelated cells.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+        Ok(Box::new(OsFile(file)))
     }
 }
 

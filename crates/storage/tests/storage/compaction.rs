@@ -35,6 +35,36 @@ fn write_value_and_deltas(
 }
 
 #[test]
+fn checkpoints_continue_during_a_long_merge_and_the_file_count_stays_bounded() {
+    let disk = Arc::new(MemoryFileSystem::default());
+    let options = StoreOptions { max_snapshot_count: 16, ..StoreOptions::new_small(1) };
+    let (mut store, _) = Store::open(disk.clone(), options.clone()).unwrap();
+    let mut value = Value::default();
+    value[Section::State].set(b"key", Some(vec![7; 100].into()));
+    let mut max_file_count = 0;
+    for index in 0..3000 {
+        let header = Box::new(create_header(index));
+        store.append_record(&LogRecord::Replace { header, value: value.encode() });
+        store.sync_log().unwrap();
+        (0..3).for_each(|_| drop(store.run_maintenance_step().unwrap()));
+        let names = disk.list_files().unwrap();
+        max_file_count =
+            names.iter().filter(|name| name.contains("snapshot")).count().max(max_file_count);
+    }
+    // Without checkpoints beside it, a merge would have at most 17 inputs and its output.
+    assert!((19..=28).contains(&max_file_count), "{max_file_count} snapshot files");
+    drop(store);
+    let (store, recovered) = Store::open(disk, options).unwrap();
+    assert_eq!(recovered.cells.len(), 3000);
+    assert!(
+        recovered
+            .cells
+            .keys()
+            .all(|&cell| store.load_value(cell).unwrap().as_ref() == Some(&value))
+    );
+}
+
+#[test]
 fn checkpoints_do_not_rewrite_a_large_value_for_small_deltas() {
     let (mut store, _) = open_store(&MemoryFileSystem::default(), 1).unwrap();
     let (cell, value) = write_value_and_deltas(&mut store, 64 << 10, 500);

@@ -1,6 +1,10 @@
 //! Process crashes, power losses and disk faults at every step of seeded workloads.
 
-use cellswarm_storage::{DiskFault, MemoryFileSystem, StorageResult};
+use std::sync::Arc;
+
+use cellswarm_storage::{
+    DiskFault, FileSystem, MemoryFileSystem, StorageResult, Store, StoreOptions,
+};
 use cellswarm_types::ReplicaId;
 use rand::RngExt;
 
@@ -52,6 +56,47 @@ fn recovers_from_power_loss_at_every_step() {
                 lose_power(&test.disk, test.model.random.random::<u64>() ^ step_count);
                 test.run_boot(operation_count).unwrap();
             }
+        }
+    }
+}
+
+#[test]
+fn survives_each_fault_at_every_step_of_a_long_merge_beside_checkpoints() {
+    let options = StoreOptions {
+        log_bytes: 768,
+        step_bytes: 256,
+        max_snapshot_count: 6,
+        ..StoreOptions::new_small(1)
+    };
+    for (seed, fault) in (0..).zip(FAULTS) {
+        for step_count in 0.. {
+            println!("{fault:?} at step {step_count}");
+            let (disk, mut model) = (MemoryFileSystem::default(), Model::new(seed));
+            let open_store = || Store::open(Arc::new(disk.clone()), options.clone()).unwrap();
+            let (mut store, _) = open_store();
+            disk.schedule_fault(Some(fault), step_count);
+            let mut max_file_count = 0;
+            let result = (0..1200).try_for_each(|_| {
+                let names = disk.list_files().unwrap();
+                let file_count = names.iter().filter(|name| name.contains("snapshot")).count();
+                max_file_count = file_count.max(max_file_count);
+                model.run_operation(&mut store)
+            });
+            if result.is_ok() {
+                // Beyond the inputs and the output of a merge, two checkpoints have started.
+                assert!(max_file_count >= options.max_snapshot_count + 3, "{max_file_count} files");
+                break;
+            }
+            disk.set_fault(None);
+            if fault != DiskFault::ReadOnly {
+                model.synced_position = store.resume().unwrap();
+                (0..200).for_each(|_| model.run_operation(&mut store).unwrap());
+            }
+            drop(store);
+            lose_power(&disk, step_count);
+            let (store, recovered) = open_store();
+            assert_eq!(recovered.retired_replicas, [], "a crash caused {:?}", recovered.origin);
+            model.verify_recovery(&store, &recovered);
         }
     }
 }

@@ -46,3 +46,17 @@ fn unlimited_budget_never_waits() {
     let mut policy = SyncPolicy::new(WearBudget::UNLIMITED);
     assert_eq!(list_commit_times(&mut policy, Timestamp(0)), [0; 5]);
 }
+
+#[test]
+fn commits_with_events_start_early_and_stay_within_the_budget() {
+    for (rate, expected_ms) in [(PADDING_BYTES_PER_DAY, [0, 1, 51, 101]), (1, [0, 100, 200, 300])] {
+        let (mut policy, mut now) = (create_policy(rate, 0), Timestamp(0));
+        let times_ms = [(); 4].map(|()| {
+            now = now + policy.get_event_sync_delay(now, 96);
+            policy.handle_sync(now, 96);
+            assert!(policy.get_sync_delay(now, 96) <= WearBudget::MAX_DELAY);
+            now.0 / 1000
+        });
+        assert_eq!(times_ms, expected_ms);
+    }
+}

@@ -58,7 +58,14 @@ impl Transport {
         channels.flat_map(|channel| &channel.sender).any(|sender| sender.contains_key(transfer_key))
     }
 
-    /// Cancels a message with `transfer_key` for which `peer` has had no capacity so far. Returns
+    /// Returns the bytes of fragmented `Live` messages that `peer` has not acknowledged.
+    pub fn count_transfer_bytes(&self, peer: ReplicaId) -> usize {
+        let channel = self.peers.get(&peer).map(|peer| &peer.channels[Priority::Live as usize]);
+        let sender = channel.and_then(|channel| channel.sender.as_deref());
+        sender.map_or(0, TransferSender::count_unacknowledged_bytes)
+    }
+
+    /// Cancels a message with `transfer_key` for which either end has had no capacity so far. Returns
     /// false if there is none.
     pub fn cancel_deferred_transfer(
         &mut self,

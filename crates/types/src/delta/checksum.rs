@@ -13,22 +13,28 @@ impl Checksum {
         let mut checksum = Self::default();
         for section in Section::ALL {
             for (key, entry) in value[section].iter() {
-                checksum.replace_entry(section, key, None, Some(entry));
+                checksum.replace_hash(0, KeyHash::new(section, key).hash_entry(Some(entry)));
             }
         }
         checksum
     }
 
-    pub fn replace_entry(
-        &mut self,
-        section: Section,
-        key: &[u8],
-        original: Option<&[u8]>,
-        current: Option<&[u8]>,
-    ) {
-        let seed = xxh3_64_with_seed(key, section as u64);
-        let hash_entry = |entry| xxh3_64_with_seed(entry, seed) as u32;
-        self.0 = self.0.wrapping_sub(original.map_or(0, hash_entry));
-        self.0 = self.0.wrapping_add(current.map_or(0, hash_entry));
+    pub fn replace_hash(&mut self, original_hash: u32, current_hash: u32) {
+        self.0 = self.0.wrapping_sub(original_hash).wrapping_add(current_hash);
+    }
+}
+
+/// The hash of a section and a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct KeyHash(u64);
+
+impl KeyHash {
+    pub fn new(section: Section, key: &[u8]) -> Self {
+        Self(xxh3_64_with_seed(key, section as u64))
+    }
+
+    /// Returns what `entry` adds to a [`Checksum`] if it is stored at this key.
+    pub fn hash_entry(self, entry: Option<&[u8]>) -> u32 {
+        entry.map_or(0, |entry| xxh3_64_with_seed(entry, self.0) as u32)
     }
 }

@@ -10,18 +10,23 @@
 //! A delta has no header, so the concatenation of consecutive deltas is itself a delta.
 //! Each delta ends with a checksum, unless it is empty or was stored in format 1 or 2.
 
+mod change;
 mod checksum;
 mod format_1;
+mod packing;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use bytes::Bytes;
-use checksum::Checksum;
+pub use change::list_changed_sections;
+use checksum::{Checksum, KeyHash};
+pub use packing::DeltaPacker;
 use smallvec::SmallVec;
 
 use crate::codec::{DecodeError, LengthField, decode_next, encode_into};
-use crate::patch::{apply_patch, create_patch};
+use crate::page::get_key_prefix;
+use crate::patch::{apply_patch_into, create_patch_into, create_range_patch_into};
 use crate::{RangeWrite, Section, Table, Value};
 
 const KEY_LENGTH: LengthField = LengthField { shift: 5, max_value: 7 };
@@ -34,41 +39,112 @@ const DELETE_KIND: u8 = 3 << 3;
 /// A change of format 1 has no key length in its header, so no change starts with this byte.
 const CHECKSUM_HEADER: u8 = FORMAT_1_KIND | 1 << KEY_LENGTH.shift;
 const MALFORMED_DELTA: DecodeError = DecodeError("delta");
+/// A shorter entry is cheap to copy and to hash.
+const MIN_LONG_ENTRY_BYTES: usize = 1024;
+/// A longer range write is compared with the entry, to omit its unchanged bytes.
+const MAX_SHORT_WRITE_BYTES: usize = 64;
 
 type Key = SmallVec<[u8; 16]>;
+
+/// Ordered by section and key. The prefix decides most comparisons.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct ChangedKey {
+    section: Section,
+    prefix: u64,
+    key: Key,
+}
+
+impl ChangedKey {
+    fn new(section: Section, key: &[u8]) -> Self {
+        Self { section, prefix: get_key_prefix(key), key: Key::from_slice(key) }
+    }
+}
+
+/// An entry as of the previous delta.
+#[derive(Debug)]
+enum Original {
+    Entry(Option<Bytes>),
+    /// Only the `bytes` at `offset` have been overwritten.
+    Range {
+        offset: usize,
+        bytes: Box<[u8]>,
+    },
+}
+
+impl Original {
+    /// Turns a range into the whole entry. `edited` is the entry after the write of that range.
+    fn restore_entry(&mut self, edited: Option<&[u8]>) {
+        if let Self::Range { offset, bytes } = self {
+            let mut entry = edited.expect("an edited entry exists").to_vec();
+            entry[*offset..][..bytes.len()].copy_from_slice(bytes);
+            *self = Self::Entry(Some(entry.into()));
+        }
+    }
+}
 
 /// Records the first previous value of each changed key, so that many writes merge into one change.
 /// A builder serves one value, and must perform every change of it.
 #[derive(Debug, Default)]
 pub struct DeltaBuilder {
-    originals: BTreeMap<(Section, Key), Option<Bytes>>,
+    originals: BTreeMap<ChangedKey, Original>,
     /// The checksum of the value as of the previous delta, if there was one.
     checksum: Option<Checksum>,
+    /// The long entry that changed last, and its hash as of the previous delta. One short write
+    /// to it needs neither a copy of the entry nor a comparison.
+    long_entry: Option<(KeyHash, u32)>,
 }
 
 impl DeltaBuilder {
     /// Performs [`Table::set`] on a section of `value`, and records the change.
     pub fn set(&mut self, value: &mut Value, section: Section, key: &[u8], entry: Option<Bytes>) {
         let previous = value[section].set(key, entry);
-        self.originals.entry((section, Key::from_slice(key))).or_insert(previous);
+        self.originals
+            .entry(ChangedKey::new(section, key))
+            .and_modify(|original| original.restore_entry(previous.as_deref()))
+            .or_insert(Original::Entry(previous));
     }
 
     /// Applies `write` to the state of `value`, and records the change.
     pub fn write_range(&mut self, value: &mut Value, write: &RangeWrite) {
         let state = &mut value[Section::State];
-        let original = self.originals.entry((Section::State, Key::from_slice(&write.key)));
-        original.or_insert_with(|| state.get(&write.key).map(Bytes::copy_from_slice));
+        let original = self.originals.entry(ChangedKey::new(Section::State, &write.key));
+        let entry = state.get(&write.key);
+        original.and_modify(|original| original.restore_entry(entry)).or_insert_with(
+            || match entry.zip(self.long_entry) {
+                Some((entry, (key_hash, _)))
+                    if write.data.len() <= MAX_SHORT_WRITE_BYTES
+                        && key_hash == KeyHash::new(Section::State, &write.key) =>
+                {
+                    let bytes = entry[write.offset..][..write.data.len()].into();
+                    Original::Range { offset: write.offset, bytes }
+                }
+                _ => Original::Entry(entry.map(Bytes::copy_from_slice)),
+            },
+        );
         write.apply_to_table(state);
     }
 
     /// Returns the delta of all changes to `value` since the previous call.
     pub fn take_delta(&mut self, value: &Value) -> Bytes {
-        let mut output = Vec::with_capacity(96);
-        for ((section, key), original) in std::mem::take(&mut self.originals) {
-            let table = &value[section];
-            let (original, current) = (original.as_deref(), table.get(&key));
+        let (mut output, mut patch) =
+            (Vec::with_capacity(48 + 24 * self.originals.len()), Vec::with_capacity(64));
+        let long_entry = self.long_entry;
+        for (ChangedKey { section, key, .. }, original) in std::mem::take(&mut self.originals) {
+            let (previous_key, current) = value[section].get_with_previous_key(&key);
+            let prefix = shorten_key(previous_key, &key);
             if let Some(checksum) = &mut self.checksum {
-                checksum.replace_entry(section, &key, original, current);
+                let key_hash = KeyHash::new(section, &key);
+                let original_hash = match (long_entry, &original) {
+                    (Some((long_key_hash, hash)), _) if long_key_hash == key_hash => hash,
+                    (_, Original::Entry(entry)) => key_hash.hash_entry(entry.as_deref()),
+                    (_, Original::Range { .. }) => unreachable!("only `long_entry` has a range"),
+                };
+                let current_hash = key_hash.hash_entry(current);
+                checksum.replace_hash(original_hash, current_hash);
+                self.long_entry.take_if(|(long_key_hash, _)| *long_key_hash == key_hash);
+                if current.is_some_and(|entry| entry.len() >= MIN_LONG_ENTRY_BYTES) {
+                    self.long_entry = Some((key_hash, current_hash));
+                }
             }
             let mut write_change = |kind: u8, key: &[u8], operand: Option<&[u8]>| {
                 output.push(KEY_LENGTH.get_bits(key.len()) | kind | section as u8);
@@ -80,12 +156,20 @@ impl DeltaBuilder {
                 }
             };
             match (original, current) {
-                (original, current) if original == current => {}
-                (_, None) => write_change(DELETE_KIND, shorten_key(table, &key), None),
-                (None, Some(current)) => write_change(PUT_KIND, &key, Some(current)),
-                (Some(original), Some(current)) => {
-                    let (prefix, patch) =
-                        (shorten_key(table, &key), create_patch(original, current));
+                (Original::Entry(original), current) if original.as_deref() == current => {}
+                (_, None) => write_change(DELETE_KIND, prefix, None),
+                (Original::Range { offset, bytes }, Some(current)) => {
+                    let data = &current[offset..][..bytes.len()];
+                    if *data != *bytes {
+                        create_range_patch_into(offset, data, &mut patch);
+                        write_change(PATCH_KIND, prefix, Some(&patch));
+                    }
+                }
+                (Original::Entry(None), Some(current)) => {
+                    write_change(PUT_KIND, &key, Some(current))
+                }
+                (Original::Entry(Some(original)), Some(current)) => {
+                    create_patch_into(&original, current, &mut patch);
                     if prefix.len() + patch.len() < key.len() + current.len() {
                         write_change(PATCH_KIND, prefix, Some(&patch));
                     } else {
@@ -102,10 +186,10 @@ impl DeltaBuilder {
     }
 }
 
-/// Returns the shortest prefix of `key` that is above all lower keys of `table`. Changes are in key
-/// order, so those keys are the same when the change to `key` is applied.
-fn shorten_key<'a>(table: &Table, key: &'a [u8]) -> &'a [u8] {
-    let length = table.get_previous_key(key).map_or(0, |previous_key| {
+/// Returns the shortest prefix of `key` that is above `previous_key`. Changes are in key order, so
+/// that key is the same when the change to `key` is applied.
+fn shorten_key<'a>(previous_key: Option<&[u8]>, key: &'a [u8]) -> &'a [u8] {
+    let length = previous_key.map_or(0, |previous_key| {
         std::iter::zip(previous_key, key).take_while(|(left, right)| left == right).count() + 1
     });
     &key[..length]
@@ -126,6 +210,7 @@ impl UnverifiedValue {
 
     /// After an error the value is partly changed and must be discarded.
     pub fn apply_delta(&mut self, mut delta: &[u8]) -> Result<(), DecodeError> {
+        let mut buffer = Vec::new();
         while let Some(&header) = delta.split_off_first() {
             let table = &mut self.value[Section::ALL[usize::from(header & SECTION_MASK)]];
             if header == CHECKSUM_HEADER {
@@ -134,7 +219,7 @@ impl UnverifiedValue {
             } else if header & KIND_MASK == FORMAT_1_KIND {
                 format_1::apply_change(table, &mut delta)?;
             } else {
-                apply_change(table, header, &mut delta)?;
+                apply_change(table, header, &mut delta, &mut buffer)?;
             }
         }
         Ok(())
@@ -163,8 +248,13 @@ impl Value {
     }
 }
 
-/// Applies the change that starts with `header` and continues in `input`.
-fn apply_change(table: &mut Table, header: u8, input: &mut &[u8]) -> Result<(), DecodeError> {
+/// Applies the change that starts with `header` and continues in `input`. `buffer` is scratch space.
+fn apply_change(
+    table: &mut Table,
+    header: u8,
+    input: &mut &[u8],
+    buffer: &mut Vec<u8>,
+) -> Result<(), DecodeError> {
     let key_length = KEY_LENGTH.decode_length(header, input)?;
     let key = input.split_off(..key_length).ok_or(MALFORMED_DELTA)?;
     if header & KIND_MASK == PUT_KIND {
@@ -172,11 +262,18 @@ fn apply_change(table: &mut Table, header: u8, input: &mut &[u8]) -> Result<(), 
         return Ok(());
     }
     let (key, original) = table.iter_from(Bound::Included(key)).next().ok_or(MALFORMED_DELTA)?;
-    let entry = match header & KIND_MASK {
-        PATCH_KIND => Some(apply_patch(original, decode_next(input)?)?.into()),
-        _ => None,
-    };
     let key = Key::from_slice(key);
-    table.set(&key, entry);
+    if header & KIND_MASK == DELETE_KIND {
+        table.set(&key, None);
+        return Ok(());
+    }
+    apply_patch_into(original, decode_next(input)?, buffer)?;
+    if buffer.len() == original.len()
+        && let Some(entry) = table.get_mut(&key)
+    {
+        entry.copy_from_slice(buffer);
+    } else {
+        table.set(&key, Some(std::mem::take(buffer).into()));
+    }
     Ok(())
 }

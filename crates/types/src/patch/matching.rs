@@ -5,13 +5,13 @@
 //! of a record whose fields changed. Short matches must not come first: in a list of similar
 //! records that has shifted by one, every record resembles the one that it replaced.
 
+use smallvec::{SmallVec, smallvec};
+
 use super::PatchWriter;
 
 /// The length of a hashed block, and the stride of the source index.
 const BLOCK_BYTES: usize = 8;
 const MIN_LONG_MATCH_BYTES: usize = 24;
-/// A match in line with the previous one costs one byte.
-const MIN_SHORT_MATCH_BYTES: usize = 2;
 /// A jump costs up to this many bytes in all but large sources.
 const JUMP_BYTES: usize = 3;
 /// The unit in which a gap chooses its alignment, and skips unrelated data.
@@ -40,9 +40,17 @@ fn add_long_matches(writer: &mut PatchWriter<'_>, source_end: usize, target_end:
     let mut offset = writer.target_offset;
     while let Some(block) = read_block(target, offset) {
         let gap = &target[writer.target_offset..offset];
-        let longest_match = [index.get_offset(block), writer.cursor + gap.len()]
+        // The odd stride crosses unrelated data quickly and still meets every block alignment.
+        let stride = (gap.len() / 128) | 1;
+        let candidates = [index.get_offset(block), writer.cursor + gap.len()]
+            .map(|candidate| (read_block(source, candidate) == Some(block)).then_some(candidate));
+        if candidates == [None; 2] {
+            offset += stride;
+            continue;
+        }
+        let longest_match = candidates
             .into_iter()
-            .filter(|&candidate| read_block(source, candidate) == Some(block))
+            .flatten()
             .map(|candidate| {
                 let backward_length = count_common_suffix(&source[..candidate], gap);
                 let forward_length = count_common_prefix(&source[candidate..], &target[offset..]);
@@ -55,8 +63,7 @@ fn add_long_matches(writer: &mut PatchWriter<'_>, source_end: usize, target_end:
                 writer.add_match(target_start, range);
                 offset = writer.target_offset;
             }
-            // The odd stride crosses unrelated data quickly and still meets every block alignment.
-            None => offset += (gap.len() / 128) | 1,
+            None => offset += stride,
         }
     }
 }
@@ -87,26 +94,41 @@ fn add_short_matches(writer: &mut PatchWriter<'_>, source_end: usize, target_end
 }
 
 /// Bit `n` is set if byte `n` of `chunk` is in a short match with the source at `source_offset`.
+/// Such a match costs one byte, so it has at least two.
 fn find_equal_runs(source: &[u8], source_offset: usize, chunk: &[u8]) -> u64 {
-    let pairs = std::iter::zip(source.get(source_offset..).unwrap_or_default(), chunk);
-    let is_equal = pairs.map(|(left, right)| left == right);
-    // This sum is vectorized, and rejects nearly every chunk of unrelated data.
-    if usize::from(is_equal.clone().map(u8::from).sum::<u8>()) < MIN_SHORT_MATCH_BYTES {
-        return 0;
+    let source = source.get(source_offset..).unwrap_or_default();
+    let length = chunk.len().min(source.len());
+    let mut bits = 0;
+    for offset in (0..length).step_by(BLOCK_BYTES) {
+        // The last block overlaps the previous one.
+        let offset = offset.min(length.saturating_sub(BLOCK_BYTES));
+        bits |= match read_block(source, offset).zip(read_block(chunk, offset)) {
+            Some((left, right)) => find_zero_bytes(left ^ right) << offset,
+            None => {
+                (0..length).map(|index| u64::from(source[index] == chunk[index]) << index).sum()
+            }
+        };
     }
-    let bits: u64 = is_equal.enumerate().map(|(index, bit)| u64::from(bit) << index).sum();
     bits & (bits << 1 | bits >> 1)
+}
+
+/// Bit `n` of the result is set if byte `n` of `word` is zero.
+fn find_zero_bytes(word: u64) -> u64 {
+    const LOW_BITS: u64 = u64::from_le_bytes([0x7f; 8]);
+    let high_bits = !(((word & LOW_BITS) + LOW_BITS) | word | LOW_BITS);
+    // The product has the high bit of each byte in its last byte.
+    (high_bits >> 7).wrapping_mul(0x0102_0408_1020_4080) >> 56
 }
 
 /// A lossy hash table from block contents to source offset.
 struct BlockIndex {
-    offsets: Vec<u32>,
+    offsets: SmallVec<[u32; 64]>,
 }
 
 impl BlockIndex {
     fn new(source: &[u8], start: usize) -> Self {
         let slot_count = (2 * (source.len() - start) / BLOCK_BYTES).next_power_of_two();
-        let mut index = Self { offsets: vec![0; slot_count] };
+        let mut index = Self { offsets: smallvec![0; slot_count] };
         for offset in (start..source.len()).step_by(BLOCK_BYTES) {
             if let Some(block) = read_block(source, offset) {
                 let slot = index.get_slot(block);
@@ -140,7 +162,10 @@ fn count_equal<T: PartialEq>(
 fn count_common_prefix(left: &[u8], right: &[u8]) -> usize {
     let [left_chunks, right_chunks] =
         [left, right].map(|bytes| bytes.as_chunks::<COMPARISON_CHUNK_BYTES>().0.iter());
-    let length = COMPARISON_CHUNK_BYTES * count_equal(left_chunks, right_chunks);
+    let mut length = COMPARISON_CHUNK_BYTES * count_equal(left_chunks, right_chunks);
+    while read_block(left, length).is_some_and(|block| read_block(right, length) == Some(block)) {
+        length += BLOCK_BYTES;
+    }
     length + count_equal(left[length..].iter(), right[length..].iter())
 }
 

@@ -167,7 +167,7 @@ fn heal_partition_during_overload(load_factor: u32) {
     let heal_time = simulation.now();
     require_recovery(&mut simulation, &quiet_cells, cell_count);
     // Elections come first, and use most of the CPU until then.
-    let interval = heal_time + 3 * SECOND..run_interval(&mut simulation, 2 * SECOND).end;
+    let interval = heal_time + 2 * SECOND..run_interval(&mut simulation, 2 * SECOND).end;
     assert_goodput(&simulation, interval, peak, load_factor);
     assert_timer_and_send_go_on(&mut simulation, 0);
     println!("{}", simulation.verify_run().report);

@@ -36,7 +36,7 @@ fn build_results() -> Results {
         machine_count: 1,
         loads: vec![LoadResult { intervals: vec![interval; 240], ..LoadResult::default() }],
         recoveries: vec![
-            Recovery { cell_count: 2, answer_times_ms: vec![400, 5000], minority_cell_count: 0 },
+            Recovery { cell_count: 2, answer_times_ms: vec![400, 5000], ..Recovery::default() },
             Recovery::default(),
         ],
         samples: [(0, metrics.clone()), (60, metrics)].into(),
@@ -137,11 +137,15 @@ fn detects_a_slow_site_restart_and_a_slow_repair() {
     let outage = Fault { start_seconds: 1.0, end_seconds: Some(2.0), action };
     for (time_ms, expected) in [(30_000, true), (30_001, false)] {
         let recovery =
-            Recovery { cell_count: 1, answer_times_ms: vec![time_ms], minority_cell_count: 0 };
-        assert_eq!(check_recovery(&Scenario::default(), &outage, &recovery).has_passed, expected);
+            Recovery { cell_count: 1, answer_times_ms: vec![time_ms], ..Recovery::default() };
+        assert_eq!(check_recovery(&Results::default(), &outage, &recovery).has_passed, expected);
     }
     let mut results = build_results();
     results.samples.insert(400, [("reconfigurations_total".to_owned(), 1.0)].into());
+    for (repair_seconds, expected) in [(None, false), (Some(301.0), false), (Some(300.0), true)] {
+        results.repair_seconds = repair_seconds;
+        assert_eq!(check_repair(&results, 100.0).has_passed, expected);
+    }
     assert!(check_repair(&results, 100.0).has_passed && !check_repair(&results, 99.0).has_passed);
 }
 
@@ -160,7 +164,7 @@ fn detects_a_slow_answer_after_a_heal() {
         let failed_checks = list_failed_checks(|results| {
             results.scenario.checks_regained_majorities = true;
             results.recoveries[1] =
-                Recovery { cell_count: 1, answer_times_ms: vec![time_ms], minority_cell_count: 0 };
+                Recovery { cell_count: 1, answer_times_ms: vec![time_ms], ..Recovery::default() };
         });
         assert_eq!(failed_checks, expected_checks);
     }
@@ -214,6 +218,7 @@ fn detects_an_incomplete_repair() {
         let failed_checks = list_failed_checks(|results| {
             results.scenario.grace_period_seconds = 20;
             results.degraded_cell_count = degraded_cell_count;
+            results.repair_seconds = Some(1.0);
             set_final_metric(results, "reconfigurations_total", 9.0);
         });
         assert_eq!(failed_checks, expected_checks);
@@ -231,4 +236,25 @@ fn merges_only_the_complete_results_of_one_run() {
         Results::merge(vec![build_part(0), Results { start_unix_seconds: 1, ..build_part(1) }])
             .is_err()
     );
+}
+
+#[test]
+fn exempts_a_late_cell_only_while_its_flood_gets_less_than_it_offers() {
+    for (completed_count, is_flooded, expected) in
+        [(10.0, true, true), (25.0, true, false), (10.0, false, false)]
+    {
+        let mut results = build_results();
+        for interval in &mut results.loads[0].intervals {
+            interval.completed_count = completed_count;
+        }
+        let recovery = Recovery {
+            cell_count: 1,
+            answer_times_ms: vec![5001],
+            flooded_answers: Vec::from_iter(is_flooded.then_some((0, 5001))),
+            ..Recovery::default()
+        };
+        let verdict = check_recovery(&results, &results.scenario.faults[0], &recovery);
+        assert_eq!(verdict.has_passed, expected, "{}", verdict.details);
+        assert_eq!(verdict.details.contains("1 late cells"), expected, "{}", verdict.details);
+    }
 }

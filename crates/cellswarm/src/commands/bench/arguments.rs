@@ -161,6 +161,7 @@ impl Arguments {
             burst_period: traffic.burst_period,
             thread_count: client.thread_count,
             setup_concurrency: client.setup_concurrency,
+            read_concurrency: client.setup_concurrency,
             seed: traffic.seed.unwrap_or_else(rand::random).into(),
         }
     }

@@ -26,6 +26,8 @@ const CATCH_UP_RETRY_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_CATCH_UP_RETRIES: u8 = 2;
 /// Each pipelined `Accept` behind a lost one reports the same gap. Repeats within this time are ignored.
 const GAP_REPORT_INTERVAL: Duration = Duration::from_millis(60);
+/// The same after the offer of a snapshot, because each repeated offer causes another transfer.
+const OFFER_INTERVAL: Duration = Duration::from_millis(180);
 const MAX_CHAIN_BATCHES: usize = 512;
 const MAX_CHAIN_BYTES: usize = 128 << 10;
 /// A larger retransmission is replaced by a probe, because only the acknowledgement may be lost.
@@ -156,6 +158,31 @@ impl Replication {
         self.followers.iter().all(|follower| follower.acknowledged == Some(self.proposed.version))
     }
 
+    pub fn is_acknowledged_by(&self, replica: ReplicaId) -> bool {
+        self.followers.iter().any(|follower| {
+            follower.replica == replica && follower.acknowledged == Some(self.proposed.version)
+        })
+    }
+
+    /// True if a commit waits only for followers that have reported a gap within `timeout`, which a
+    /// transfer must fill. That transfer may be queued at a relay, or not be requested yet.
+    pub fn is_majority_catching_up(
+        &self,
+        context: &Context,
+        record: &Record,
+        timeout: Duration,
+    ) -> bool {
+        let is_large = self.count_uncommitted_bytes() > MAX_BLIND_RETRANSMISSION_BYTES;
+        let followers = self.followers.iter().filter(|follower| {
+            follower.acknowledged > self.committed
+                || ((is_large || follower.needs_snapshot)
+                    && follower
+                        .last_gap_report
+                        .is_some_and(|(_, time)| context.now - time < timeout))
+        });
+        followers.count() >= record.config().quorum_size()
+    }
+
     /// True while a large message that a commit may need is moving to a responsive follower.
     pub fn is_transfer_progressing(&self, context: &Context, record: &Record) -> bool {
         self.followers.iter().any(|&Follower { replica, .. }| {
@@ -194,6 +221,10 @@ impl Replication {
         for rank in 0..self.followers.len() {
             let follower = &mut self.followers[rank];
             follower.waiting_since.get_or_insert(context.now);
+            // Otherwise each cell would learn of the same failure by its own retransmissions.
+            if context.is_unreachable(follower.replica) {
+                follower.retry_count = follower.retry_count.max(MAX_CATCH_UP_RETRIES);
+            }
             if follower.replica != self.ballot.proposer
                 && (follower.retry_count == 0 || context.is_alive(follower.replica))
             {
@@ -244,8 +275,13 @@ impl Replication {
         accepted: ValueId,
     ) {
         let follower = &mut self.followers[rank];
+        let repeat_interval = context.scale_timeout(if follower.needs_snapshot {
+            OFFER_INTERVAL
+        } else {
+            GAP_REPORT_INTERVAL
+        });
         let is_repeat = follower.last_gap_report.is_some_and(|(version, time)| {
-            version == accepted.version && context.now - time < GAP_REPORT_INTERVAL
+            version == accepted.version && context.now - time < repeat_interval
         });
         let acknowledged =
             follower.acknowledged.map(|version| ValueId { ballot: self.ballot, version });

@@ -1,0 +1,71 @@
+//! Which calls an ingress refuses, and in which order it sends the others.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use cellswarm_protocol::{Message, OfferedCall};
+use cellswarm_types::{CellName, ErrorCode};
+
+use crate::cluster::*;
+
+const INGRESS: usize = 9;
+
+/// Makes `count` calls wait that are never answered, so that each stays in the window for 400 ms.
+/// Returns the cells of the requests that the ingress sends from then on.
+fn fill_window(cluster: &mut ScriptedCluster, count: usize) -> Rc<RefCell<Vec<CellName>>> {
+    let sent_cells = Rc::new(RefCell::new(Vec::new()));
+    let filter_cells = sent_cells.clone();
+    cluster.set_filter(move |_, _, message| match message {
+        Message::Request(forwarded) => {
+            filter_cells.borrow_mut().push(forwarded.request.cell.clone());
+            Action::Drop
+        }
+        _ => Action::Deliver,
+    });
+    cluster.nodes[INGRESS].environment.is_congested = true;
+    for index in 0..count {
+        submit_call(cluster, &format!("slow/{index}"));
+    }
+    sent_cells
+}
+
+/// Returns the error with which the call ends at once.
+fn submit_call(cluster: &mut ScriptedCluster, cell: &str) -> Option<ErrorCode> {
+    let (_, request_id) = cluster.submit_request(INGRESS, create_call(cell, "get", ""));
+    get_text(cluster.nodes[INGRESS].environment.results.remove(&request_id)?).err()
+}
+
+fn screen_calls(cluster: &mut ScriptedCluster, cells: &[&str]) -> Vec<bool> {
+    let calls =
+        cells.iter().map(|cell| OfferedCall { cell: CellName::compute_id(cell), sender: 0 });
+    let TestNode { protocol, environment, .. } = &mut cluster.nodes[INGRESS];
+    protocol.screen_calls(environment, &Vec::from_iter(calls)).is_accepted
+}
+
+#[test]
+fn overload_refuses_a_cell_whose_call_has_waited_and_a_burst_does_not() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    fill_window(&mut cluster, 330);
+    submit_call(&mut cluster, "busy/a");
+    cluster.run_for(300);
+    assert_eq!(screen_calls(&mut cluster, &["busy/a"; 100]), [true; 100]);
+    assert_eq!(submit_call(&mut cluster, "busy/a"), None);
+
+    cluster.run_for(300);
+    assert_eq!(screen_calls(&mut cluster, &["busy/a", "quiet/a"]), [false, true]);
+    assert_eq!(submit_call(&mut cluster, "busy/a"), Some(ErrorCode::Overloaded));
+    assert_eq!(submit_call(&mut cluster, "quiet/a"), None);
+}
+
+#[test]
+fn waiting_calls_of_a_cell_are_sent_together() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let sent_cells = fill_window(&mut cluster, 64);
+    for cell in ["busy/a", "busy/b"].repeat(3) {
+        submit_call(&mut cluster, cell);
+    }
+    cluster.run_for(1000);
+    let sent_cells = sent_cells.borrow();
+    let busy_cells = sent_cells.iter().filter(|cell| cell.type_name() == "busy");
+    assert_eq!(String::from_iter(busy_cells.take(6).map(CellName::instance_name)), "aaabbb");
+}
