@@ -1,11 +1,12 @@
 import multiprocessing
 import os
+import pickle
 import signal
 import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import islice
 from urllib.request import Request, urlopen
@@ -127,7 +128,7 @@ def test_pattern_subscription_repeats_nothing_after_a_reconnection(client):
     with client.subscribe_to_pattern("counter/bed &*", event="total") as subscription:
         client.call("counter/bed &1", "add", 1)
         first = next(subscription)
-        subscription.close()
+        subscription._response.close_stream()
         client.call("counter/bed &1", "publish", {"count": 1, "text": "another name"})
         client.call("counter/unmatched", "add", 9)
         client.call("counter/bed &1", "add", 1)
@@ -177,3 +178,100 @@ def test_subscription_drops_stale_events_and_reports_unavailability():
     assert events == [
         cellswarm.Event(token, "raw", b"\xff") for token in ["0-9-0", "0-10-0", "1-1-0"]
     ]
+
+
+@pytest.mark.parametrize("is_pattern", [False, True])
+def test_time_in_buffers_counts_toward_the_expiry(client, is_pattern):
+    cell = f"counter/busy-{is_pattern}"
+    subscribe = client.subscribe_to_pattern if is_pattern else client.subscribe_to_events
+    with subscribe(cell) as subscription:
+        client.call(cell, "switchOn", {"expiresInMs": 1000})
+        client.call(cell, "switchOn", {"expiresInMs": 1000, "fallback": "OFF"})
+        client.call(cell, "switchOn", {"expiresInMs": 60_000, "fallback": "OFF"})
+        time.sleep(2)
+        fallback, event = islice(subscription, 2)
+    assert (fallback.payload, fallback.is_fallback, fallback.expires_in) == (b"OFF", True, None)
+    assert fallback.token.endswith("-1")
+    assert (event.payload, event.is_fallback) == (b"ON", False)
+    assert 30 < event.expires_in < 58.5
+
+
+@pytest.mark.parametrize("code", ["overloaded", "unauthorized", "unknown_type", "sequence_expired"])
+def test_outcome_stays_unknown_until_the_cell_settles_it(code):
+    def refuse_call(handler):
+        handler.rfile.read(int(handler.headers["Content-Length"]))
+        handler.send_response(400)
+        handler.end_headers()
+        handler.wfile.write(b'{"error": "%s", "message": ""}' % code.encode())
+
+    message = Message("a/b", "add", b"1", MessageId("sensor", 1))
+    with serve_mock(lambda handler: None) as url:
+        unreachable_client = Client(url, "token", timeout=0.2)
+    # Another process may have sent this ID, so even a refused connection proves nothing.
+    with pytest.raises(cellswarm.OutcomeUnknownError) as raised:
+        unreachable_client.send_message(message)
+    message = raised.value.message
+    with serve_mock(refuse_call) as url, pytest.raises(cellswarm.OutcomeUnknownError) as raised:
+        Client(url, "token", timeout=0.5).send_message(message)
+    assert raised.value.code in (code, "unavailable")
+
+
+def test_first_attempt_of_a_new_message_is_no_duplicate():
+    def send_stored_reply(handler):
+        handler.rfile.read(int(handler.headers.get("Content-Length", 0)))
+        headers = b"Cell-Duplicate: true\r\nCell-Version: 1\r\nCell-Host: a"
+        handler.wfile.write(b'HTTP/1.0 200\r\n%s\r\n\r\n{"version": 0}' % headers)
+
+    with serve_mock(send_stored_reply) as url, Client(url, "token") as client:
+        assert not client.call_with_bytes("a/b", "add", b"1").is_duplicate
+        assert client.send_message(Message("a/b", "add", b"1", MessageId("a", 1))).is_duplicate
+
+
+def test_each_silent_url_costs_one_second(cluster):
+    with ExitStack() as stack:
+        servers = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(4)]
+        urls = [f"http://127.0.0.1:{server.getsockname()[1]}" for server in servers]
+        urls += [node["url"] for node in cluster["nodes"]]
+        with Client(urls, cluster["token"], timeout=7) as client:
+            assert client.call("counter/silent", "add", 1) == 1
+        with Client(urls, cluster["token"], timeout=7) as client:
+            client.subscribe_to_events("counter/silent").close()
+
+
+def test_forked_process_with_the_id_of_an_ancestor_uses_its_own_message_ids(client, monkeypatch):
+    arguments = ("counter/reused-pid", "add", 1)
+    client.call(*arguments)
+    pid = os.getpid()
+
+    def call_with_reused_pid():
+        monkeypatch.setattr(os, "getpid", lambda: pid)
+        client.call(*arguments)
+
+    child = multiprocessing.get_context("fork").Process(target=call_with_reused_pid)
+    child.start()
+    child.join()
+    assert (child.exitcode, client.call(*arguments)) == (0, 3)
+
+
+def test_errors_survive_pickling():
+    cause = cellswarm.HandlerError("handler_error", "tank is empty", {"version": 3})
+    message = Message("a/b", "add", b"1", MessageId("sensor", 1))
+    for error in [cause, cellswarm.OutcomeUnknownError(cause, message)]:
+        copy = pickle.loads(pickle.dumps(error))
+        assert (type(copy), str(copy), vars(copy)) == (type(error), str(error), vars(error))
+    assert copy.message.has_unknown_outcome
+
+
+def test_reply_that_is_not_json_raises_a_client_error():
+    with pytest.raises(cellswarm.InvalidReplyError, match="succeeded"):
+        cellswarm.Reply(b"ON", 1, "node-1", False).parse_json()
+
+
+def test_another_thread_closes_a_subscription(client):
+    with ThreadPoolExecutor(1) as pool, client.subscribe_to_events("counter/closed") as events:
+        client.call("counter/closed", "add", 1)
+        has_event = threading.Event()
+        result = pool.submit(lambda: [has_event.set() for _ in events])
+        assert has_event.wait(30)
+        events.close()
+        assert len(result.result(30)) == 1

@@ -5,6 +5,8 @@ import {
   AlreadyAppliedError,
   CellswarmError,
   HandlerError,
+  InvalidReplyError,
+  isTransient,
   OutcomeUnknownError,
   SequenceError,
 } from "./errors.js";
@@ -37,6 +39,14 @@ async function readReply(response: Response): Promise<Reply> {
   };
 }
 
+/** `JSON.stringify` would send null instead. */
+function rejectNonFiniteNumber(key: string, value: unknown): unknown {
+  if (typeof value === "number" && !Number.isFinite(value)) {
+    throw new TypeError(`the payload has ${value} at key "${key}", which JSON cannot represent`);
+  }
+  return value;
+}
+
 /** True if `error` comes from the cell's record of the message ID, and so holds for every attempt. */
 function isConclusive(error: CellswarmError): boolean {
   return (
@@ -64,9 +74,14 @@ export class Client {
     const { body } = await this.callWithBytes(
       cell,
       method,
-      payload === undefined ? "" : JSON.stringify(payload),
+      payload === undefined ? "" : JSON.stringify(payload, rejectNonFiniteNumber),
     );
-    return JSON.parse(new TextDecoder().decode(body) || "null") as T;
+    try {
+      return JSON.parse(new TextDecoder().decode(body) || "null") as T;
+    } catch (cause) {
+      const message = `the message succeeded, but its reply is not JSON: ${String(cause)}`;
+      throw new InvalidReplyError({ error: "invalid_reply", message }, { cause });
+    }
   }
 
   async callWithBytes(cell: string, method: string, payload: Payload): Promise<Reply> {
@@ -85,7 +100,7 @@ export class Client {
 
   /** Sends a message with the caller's own ID, or resends one whose outcome is unknown. */
   sendMessage(message: Message): Promise<Reply> {
-    return this.#deliverMessage(message, this.#createDeadline());
+    return this.#deliverMessage(message, this.#createDeadline(), false);
   }
 
   /** Follows the events after the token `after`, or from now if it is omitted. */
@@ -148,6 +163,7 @@ export class Client {
       return await this.#deliverMessage(
         { ...content, id: { sender, sequence, since, retryWindow: 0 } },
         deadline,
+        true,
       );
     } catch (error) {
       isSettled = !(error instanceof OutcomeUnknownError);
@@ -158,7 +174,8 @@ export class Client {
     }
   }
 
-  async #deliverMessage(message: Message, deadline: number): Promise<Reply> {
+  /** `isNew` means that no process has sent the ID of `message` before. */
+  async #deliverMessage(message: Message, deadline: number, isNew: boolean): Promise<Reply> {
     const { cell, method, payload, id } = message;
     const request: ApiRequest = {
       method: "POST",
@@ -166,16 +183,19 @@ export class Client {
       deadline,
       headers: formatIdHeaders(id),
       body: payload,
+      hasUnknownOutcome: message.hasUnknownOutcome,
     };
     try {
       const reply = await this.#dispatcher.sendRequest(request, readReply);
       this.#cacheVersion(cell, reply.version);
-      return reply;
+      // In a failover, a node's own retransmission makes a first attempt return a stored reply.
+      return isNew && !request.hasUnknownOutcome ? { ...reply, isDuplicate: false } : reply;
     } catch (error) {
       if (!(error instanceof CellswarmError)) throw error;
       if (error.details.version !== undefined) this.#cacheVersion(cell, error.details.version);
-      throw request.hasUnknownOutcome && !isConclusive(error)
-        ? new OutcomeUnknownError(error, message)
+      const mayHaveEffect = request.hasUnknownOutcome || (!isNew && isTransient(error));
+      throw mayHaveEffect && !isConclusive(error) && !request.hasStoredOutcome
+        ? new OutcomeUnknownError(error, { ...message, hasUnknownOutcome: true })
         : error;
     }
   }

@@ -9,10 +9,12 @@ import {
 } from "./errors.js";
 import type { Payload } from "./message.js";
 
-const FIRST_ATTEMPT_TIMEOUT_MS = 1000;
+const FIRST_ATTEMPT_TIMEOUT_MS = 900;
 const MAX_ATTEMPT_TIMEOUT_MS = 30_000;
 /** A node gets this long after its own deadline to deliver its error. */
-const RESPONSE_MARGIN_MS = 250;
+const RESPONSE_MARGIN_MS = 100;
+/** The upload of a longer body can itself outlast the first timeout. */
+const MAX_SHORT_BODY_LENGTH = 64 << 10;
 const FIRST_RETRY_DELAY_MS = 20;
 const MAX_RETRY_DELAY_MS = 500;
 const LOOPBACK_HOST = /^(localhost|127(\.\d+){3}|\[::1\])$/;
@@ -26,6 +28,8 @@ export interface ApiRequest {
   body?: Payload;
   /** Set by the dispatcher once an attempt may have taken effect. */
   hasUnknownOutcome?: boolean;
+  /** Set by the dispatcher if the last response was the cell's record of the message ID. */
+  hasStoredOutcome?: boolean;
 }
 
 /** Consumes a successful response. It runs within the attempt, so its failure is retried. */
@@ -81,7 +85,9 @@ export class Dispatcher {
 
   /** Returns the result of `readResponse`, or throws the last error. */
   async sendRequest<T>(request: ApiRequest, readResponse: ResponseReader<T>): Promise<T> {
-    const startTime = performance.now();
+    let startTime = performance.now();
+    let untriedCount = this.#origins.length;
+    const hasShortBody = (request.body?.length ?? 0) <= MAX_SHORT_BODY_LENGTH;
     let originIndex = this.#originIndex;
     for (
       let maxDelayMs = FIRST_RETRY_DELAY_MS;
@@ -106,6 +112,12 @@ export class Dispatcher {
         if (!isTransient(error)) throw error;
         request.hasUnknownOutcome ||= error instanceof UnavailableError;
         this.#originIndex = originIndex = (originIndex + 1) % this.#origins.length;
+        // A node without an answer says nothing about how long the next one needs.
+        const isUnanswered = error.cause !== undefined && performance.now() < request.deadline;
+        if (--untriedCount > 0 && isUnanswered && hasShortBody) {
+          startTime = performance.now();
+          continue;
+        }
         const delayMs = (error.details.retry_after_ms ?? 0) + Math.random() * maxDelayMs;
         if (performance.now() + delayMs >= request.deadline) throw error;
         await sleep(delayMs);
@@ -134,10 +146,12 @@ export class Dispatcher {
         body,
         signal: controller.signal,
       });
+      request.hasStoredOutcome = response.headers.get("Cell-Duplicate") === "true";
       if (!response.ok) throw createError((await response.json()) as ErrorBody);
       return await readResponse(response);
     } catch (cause) {
       if (cause instanceof CellswarmError) throw cause;
+      request.hasStoredOutcome = false;
       const message = `no valid answer from ${origin}: ${String((cause as Error).cause ?? cause)}`;
       throw new UnavailableError({ error: "unavailable", message }, { cause });
     } finally {

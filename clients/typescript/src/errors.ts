@@ -31,10 +31,12 @@ export class AuthorizationError extends CellswarmError {}
 export class NotFoundError extends CellswarmError {}
 /** The handler failed or exceeded a limit. The cell's state is unchanged. */
 export class HandlerError extends CellswarmError {}
-/** The cell refused the message ID. */
+/** The cell refused the message ID. After `sequence_expired`, an earlier send may have run. */
 export class SequenceError extends CellswarmError {}
-/** The message took effect once, and its reply is no longer stored. */
+/** The cell handled the message once. Its reply, or its handler error, is no longer stored. */
 export class AlreadyAppliedError extends CellswarmError {}
+/** The message succeeded, but its reply is not JSON. */
+export class InvalidReplyError extends CellswarmError {}
 /** Every attempt was refused for lack of capacity. */
 export class OverloadedError extends CellswarmError {}
 /** No node produced an answer before the timeout. */

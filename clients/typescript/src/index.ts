@@ -5,6 +5,7 @@ export {
   CellswarmError,
   type ErrorBody,
   HandlerError,
+  InvalidReplyError,
   NotFoundError,
   OutcomeUnknownError,
   OverloadedError,

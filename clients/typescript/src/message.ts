@@ -18,6 +18,8 @@ export interface Message {
   method: string;
   payload: Payload;
   id: MessageId;
+  /** True if an earlier send may have taken effect. Set in an `OutcomeUnknownError`. */
+  hasUnknownOutcome?: boolean;
 }
 
 export function formatIdHeaders({

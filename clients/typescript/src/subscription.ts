@@ -7,6 +7,8 @@ const BASE64_SUFFIX = ";base64";
 /** The server sends a heartbeat every 2 s. */
 const HEARTBEAT_TIMEOUT_MS = 3000;
 const RECONNECT_DELAY_MS = 50;
+/** The assumed limit on the relative difference in rate between a node's clock and the client's. */
+const MAX_CLOCK_DRIFT = 0.0005;
 
 export class CellEvent {
   readonly kind = "event";
@@ -19,7 +21,7 @@ export class CellEvent {
     readonly time: Date,
     /** Set in a subscription to a pattern. */
     readonly cell?: string,
-    /** The remaining lifetime, when the node sent the event. */
+    /** The remaining lifetime, when the subscription yielded the event. */
     readonly expiresInMs?: number,
     /** The payload to apply after `expiresInMs`, unless a newer event of this name has arrived. */
     readonly fallback?: Uint8Array,
@@ -50,7 +52,8 @@ export type PatternSubscription = Subscription<CellEvent | Gap | UnavailableCell
 /** Converts server-sent messages to notifications, and drops the stale ones. */
 interface Fence<T> {
   cursor: string | undefined;
-  convertMessage(fields: Fields): T | undefined;
+  /** `delayMs` is the time since the node sent the message. */
+  convertMessage(fields: Fields, delayMs: number): T | undefined;
 }
 
 type Fields = Partial<Record<string, string>>;
@@ -68,18 +71,42 @@ function decodePayload(text: string, isBase64: boolean): Uint8Array {
     : new TextEncoder().encode(text);
 }
 
-/** `fields` are those of a server-sent message, or those of its JSON in a pattern's stream. */
-function createEvent(token: string, name: string, fields: Fields): CellEvent {
-  const isBase64 = name.endsWith(BASE64_SUFFIX);
-  const fallback = fields.fallback ?? fields.fallback_base64;
+/**
+ * `fields` are those of a server-sent message, or those of its JSON in a pattern's stream. An event
+ * that has expired within `delayMs` becomes its fallback, or undefined.
+ */
+function createEvent(
+  token: string,
+  encodedName: string,
+  fields: Fields,
+  delayMs: number,
+): CellEvent | undefined {
+  const isBase64 = encodedName.endsWith(BASE64_SUFFIX);
+  const name = isBase64 ? encodedName.slice(0, -BASE64_SUFFIX.length) : encodedName;
+  const [time, cell] = [new Date(fields.time ?? ""), fields.cell];
+  const fallbackText = fields.fallback ?? fields.fallback_base64;
+  const fallback =
+    fallbackText === undefined
+      ? undefined
+      : decodePayload(fallbackText, "fallback_base64" in fields);
+  const expiresInMs =
+    "expires_in_ms" in fields ? Number(fields.expires_in_ms) - delayMs : undefined;
+  if (expiresInMs !== undefined && expiresInMs <= 0) {
+    // The cell has reserved the next token for the fallback.
+    const nextToken = token.replace(/\d+$/, (index) => String(Number(index) + 1));
+    return (
+      fallback && new CellEvent(nextToken, name, fallback, time, cell, undefined, undefined, true)
+    );
+  }
+  const payload = decodePayload(fields.payload ?? "", isBase64);
   return new CellEvent(
     token,
-    isBase64 ? name.slice(0, -BASE64_SUFFIX.length) : name,
-    decodePayload(fields.payload ?? "", isBase64),
-    new Date(fields.time ?? ""),
-    fields.cell,
-    "expires_in_ms" in fields ? Number(fields.expires_in_ms) : undefined,
-    fallback === undefined ? undefined : decodePayload(fallback, "fallback_base64" in fields),
+    name,
+    payload,
+    time,
+    cell,
+    expiresInMs,
+    fallback,
     "is_fallback" in fields,
   );
 }
@@ -87,13 +114,17 @@ function createEvent(token: string, name: string, fields: Fields): CellEvent {
 export class CellFence implements Fence<CellEvent | Gap> {
   constructor(public cursor: string | undefined) {}
 
-  convertMessage(fields: Fields): CellEvent | Gap | undefined {
+  convertMessage(fields: Fields, delayMs: number): CellEvent | Gap | undefined {
     const { event: name, id: token, data } = fields;
     if (name === "$gap") return { kind: "gap" };
     if (token === undefined || (this.cursor !== undefined && !isLaterToken(token, this.cursor)))
       return undefined;
-    this.cursor = token;
-    return name === undefined ? undefined : createEvent(token, name, { ...fields, payload: data });
+    const event =
+      name === undefined
+        ? undefined
+        : createEvent(token, name, { ...fields, payload: data }, delayMs);
+    this.cursor = event?.token ?? token;
+    return event;
   }
 }
 
@@ -102,11 +133,10 @@ export class PatternFence implements Fence<CellEvent | Gap | UnavailableCell> {
 
   constructor(public cursor: string | undefined) {}
 
-  convertMessage({
-    event: name,
-    id,
-    data = "",
-  }: Fields): CellEvent | Gap | UnavailableCell | undefined {
+  convertMessage(
+    { event: name, id, data = "" }: Fields,
+    delayMs: number,
+  ): CellEvent | Gap | UnavailableCell | undefined {
     this.cursor = id ?? this.cursor;
     if (name === undefined) return undefined;
     const body = JSON.parse(data) as Fields & { cell: string; token: string };
@@ -114,14 +144,34 @@ export class PatternFence implements Fence<CellEvent | Gap | UnavailableCell> {
     if (name === "$unavailable") return { kind: "unavailable", cell };
     if (!isLaterToken(token, this.#tokensByCell.get(cell) ?? "0")) return undefined;
     if (name === "$gap") return { kind: "gap", cell };
-    this.#tokensByCell.set(cell, token);
-    return createEvent(token, name, body);
+    const event = createEvent(token, name, body, delayMs);
+    this.#tokensByCell.set(cell, event?.token ?? token);
+    return event;
+  }
+}
+
+/** Measures the time that messages spend in buffers, from the stream times in their comments. */
+class StreamClock {
+  readonly #startTime = performance.now();
+  #streamTimeMs = 0;
+  /** The local time at which the latest stream time would have arrived without a delay. */
+  #sendTime?: number;
+
+  recordStreamTime(streamTimeMs: number): void {
+    const intervalMs = (streamTimeMs - this.#streamTimeMs) * (1 + MAX_CLOCK_DRIFT);
+    this.#sendTime = Math.min((this.#sendTime ?? this.#startTime) + intervalMs, performance.now());
+    this.#streamTimeMs = streamTimeMs;
+  }
+
+  getDelayMs(): number {
+    return this.#sendTime === undefined ? 0 : performance.now() - this.#sendTime;
   }
 }
 
 /** The server-sent messages of one response. */
 class MessageStream {
   readonly url: string;
+  readonly clock = new StreamClock();
   readonly #reader?: ReadableStreamDefaultReader<string>;
   /** Complete messages, followed by the start of the next. */
   #parts = [""];
@@ -146,6 +196,7 @@ class MessageStream {
       const value = line.slice(name.length + 2);
       fields[name] = fields[name] === undefined ? value : `${fields[name]}\n${value}`;
     }
+    if (/^\d+$/.test(fields[""] ?? "")) this.clock.recordStreamTime(Number(fields[""]));
     return fields;
   }
 
@@ -224,15 +275,15 @@ export class Subscription<T = CellEvent | Gap> {
   async #receiveMessage(): Promise<T | undefined> {
     const stream = (this.#stream ??= await this.#openStream());
     const fields = await stream.readMessage();
-    if (fields) return this.#convertMessage(fields);
+    if (fields) return this.#convertMessage(fields, stream.clock.getDelayMs());
     this.dispatcher.avoidNode(stream.url);
     this.#closeStream();
     await sleep(RECONNECT_DELAY_MS);
     return undefined;
   }
 
-  #convertMessage(fields: Fields): T | undefined {
-    if (fields.event !== "$error") return this.fence.convertMessage(fields);
+  #convertMessage(fields: Fields, delayMs: number): T | undefined {
+    if (fields.event !== "$error") return this.fence.convertMessage(fields, delayMs);
     const error = createError(JSON.parse(fields.data ?? "") as ErrorBody);
     if (!isTransient(error)) throw error;
     return undefined;

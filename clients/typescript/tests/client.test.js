@@ -4,6 +4,7 @@ import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { buffer } from "node:stream/consumers";
 import { after, before, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 
 import * as cellswarm from "cellswarm-client";
 
@@ -63,6 +64,7 @@ test("errors have types", async () => {
 test("unsafe arguments are refused", async () => {
   assert.throws(() => new Client("http://board.invalid:7480", "token"), /clear text/);
   await assert.rejects(client.call("counter/..", "add", 1), /TYPE\/NAME/);
+  await assert.rejects(client.call("counter/a", "add", { dose: NaN }), /NaN at key "dose"/);
 });
 
 test("a message with lost replies takes effect once", async (context) => {
@@ -175,4 +177,61 @@ test("a subscription drops stale events and reports unavailability", async (cont
     ["0-9-0", "0-10-0", "1-1-0"].map((token) => [token, "raw", 255]),
   );
   await assert.rejects(takeNotifications(subscription, 1), cellswarm.UnavailableError);
+});
+
+test("time in buffers counts toward the expiry", async () => {
+  const cell = "counter/busy";
+  const subscriptions = [
+    await client.subscribeToEvents(cell),
+    await client.subscribeToPattern(cell),
+  ];
+  await client.call(cell, "switchOn", { expiresInMs: 1000 });
+  await client.call(cell, "switchOn", { expiresInMs: 1000, fallback: "OFF" });
+  await client.call(cell, "switchOn", { expiresInMs: 60_000, fallback: "OFF" });
+  await setTimeout(2000);
+  for (const subscription of subscriptions) {
+    const [fallback, event] = await takeNotifications(subscription, 2);
+    assert.deepEqual(
+      [fallback, event].map(({ payload, isFallback }) => [
+        new TextDecoder().decode(payload),
+        isFallback,
+      ]),
+      [
+        ["OFF", true],
+        ["ON", false],
+      ],
+    );
+    assert.ok(event.expiresInMs > 30_000 && event.expiresInMs < 58_500);
+  }
+});
+
+test("an outcome stays unknown until the cell settles it", async (context) => {
+  const codes = ["overloaded", "unauthorized", "unknown_type", "sequence_expired", "handler_error"];
+  let message = { cell: "a/b", method: "add", payload: "1", id: { sender: "sensor", sequence: 1 } };
+  for (const code of codes) {
+    const body = JSON.stringify({ error: code, message: "", retry_after_ms: 60_000 });
+    const url = await serveMock(context, (_, response) => response.writeHead(400).end(body));
+    const error = await new Client(url, "token").sendMessage(message).catch((error) => error);
+    const expectedName = code === "handler_error" ? "HandlerError" : "OutcomeUnknownError";
+    assert.deepEqual([error.name, error.code], [expectedName, code]);
+    message = error.pendingMessage;
+  }
+});
+
+test("a first attempt is no duplicate, and a reply that is not JSON is an error", async (context) => {
+  const url = await serveMock(context, ({ method }, response) =>
+    response
+      .writeHead(200, { "Cell-Duplicate": "true" })
+      .end(method === "GET" ? '{"version":0}' : "ON"),
+  );
+  const mockClient = new Client(url, "token");
+  assert.equal((await mockClient.callWithBytes("a/b", "add", "1")).isDuplicate, false);
+  await assert.rejects(mockClient.call("a/b", "add", 1), cellswarm.InvalidReplyError);
+});
+
+test("each silent URL costs one second", async (context) => {
+  const silentUrls = await Promise.all([1, 2, 3, 4].map(() => serveMock(context, () => {})));
+  const urls = [...silentUrls, ...cluster.nodes.map((node) => node.url)];
+  const silentClient = new Client(urls, cluster.token, { timeoutMs: 7000 });
+  assert.equal(await silentClient.call("counter/silent", "add", 1), 1);
 });

@@ -32,6 +32,9 @@ pub struct CellInfo {
     pub sender_count: u64,
     pub sender_bytes: u64,
     pub outbox_count: u64,
+    /// True if the cell was deleted. Its replicas keep only its version and deduplication records.
+    #[serde(default)]
+    pub is_deleted: bool,
     pub current_values: Vec<CurrentValueInfo>,
     pub timers: Vec<TimerInfo>,
     /// The most recent first.
@@ -92,6 +95,16 @@ pub struct ForceQuery {
     pub force: bool,
 }
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub struct DryRunQuery {
+    /// As in the deployment.
+    pub force: bool,
+    /// The bytes that other planned changes add to the catalog, which must also fit.
+    pub reserved_bytes: u32,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CellVersion {
     /// A committed version, usable as `Cell-Since`. It is 0 if the cell does not exist.
@@ -133,6 +146,8 @@ pub struct StateQuery {
     pub prefix: Option<String>,
     /// The `next` of the previous page.
     pub after: Option<String>,
+    /// If true, one page has all keys, and so one version. Separate pages can differ in `version`.
+    pub all: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -4,19 +4,24 @@ use std::fmt;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Serialize, Serializer};
+use serde_json::value::RawValue;
 
 /// Flattened into a JSON object, it is the field `payload` or `payload_base64`.
 #[derive(Serialize)]
 pub enum Payload {
     #[serde(rename = "payload")]
-    Json(serde_json::Value),
+    Json(Box<RawValue>),
     #[serde(rename = "payload_base64", serialize_with = "serialize_base64")]
     Bytes(Vec<u8>),
 }
 
 impl Payload {
+    /// JSON stays text, because parsing would round its numbers. It becomes one line: valid JSON
+    /// has tabs and line breaks only between tokens.
     pub fn from_bytes(bytes: &[u8]) -> Self {
-        serde_json::from_slice(bytes).map_or_else(|_| Self::Bytes(bytes.to_vec()), Self::Json)
+        serde_json::from_slice::<&RawValue>(bytes)
+            .and_then(|json| RawValue::from_string(json.get().replace(['\t', '\r', '\n'], "")))
+            .map_or_else(|_| Self::Bytes(bytes.to_vec()), Self::Json)
     }
 }
 

@@ -148,7 +148,7 @@ impl Client {
             let (request, history) = message.build_request()?;
             let result = self.send_cell_request(request, timeout, history).await;
             if !update_identity(message, &result) {
-                return result.map_err(|error| message.history.classify_error(error));
+                return message.classify_result(result);
             }
             timeout = deadline - Instant::now();
         }

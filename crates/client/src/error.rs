@@ -64,7 +64,7 @@ impl ClientError {
         matches!(
             self.get_code(),
             HandlerError | HandlerTrapped | StateTooLarge | AlreadyApplied | SequenceReused
-        )
+        ) || matches!(self, Self::Rejected(error) if error.is_duplicate)
     }
 }
 

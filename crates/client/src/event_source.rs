@@ -18,6 +18,8 @@ use crate::{Client, ClientError};
 
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(EVENT_HEARTBEAT_MS as u64 + 1000);
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
+/// The assumed limit on the relative difference in rate between a node's clock and the client's.
+const MAX_CLOCK_DRIFT: f64 = 0.0005;
 /// A node ends lines with a line feed alone.
 const MESSAGE_TERMINATOR: &[u8] = b"\n\n";
 
@@ -29,12 +31,35 @@ pub(crate) struct ServerMessage {
     pub time: String,
     pub expiry: EventExpiry,
     pub data: String,
+    /// From the comment that starts each chunk.
+    pub stream_time: Option<Duration>,
+    /// The time since the node sent the message.
+    pub delay: Duration,
+}
+
+/// Measures the time that messages spend in buffers, from the stream times in their comments.
+struct StreamClock {
+    stream_time: Option<Duration>,
+    /// The local time at which `stream_time`, or zero, would have arrived without a delay.
+    send_time: Instant,
+}
+
+impl StreamClock {
+    fn measure_delay(&mut self, stream_time: Option<Duration>, now: Instant) -> Duration {
+        if let Some(stream_time) = stream_time {
+            let previous_time = self.stream_time.replace(stream_time).unwrap_or_default();
+            let interval = stream_time.saturating_sub(previous_time).mul_f64(1.0 + MAX_CLOCK_DRIFT);
+            self.send_time += interval.min(now - self.send_time);
+        }
+        self.stream_time.map_or(Duration::ZERO, |_| now - self.send_time)
+    }
 }
 
 pub(crate) fn parse_message(text: &str) -> ServerMessage {
     let (mut message, mut data_lines) = (ServerMessage::default(), Vec::new());
     for (field, value) in text.split('\n').filter_map(|line| line.split_once(": ")) {
         match field {
+            "" => message.stream_time = value.parse().ok().map(Duration::from_millis),
             "event" => message.event = Some(value.to_owned()),
             "id" => message.id = Some(value.to_owned()),
             "time" => message.time = value.to_owned(),
@@ -53,6 +78,7 @@ struct Connection {
     node: Arc<Node>,
     chunks: BoxStream<'static, Result<Bytes, hyper::Error>>,
     buffer: BytesMut,
+    clock: StreamClock,
     /// Set while waiting for a chunk, so that a cancellation does not restart the timeout.
     heartbeat_deadline: Option<Instant>,
 }
@@ -68,7 +94,8 @@ impl Connection {
                     let body: ErrorBody = parse_json(message.data.as_bytes())?;
                     return Err(body.into_cell_error(false).into());
                 }
-                return Ok(message);
+                let delay = self.clock.measure_delay(message.stream_time, Instant::now());
+                return Ok(ServerMessage { delay, ..message });
             }
             let deadline =
                 *self.heartbeat_deadline.get_or_insert(Instant::now() + HEARTBEAT_TIMEOUT);
@@ -134,11 +161,32 @@ async fn open_connection(
         }
         let body = node.endpoint.open_response(request, Bytes::new()).await?.into_body();
         let chunks = Box::pin(body.into_data_stream());
-        Ok(Connection { node, chunks, buffer: BytesMut::new(), heartbeat_deadline: None })
+        let clock = StreamClock { stream_time: None, send_time: Instant::now() };
+        Ok(Connection { node, chunks, buffer: BytesMut::new(), clock, heartbeat_deadline: None })
     };
     let mut history = AttemptHistory::default();
     client
         .dispatcher
         .run_attempts(RetryPolicy::Read, client.timeout, &mut history, send_attempt)
         .await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn measures_a_stall_but_not_the_drift_of_a_day() {
+        let start_time = Instant::now();
+        for rate in [0.9998, 1.0002] {
+            let mut clock = StreamClock { stream_time: None, send_time: start_time };
+            let mut measure_delay_ms = |stream_time_s, delay_s| {
+                let stream_time = Duration::from_secs(stream_time_s);
+                let now = start_time + stream_time.mul_f64(rate) + Duration::from_secs(delay_s);
+                clock.measure_delay(Some(stream_time), now).as_millis()
+            };
+            assert!((0..86_400).step_by(2).all(|time_s| measure_delay_ms(time_s, 0) == 0));
+            assert!((4990..=5000).contains(&measure_delay_ms(86_400, 5)));
+        }
+    }
 }

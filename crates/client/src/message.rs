@@ -58,6 +58,28 @@ impl Message {
         ExplicitId { sender: self.identity.sender_name().to_owned(), sequence, since }
     }
 
+    /// Turns the result of the last attempt into one that holds for all attempts.
+    pub(crate) fn classify_result(
+        &mut self,
+        result: Result<Reply, ClientError>,
+    ) -> Result<Reply, ClientError> {
+        let is_explicit = matches!(self.identity, Identity::Explicit(_));
+        match result {
+            Ok(reply) => {
+                // In a failover, a node's own retransmission returns a stored reply.
+                let is_repeated = is_explicit || self.history.sent_count > 1;
+                Ok(Reply { is_duplicate: reply.is_duplicate && is_repeated, ..reply })
+            }
+            Err(error) => {
+                // Another process may have sent an explicit ID.
+                let is_open =
+                    error.is_transient() || error.get_code() == ErrorCode::SequenceExpired;
+                self.history.possible_effect_count += u32::from(is_explicit && is_open);
+                Err(self.history.classify_error(error))
+            }
+        }
+    }
+
     /// Validates the message. Returns its request, and the history that each attempt updates.
     pub(crate) fn build_request(
         &mut self,

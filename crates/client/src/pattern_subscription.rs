@@ -82,7 +82,7 @@ impl PatternSubscription {
     }
 
     async fn receive_message(&mut self) -> Result<Option<PatternNotification>, ClientError> {
-        let ServerMessage { event, id, data, .. } =
+        let ServerMessage { event, id, data, delay, .. } =
             self.source.receive_message(self.cursor).await?;
         if let Some(id) = id {
             self.cursor = Some(parse_json(id.as_bytes())?);
@@ -106,8 +106,9 @@ impl PatternSubscription {
             &name,
             payload.unwrap_or_default(),
             expiry,
-        )?;
-        self.tokens.insert(cell.clone(), token);
-        Ok(Some(PatternNotification::Event(cell, event)))
+        )?
+        .apply_delay(delay);
+        self.tokens.insert(cell.clone(), event.as_ref().map_or(token, |event| event.token));
+        Ok(event.map(|event| PatternNotification::Event(cell, event)))
     }
 }

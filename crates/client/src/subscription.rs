@@ -24,12 +24,26 @@ pub struct CellEvent {
     pub time: Timestamp,
     pub name: String,
     pub payload: Bytes,
-    /// The remaining lifetime, when the node sent the event.
+    /// The remaining lifetime, when the subscription returned the event.
     pub expires_in: Option<Duration>,
     /// The payload to apply after `expires_in`, unless a newer event of this name has arrived.
     pub fallback: Option<Bytes>,
     /// True if this is the fallback of an event that expired, or whose cell was deleted.
     pub is_fallback: bool,
+}
+
+impl CellEvent {
+    /// Shortens the lifetime by `delay`. An expired event becomes its fallback, or `None`.
+    pub(crate) fn apply_delay(self, delay: Duration) -> Option<Self> {
+        let expires_in = self.expires_in.map(|lifetime| lifetime.saturating_sub(delay));
+        if expires_in != Some(Duration::ZERO) {
+            return Some(Self { expires_in, ..self });
+        }
+        // The cell has reserved the next token for the fallback.
+        let token = FencingToken { index: self.token.index.saturating_add(1), ..self.token };
+        let payload = self.fallback?;
+        Some(Self { token, payload, expires_in: None, fallback: None, is_fallback: true, ..self })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -99,7 +113,9 @@ impl Fence {
             (Some(GAP_EVENT), _) => Some(Notification::Gap),
             (Some(name), Some(token)) if Some(token) > self.cursor => {
                 let event = decode_event(token, &message.time, name, message.data, message.expiry)?;
-                Some(Notification::Event(event))
+                let event = event.apply_delay(message.delay);
+                self.cursor = event.as_ref().map(|event| event.token);
+                event.map(Notification::Event)
             }
             _ => None,
         };

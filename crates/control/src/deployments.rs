@@ -11,6 +11,7 @@ use cellswarm_calendar::format_unix_time;
 use cellswarm_types::{CellError, DeploymentNumber, ErrorCode, validate_identifier};
 use tokio::sync::Mutex;
 
+use crate::catalog::Shard;
 use crate::type_removal::get_removed_deployment;
 use crate::{CatalogEntries, Control, Deadline};
 
@@ -57,6 +58,12 @@ fn append_deployment(
     candidate
 }
 
+/// Returns an upper bound on the bytes of a deployment's entry in the catalog.
+pub fn estimate_deployment_bytes(methods: &[MethodInfo]) -> usize {
+    const MAX_OTHER_FIELD_BYTES: usize = 512;
+    serde_json::json!(methods).to_string().len() + MAX_OTHER_FIELD_BYTES
+}
+
 /// Any cell of any type may hold a timer or send for a method, so every removal is a conflict.
 fn require_current_methods(
     entries: &CatalogEntries,
@@ -70,7 +77,7 @@ fn require_current_methods(
         return Ok(());
     }
     Err(ErrorCode::Conflict.with_message(format!(
-        "the module lacks methods of deployment {} of type \"{}\": {}; pending timers and sends for them \
+        "the module lacks methods of deployment {} of type \"{}\": {}; pending timers, sends and routes for them \
          would fail, so keep the methods or use --force (?force=true)",
         current.deployment, current.type_name, removed_names.join(", ")
     )))
@@ -141,6 +148,23 @@ impl Control {
             )?;
         }
         Ok(methods)
+    }
+
+    /// Fails unless `added_bytes` fit into the catalog's main shard.
+    pub async fn require_catalog_space(
+        &self,
+        added_bytes: usize,
+        deadline: Deadline,
+    ) -> Result<(), CellError> {
+        let used_bytes = self.refresh_catalog(deadline).await?.entries.count_bytes();
+        let max_bytes = Shard::Main.get_max_bytes();
+        if used_bytes.saturating_add(added_bytes) <= max_bytes {
+            return Ok(());
+        }
+        Err(ErrorCode::TooLarge.with_message(format!(
+            "the catalog has {used_bytes} of {max_bytes} bytes, and the changes add up to \
+             {added_bytes}; remove unused types, routes or admin tokens"
+        )))
     }
 
     /// Returns the retained deployments of `type_name`, oldest first.

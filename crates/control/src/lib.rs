@@ -40,6 +40,7 @@ pub use cell_errors::describe_error;
 pub use cellswarm_protocol::get_observed_time;
 pub use credential::{Credential, Resource};
 pub use deadline::Deadline;
+pub use deployments::estimate_deployment_bytes;
 pub use key_file::{AuthoritySeed, KeyFile, derive_authority_seed, derive_init_token};
 pub use key_ring::load_stored_keys;
 pub use members::{create_unknown_member_error, describe_member};

@@ -75,6 +75,11 @@ async function joinChunks(chunks) {
 
 /** An error that the node returned has a `code`. `options.signal` is required. */
 async function startRequest(path, options) {
+  // `fetch` reports an invalid header like a failed node.
+  if (/[^!-~]/.test(sessionStorage.getItem(TOKEN_KEY))) {
+    const message = "the token has a space, a curly quote or another character outside ASCII";
+    throw Object.assign(new Error(`unauthorized: ${message}`), { code: "unauthorized" });
+  }
   const chunks = streamResponse(path, options);
   const { ok, headers } = (await chunks.next()).value;
   const isDuplicate = headers.has("Cell-Duplicate");

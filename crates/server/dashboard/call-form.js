@@ -4,73 +4,131 @@
 import { formatCellPath, requestJson, requestText } from "./api.js";
 import { getElement, setChildren, truncateText } from "./dom.js";
 
-const KEY_PREFIX = "cellswarm-message:";
+const KEY_PREFIX = "cellswarm-messages:";
+const MAX_UNANSWERED_MESSAGES = 20;
+/** Two presses of a key within this time are one command, like a double click. */
+const DOUBLE_PRESS_MS = 500;
 const DUPLICATE_NOTE =
   "The message ran earlier and did not run again, so its reply may be out of date.";
+/** These errors come from the cell's record of the message ID, so they hold for every attempt. */
+const CONCLUSIVE_CODES = ["already_applied", "handler_error", "handler_trapped", "state_too_large"];
+/** By cell: the promise of the text and note of the message in progress. It outlives its page. */
+const pendingReplies = new Map();
+const { signal: neverAbortedSignal } = new AbortController();
 
-function loadUnansweredMessage(cell) {
-  return JSON.parse(sessionStorage.getItem(KEY_PREFIX + cell));
+/** Oldest first. A message without `headers` has not been sent. */
+function loadUnansweredMessages(cell) {
+  return JSON.parse(sessionStorage.getItem(KEY_PREFIX + cell)) ?? [];
 }
 
-async function createMessage(cell, form, signal) {
-  const [method, body] = [form.methodName.value.trim(), form.payload.value];
-  // If this message cannot be sent, Retry must not return the reply of the previous one.
-  sessionStorage.removeItem(KEY_PREFIX + cell);
-  const headers = {
-    "Cell-Sender": `dashboard-${crypto.getRandomValues(new Uint32Array(4)).join("-")}`,
-    "Cell-Sequence": 1,
-    "Cell-Since": (await requestJson(formatCellPath(cell, "version"), { signal })).version,
-  };
-  sessionStorage.setItem(KEY_PREFIX + cell, JSON.stringify({ method, body, headers }));
-  return { method, body, headers };
+function storeUnansweredMessages(cell, messages) {
+  sessionStorage.setItem(KEY_PREFIX + cell, JSON.stringify(messages));
+}
+
+/** Retry must not run a message after a later one. */
+function getRetryableMessage(cell) {
+  const message = loadUnansweredMessages(cell).at(-1);
+  return message?.isSuperseded ? undefined : message;
+}
+
+async function sendNewMessage(cell, form) {
+  const message = { method: form.methodName.value.trim(), body: form.payload.value };
+  const earlierMessages = loadUnansweredMessages(cell).slice(1 - MAX_UNANSWERED_MESSAGES);
+  try {
+    storeUnansweredMessages(cell, [...earlierMessages, message]);
+    const path = formatCellPath(cell, "version");
+    message.headers = {
+      "Cell-Sender": `dashboard-${crypto.getRandomValues(new Uint32Array(4)).join("-")}`,
+      "Cell-Sequence": 1,
+      "Cell-Since": (await requestJson(path, { signal: neverAbortedSignal })).version,
+    };
+    storeUnansweredMessages(cell, [...earlierMessages, message]);
+  } catch (error) {
+    storeUnansweredMessages(cell, earlierMessages);
+    return [error.message, "The message was not sent."];
+  }
+  return sendLastMessage(cell, false);
 }
 
 /** Returns the reply or the error, and a note if it is that of an earlier attempt. */
-async function sendMessage(cell, { method, body, headers }, signal) {
-  const path = formatCellPath(cell, method);
-  const reply = await requestText(path, { method: "POST", headers, body, signal }).catch(
-    ({ message, code, isDuplicate }) => ({
-      text: message,
-      isDuplicate: isDuplicate || code === "already_applied",
-      // A refusal says nothing about an earlier attempt.
-      isUnknown: [undefined, "unavailable", "overloaded"].includes(code) || signal.aborted,
-    }),
-  );
-  if (!reply.isUnknown) sessionStorage.removeItem(KEY_PREFIX + cell);
-  return [reply.text || "Empty reply", reply.isDuplicate ? DUPLICATE_NOTE : ""];
+async function sendLastMessage(cell, isRetry) {
+  const earlierMessages = loadUnansweredMessages(cell);
+  const { method, body, headers } = earlierMessages.pop();
+  const options = { method: "POST", headers, body, signal: neverAbortedSignal };
+  const { text, code, isDuplicate, hasFailed } = await requestText(
+    formatCellPath(cell, method),
+    options,
+  ).catch((error) => ({ ...error, text: error.message, hasFailed: true }));
+  const isRecorded = !hasFailed || isDuplicate || CONCLUSIVE_CODES.includes(code);
+  // The refusal of a retry says nothing about the earlier attempt.
+  const isRefused = !isRetry && ![undefined, "unavailable", "overloaded"].includes(code);
+  if (isRecorded || isRefused) {
+    const mayHaveEffect = !hasFailed || code === "already_applied";
+    if (mayHaveEffect) for (const message of earlierMessages) message.isSuperseded = true;
+    storeUnansweredMessages(cell, earlierMessages);
+  }
+  const ranEarlier = isRetry && (isDuplicate || code === "already_applied");
+  return [text || "Empty reply", ranEarlier ? DUPLICATE_NOTE : ""];
 }
 
-function describeUnansweredMessage({ method, body }) {
+function formatMessage({ method, body }) {
+  return truncateText(`${method} ${body}`.trim());
+}
+
+/** Forgets a message that a reload has interrupted before it was sent, and returns a note. */
+function removeUnsentMessage(cell) {
+  const messages = loadUnansweredMessages(cell);
+  if (!messages.length || messages.at(-1).headers) return "";
+  const note = `The message was not sent: ${formatMessage(messages.pop())}.`;
+  storeUnansweredMessages(cell, messages);
+  return note;
+}
+
+function describeUnansweredMessages(cell) {
+  const names = loadUnansweredMessages(cell).map(formatMessage);
+  const retryNote = getRetryableMessage(cell)
+    ? `The outcome is unknown for: ${names.pop()}. ` +
+      "Retry repeats it, and it takes effect at most once. Send creates another message. "
+    : "";
   return (
-    `The outcome is unknown for: ${truncateText(`${method} ${body}`.trim())}. ` +
-    "Retry repeats it, and it takes effect at most once. Send creates another message."
+    retryNote + (names.length ? `Earlier messages that may have run: ${names.join("; ")}.` : "")
   );
 }
 
 function renderReply(cell, text, note, isSending) {
-  const unanswered = !isSending && loadUnansweredMessage(cell);
   setChildren("reply", truncateText(text));
-  setChildren("reply-note", unanswered ? describeUnansweredMessage(unanswered) : note);
-  getElement("retry").hidden = !unanswered;
+  setChildren("reply-note", isSending ? "" : `${note} ${describeUnansweredMessages(cell)}`.trim());
+  getElement("retry").hidden = isSending || !getRetryableMessage(cell);
   getElement("call").ariaBusy = isSending;
 }
 
 /** Connects the form to `cell` until `signal` aborts. */
 export function openCallForm(cell, signal) {
   const form = getElement("call");
-  async function submitMessage(getMessage) {
-    if (form.ariaBusy === "true") return;
+  let lastPressTime = -Infinity;
+  async function showPendingReply() {
     renderReply(cell, "Sending…", "", true);
-    const [text, note] = await getMessage()
-      .then((message) => sendMessage(cell, message, signal))
-      .catch((error) => [error.message, "The message was not sent."]);
-    if (!signal.aborted) renderReply(cell, text, note, false);
+    const [text, note] = await pendingReplies.get(cell);
+    if (signal.aborted) return;
+    pendingReplies.delete(cell);
+    renderReply(cell, text, note, false);
+  }
+  function submitMessage(sendMessage) {
+    if (pendingReplies.has(cell)) return;
+    pendingReplies.set(cell, sendMessage());
+    showPendingReply();
   }
   form.reset();
-  renderReply(cell, "", "", false);
-  form.onsubmit = () => submitMessage(() => createMessage(cell, form, signal));
-  getElement("retry").onclick = () => submitMessage(async () => loadUnansweredMessage(cell));
-  // A double click or a held Enter key is one command. Returning false cancels the event.
-  getElement("send").onclick = ({ detail: clickCount }) => clickCount < 2;
+  if (pendingReplies.has(cell)) showPendingReply();
+  else renderReply(cell, "", removeUnsentMessage(cell), false);
+  form.onsubmit = () => submitMessage(() => sendNewMessage(cell, form));
+  getElement("retry").onclick = () => submitMessage(() => sendLastMessage(cell, true));
+  // A double click, a double press or a held key is one command. Returning false cancels the event.
+  getElement("send").onclick = ({ detail: clickCount, timeStamp }) => {
+    const isDoublePress = clickCount === 0 && timeStamp - lastPressTime < DOUBLE_PRESS_MS;
+    lastPressTime = timeStamp;
+    return clickCount < 2 && !isDoublePress;
+  };
+  form.oninput = () => (lastPressTime = -Infinity);
   form.onkeydown = ({ key, repeat }) => !(key === "Enter" && repeat);
 }

@@ -84,9 +84,10 @@ function clearValue(placeholder) {
 }
 
 /** The stream sends nothing when a delivered event expires, so its row names the fallback. */
-function describeExpiry({ expiryTime, fallback, isFallback }) {
+function describeExpiry({ expiryTime, fallback, isFallback, isReplaced }) {
   if (isFallback) return "fallback of an earlier event";
   if (expiryTime === Infinity) return "";
+  if (isReplaced) return "replaced";
   const remainingSeconds = Math.ceil((expiryTime - performance.now()) / 1000);
   const status = remainingSeconds > 0 ? `in ${formatNumber(remainingSeconds)} s` : "expired";
   return fallback ? `${status}, then ${truncateText(fallback)}` : status;
@@ -115,6 +116,8 @@ function createStreamFollower(cell, stream, signal) {
     for await (const event of streamEvents(formatCellPath(cell, stream), after, signal)) {
       after = event.token || after;
       if (!event.time && event.name !== GAP_EVENT) continue;
+      const previous = events.find(({ name }) => name === event.name);
+      if (previous?.expiryTime > performance.now()) previous.isReplaced = true;
       events.unshift(event);
       events.splice(MAX_SHOWN_EVENTS);
       renderEvents();
@@ -141,6 +144,10 @@ export function openCellPage(cell, signal) {
 
   async function refreshValue(members) {
     const info = await requestJson(formatCellPath(cell), { signal });
+    if (info.is_deleted) {
+      replicas = shownStateKey = undefined;
+      return clearValue("This cell was deleted. A call creates it again.");
+    }
     renderReplicas((replicas = info.replicas), members);
     renderDescription(info);
     for (const followStream of followers) followStream();

@@ -73,7 +73,9 @@ getElement("search").onsubmit = ({ target: form, submitter }) => {
   const parts = form.cell.value.split("/").map((part) => part.trim());
   const text = parts.join("/");
   const opensCell = submitter.name === "open" && parts.length === 2 && parts.every(Boolean);
+  const previousHash = location.hash;
   location.hash = opensCell ? formatCellHash(text) : new URLSearchParams({ search: text });
+  if (!opensCell && location.hash === previousHash) showPage();
 };
 getElement("sign-out").onclick = signOut;
 window.onhashchange = showPage;

@@ -3,9 +3,11 @@
 import json
 import random
 import re
+import socket
 import ssl
 import time
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 from string import punctuation
@@ -14,10 +16,12 @@ from urllib.parse import quote
 from ._connections import ConnectionPool
 from .errors import CellswarmError, OverloadedError, UnavailableError, create_error
 
-_FIRST_ATTEMPT_TIMEOUT = 1.0
+_FIRST_ATTEMPT_TIMEOUT = 0.9
 _MAX_ATTEMPT_TIMEOUT = 30.0
 # A node gets this long after its own deadline to deliver its error.
-_RESPONSE_MARGIN = 0.25
+_RESPONSE_MARGIN = 0.1
+# The upload of a longer body can itself outlast the first timeout.
+_MAX_SHORT_BODY_BYTES = 64 << 10
 _FIRST_RETRY_DELAY = 0.02
 _MAX_RETRY_DELAY = 0.5
 # The server sends a heartbeat every 2 s.
@@ -37,17 +41,23 @@ class Request:
     is_stream: bool = False
     has_unknown_outcome: bool = False
     """Set by the dispatcher once an attempt may have taken effect."""
+    has_stored_outcome: bool = False
+    """Set by the dispatcher if the last response was the cell's record of the message ID."""
 
 
 @dataclass
 class Response:
     node_url: str
     connection: HTTPConnection
+    transport: socket.socket
     reader: HTTPResponse
     body: bytes
     """Empty for a stream, whose caller uses `reader` and then `close_stream`."""
 
     def close_stream(self) -> None:
+        """Another thread may call it, which ends a read in progress."""
+        with suppress(OSError):
+            self.transport.shutdown(socket.SHUT_RDWR)
         self.reader.close()
         self.connection.close()
 
@@ -86,6 +96,8 @@ class Dispatcher:
     def send_request(self, request: Request) -> Response:
         """Returns a successful response, or raises the last error."""
         url_index, max_delay, start_time = self._url_index, _FIRST_RETRY_DELAY, time.monotonic()
+        untried_count = len(self._pools)
+        has_short_body = len(request.body or b"") <= _MAX_SHORT_BODY_BYTES
         while True:
             # The timeout grows with the elapsed time, so a slow request also completes.
             now = time.monotonic()
@@ -95,6 +107,12 @@ class Dispatcher:
                 return self._send_attempt(self._pools[url_index], request, timeout)
             except (OverloadedError, UnavailableError) as error:
                 self._url_index = url_index = (url_index + 1) % len(self._pools)
+                untried_count -= 1
+                # A node without an answer says nothing about how long the next one needs.
+                is_unanswered = not error.details and time.monotonic() < request.deadline
+                if is_unanswered and untried_count > 0 and has_short_body:
+                    start_time = time.monotonic()
+                    continue
                 delay = error.details.get("retry_after_ms", 0) / 1000 + random.uniform(0, max_delay)
                 if time.monotonic() + delay >= request.deadline:
                     raise
@@ -110,23 +128,26 @@ class Dispatcher:
             raise UnavailableError("unavailable", message) from cause
         error: CellswarmError
         try:
-            read_timeout = _HEARTBEAT_TIMEOUT if request.is_stream else timeout + _RESPONSE_MARGIN
-            connection.sock.settimeout(read_timeout)
+            transport = connection.sock
+            transport.settimeout(timeout + _RESPONSE_MARGIN)
             connection.request(
                 request.method, quote(request.path, safe=punctuation), request.body, headers
             )
             reader = connection.getresponse()
             is_success = 200 <= reader.status < 300
             body = b""
-            if not (is_success and request.is_stream):
+            if is_success and request.is_stream:
+                transport.settimeout(_HEARTBEAT_TIMEOUT)
+            else:
                 body = reader.read()
                 pool.release_connection(connection)
         except (OSError, HTTPException) as cause:
             connection.close()
             error = _describe_invalid_answer(pool, cause)
         else:
+            request.has_stored_outcome = reader.headers.get("Cell-Duplicate") == "true"
             if is_success:
-                return Response(pool.url, connection, reader, body)
+                return Response(pool.url, connection, transport, reader, body)
             error = _parse_error(pool, body)
         request.has_unknown_outcome |= isinstance(error, UnavailableError)
         raise error

@@ -1,9 +1,22 @@
 """Holds resources between uses, without sharing them with a forked process."""
 
 import os
+import sys
 from typing import Generic, TypeVar
 
 T = TypeVar("T")
+
+# A process can get the ID of an ancestor that has exited, but never its fork depth.
+_fork_depth = 0
+
+
+def _increment_fork_depth() -> None:
+    global _fork_depth
+    _fork_depth += 1
+
+
+if sys.platform != "win32":
+    os.register_at_fork(after_in_child=_increment_fork_depth)
 
 
 class IdleList(Generic[T]):
@@ -14,13 +27,13 @@ class IdleList(Generic[T]):
     """
 
     def __init__(self) -> None:
-        self._items_by_process: dict[int, list[T]] = {}
+        self._items_by_process: dict[tuple[int, int], list[T]] = {}
 
     def put_item(self, item: T) -> None:
-        self._items_by_process.setdefault(os.getpid(), []).append(item)
+        self._items_by_process.setdefault((os.getpid(), _fork_depth), []).append(item)
 
     def take_item(self) -> T | None:
         try:
-            return self._items_by_process[os.getpid()].pop()
+            return self._items_by_process[os.getpid(), _fork_depth].pop()
         except LookupError:
             return None

@@ -1,10 +1,8 @@
 """Calls cells. Each message keeps one ID through all its attempts, so it takes effect once."""
 
 import json
-import threading
 import time
 import uuid
-from collections import OrderedDict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -12,7 +10,14 @@ from urllib.parse import quote, urlencode
 
 from ._dispatcher import Dispatcher, Request, format_cell_path
 from ._idle_list import IdleList
-from .errors import CellswarmError, OutcomeUnknownError, SequenceError
+from .errors import (
+    CellswarmError,
+    InvalidReplyError,
+    OutcomeUnknownError,
+    OverloadedError,
+    SequenceError,
+    UnavailableError,
+)
 from .message import Message, MessageId
 from .subscription import PatternSubscription, Subscription
 
@@ -39,7 +44,11 @@ class Reply:
 
     def parse_json(self) -> Any:
         """Returns `None` for an empty body."""
-        return json.loads(self.body) if self.body else None
+        try:
+            return json.loads(self.body) if self.body else None
+        except ValueError as cause:
+            text = f"the message succeeded, but its reply is not JSON: {cause}"
+            raise InvalidReplyError("invalid_reply", text) from cause
 
 
 class Client:
@@ -63,8 +72,8 @@ class Client:
         self._timeout = timeout
         # A sender has one message in flight, so a cell keeps one reply for it.
         self._idle_senders: IdleList[tuple[str, int]] = IdleList()
-        self._versions: OrderedDict[str, int] = OrderedDict()
-        self._lock = threading.Lock()
+        # It has no lock, which a forked process could inherit while it is held.
+        self._versions: dict[str, int] = {}
 
     def __enter__(self) -> "Client":
         return self
@@ -96,7 +105,7 @@ class Client:
 
     def send_message(self, message: Message) -> Reply:
         """Sends a message with the caller's own ID, or resends one whose outcome is unknown."""
-        return self._deliver_message(message, self._create_deadline())
+        return self._deliver_message(message, self._create_deadline(), is_new=False)
 
     def subscribe_to_events(self, cell: str, after: str | None = None) -> Subscription:
         """Follows the events after the token `after`, or from now if it is `None`."""
@@ -138,7 +147,7 @@ class Client:
         sender, sequence = self._idle_senders.take_item() or (uuid.uuid4().hex, 0)
         message = Message(cell, method, payload, MessageId(sender, sequence, since, retry_window=0))
         try:
-            reply = self._deliver_message(message, deadline)
+            reply = self._deliver_message(message, deadline, is_new=True)
         except CellswarmError as error:
             # After an unknown outcome the sender stays unused, so that a resend is possible.
             if not isinstance(error, OutcomeUnknownError):
@@ -147,26 +156,29 @@ class Client:
         self._idle_senders.put_item((sender, sequence + 1))
         return reply
 
-    def _deliver_message(self, message: Message, deadline: float) -> Reply:
+    def _deliver_message(self, message: Message, deadline: float, is_new: bool) -> Reply:
+        """`is_new` means that no process has sent the ID of `message` before."""
         path = format_cell_path(message.cell, message.method)
         request = Request("POST", path, deadline, message.id.to_headers(), message.payload)
+        request.has_unknown_outcome = message.has_unknown_outcome
         try:
             response = self._dispatcher.send_request(request)
         except CellswarmError as error:
             if "version" in error.details:
                 self._cache_version(message.cell, error.details["version"])
-            if request.has_unknown_outcome and error.code not in _CONCLUSIVE_CODES:
+            is_conclusive = error.code in _CONCLUSIVE_CODES or request.has_stored_outcome
+            is_transient = isinstance(error, OverloadedError | UnavailableError)
+            if (request.has_unknown_outcome or (is_transient and not is_new)) and not is_conclusive:
                 raise OutcomeUnknownError(error, message) from error
             raise
         headers = response.reader.headers
         version = int(headers["Cell-Version"])
         self._cache_version(message.cell, version)
-        is_duplicate = headers.get("Cell-Duplicate") == "true"
+        # In a failover, a node's own retransmission makes a first attempt return a stored reply.
+        is_duplicate = request.has_stored_outcome and (request.has_unknown_outcome or not is_new)
         return Reply(response.body, version, headers["Cell-Host"], is_duplicate)
 
     def _cache_version(self, cell: str, version: int) -> None:
-        with self._lock:
-            self._versions[cell] = version
-            self._versions.move_to_end(cell)
-            if len(self._versions) > _MAX_CACHED_VERSIONS:
-                self._versions.popitem(last=False)
+        if len(self._versions) >= _MAX_CACHED_VERSIONS:
+            self._versions.clear()
+        self._versions[cell] = version

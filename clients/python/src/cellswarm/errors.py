@@ -1,6 +1,7 @@
 """The errors of the API, as exception classes."""
 
 from collections.abc import Mapping
+from dataclasses import replace
 from typing import Any
 
 from .message import Message
@@ -14,6 +15,10 @@ class CellswarmError(Exception):
         self.code = code
         self.text = text
         self.details = details or {}
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """`multiprocessing` pickles errors, and the default would pass `args` to `__init__`."""
+        return type(self).__new__, (type(self), *self.args), self.__dict__
 
 
 class AuthorizationError(CellswarmError):
@@ -29,11 +34,15 @@ class HandlerError(CellswarmError):
 
 
 class SequenceError(CellswarmError):
-    """The cell refused the message ID."""
+    """The cell refused the message ID. After `sequence_expired`, an earlier send may have run."""
 
 
 class AlreadyAppliedError(CellswarmError):
-    """The message took effect once, and its reply is no longer stored."""
+    """The cell handled the message once. Its reply, or its handler error, is no longer stored."""
+
+
+class InvalidReplyError(CellswarmError, ValueError):
+    """The message succeeded, but its reply is not JSON."""
 
 
 class OverloadedError(CellswarmError):
@@ -49,7 +58,7 @@ class OutcomeUnknownError(UnavailableError):
 
     def __init__(self, cause: CellswarmError, message: Message) -> None:
         super().__init__(cause.code, cause.text, cause.details)
-        self.message = message
+        self.message = replace(message, has_unknown_outcome=True)
 
 
 _CLASS_BY_CODE: dict[str, type[CellswarmError]] = {

@@ -1,6 +1,6 @@
 """Messages and the IDs that make their retries safe."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 
 @dataclass(frozen=True)
@@ -32,3 +32,5 @@ class Message:
     method: str
     payload: bytes
     id: MessageId
+    has_unknown_outcome: bool = field(default=False, compare=False)
+    """True if an earlier send may have taken effect. Set in an `OutcomeUnknownError`."""

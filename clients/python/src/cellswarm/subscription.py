@@ -6,7 +6,7 @@ import time
 from abc import ABC, abstractmethod
 from collections.abc import Generator, Mapping
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import datetime
 from http.client import HTTPException
 from typing import Any, Generic, TypeVar
@@ -16,6 +16,8 @@ from .errors import OverloadedError, UnavailableError, create_error
 
 _BASE64_SUFFIX = ";base64"
 _RECONNECT_DELAY = 0.05
+# The assumed limit on the relative difference in rate between a node's clock and the client's.
+_MAX_CLOCK_DRIFT = 0.0005
 
 _Notification = TypeVar("_Notification")
 _Stream = TypeVar("_Stream", bound="_EventStream[Any]")
@@ -31,7 +33,7 @@ class Event:
     cell: str | None = None
     """Set in a subscription to a pattern."""
     expires_in: float | None = field(default=None, compare=False)
-    """The remaining lifetime in seconds, when the node sent the event."""
+    """The remaining lifetime in seconds, when the subscription returned the event."""
     fallback: bytes | None = None
     """The payload to apply after `expires_in`, unless a newer event of this name has arrived."""
     is_fallback: bool = False
@@ -78,10 +80,44 @@ def _create_event(token: str, name: str, data: str, fields: Mapping[str, Any]) -
     )
 
 
+def _apply_delay(event: Event, delay: float) -> Event | None:
+    """Shortens the lifetime by `delay`. An expired event becomes its fallback, or `None`."""
+    if event.expires_in is None:
+        return event
+    if event.expires_in > delay:
+        return replace(event, expires_in=event.expires_in - delay)
+    if event.fallback is None:
+        return None
+    # The cell has reserved the next token for the fallback.
+    generation, version, index = _parse_token(event.token)
+    token = f"{generation}-{version}-{index + 1}"
+    return Event(token, event.name, event.fallback, event.time, event.cell, is_fallback=True)
+
+
+class _StreamClock:
+    """Measures the time that messages spend in buffers, from the stream times in their comments."""
+
+    def __init__(self) -> None:
+        self._stream_time = 0.0
+        # The local time at which the latest stream time would have arrived without a delay.
+        self._send_time: float | None = None
+        self._start_time = time.monotonic()
+
+    def record_stream_time(self, stream_time: float) -> None:
+        previous_time = self._start_time if self._send_time is None else self._send_time
+        interval = (stream_time - self._stream_time) * (1 + _MAX_CLOCK_DRIFT)
+        self._send_time = min(previous_time + interval, time.monotonic())
+        self._stream_time = stream_time
+
+    def get_delay(self) -> float:
+        return 0 if self._send_time is None else time.monotonic() - self._send_time
+
+
 def _read_messages(response: Response) -> Generator[dict[str, str], None, None]:
     """Yields the fields of each complete server-sent message, until the stream ends or fails."""
     fields: dict[str, str] = {}
-    with suppress(OSError, HTTPException):
+    # A reader that another thread has closed raises one of the last two.
+    with suppress(OSError, HTTPException, ValueError, AttributeError):
         for line in response.reader:
             if line == b"\n":
                 yield fields
@@ -103,6 +139,7 @@ class _EventStream(ABC, Generic[_Notification]):
         self._dispatcher = dispatcher
         self._path = path
         self._timeout = timeout
+        self._is_closed = False
         self._open_stream()
         # A stream without a cursor starts with a message that holds only the current position.
         while self.cursor is None:
@@ -118,12 +155,15 @@ class _EventStream(ABC, Generic[_Notification]):
         return self
 
     def __next__(self) -> _Notification:
-        while True:
+        while not self._is_closed:
             if notification := self._receive_message():
                 return notification
+        self._response.close_stream()
+        raise StopIteration
 
     def close(self) -> None:
-        self._messages.close()
+        """Ends the iteration, also that of another thread."""
+        self._is_closed = True
         self._response.close_stream()
 
     def _open_stream(self) -> None:
@@ -132,14 +172,19 @@ class _EventStream(ABC, Generic[_Notification]):
         request = Request("GET", self._path, deadline, headers, is_stream=True)
         self._response = self._dispatcher.send_request(request)
         self._messages = _read_messages(self._response)
+        self._clock = _StreamClock()
 
     def _receive_message(self) -> _Notification | None:
         fields = next(self._messages, None)
+        if self._is_closed:
+            return None
         if fields is None:
             time.sleep(_RECONNECT_DELAY)
             self._dispatcher.avoid_node(self._response.node_url)
             self._open_stream()
             return None
+        if fields.get("", "").isdecimal():
+            self._clock.record_stream_time(int(fields[""]) / 1000)
         if fields.get("event") != "$error":
             return self._convert_message(fields)
         error = create_error(json.loads(fields["data"]))
@@ -168,7 +213,10 @@ class Subscription(_EventStream[Event | Gap]):
         self.cursor = token
         if name is None:
             return None
-        return _create_event(token, name, fields.get("data", ""), fields)
+        event = _create_event(token, name, fields.get("data", ""), fields)
+        if delivered := _apply_delay(event, self._clock.get_delay()):
+            self.cursor = delivered.token
+        return delivered
 
 
 class PatternSubscription(_EventStream[Event | Gap | UnavailableCell]):
@@ -194,4 +242,7 @@ class PatternSubscription(_EventStream[Event | Gap | UnavailableCell]):
         if name == "$gap":
             return Gap(cell)
         self._tokens_by_cell[cell] = token
-        return _create_event(data["token"], name, data["payload"], data)
+        event = _create_event(data["token"], name, data["payload"], data)
+        if delivered := _apply_delay(event, self._clock.get_delay()):
+            self._tokens_by_cell[cell] = _parse_token(delivered.token)
+        return delivered

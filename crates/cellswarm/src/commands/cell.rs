@@ -147,13 +147,8 @@ pub async fn collect_cell_pages(client: &Client, mut query: CellListQuery) -> Re
 }
 
 async fn read_all_entries(client: &Client, cell: &CellName) -> Result<Vec<StateEntry>> {
-    let mut state = client.read_state(cell, &StateQuery::default()).await?;
-    while state.next.is_some() {
-        let page = client.read_state(cell, &StateQuery { prefix: None, after: state.next }).await?;
-        state.entries.extend(page.entries);
-        state.next = page.next;
-    }
-    Ok(state.entries)
+    let query = StateQuery { all: Some(true), ..StateQuery::default() };
+    Ok(client.read_state(cell, &query).await?.entries)
 }
 
 fn format_entries(entries: &[StateEntry]) -> String {
@@ -169,8 +164,9 @@ fn format_cell(info: &CellInfo) -> String {
     let CellInfo { key_count, state_bytes, sender_count, sender_bytes, .. } = info;
     let replicas = info.replicas.iter().cloned();
     let replicas = replicas.map(|replica| [replica.name, replica.power, replica.rack]);
+    let suffix = if info.is_deleted { " (deleted)" } else { "" };
     let summary = format!(
-        "Cell:        {cell}\n\
+        "Cell:        {cell}{suffix}\n\
          Version:     {version} (epoch {epoch}, deployment {deployment})\n\
          Host:        {host}\n\
          State keys:  {key_count} ({state_bytes} bytes)\n\

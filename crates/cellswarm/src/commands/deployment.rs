@@ -1,6 +1,6 @@
 //! `cellswarm deployment`: lists and rolls back deployments, and removes types.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use cellswarm_api::paths::{self, format_path};
 use cellswarm_api::{DeploymentInfo, DeploymentList, RemovedType, RollbackRequest};
 use cellswarm_client::{Client, Method};
@@ -31,7 +31,7 @@ enum Action {
         /// Name of the cell type
         #[arg(long = "type", value_name = "TYPE")]
         type_name: String,
-        /// Number of the deployment to restore [default: the previous one]
+        /// Number of the deployment to restore [default: the previous one; required after a rollback]
         #[arg(long, value_name = "NUMBER")]
         to: Option<u32>,
         /// Roll back although that module lacks methods that pending timers or sends may need
@@ -81,6 +81,14 @@ async fn roll_back_type(
     is_forced: bool,
 ) -> Result<DeploymentInfo> {
     let history = fetch_history(client, type_name).await?.deployments;
+    // The previous deployment is then the one that the rollback has removed.
+    if let (None, Some(restored)) = (number, history.last().and_then(|current| current.rollback_of))
+    {
+        bail!(
+            "type \"{type_name}\" is already rolled back to deployment {restored}; to restore \
+             another, pass --to with a number from `cellswarm deployment list --type {type_name}`"
+        );
+    }
     let previous_number = history.iter().nth_back(1).map(|previous| previous.deployment);
     let deployment = number.or(previous_number).with_context(|| {
         format!(

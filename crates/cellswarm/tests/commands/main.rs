@@ -9,3 +9,4 @@ mod dev;
 mod many_cells;
 mod project;
 mod scripts;
+mod subscriptions;

@@ -64,6 +64,20 @@ async fn retries_only_the_cells_that_failed() {
 }
 
 #[tokio::test]
+async fn a_resumed_run_skips_cells_that_were_created_later() {
+    let project = Project::new();
+    let cluster = project.start_cluster().await;
+    let client = Client::new(cluster.build_client_config()).unwrap();
+    project.run_command(r#"call kv/a put {"key":"count","value":"text"}"#).await;
+    let command_line = format!("call kv/* add {ADD_PAYLOAD} --all");
+    project.assert_failure(&command_line, "1 of 1 calls failed").await;
+    project.run_command(r#"call kv/a put {"key":"count","value":0}"#).await;
+    create_counters(&client, ["kv/b".to_owned()].into_iter()).await;
+    project.run_command(&format!("{command_line} --resume")).await;
+    assert_eq!(read_counters(&project, "kv/*").await, [1, 1]);
+}
+
+#[tokio::test]
 async fn a_repeated_command_is_a_new_message() {
     let project = Project::new();
     let cluster = project.start_cluster().await;

@@ -4,8 +4,8 @@ mod mock;
 
 use std::time::Duration;
 
-use cellswarm_client::{Client, ClientConfig, ClientError, Reply};
-use cellswarm_types::{CellError, ErrorCode, MAX_PAYLOAD_BYTES, SequenceDetails};
+use cellswarm_client::{Client, ClientConfig, ClientError, ExplicitId, Message, Reply};
+use cellswarm_types::{CellError, ErrorCode, MAX_PAYLOAD_BYTES, Response, SequenceDetails};
 use futures_util::FutureExt;
 use mock::{INITIAL_VERSION, MockSwarm, ReceivedCall, Step, respond_with_version};
 
@@ -110,6 +110,26 @@ async fn keeps_the_id_and_attempt_history_of_a_message_after_a_timeout() {
     }
     let [first, second] = swarm.list_calls().try_into().unwrap();
     assert_eq!(first.id, second.id);
+}
+
+#[tokio::test]
+async fn does_not_deny_the_effect_of_an_id_that_another_process_may_have_sent() {
+    for step in [respond_with_expiry(), respond_with_error(ErrorCode::Overloaded)] {
+        let swarm = MockSwarm::start(1, [step]).await;
+        let client = Client::new(swarm.config.clone()).unwrap();
+        let id = ExplicitId { sender: "sensor".into(), sequence: 1, since: None };
+        let mut message = Message::with_id(&"kv/a".parse().unwrap(), "add", "{}", id);
+        let result = client.with_timeout(Duration::from_secs(1)).send_message(&mut message).await;
+        assert!(matches!(result, Err(ClientError::OutcomeUnknown(_))), "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn reports_a_duplicate_only_after_a_second_attempt() {
+    let Step::Respond(Ok(response)) = respond_with_version(41) else { unreachable!() };
+    let stored_reply = Step::Respond(Ok(Response { is_duplicate: true, ..response }));
+    assert!(!run_script([stored_reply.clone()]).await.0.unwrap().is_duplicate);
+    assert!(run_script([Step::CloseConnection, stored_reply]).await.0.unwrap().is_duplicate);
 }
 
 #[tokio::test]

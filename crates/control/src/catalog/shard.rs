@@ -44,7 +44,7 @@ impl Shard {
         }
     }
 
-    pub(super) fn get_max_bytes(self) -> usize {
+    pub(crate) fn get_max_bytes(self) -> usize {
         if self == Self::Main { MAX_MAIN_SHARD_BYTES } else { MAX_TOKEN_SHARD_BYTES }
     }
 }

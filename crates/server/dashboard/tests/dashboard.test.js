@@ -112,8 +112,10 @@ async function saveScreenshot(name) {
 }
 
 test("only a valid token signs in", async () => {
+  await submitField("Token", `“${cluster.token}”`);
+  await waitForText("#error", "the token has a space, a curly quote");
   await submitField("Token", "wrong");
-  await waitForText("#error", "unauthorized");
+  await waitForText("#error", /unauthorized(?!.*curly)/);
   await submitField("Token", cluster.token);
   await waitForText("#summary", "5 / 5");
   assert.equal(await page.locator(".node").count(), 5);
@@ -173,6 +175,91 @@ test("a name is trimmed, and a late reply stays off another cell's page", async 
   await waitForText("#state", "count2");
   await setTimeout(200);
   assert.equal(await page.locator("#reply").innerText(), "");
+});
+
+test("two presses of Enter dose once", async () => {
+  await openDoser("doser/twice");
+  const paths = [];
+  const recordPath = (request) => paths.push(new URL(request.url()).pathname);
+  page.on("request", recordPath);
+  // The events have the times of a double press, however slow the reply is.
+  const pressSend = (timeStamp) =>
+    getButton("Send").evaluate((button, value) => {
+      const event = new button.ownerDocument.defaultView.MouseEvent("click", { cancelable: true });
+      button.dispatchEvent(Object.defineProperty(event, "timeStamp", { value }));
+    }, timeStamp);
+  await pressSend(1000);
+  await waitForText("#reply", "dose 1");
+  await pressSend(1100);
+  assert.match(await page.locator("#reply").innerText(), /dose 1/);
+  await pressSend(2000);
+  await waitForText("#reply", "dose 2");
+  page.off("request", recordPath);
+  assert.equal(paths.filter((path) => path.endsWith("/dose")).length, 2);
+});
+
+test("an unknown outcome outlasts a failed Send and a refused Retry", async () => {
+  await openDoser("doser/unknown");
+  await page.route("**/dose", dropReply, { times: 1 });
+  await getButton("Send").click();
+  await waitForText("#reply-note", "outcome is unknown");
+  await page.route("**/version", (route) => route.abort(), { times: 1 });
+  await getButton("Send").click();
+  await waitForText("#reply-note", /was not sent.*outcome is unknown/);
+  const json = { error: "forbidden", message: "scripted" };
+  await page.route("**/dose", (route) => route.fulfill({ status: 403, json }), { times: 1 });
+  await getButton("Retry").click();
+  await waitForText("#reply", "forbidden");
+  await getButton("Retry").click();
+  await waitForText("#reply-note", "did not run again");
+  assert.equal(await client.call("doser/unknown", "count"), 1);
+});
+
+test("a message runs after its page is left, and a reload reports it as not sent", async () => {
+  const sendAndHold = async () => {
+    await openDoser("doser/left");
+    const heldRoute = new Promise((resolve) => page.route("**/version", resolve, { times: 1 }));
+    await getButton("Send").click();
+    return heldRoute;
+  };
+  const route = await sendAndHold();
+  await openDoser("doser/other");
+  await route.continue();
+  await openDoser("doser/left");
+  await waitForText("#reply", "dose 1");
+  await sendAndHold();
+  await page.reload();
+  await waitForText("#reply-note", "was not sent");
+  assert.equal(await client.call("doser/left", "count"), 1);
+});
+
+test("a replaced event and a deleted cell are shown as such", async () => {
+  await client.call("relay/replaced", "pulse", { expiresInMs: 60_000, fallback: "OFF" });
+  await submitField("Cell", "relay/replaced");
+  await waitForText("#events", "then OFF");
+  await client.call("relay/replaced", "stop");
+  await waitForText("#events", "ONreplaced");
+  const headers = { Authorization: `Bearer ${cluster.token}` };
+  await fetch(`${cluster.nodes[0].url}/v1/cells/relay/replaced`, { method: "DELETE", headers });
+  await waitForText("#state", "was deleted");
+});
+
+test("a repeated search is current, and the list continues through another node", async () => {
+  await page.getByLabel("Cell", { exact: true }).fill("later");
+  await getButton("List cells").click();
+  await waitForText("#cell-names", "None");
+  await client.call("relay/later", "stop");
+  await getButton("List cells").click();
+  await waitForText("#cell-names", "relay/later");
+  await page.reload();
+  await waitForText("#cell-names", "relay/later");
+  process.kill(cluster.nodes[0].pid, "SIGSTOP");
+  try {
+    await waitForText("#origin", "Connected through https://");
+  } finally {
+    process.kill(cluster.nodes[0].pid, "SIGCONT");
+  }
+  await page.reload();
 });
 
 test("cells are found by a part of their name", async () => {

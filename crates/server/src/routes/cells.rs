@@ -107,6 +107,7 @@ async fn inspect_cell(
         sender_count: description.sender_count,
         sender_bytes: description.sender_bytes,
         outbox_count: description.outbox_count,
+        is_deleted: description.is_deleted,
         current_values: description
             .current_values
             .iter()
@@ -190,7 +191,8 @@ async fn read_state(
         .transpose()
         .map_err(|_| ApiError::new_invalid("after must be the \"next\" of the previous page"))?;
     let prefix = query.prefix.unwrap_or_default().into();
-    let scan = Operation::Scan { prefix, after, max_bytes: STATE_PAGE_BYTES };
+    let max_bytes = if query.all == Some(true) { u32::MAX } else { STATE_PAGE_BYTES };
+    let scan = Operation::Scan { prefix, after, max_bytes };
     let response = control.submit_operation(cell, scan, caller.deadline).await?;
     let page: StatePage = response.decode_body()?;
     let last_entry = page.entries.last().filter(|_| page.has_more);

@@ -3,9 +3,10 @@
 use axum::Json;
 use axum::extract::{FromRequest, Request};
 use cellswarm_api::{
-    DeploymentInfo, DeploymentList, ForceQuery, MethodInfo, RemovedType, RollbackRequest, Scope,
-    TypeList, paths,
+    DeploymentInfo, DeploymentList, DryRunQuery, ForceQuery, MethodInfo, RemovedType,
+    RollbackRequest, Scope, TypeList, paths,
 };
+use cellswarm_control::estimate_deployment_bytes;
 use cellswarm_engine::MAX_MODULE_BYTES;
 use utoipa_axum::routes;
 
@@ -56,18 +57,21 @@ async fn remove_type(
 }
 
 /// Fails as deploying the module would, or returns its methods. Changes nothing.
-#[utoipa::path(put, path = paths::TYPE_DRY_RUN, params(ForceQuery),
+#[utoipa::path(put, path = paths::TYPE_DRY_RUN, params(DryRunQuery),
     request_body(content_type = "application/octet-stream", description = "The module."),
     responses((status = OK, body = Vec<MethodInfo>)))]
 async fn check_deployment(
     caller: Caller,
     PathSegment(type_name): PathSegment,
-    QueryString(ForceQuery { force }): QueryString<ForceQuery>,
+    QueryString(DryRunQuery { force, reserved_bytes }): QueryString<DryRunQuery>,
     request: Request,
 ) -> ApiResult<Json<Vec<MethodInfo>>> {
     let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
     let body = LimitedBody::<MAX_MODULE_BYTES>::from_request(request, &caller.state).await?;
-    Ok(Json(control.check_deployment(&type_name, body.bytes, force, caller.deadline).await?))
+    let methods = control.check_deployment(&type_name, body.bytes, force, caller.deadline).await?;
+    let added_bytes = estimate_deployment_bytes(&methods) + reserved_bytes as usize;
+    control.require_catalog_space(added_bytes, caller.deadline).await?;
+    Ok(Json(methods))
 }
 
 /// Fails as removing the type would. Changes nothing.

@@ -12,7 +12,8 @@ use cellswarm_types::{CellError, CellName, Event, FencingToken};
 use jiff::Timestamp;
 use serde::Serialize;
 
-pub const HEARTBEAT: &str = ":\n\n";
+/// Ends the comment of `format_stream_time`.
+pub const HEARTBEAT: &str = "\n";
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum StreamFormat {
@@ -94,6 +95,11 @@ impl StreamFormat {
 /// An ID without data sets the client's resume position and dispatches no event.
 pub fn format_position(id: impl Display) -> String {
     format!("id: {id}\n\n")
+}
+
+/// The comment that starts each chunk, from which a client computes the chunk's time in buffers.
+pub fn format_stream_time(elapsed: Duration) -> String {
+    format!(": {}\n", elapsed.as_millis())
 }
 
 pub fn format_unavailable_cell(cell: &CellName) -> String {

@@ -24,7 +24,8 @@ use utoipa_axum::routes;
 
 use super::ApiRouter;
 use super::event_format::{
-    HEARTBEAT, StreamFormat, format_error, format_position, format_unavailable_cell,
+    HEARTBEAT, StreamFormat, format_error, format_position, format_stream_time,
+    format_unavailable_cell,
 };
 use crate::http::{ApiResult, Caller, CellPath, QueryString, parse_header, reserve_bytes};
 
@@ -184,8 +185,10 @@ impl Subscription {
         };
         let result = tokio::time::timeout(timeout, subscription.wait_until_started(start)).await;
         result.map_err(|_| create_unavailable_error(None))??;
+        let start_time = Instant::now();
         // An error closes the connection, and the client resumes after the last ID that it received.
         let chunks = stream::unfold(Some(subscription), |next| async { next?.read_chunk().await })
+            .map(move |chunk| format_stream_time(start_time.elapsed()) + &chunk)
             .map(move |chunk| reserve_bytes(&budget, chunk.into()));
         let response_headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
         Ok((response_headers, Body::from_stream(chunks)).into_response())

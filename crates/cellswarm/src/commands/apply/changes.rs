@@ -13,6 +13,7 @@ use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
 use cellswarm_api::{DeploymentInfo, MethodInfo, RouteList, TimeStatus};
 use cellswarm_client::{Client, Method};
+use cellswarm_control::estimate_deployment_bytes;
 use cellswarm_mqtt::check_route_replacement;
 use ring::digest::{SHA256, digest};
 use serde::Serialize;
@@ -74,6 +75,8 @@ pub struct Plan {
     pub kept_types: Vec<String>,
     /// The methods of each type that exists after the changes.
     methods_by_type: BTreeMap<String, Vec<MethodInfo>>,
+    /// True if a forced deployment removes a method, which a route may need.
+    removes_method: bool,
 }
 
 impl Plan {
@@ -82,9 +85,32 @@ impl Plan {
         plan.compare_time_zone(client, file).await?;
         let type_removals = plan.compare_types(client, file, force).await?;
         plan.compare_routes(client, file).await?;
-        plan.changes.extend(type_removals);
         plan.changes.retain(|change| change.old != change.new);
+        plan.check_catalog_space(client, file).await?;
+        plan.changes.extend(type_removals);
         Ok(plan)
+    }
+
+    /// Repeats the dry run of one deployment, with the size of all other changes.
+    async fn check_catalog_space(&self, client: &Client, file: &SiteFile) -> Result<()> {
+        let (mut deployments, mut reserved_bytes) = (Vec::new(), 0);
+        for Change { subject, old, new, .. } in &self.changes {
+            match subject.strip_prefix("type ") {
+                Some(name) => deployments.push(name),
+                None => {
+                    let new_bytes = subject.len() + new.to_string().len() + "null".len();
+                    reserved_bytes += new_bytes.saturating_sub(old.to_string().len());
+                }
+            }
+        }
+        let (Some(name), Some(types)) = (deployments.pop(), &file.types) else { return Ok(()) };
+        for name in deployments {
+            reserved_bytes += estimate_deployment_bytes(&self.methods_by_type[name]);
+        }
+        let path = format_path(paths::TYPE_DRY_RUN, &[name]);
+        let path = format!("{path}?force=true&reserved_bytes={reserved_bytes}");
+        let check = client.send_bytes::<IgnoredAny>(Method::PUT, &path, types[name].clone());
+        check.await.context("the changes do not fit into the catalog").map(drop)
     }
 
     async fn compare_time_zone(&mut self, client: &Client, file: &SiteFile) -> Result<()> {
@@ -135,6 +161,9 @@ impl Plan {
             let methods: Vec<MethodInfo> =
                 check.await.with_context(|| format!("cannot deploy type {name}"))?;
             print_payload_warnings(name, &methods);
+            let is_kept = |old: &MethodInfo| methods.iter().any(|new| new.name == old.name);
+            self.removes_method |=
+                self.methods_by_type.get(name).is_some_and(|old| !old.iter().all(is_kept));
             self.methods_by_type.insert(name.clone(), methods);
             self.changes.push(Change { new, path, body: Some(module.clone()), ..removal });
         }
@@ -159,8 +188,12 @@ impl Plan {
     }
 
     async fn compare_routes(&mut self, client: &Client, file: &SiteFile) -> Result<()> {
-        let Some(routes) = &file.routes else { return Ok(()) };
-        let old_routes = client.get_json::<RouteList>(paths::ROUTES).await?.routes;
+        if file.routes.is_none() && !self.removes_method {
+            return Ok(());
+        }
+        let list = client.get_json::<RouteList>(paths::ROUTES).await;
+        let old_routes = list.context("cannot check the routes")?.routes;
+        let routes = file.routes.as_ref().unwrap_or(&old_routes);
         check_route_replacement(&old_routes, routes, &self.methods_by_type)
             .context("the routes do not fit the swarm that the file describes")?;
         let body = Some(Bytes::from(json!({"routes": routes}).to_string()));

@@ -6,10 +6,11 @@ use cellswarm_api::CellListQuery;
 use cellswarm_client::{CellName, Client, ClientError, ErrorCode, ExplicitId, Message, Reply};
 use cellswarm_types::CellPattern;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
 use serde_json::json;
 
 use super::CallResult;
-use super::progress_file::{Progress, ProgressFile};
+use super::progress_file::{CELL_LIST_KEY, Progress, ProgressFile};
 use crate::cell_selection::{MAX_CONCURRENT_CELLS, list_matching_cells};
 use crate::output::print_line;
 use crate::progress::create_progress_bar;
@@ -21,31 +22,38 @@ pub struct BulkCall {
     pub payload: Bytes,
 }
 
+#[derive(Serialize)]
+struct CellLine<'a> {
+    #[serde(flatten)]
+    result: &'a CallResult,
+    cell: &'a CellName,
+}
+
 /// Formats the outcome of a message, and returns the cell's progress unless that is unchanged.
 fn describe_outcome(
     cell: &CellName,
     result: Result<Reply, ClientError>,
 ) -> (String, Option<Progress>) {
-    let mut fields = match result {
-        Ok(reply) => json!(CallResult::from(reply)),
-        Err(error) if error.get_code() == ErrorCode::AlreadyApplied => {
-            json!({"is_duplicate": true})
-        }
+    let result = match result {
+        Ok(reply) => CallResult::from(reply),
         Err(error) => {
             let code = error.get_code();
             // Only an outcome that the cell has recorded rules out the effect of an earlier run.
+            // After `already_applied`, the handler may have succeeded or failed.
             let is_recorded = matches!(
                 code,
                 ErrorCode::HandlerError | ErrorCode::HandlerTrapped | ErrorCode::StateTooLarge
-            ) || matches!(&error, ClientError::Rejected(error) if error.is_duplicate);
+            ) || matches!(&error, ClientError::Rejected(error) if error.is_duplicate)
+                && code != ErrorCode::AlreadyApplied;
             let fields = json!({"cell": cell, "error": code, "message": error.to_string()});
             return (fields.to_string(), is_recorded.then_some(Progress::Refused));
         }
     };
-    fields["cell"] = cell.as_str().into();
-    let line = fields.to_string();
-    fields["is_duplicate"] = true.into();
-    (line, Some(Progress::Succeeded(fields.to_string())))
+    let format_line = |result: &CallResult| {
+        serde_json::to_string(&CellLine { result, cell }).expect("a line has only text keys")
+    };
+    let line = format_line(&result);
+    (line, Some(Progress::Succeeded(format_line(&CallResult { is_duplicate: true, ..result }))))
 }
 
 impl BulkCall {
@@ -56,8 +64,15 @@ impl BulkCall {
         let swarm_id = page.context("no cell was called; repeat the command unchanged")?.swarm_id;
         let (file, mut earlier_progress) =
             ProgressFile::open(&swarm_id, &(pattern, method, payload), is_resumed)?;
-        let cells = list_matching_cells(client, pattern).await?;
+        let mut cells = list_matching_cells(client, pattern).await?;
         ensure!(!cells.is_empty(), "no cell matches {pattern}; see `cellswarm cell list`");
+        if let Some(Progress::CellList(names)) = earlier_progress.remove(CELL_LIST_KEY) {
+            cells.retain(|cell| names.binary_search(&cell.to_string()).is_ok());
+        } else {
+            let mut names = Vec::from_iter(cells.iter().map(CellName::to_string));
+            names.sort_unstable();
+            file.append_progress(CELL_LIST_KEY, &Progress::CellList(names))?;
+        }
 
         let cell_count = cells.len();
         let sender = format!("call-all-{:032x}", rand::random::<u128>());
@@ -110,7 +125,7 @@ impl BulkCall {
                 self.client.send_message(&mut message).await
             }
             Ok(Progress::Succeeded(line)) => return Ok((line, true)),
-            Ok(Progress::Refused) => unreachable!("`assign_id` replaces a refused message"),
+            Ok(_) => unreachable!("`assign_id` gives every other cell a message ID"),
             Err(error) => Err(error),
         };
         let (line, progress) = describe_outcome(&cell, result);
@@ -133,4 +148,16 @@ async fn assign_id(
         Some(progress) => Ok(progress),
     };
     (cell, progress)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outcome_that_is_no_longer_stored_is_neither_success_nor_refusal() {
+        let error = ErrorCode::AlreadyApplied.with_message("the reply is no longer stored");
+        let (line, progress) = describe_outcome(&"kv/a".parse().unwrap(), Err(error.into()));
+        assert!(line.contains(r#""error":"already_applied""#) && progress.is_none(), "{line}");
+    }
 }

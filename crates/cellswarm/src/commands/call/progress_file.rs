@@ -25,7 +25,12 @@ pub enum Progress {
     Succeeded(String),
     /// It had no effect, so a resumed run sends a new message.
     Refused,
+    /// The first line of a file, under `CELL_LIST_KEY`: the cells that the run covers, sorted.
+    CellList(Vec<String>),
 }
+
+/// No cell has this name.
+pub const CELL_LIST_KEY: &str = "";
 
 pub struct ProgressFile {
     file: File,
@@ -56,7 +61,7 @@ impl ProgressFile {
         if is_resumed {
             file.read_to_end(&mut content)?;
             ensure!(
-                !content.is_empty(),
+                content.contains(&b'\n'),
                 "this computer has no unfinished run of this command; omit --resume to send a new \
                  message to every cell"
             );
