@@ -1,4 +1,4 @@
-"""Resumes a session that release 0.3.0 stored. CELLSWARM_PREVIOUS_BINARY names that release."""
+"""Resumes a session that the release in CELLSWARM_PREVIOUS_BINARY stored."""
 
 import os
 

@@ -1,0 +1,99 @@
+"""Follows the changelog's upgrade from the release in CELLSWARM_PREVIOUS_BINARY, under load."""
+
+import itertools
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import dev_cluster
+import pytest
+import support
+from dev_cluster import BINARY
+from support import wait_until
+
+SOURCE = """export const readOnly = ["getCounts"];
+const increment = (cell, key) => cell.state.put(key, (cell.state.get(key) ?? 0) + 1);
+export default {
+  dose(cell, sequence) {
+    increment(cell, "doses");
+    cell.setTimer(`stop-${sequence}`, { method: "stop", delayMs: 500 });
+    cell.send(`doser/tank-of-${cell.instanceName}`, "draw");
+    return cell.state.get("doses");
+  },
+  stop: (cell) => increment(cell, "stops"),
+  draw: (cell) => increment(cell, "draws"),
+  getCounts: (cell) => ["doses", "stops", "draws"].map((key) => cell.state.get(key) ?? 0),
+};"""
+NAMES = ["a", "b", "c", "d"]
+
+
+@pytest.fixture
+def previous_swarm(start_swarm, monkeypatch):
+    """Commands use the previous release until `monkeypatch.undo`."""
+    for module in [dev_cluster, support]:
+        monkeypatch.setattr(module, "BINARY", os.environ["CELLSWARM_PREVIOUS_BINARY"])
+    swarm = start_swarm()
+    swarm.deploy_source("doser", SOURCE)
+    return swarm
+
+
+def send_dose(swarm, name, sequence):
+    """Retries until the message is answered, and checks that it is the cell's next dose."""
+    path, headers = f"/v1/cells/doser/{name}/dose", {"Cell-Sender": "a", "Cell-Sequence": sequence}
+
+    def is_answered():
+        status, body = swarm.send_request("POST", path, str(sequence), headers)
+        assert status in (0, 429, 503) or (status, body) == (200, sequence)
+        return status == 200
+
+    wait_until(is_answered)
+
+
+def wait_for_counts(swarm, name, count):
+    wait_until(lambda: swarm.call_method(f"doser/{name}", "getCounts") == [count, count, 0])
+    wait_until(lambda: swarm.call_method(f"doser/tank-of-{name}", "getCounts") == [0, 0, count])
+
+
+def test_doses_timers_and_sends_take_effect_once_through_the_upgrade(previous_swarm, monkeypatch):
+    swarm, counts, is_done = previous_swarm, dict.fromkeys(NAMES, 0), threading.Event()
+
+    def send_doses(name):
+        for sequence in itertools.count(1):
+            send_dose(swarm, name, sequence)
+            counts[name] = sequence
+            if is_done.wait(0.05):
+                return
+
+    with ThreadPoolExecutor(len(NAMES)) as pool:
+        results = pool.map(send_doses, NAMES)
+        try:
+            wait_until(lambda: min(counts.values()) >= 20)
+            swarm.kill_nodes(swarm.nodes)
+            monkeypatch.undo()
+            for node in swarm.nodes:
+                node["command"][0] = BINARY
+            swarm.restart_nodes(swarm.nodes)
+            expected_count = max(counts.values()) + 20
+            wait_until(lambda: min(counts.values()) >= expected_count)
+        finally:
+            is_done.set()
+        list(results)
+    for name, count in counts.items():
+        wait_for_counts(swarm, name, count)
+
+
+def test_a_backup_of_the_previous_release_is_restored(previous_swarm, start_swarm, monkeypatch):
+    for sequence in range(1, 6):
+        send_dose(previous_swarm, "a", sequence)
+    path = previous_swarm.directory / "site.backup"
+    previous_swarm.run_command("backup", path)
+    routes = previous_swarm.run_command("route list")["routes"]
+    previous_swarm.kill_nodes(previous_swarm.nodes)
+    monkeypatch.undo()
+    swarm = start_swarm()
+    for name in routes:
+        swarm.run_command("route remove", name)
+    swarm.run_command("restore", path)
+    send_dose(swarm, "a", 5)
+    wait_for_counts(swarm, "a", 5)
+    assert swarm.run_command("route list")["routes"].keys() == routes.keys()
