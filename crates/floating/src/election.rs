@@ -67,6 +67,8 @@ struct AddressState {
     orphans: Vec<Connection>,
     /// True if a probe since the last [`Election::advance`] came from another holder.
     has_other_holder: bool,
+    /// The predecessors that have held the address, and have not been seen to release it.
+    former_holders: Vec<ReplicaId>,
 }
 
 impl AddressState {
@@ -292,6 +294,9 @@ impl Election {
                     state.start_announcements(now);
                 }
                 (Some(Verdict::AllUnavailable), None) => needs_quorum = true,
+                (Some(Verdict::HeldByPredecessor), None) => {
+                    self.adopt_orphans_of_failed_holders(now, address, state)
+                }
                 _ => {}
             }
             state.append_due_changes(now, address, &mut output.changes);
@@ -315,6 +320,28 @@ impl Election {
             output.probes.extend(self.create_isolation_probe(now));
         }
         output
+    }
+
+    /// A new holder has no list of connections from a holder that ranks below it, so a standby tickles them.
+    fn adopt_orphans_of_failed_holders(
+        &self,
+        now: Instant,
+        address: Ipv4Addr,
+        state: &mut AddressState,
+    ) {
+        for replica in std::mem::take(&mut state.former_holders) {
+            if let Some(peer) = self.peers.get(&replica).filter(|peer| !peer.has_recent_reply(now))
+            {
+                state.orphans.extend(peer.mirror.list_connections(address));
+                state.start_announcements(now);
+            }
+        }
+        let replicas =
+            state.predecessors.iter().map(|&index| self.candidates[usize::from(index)].replica);
+        state.former_holders.extend(replicas.filter(|replica| {
+            let peer = &self.peers[replica];
+            peer.has_recent_reply(now) && peer.get_role(address) == PeerRole::Holder
+        }));
     }
 
     fn get_usable_subnets(&self, now: Instant) -> &[Subnet] {

@@ -225,6 +225,26 @@ fn tickles_every_open_connection_and_few_closed_ones() {
 }
 
 #[test]
+fn tickles_the_connections_of_a_holder_that_fails_as_the_preferred_node_returns() {
+    for step_count in 1..20 {
+        let mut site = Site::start();
+        let (address, preferred_node) = (site.pool[0], site.expect_single_holders()[0]);
+        site.nodes[preferred_node].side = None;
+        site.run_for(Duration::from_secs(2));
+        let holder = site.expect_single_holders()[0];
+        let client = ([198, 18, 0, 9], 7).into();
+        let _socket =
+            site.nodes[holder].connections.track_socket(-1, (address, 1883).into(), client);
+        site.nodes[preferred_node].side = Some(0);
+        site.nodes[preferred_node].election.start_hold_down(site.now);
+        site.run_for(HOLD_DOWN_DURATION - STEP * step_count);
+        site.nodes[holder].side = None;
+        site.run_for(Duration::from_secs(3));
+        assert!(site.tickled_ports.contains(&7), "step_count={step_count}");
+    }
+}
+
+#[test]
 fn an_address_costs_under_twenty_probes_a_second() {
     let mut site = Site::start();
     site.probe_count = 0;
