@@ -1,6 +1,7 @@
 //! The JSON requests of the HTTP API: members, cells and deployments.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,6 +23,11 @@ use crate::message::{Identity, encode_json, parse_json};
 use crate::node::Node;
 use crate::{Client, ClientError};
 
+/// The deadline of a write's attempts until a node answers. An unreachable node may still commit its
+/// attempt, so the next one waits for that deadline; otherwise it could be undone by the earlier one.
+const FIRST_WRITE_TIMEOUT: Duration = Duration::from_secs(15);
+/// A node gets this long after its own deadline to deliver its error.
+const RESPONSE_MARGIN: Duration = Duration::from_secs(1);
 const FORCE_QUERY: &str = "?force=true";
 
 impl Client {
@@ -142,13 +148,17 @@ impl Client {
         method: Method,
         path: String,
     ) -> Result<CellVersion, ClientError> {
-        let identity = match self.assign_identity(cell).await {
-            // A send can have created the cell although its type is not deployed.
-            Err(error) if error.get_code() == ErrorCode::UnknownType => {
-                Identity::Assigned(self.sender.lease_sequence(cell.id(), 0))
+        let version = match self.get_version(cell).await {
+            // The request would create a deleted cell in order to store this error.
+            Ok(0) => {
+                let message = format!("cell {cell} does not exist; see `cellswarm cell list`");
+                return Err(ErrorCode::UnknownCell.with_message(message).into());
             }
+            // A send can have created the cell although its type is not deployed.
+            Err(error) if error.get_code() == ErrorCode::UnknownType => 0,
             result => result?,
         };
+        let identity = Identity::Assigned(self.sender.lease_sequence(cell.id(), version));
         let add_headers = |request| add_id_headers(request, &identity);
         parse_json(&self.send_request(method, &path, Bytes::new(), add_headers).await?)
     }
@@ -197,13 +207,25 @@ impl Client {
             Method::POST => RetryPolicy::Write,
             _ => RetryPolicy::IdempotentWrite,
         };
-        let send_attempt = |node: Arc<Node>, timeout: Duration| {
+        let (is_limited, has_answer) =
+            (policy == RetryPolicy::IdempotentWrite, &AtomicBool::new(false));
+        let send_attempt = |node: Arc<Node>, mut timeout: Duration| {
+            if is_limited && !has_answer.load(Ordering::Relaxed) {
+                timeout = timeout.min(FIRST_WRITE_TIMEOUT);
+            }
             let request = add_headers(node.endpoint.build_request(method.clone(), path, timeout));
             let body = body.clone();
             async move {
                 tokio::select! {
-                    response = node.endpoint.fetch_response(request, body) => response,
-                    error = node.wait_for_silence(), if policy == RetryPolicy::IdempotentWrite => Err(error),
+                    response = node.endpoint.fetch_response(request, body) => {
+                        let is_answer = matches!(response, Err(ClientError::Rejected(_)));
+                        has_answer.fetch_or(is_answer, Ordering::Relaxed);
+                        response
+                    }
+                    error = node.wait_for_silence(), if is_limited => Err(error),
+                    () = tokio::time::sleep(timeout + RESPONSE_MARGIN), if is_limited => {
+                        Err(node.endpoint.describe_invalid_response("the request has timed out"))
+                    }
                 }
             }
         };

@@ -235,3 +235,33 @@ async fn moves_an_idempotent_write_from_a_silent_node() {
     let reply = client.send_bytes::<u8>(cellswarm_client::Method::PUT, "/", Default::default());
     assert_eq!(reply.await.unwrap(), 7);
 }
+
+#[tokio::test]
+async fn moves_an_idempotent_write_from_an_unreachable_node_after_its_deadline() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let (mut urls, mut connections) = (Vec::new(), futures_util::stream::FuturesUnordered::new());
+    for _ in 0..2 {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        urls.push(format!("http://{}", listener.local_addr().unwrap()));
+        // The listener closes, so a probe fails to connect.
+        connections.push(async move { listener.accept().await.unwrap().0 });
+    }
+    let client = Client::new(ClientConfig::new(urls, "token")).unwrap();
+    let client = client.with_timeout(Duration::from_secs(40));
+    let answer_second_attempt = async {
+        use futures_util::StreamExt;
+        let _unanswered_stream = connections.next().await.unwrap();
+        let start_time = tokio::time::Instant::now();
+        let mut stream = connections.next().await.unwrap();
+        assert!(start_time.elapsed() >= Duration::from_secs(15));
+        stream.read_u8().await.unwrap();
+        stream.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\n7").await.unwrap();
+        std::future::pending::<()>().await;
+    };
+    let reply = client.send_bytes::<u8>(cellswarm_client::Method::PUT, "/", Default::default());
+    tokio::select! {
+        reply = reply => assert_eq!(reply.unwrap(), 7),
+        () = answer_second_attempt => {}
+    }
+}
