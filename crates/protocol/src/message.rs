@@ -314,7 +314,7 @@ impl Message {
     pub(crate) fn get_transfer_key(&self) -> u64 {
         match self {
             Self::Register { cell, .. } => get_cell_transfer_key(*cell, self.get_priority()),
-            Self::Subscription(_) => crate::subscription::TRANSFER_KEY,
+            Self::Subscription(message) => message.get_transfer_key(),
             Self::Request(request) => request.number.get_request_transfer_key(),
             Self::Reply(reply) => reply.number.get_reply_transfer_key(),
             _ => 0,

@@ -261,6 +261,9 @@ pub struct EventBatch {
     /// The last retained event of each name that has no current value. Without `current_values`,
     /// those that the reader has passed, or that are in `events`, may be omitted.
     pub ended_values: Vec<EndedValue>,
+    /// The one-shot commands that `events` omits because they had expired, without their payloads.
+    /// Empty for a reader with [`CurrentValues::Never`].
+    pub expired_commands: Vec<Event>,
     /// Set if the reader has missed events that are no longer stored. None of them has a higher
     /// token. Members of `events` may have lower ones, because each name has its own share of storage.
     pub gap: Option<FencingToken>,
@@ -272,6 +275,7 @@ impl EventBatch {
     /// Returns the heap memory of its events and ended values.
     pub fn estimate_memory_bytes(&self) -> usize {
         let events = self.events.iter().chain(self.current_values.iter().flatten());
+        let events = events.chain(&self.expired_commands);
         let ended_bytes =
             self.ended_values.iter().map(|value| size_of_val(value) + value.name.len());
         events.map(Event::estimate_memory_bytes).chain(ended_bytes).sum()
@@ -284,6 +288,7 @@ impl EventBatch {
             events: Vec::new(),
             current_values: None,
             ended_values: Vec::new(),
+            expired_commands: Vec::new(),
             gap: None,
             cursor,
         }

@@ -107,7 +107,7 @@ impl CalendarStart {
             .filter(|_| !is_mutation_active("start_pattern_without_timelines"));
         let batch = &mut page.batch;
         for (index, event) in std::mem::take(&mut batch.events).into_iter().enumerate() {
-            if self.follows_event(&event, clock) {
+            if self.follows_event(&event, clock) && !self.precedes_command(&event, clock) {
                 continue;
             }
             // Either node may be the first to learn of a timeline, or of an outage's length.
@@ -132,6 +132,13 @@ impl CalendarStart {
         ages.is_some_and(|(event_age, max_start_age_ms)| event_age.min_ms > max_start_age_ms)
     }
 
+    /// True if `event` is a one-shot command that follows this start, whatever the clock skew.
+    pub fn precedes_command(self, event: &Event, clock: &ClockReading) -> bool {
+        let max_age_ms =
+            event.emitted_at.as_ref().and_then(|time| clock.get_max_elapsed_ms(**time));
+        max_age_ms.is_some_and(|age_ms| age_ms < clock.get_min_elapsed_ms(self.instant))
+    }
+
     /// False once an operator has set the calendar, because it may then have gone back.
     fn follows_event(self, event: &Event, clock: &ClockReading) -> bool {
         self.epoch == clock.calendar_epoch && event.time < self.unix_ms
@@ -146,7 +153,7 @@ pub struct Interest {
     /// If set, only events of this name are delivered.
     pub event_name: Option<String>,
     pub start: EventPosition,
-    /// For a pattern: excludes earlier stored events. A start at the present implies it.
+    /// Excludes earlier stored events. For a pattern, a start at the present implies it.
     pub calendar_start: Option<CalendarStart>,
     /// Asks for [`EventBatch::current_values`] in the first batch of each cell that has earlier
     /// events, and after each gap.

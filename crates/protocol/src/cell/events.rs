@@ -7,6 +7,7 @@
 
 use std::ops::Bound;
 
+use bytes::Bytes;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     CellError, ClockInstant, CurrentValues, EmittedEvent, Event, EventBatch, EventPosition,
@@ -98,7 +99,11 @@ impl Transaction<'_> {
             EventPosition::After(token) => self.read_events_after(&buffer, token),
             EventPosition::Since(time) => self.read_events_since(&buffer, time),
         };
-        events.retain(|event| !self.has_event_expired(event));
+        let expired_commands = events
+            .extract_if(.., |event| self.has_event_expired(event))
+            .filter(|event| !event.is_retained && current_values != CurrentValues::Never)
+            .map(|command| Event { payload: Bytes::new(), ..command })
+            .collect();
         let includes_current_values = match current_values {
             CurrentValues::Never => false,
             CurrentValues::AfterGap => gap.is_some(),
@@ -117,6 +122,7 @@ impl Transaction<'_> {
                 events,
                 current_values: includes_current_values.then(|| self.list_current_values()),
                 ended_values: ended_values.collect(),
+                expired_commands,
                 gap,
                 cursor: start.get_cursor_at(self.base_version),
             },

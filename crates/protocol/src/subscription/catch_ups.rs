@@ -7,7 +7,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use cellswarm_types::{
-    CellId, CellName, EventPosition, SubscriberId, SubscriptionId, Timestamp, Version,
+    CalendarStart, CellId, CellName, EventPosition, SubscriberId, SubscriptionId, Timestamp,
+    Version,
 };
 
 use super::deferred_reads::DeferredReads;
@@ -41,6 +42,8 @@ pub(super) struct CatchUp {
     pub name: CellName,
     /// Where to read from while the subscription has no cursor for the cell.
     pub start: EventPosition,
+    /// [`cellswarm_types::Interest::calendar_start`] of a subscription to one cell.
+    pub calendar_start: Option<Box<CalendarStart>>,
     /// The highest version that a segment has shown to be committed.
     pub committed_version: Version,
     /// The segments that arrived during the read, with their base versions.
@@ -112,6 +115,7 @@ impl CatchUps {
         let catch_up = self.entries.entry(key).or_insert_with(|| CatchUp {
             name: name.clone(),
             start: EventPosition::Now,
+            calendar_start: None,
             committed_version: 0,
             segments: Vec::new(),
             gap_deadline: None,

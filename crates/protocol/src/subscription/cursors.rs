@@ -148,7 +148,8 @@ impl Subscriptions {
             self.registry.pattern_hosts.insert(cell, (catch_up.name.clone(), Some(host)));
         }
         catch_up.failing_since = None;
-        if let Some(start) = self.registry.get_calendar_start(id) {
+        let cell_start = catch_up.calendar_start.as_deref().copied();
+        if let Some(start) = self.registry.get_calendar_start(id).or(cell_start) {
             let clock = &context.environment.read_clock();
             if matches!(catch_up.start, EventPosition::Since(_))
                 && self.registry.get_cursor(id, cell).is_none()
@@ -208,6 +209,7 @@ impl Subscriptions {
         if let Some(cursor) = cursor {
             batch.cursor = batch.cursor.max(FencingToken::at_end_of(cursor));
             batch.events.retain(|event| event.token.version > cursor);
+            batch.expired_commands.retain(|command| command.token.version > cursor);
             batch.gap.take_if(|gap| gap.version <= cursor);
             if batch.gap.is_some() {
                 catch_up.gap_deadline.take_if(|(version, _)| *version != cursor);
@@ -223,8 +225,11 @@ impl Subscriptions {
         self.registry.set_cursor(id, cell, Some(batch.cursor.version));
         batch.events.retain(|event| filter.matches_name(&event.name));
         batch.ended_values.retain(|value| filter.matches_name(&value.name));
-        let is_empty =
-            batch.events.is_empty() && batch.ended_values.is_empty() && batch.gap.is_none();
+        batch.expired_commands.retain(|command| filter.matches_name(&command.name));
+        let is_empty = batch.events.is_empty()
+            && batch.ended_values.is_empty()
+            && batch.expired_commands.is_empty()
+            && batch.gap.is_none();
         if !is_empty || cursor.is_none() || catch_up.is_reported_unavailable {
             batch.events.shrink_to_fit();
             self.queues.push_batch(QueuedBatch {

@@ -11,7 +11,9 @@ use cellswarm_types::codec::encode;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{ReplicaId, SubscriptionId, Timestamp};
 
-use super::message::{Frame, InterestChange, Notice, Session, TRANSFER_KEY};
+use super::message::{
+    Frame, InterestChange, Notice, RELAYED_TRANSFER_KEY, Session, SubscriptionMessage, TRANSFER_KEY,
+};
 use crate::context::Context;
 
 /// A frame takes items until it has this length.
@@ -21,6 +23,8 @@ const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(40);
 const MAX_TIMEOUT_COUNT: u32 = 4;
 /// A link whose frame is unanswered for this long needs a new session.
 const SESSION_TIMEOUT: Duration = Duration::from_secs(15);
+/// For this long after a link was unresponsive, its frames also go through a third node.
+const RELAY_DURATION: Duration = Duration::from_secs(10);
 
 struct SentFrame {
     end_index: u64,
@@ -35,6 +39,10 @@ pub(super) struct Link {
     /// The consecutive polls at which the peer was unresponsive, although other nodes reached it.
     pub partitioned_poll_count: u32,
     pub channel: Channel,
+    /// The node that has forwarded a frame of the peer, until that frame is answered.
+    pub answer_relay: Option<ReplicaId>,
+    /// The node that forwards all frames, and until when.
+    relay: Option<(ReplicaId, Timestamp)>,
     local_session: Session,
     remote_session: Option<Session>,
     timeout_count: u32,
@@ -78,6 +86,8 @@ impl Link {
             boot_count: context.environment.get_boot_count(peer),
             partitioned_poll_count: 0,
             channel: Channel::default(),
+            answer_relay: None,
+            relay: None,
             local_session: (context.settings.boot_count, context.now.0),
             remote_session: None,
             timeout_count: 0,
@@ -160,6 +170,49 @@ impl Link {
         Some(frame.items)
     }
 
+    pub fn has_sent_frame(&self) -> bool {
+        self.channel.sent_frame.is_some()
+    }
+
+    /// Sends the next frames also through a random third node.
+    pub fn select_relay(&mut self, context: &mut Context) {
+        let mut relays = context.environment.list_live_peers();
+        relays.retain(|&relay| relay != self.peer && !is_mutation_active("skip_link_report"));
+        let relay = relays.get(context.draw_random() as usize % relays.len().max(1));
+        self.relay = relay.map(|&relay| (relay, context.now + RELAY_DURATION));
+    }
+
+    /// Returns the messages that carry `frame`, each with its receiver.
+    pub fn address_frame(
+        &mut self,
+        context: &Context,
+        frame: Frame,
+        is_resend: bool,
+    ) -> impl Iterator<Item = (ReplicaId, SubscriptionMessage)> + use<> {
+        self.relay.take_if(|(_, time)| *time <= context.now || !context.is_alive(self.peer));
+        let relay = self.answer_relay.take().or(self.relay.map(|(relay, _)| relay));
+        // The transport itself retransmits a frame of several packets.
+        let remove_redundant_items = |mut frame: Frame, receiver, transfer_key| {
+            let is_redundant = context.environment.is_transfer_pending(receiver, transfer_key)
+                || is_mutation_active("push_without_retransmission");
+            frame.items.retain(|_| !is_redundant);
+            frame
+        };
+        let relayed = relay.map(|relay| {
+            let frame = match is_resend {
+                true => remove_redundant_items(frame.clone(), relay, RELAYED_TRANSFER_KEY),
+                false => frame.clone(),
+            };
+            let (from, to) = (context.local_replica(), self.peer);
+            (relay, SubscriptionMessage::Relayed { from, to, frame })
+        });
+        let frame = match is_resend || relay.is_some() {
+            true => remove_redundant_items(frame, self.peer, TRANSFER_KEY),
+            false => frame,
+        };
+        relayed.into_iter().chain([(self.peer, SubscriptionMessage::Frame(frame))])
+    }
+
     /// Returns the frame to send, if one is due.
     pub fn poll_frame(&mut self, context: &Context) -> Option<Frame> {
         let (channel, mut items) = (&mut self.channel, Vec::new());
@@ -185,17 +238,12 @@ impl Link {
                 RETRANSMISSION_TIMEOUT * (1 << self.timeout_count.min(MAX_TIMEOUT_COUNT - 1));
             let timeout =
                 timeout.max(context.scale_peer_timeout(self.peer, RETRANSMISSION_TIMEOUT));
-            // The transport itself retransmits a frame of several packets.
-            let is_redundant = previous.is_some()
-                && (context.environment.is_transfer_pending(self.peer, TRANSFER_KEY)
-                    || is_mutation_active("push_without_retransmission"));
             channel.is_probe_due = false;
             channel.sent_frame = Some(SentFrame {
                 end_index: channel.first_index + items.len() as u64,
                 first_sent_at: previous.map_or(context.now, |sent| sent.first_sent_at),
                 resend_at: context.now + timeout,
             });
-            items.retain(|_| !is_redundant);
         }
         (std::mem::take(&mut channel.is_answer_due) || needs_answer).then_some(Frame {
             sender: self.local_session,

@@ -1,7 +1,7 @@
 //! This node's links. Each carries the interests and the notices of both of its ends.
 //!
 //! An idle link sends nothing of its own. It is probed when gossip reports a failure or a restart of
-//! its peer, or when a third node reports that the peer's frames do not arrive.
+//! its peer. The frames of an unresponsive link to a live peer also go through a third node.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -129,6 +129,7 @@ impl Links {
         self.active_indexes.retain(|&index| {
             let Some(link) = self.links.get_mut(&index) else { return false };
             let (peer, was_unresponsive) = (link.peer, link.is_unresponsive());
+            let is_resend = link.has_sent_frame();
             let Some(frame) = link.poll_frame(context) else {
                 return link.get_resend_time().is_some();
             };
@@ -142,14 +143,9 @@ impl Links {
             {
                 failure_count += usize::from(!was_unresponsive);
                 context.environment.report_unresponsive(peer);
-                let mut relays = context.environment.list_live_peers();
-                relays.retain(|&relay| relay != peer && !is_mutation_active("skip_link_report"));
-                let relay = relays.get(context.draw_random() as usize % relays.len().max(1));
-                let report =
-                    SubscriptionMessage::Unreachable { from: context.local_replica(), to: peer };
-                messages.extend(relay.map(|&relay| (relay, report)));
+                link.select_relay(context);
             }
-            messages.push((peer, SubscriptionMessage::Frame(frame)));
+            messages.extend(link.address_frame(context, frame, is_resend));
             link.get_resend_time().is_some()
         });
         self.probe_links(failure_count * PROBES_PER_FAILURE);

@@ -8,7 +8,8 @@ use cellswarm_types::{
 use serde::{Deserialize, Serialize};
 
 /// Neither request counters nor their complements reach this key.
-pub(crate) const TRANSFER_KEY: u64 = 1 << 62;
+pub(super) const TRANSFER_KEY: u64 = 1 << 62;
+pub(super) const RELAYED_TRANSFER_KEY: u64 = TRANSFER_KEY + 1;
 
 /// A node's boot count, and a number that rises each time it discards its end of the link.
 pub(super) type Session = (u64, u64);
@@ -16,18 +17,24 @@ pub(super) type Session = (u64, u64);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SubscriptionMessage {
     Frame(Frame),
-    /// `from` gets no answers from `to`. Any other receiver forwards it to `to`.
-    Unreachable {
+    /// A frame whose direct path is broken. Any receiver other than `to` forwards it to `to`.
+    Relayed {
         from: ReplicaId,
         to: ReplicaId,
+        frame: Frame,
     },
 }
 
 impl SubscriptionMessage {
     pub(crate) fn get_priority(&self) -> Priority {
+        let (Self::Frame(frame) | Self::Relayed { frame, .. }) = self;
+        if frame.items.is_empty() { Priority::Control } else { Priority::Live }
+    }
+
+    pub(crate) fn get_transfer_key(&self) -> u64 {
         match self {
-            Self::Frame(frame) if !frame.items.is_empty() => Priority::Live,
-            _ => Priority::Control,
+            Self::Frame(_) => TRANSFER_KEY,
+            Self::Relayed { .. } => RELAYED_TRANSFER_KEY,
         }
     }
 }

@@ -35,7 +35,7 @@ use cellswarm_types::{
 use link::Link;
 use links::LinkIndex;
 pub use message::SubscriptionMessage;
-pub(crate) use message::{Notice, Segment, TRANSFER_KEY};
+pub(crate) use message::{Notice, Segment};
 use publisher::Publisher;
 use queues::Queues;
 use registry::{CellSubscription, Filter, Registry};
@@ -103,18 +103,18 @@ impl Subscriptions {
         message: SubscriptionMessage,
     ) {
         let links = &mut self.registry.links;
-        let frame = match message {
-            SubscriptionMessage::Frame(frame) => frame,
-            SubscriptionMessage::Unreachable { from, to } if to == context.local_replica() => {
-                let index = links.open_link(context, from);
-                return links.get_mut(index).start_probe();
+        let (peer, relay, frame) = match message {
+            SubscriptionMessage::Frame(frame) => (from, None, frame),
+            SubscriptionMessage::Relayed { to, .. } if to != context.local_replica() => {
+                return context.send(to, message.into());
             }
-            SubscriptionMessage::Unreachable { to, .. } => return context.send(to, message.into()),
+            SubscriptionMessage::Relayed { from: peer, frame, .. } => (peer, Some(from), frame),
         };
         // The answers to interests must follow the notices that the hosts have already released.
         self.publisher.publish_notices(links, context);
-        let index = links.open_link(context, from);
+        let index = links.open_link(context, peer);
         let link = links.get_mut(index);
+        link.answer_relay = relay.filter(|_| frame.needs_answer).or(link.answer_relay);
         link.handle_session(frame.sender);
         let was_established = link.channel.is_established;
         let Some(items) = link.handle_frame(frame) else { return };
@@ -157,7 +157,9 @@ impl Subscriptions {
             CellSelector::Pattern(pattern) => self.add_pattern(context, id, pattern, interest),
             CellSelector::Cell(name) => {
                 self.registry.cells.insert(id, CellSubscription::new(name, Filter::new(interest)));
-                self.catch_ups.request_read(context.now, id, name).start = interest.start;
+                let catch_up = self.catch_ups.request_read(context.now, id, name);
+                catch_up.start = interest.start;
+                catch_up.calendar_start = interest.calendar_start.map(Box::new);
             }
         }
     }

@@ -68,8 +68,15 @@ pub(super) struct Queues {
 
 impl QueuedBatch {
     fn into_update(self) -> Update {
-        let EventBatch { cell, events, current_values, ended_values, gap, cursor } =
-            &self.batch.value;
+        let EventBatch {
+            cell,
+            events,
+            current_values,
+            ended_values,
+            expired_commands,
+            gap,
+            cursor,
+        } = &self.batch.value;
         let select_events = |events: &[Event]| -> Vec<Event> {
             events.iter().filter(|event| self.filter.matches_name(&event.name)).cloned().collect()
         };
@@ -84,6 +91,7 @@ impl QueuedBatch {
             events: select_events(&events[first_index..]),
             current_values: current_values.as_deref().map(select_events),
             ended_values: ended_values.clone(),
+            expired_commands: expired_commands.clone(),
             gap: *gap,
             cursor: *cursor,
         };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use cellswarm_protocol::{Message, RegisterMessage};
+use cellswarm_protocol::{Environment, Message, RegisterMessage};
 use cellswarm_types::mutation::set_active_mutation;
 use cellswarm_types::*;
 
@@ -180,12 +180,35 @@ fn subscriber_beside_an_isolated_idle_host_is_told_and_recovers() {
 #[test]
 fn events_are_relayed_around_a_broken_link_to_the_host() {
     // The link breaks in each phase of the subscriber's cycle of probes.
-    (0..5).for_each(check_broken_link_after);
+    (0..5).for_each(|idle_seconds| check_broken_link_after(CELL, idle_seconds));
 }
 
-fn check_broken_link_after(idle_seconds: u64) {
+#[test]
+fn events_of_a_pattern_are_relayed_around_a_broken_link_to_the_host() {
+    (0..5).for_each(|idle_seconds| check_broken_link_after("test/*", idle_seconds));
+}
+
+#[test]
+fn new_pattern_finds_the_cells_of_a_host_behind_a_broken_link() {
+    for broken_paths in [&[(0, 8), (8, 0)][..], &[(0, 8)], &[(8, 0)]] {
+        let mut cluster = ScriptedCluster::with_active_host();
+        cluster.set_filter(move |from, to, _| match broken_paths.contains(&(from, to)) {
+            true => Action::Drop,
+            false => Action::Deliver,
+        });
+        let mut subscriber = subscribe(&mut cluster, "test/*");
+        for number in 0..10 {
+            cluster.call(0, "emit", number.to_string()).unwrap();
+            subscriber.read_for(&mut cluster, 2500);
+            assert_eq!(subscriber.list_payloads(), list_numbers(0..number + 1));
+        }
+        assert!(!subscriber.updates.contains(&UpdateKind::Unavailable { cell: None }));
+    }
+}
+
+fn check_broken_link_after(cells: &str, idle_seconds: u64) {
     let mut cluster = ScriptedCluster::with_active_host();
-    let mut subscriber = subscribe(&mut cluster, CELL);
+    let mut subscriber = subscribe(&mut cluster, cells);
     cluster.run_for(1000 * idle_seconds);
     cluster.set_filter(|from, to, _| match (from, to) {
         (0, 8) | (8, 0) => Action::Drop,
@@ -343,7 +366,7 @@ fn emit_one_shot(cluster: &mut ScriptedCluster, payload: &str) {
 }
 
 /// The replicas run 60 s longer than the other nodes, and return `delay_ms` after the subscription.
-fn list_payloads_after_staggered_outage(delay_ms: u64) -> Vec<String> {
+fn list_payloads_after_staggered_outage(cells: &str, delay_ms: u64) -> Vec<String> {
     let mut cluster = ScriptedCluster::new();
     cluster.nodes.iter_mut().for_each(|node| node.environment.swarm_time_offset = 60_000);
     emit_one_shot(&mut cluster, "before");
@@ -356,7 +379,14 @@ fn list_payloads_after_staggered_outage(delay_ms: u64) -> Vec<String> {
         cluster.restart_node(index);
         cluster.nodes[index].is_running = !is_replica;
     }
-    let mut subscriber = subscribe(&mut cluster, "test/*");
+    let mut interest = create_interest(cells);
+    if cells == CELL {
+        let clock = cluster.nodes[8].environment.read_clock();
+        interest.start = EventPosition::Since(clock.swarm_time);
+        interest.calendar_start = Some(CalendarStart::new(&clock));
+    }
+    let mut subscriber = TestSubscriber::subscribe(&mut cluster, 8, 0, interest);
+    cluster.run_for(50);
     subscriber.read_for(&mut cluster, delay_ms);
     cluster.nodes.iter_mut().for_each(|node| node.is_running = true);
     // This commits before the interest reaches the host.
@@ -369,12 +399,18 @@ fn list_payloads_after_staggered_outage(delay_ms: u64) -> Vec<String> {
 
 #[test]
 fn new_pattern_with_a_lagging_calendar_gets_no_earlier_one_shot() {
-    assert_eq!(list_payloads_after_staggered_outage(1000), ["after"]);
+    assert_eq!(list_payloads_after_staggered_outage("test/*", 1000), ["after"]);
 }
 
 #[test]
 fn new_pattern_gets_a_gap_for_a_one_shot_from_before_an_unmeasured_outage() {
-    assert_eq!(list_payloads_after_staggered_outage(20_000), ["gap", "after"]);
+    assert_eq!(list_payloads_after_staggered_outage("test/*", 20_000), ["gap", "after"]);
+}
+
+#[test]
+fn subscription_to_one_cell_from_a_lagging_time_gets_no_earlier_one_shot() {
+    assert_eq!(list_payloads_after_staggered_outage(CELL, 1000), ["after"]);
+    assert_eq!(list_payloads_after_staggered_outage(CELL, 20_000), ["gap", "after"]);
 }
 
 #[test]
