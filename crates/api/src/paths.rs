@@ -61,6 +61,8 @@ pub const RECOVERY: &str = "/v1/recovery";
 /// `PUT` with [`crate::RestoreState`] starts a restore and returns the same. `DELETE` finishes it.
 pub const BACKUPS: &str = "/v1/backups";
 pub const RESTORE: &str = "/v1/restore";
+/// `PUT` makes the cells that are created later start in the restore's generation.
+pub const RESTORE_GENERATION: &str = "/v1/restore/generation";
 /// `GET` returns a type's module. `PUT` with [`crate::RestoreQuery`] restores it.
 pub const MODULE: &str = "/v1/modules/{type}";
 /// `GET` returns a cell's version and value. `PUT` with [`crate::RestoreQuery`] restores the value.

@@ -136,14 +136,19 @@ impl Control {
         Ok(RestoredType { catalog_revision: self.get_catalog().revision })
     }
 
-    /// Also makes the cells that are created later start in the restore's generation.
-    pub async fn finish_restore(&self, deadline: Deadline) -> Result<(), CellError> {
+    /// Makes the cells that are created later start in the restore's generation.
+    pub async fn raise_restore_generation(&self, deadline: Deadline) -> Result<(), CellError> {
         let state = self.refresh_catalog(deadline).await?.entries.get(RESTORE_KEY);
         if let Some(RestoreState { generation, .. }) = state {
             let (operation, count) =
                 (Operation::RaiseGeneration { generation }, self.get_genesis()?.directory_count);
             self.submit_to_directory(&operation, count, deadline).await?;
         }
+        Ok(())
+    }
+
+    pub async fn finish_restore(&self, deadline: Deadline) -> Result<(), CellError> {
+        self.raise_restore_generation(deadline).await?;
         self.remove_restore_state(deadline).await
     }
 

@@ -59,8 +59,10 @@ pub async fn run(Arguments { min_generation, keep_tokens, transfer }: Arguments)
     let restoration = async {
         let manifest = backup.reader.read_manifest()?;
         import_types_and_cells(&client, &transfer.create_pacer(), &manifest, &mut backup).await?;
-        let conflicting_addresses = import_addresses(&client, &manifest.floating_addresses).await?;
+        // Devices connect to these addresses, and need the routes and tokens at once.
+        let addresses = manifest.floating_addresses.clone();
         import_settings(&client, manifest, keep_tokens).await?;
+        let conflicting_addresses = import_addresses(&client, &addresses).await?;
         finish_restore(&client, &backup.cells_with_pending_work).await?;
         anyhow::Ok(conflicting_addresses)
     };
@@ -196,6 +198,9 @@ async fn finish_restore(client: &Client, suspended_cells: &[CellName]) -> Result
     let send_deletion = async |path: String| {
         retry_request(|| client.send_bytes::<()>(Method::DELETE, &path, Bytes::new())).await
     };
+    // A resumed timer or send can create a cell.
+    retry_request(|| client.send_bytes::<()>(Method::PUT, paths::RESTORE_GENERATION, Bytes::new()))
+        .await?;
     let progress = create_progress_bar("Starting timers", suspended_cells.len() as u64);
     let suspension_paths = progress.wrap_iter(suspended_cells.iter()).map(|name| {
         Ok(format_path(paths::VALUE_SUSPENSION, &[name.type_name(), name.instance_name()]))

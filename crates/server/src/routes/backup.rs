@@ -21,6 +21,7 @@ pub fn create_router() -> ApiRouter {
         .routes(routes!(start_backup))
         .routes(routes!(release_snapshot))
         .routes(routes!(start_restore, finish_restore))
+        .routes(routes!(raise_restore_generation))
         .routes(routes!(export_module, import_type))
         .routes(routes!(export_cell, import_cell))
         .routes(routes!(resume_cell))
@@ -40,6 +41,13 @@ async fn start_restore(
     JsonBody(request): JsonBody<RestoreState>,
 ) -> ApiResult<Json<RestoreState>> {
     Ok(Json(caller.authorize(Scope::Admin, None)?.start_restore(&request, caller.deadline).await?))
+}
+
+/// Makes new cells start in the restore's generation. It must precede the first resumed timer or send.
+#[utoipa::path(put, path = paths::RESTORE_GENERATION, responses((status = OK)))]
+async fn raise_restore_generation(caller: Caller) -> ApiResult<Json<()>> {
+    let control = caller.authorize(Scope::Admin, None)?;
+    Ok(Json(control.raise_restore_generation(caller.deadline).await?))
 }
 
 /// Finishes the restore.
