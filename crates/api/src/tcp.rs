@@ -1,8 +1,9 @@
-//! The socket option that both ends of a client connection set.
+//! The socket options of client connections.
 
 #![cfg(target_os = "linux")]
 
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
 /// With the default of 200 ms, each lost packet makes a message late. Kernels before 6.15
 /// refuse the option, and need `rto_min` on their route instead. See journal/batched-wake-ups.md.
@@ -19,4 +20,18 @@ pub fn shorten_retransmission_timeout(socket: &impl AsRawFd) {
     unsafe {
         libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, pointer, length)
     };
+}
+
+/// Returns the time since the kernel last received data on `socket`, whether or not it was read.
+pub fn read_input_age(socket: &impl AsRawFd) -> Option<Duration> {
+    /// The position of `tcpi_last_data_recv` in `struct tcp_info`, which Linux only extends.
+    const FIELD_INDEX: usize = 13;
+    let mut info = [0u32; FIELD_INDEX + 1];
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    let (socket, pointer) = (socket.as_raw_fd(), info.as_mut_ptr().cast());
+    // SAFETY: `pointer` is valid for `length` bytes, and `socket` is open.
+    let status = unsafe {
+        libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &raw mut length)
+    };
+    (status == 0).then(|| Duration::from_millis(info[FIELD_INDEX].into()))
 }

@@ -3,7 +3,8 @@
 //! # Invariant
 //!
 //! Neither overload nor an unavailable cell closes a connection. It stops reading instead, and keeps
-//! the client's keep-alive satisfied.
+//! the client's keep-alive satisfied. The exception is a client whose deliveries or will depend on
+//! packets behind more publishes than the node can hold.
 
 use std::num::NonZeroU16;
 use std::pin::Pin;
@@ -16,12 +17,11 @@ use cellswarm_types::{CellError, ErrorCode};
 use rmqtt_codec::v5::{Disconnect, DisconnectReasonCode, Packet, PublishAck, PublishAck2};
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use crate::inbound::PublishQueue;
+use crate::inbound::{CALL_TIMEOUT, Intake, PublishQueue};
 use crate::outbound::Outbound;
 use crate::output_memory::OutputMemory;
-use crate::retry::compute_retry_delay;
 use crate::session::{Session, Signal};
-use crate::session_store::{EntryKey, RecordEvent, RecordWriter, StoredFilters, decode_value};
+use crate::session_store::{EntryKey, RecordEvent, RecordWriter, StoredFilters};
 use crate::termination::Termination;
 use crate::wire::{CloseReason, FixedHeader, PacketStream, is_failure_code};
 
@@ -31,6 +31,11 @@ const MAX_WAKE_INTERVAL: Duration = Duration::from_secs(120);
 const MAX_WAKE_LATENESS: Duration = Duration::from_secs(120);
 /// Lets the node's other tasks run during a flood.
 const MAX_PACKETS_PER_POLL: usize = 64;
+/// After [`CALL_TIMEOUT`], publishes at QoS 0 and with MQTT 5 make room by themselves.
+const DISCARD_TIMEOUT: Duration = CALL_TIMEOUT.saturating_add(Duration::from_secs(2));
+
+/// Finds a takeover whose node failed before it notified this one.
+const MEAN_VERIFICATION_INTERVAL: Duration = Duration::from_secs(120);
 
 /// An isolated node that knows none of a session's filters waits this long for the client to use it.
 const FIRST_USE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -108,6 +113,7 @@ pub struct Connection {
     /// When the last packet arrived, or reading was last throttled.
     last_read_time: Instant,
     last_ping_response_time: Instant,
+    next_verification_time: Instant,
     read_state: ReadState,
     /// Set while the filters are unknown, and the client has neither subscribed nor published.
     first_use_deadline: Option<Instant>,
@@ -115,6 +121,10 @@ pub struct Connection {
 
 pub fn convert_record_error(error: CellError) -> CloseReason {
     if error.code == ErrorCode::Conflict { CloseReason::new_takeover() } else { error.into() }
+}
+
+fn draw_verification_time(now: Instant) -> Instant {
+    now + MEAN_VERIFICATION_INTERVAL.mul_f64(rand::random_range(0.5..1.5))
 }
 
 impl Connection {
@@ -137,6 +147,7 @@ impl Connection {
             first_use_deadline: has_unknown_filters.then(|| link.now + FIRST_USE_TIMEOUT),
             last_read_time: link.now,
             last_ping_response_time: link.now,
+            next_verification_time: draw_verification_time(link.now),
             output_memory: OutputMemory::new(&link),
             link,
             publishes,
@@ -158,6 +169,10 @@ impl Connection {
             .into();
         }
         self.handle_signals(context)?;
+        if self.next_verification_time <= self.link.now {
+            self.next_verification_time = draw_verification_time(self.link.now);
+            self.link.record.request_verification();
+        }
         self.poll_record(context)?;
         self.read_state = self.read_packets(context)?;
         // The end of the stream is behind publishes that cannot run, and the will must not wait for them.
@@ -170,6 +185,7 @@ impl Connection {
         }
         let was_full = self.is_any_queue_full();
         self.publishes.poll_progress(context, &mut self.link)?;
+        self.publishes.check_discarded_publishes()?;
         if let Some(outbound) = &mut self.outbound {
             outbound.poll_progress(context, &mut self.link)?;
         }
@@ -257,7 +273,7 @@ impl Connection {
             self.link.session.signal_other_connections();
             for (key, value) in &entries {
                 if let EntryKey::Receipt(packet_id) = key {
-                    self.publishes.receipts.load_receipt(*packet_id, decode_value(value)?);
+                    self.publishes.receipts.load_receipt(*packet_id, value)?;
                 }
             }
             if self.outbound.is_some() || !entries.is_empty() {
@@ -296,15 +312,18 @@ impl Connection {
                 return Ok(ReadState::AwaitingClient);
             };
             let Some(header) = header else { return Ok(ReadState::Closed) };
-            if (header.is_publish() && self.publishes.is_full())
-                || (header.is_subscription_change() && self.is_subscription_queue_full())
-            {
-                return Ok(ReadState::Throttled);
-            } else if !self.publishes.reserve_memory(header) {
-                self.link.request_wake(self.link.now + compute_retry_delay(1));
+            if header.is_subscription_change() && self.is_subscription_queue_full() {
                 return Ok(ReadState::Throttled);
             }
-            let Poll::Ready(packet) = self.link.packets.poll_packet(context, header)? else {
+            let discard_timeout = self.get_discard_timeout();
+            let intake = self.publishes.select_intake(&mut self.link, header, discard_timeout);
+            if intake == Intake::Wait {
+                return Ok(ReadState::Throttled);
+            }
+            let skips_payload = intake == Intake::Discard;
+            let Poll::Ready(packet) =
+                self.link.packets.poll_packet(context, header, skips_payload)?
+            else {
                 return Ok(ReadState::AwaitingClient);
             };
             match packet {
@@ -312,7 +331,7 @@ impl Connection {
                 Some(Packet::Disconnect(disconnect)) => {
                     return self.handle_disconnect(&disconnect).map(|()| ReadState::Closed);
                 }
-                Some(packet) => self.handle_packet(packet, header)?,
+                Some(packet) => self.handle_packet(packet, header, intake)?,
             }
             self.publishes.poll_resolution(context, &mut self.link);
             self.publishes.release_packet_memory();
@@ -322,11 +341,26 @@ impl Connection {
         Ok(ReadState::AwaitingClient)
     }
 
-    fn handle_packet(&mut self, packet: Packet, header: FixedHeader) -> Result<(), CloseReason> {
+    /// Returns how long publishes that cannot start may hide the client's acknowledgements, or the
+    /// silence that triggers its will.
+    fn get_discard_timeout(&self) -> Option<Duration> {
+        if self.outbound.as_ref().is_some_and(|outbound| outbound.has_backlog()) {
+            return Some(DISCARD_TIMEOUT);
+        }
+        (self.termination.will.is_some() && !self.keep_alive.is_zero())
+            .then(|| DISCARD_TIMEOUT.max(self.keep_alive))
+    }
+
+    fn handle_packet(
+        &mut self,
+        packet: Packet,
+        header: FixedHeader,
+        intake: Intake,
+    ) -> Result<(), CloseReason> {
         match packet {
             Packet::Publish(publish) => {
                 self.first_use_deadline = None;
-                self.publishes.push_publish(&mut self.link, publish, header)?
+                self.publishes.push_publish(&mut self.link, publish, header, intake)?
             }
             Packet::PublishRelease(release) => {
                 self.publishes.handle_release(&mut self.link, release.packet_id)?

@@ -11,7 +11,7 @@ use futures_util::FutureExt;
 use rmqtt_codec::error::DecodeError;
 use rmqtt_codec::types::QoS;
 use rmqtt_codec::v5::{Connect, ConnectAck, ConnectAckReason};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::MqttServer;
 use crate::connection::{Connection, Link};
@@ -19,7 +19,7 @@ use crate::inbound::{MAX_PENDING_PUBLISHES, PublishQueue};
 use crate::pattern::is_valid_topic;
 use crate::retry::OPERATION_TIMEOUT;
 use crate::session::Session;
-use crate::session_store::{ClaimRequest, RecordWriter, StoredFilters};
+use crate::session_store::{Claim, ClaimRequest, RecordWriter, StoredFilters};
 use crate::termination::{CLOSE_TIMEOUT, MAX_SESSION_EXPIRY_SECONDS, Termination};
 use crate::will::Will;
 use crate::wire::PacketStream;
@@ -70,6 +70,13 @@ impl From<DecodeError> for ConnectError {
     }
 }
 
+/// When this node read a CONNECT, and how long that had been in the socket.
+#[derive(Clone, Copy)]
+struct Arrival {
+    read_time: Instant,
+    socket_delay: Duration,
+}
+
 struct Admission {
     session: Arc<Session>,
     record: RecordWriter,
@@ -92,6 +99,7 @@ pub async fn accept_client(
         Ok(connect) => connect?,
         Err(error) => return refuse_client(&server, packets, "", error.into()).await,
     };
+    let arrival = Arrival { read_time: Instant::now(), socket_delay: packets.get_input_age() };
     // A CONNECT that waited at a paused node must not take over from the client's next connection.
     if !connect.client_id.is_empty() && packets.is_abandoned().await {
         let error = ConnectError(
@@ -101,7 +109,7 @@ pub async fn accept_client(
         return refuse_client(&server, packets, &connect.client_id, error).await;
     }
     let Admission { session, record, termination, is_session_present, provisional_filters } =
-        match admit_client(&server, &connect, refusal).await {
+        match admit_client(&server, &connect, arrival, refusal).await {
             Ok(admission) => admission,
             Err(error) => return refuse_client(&server, packets, &connect.client_id, error).await,
         };
@@ -170,6 +178,7 @@ fn validate_connect(connect: &Connect, refusal: Option<Refusal>) -> Result<(), C
 async fn admit_client(
     server: &Arc<MqttServer>,
     connect: &Connect,
+    arrival: Arrival,
     refusal: Option<Refusal>,
 ) -> Result<Admission, ConnectError> {
     validate_connect(connect, refusal)?;
@@ -183,14 +192,19 @@ async fn admit_client(
     };
     let session =
         Session::new(server.clone(), credential, server.control.get_genesis()?.swarm_id, client_id);
-    Ok(open_session(session.into(), connect).await?)
+    Ok(open_session(session.into(), connect, arrival).await?)
 }
 
-async fn open_session(session: Arc<Session>, connect: &Connect) -> Result<Admission, CellError> {
+async fn open_session(
+    session: Arc<Session>,
+    connect: &Connect,
+    arrival: Arrival,
+) -> Result<Admission, CellError> {
     let server = session.server.clone();
     let will = connect.last_will.as_ref().map(|will| Arc::new(Will::new(&session, will)));
     let expiry_seconds = connect.session_expiry_interval_secs.min(MAX_SESSION_EXPIRY_SECONDS);
     let connection_id = rand::random();
+    let age = arrival.read_time.elapsed() + arrival.socket_delay;
     let mut request = ClaimRequest {
         session: session.clone(),
         record: session.get_record(),
@@ -198,7 +212,9 @@ async fn open_session(session: Arc<Session>, connect: &Connect) -> Result<Admiss
         is_clean_start: connect.clean_start,
         expiry_seconds,
         will: will.clone(),
-        arrival_time: server.get_swarm_time(),
+        arrival_time: server.get_swarm_time().saturating_sub(age.as_millis() as u64),
+        socket_delay: arrival.socket_delay,
+        previous_node: Default::default(),
         provisional_epoch: None,
         attempted_epoch: Default::default(),
     };
@@ -208,6 +224,7 @@ async fn open_session(session: Arc<Session>, connect: &Connect) -> Result<Admiss
         sleep(claim_timeout).await;
         if may_resume { server.find_stored_filters(session.client_key).await } else { None }
     };
+    let mut is_provisional = false;
     let (epoch, is_session_present, claim, provisional_filters) =
         if connect.client_id.is_empty() && will.is_none() && expiry_seconds == 0 {
             (server.convert_to_epoch(0)?, false, None, None)
@@ -230,6 +247,7 @@ async fn open_session(session: Arc<Session>, connect: &Connect) -> Result<Admiss
                         "accepting an MQTT client whose session record is unavailable"
                     );
                     server.metrics.provisional_connections.inc();
+                    is_provisional = true;
                     // A client that is told of no session discards its half of each QoS 2 exchange,
                     // so only the record may say that.
                     let is_present = may_resume && (expiry_seconds > 0 || filters.is_some());
@@ -237,24 +255,41 @@ async fn open_session(session: Arc<Session>, connect: &Connect) -> Result<Admiss
                     (
                         request.assign_provisional_epoch()?,
                         is_present,
-                        Some(async move { request.claim_record().await }.boxed()),
+                        Some(complete_claim(request).boxed()),
                         filters,
                     )
                 }
             }
         };
     let is_persistent = expiry_seconds > 0 || is_session_present;
+    session.register_epoch(epoch);
+    let termination = Termination {
+        connection_id,
+        epoch,
+        is_clean_start: connect.clean_start,
+        has_declared_will: will.is_some(),
+        will,
+        expiry_seconds,
+    };
+    if is_provisional && termination.has_declared_will {
+        termination.store_local_will(&session).await?;
+    }
     Ok(Admission {
         record: RecordWriter::new(session.get_record(), claim, is_persistent),
-        termination: Termination {
-            connection_id,
-            epoch,
-            has_declared_will: will.is_some(),
-            will,
-            expiry_seconds,
-        },
+        termination,
         session,
         is_session_present,
         provisional_filters,
     })
+}
+
+/// Finishes the claim of a connection that has been accepted.
+async fn complete_claim(request: ClaimRequest) -> Result<Claim, CellError> {
+    let claim = request.claim_record().await?;
+    let Session { server, client_key, .. } = &*request.session;
+    // The record now has the will, also if a DISCONNECT has discarded it.
+    server
+        .local_wills
+        .remove_entry_if(*client_key, request.connection_id, |entry| entry.will.is_some());
+    Ok(claim)
 }

@@ -34,3 +34,4 @@ pub use route_table::{
     check_route_replacement, list_routes, put_route, remove_route, replace_routes, validate_route,
 };
 pub use server::MqttServer;
+pub use wire::ByteStream;

@@ -1,5 +1,6 @@
-//! The calls between the MQTT servers of different nodes. No promise depends on their delivery.
+//! The calls between the MQTT servers of different nodes.
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,26 +9,68 @@ use cellswarm_api::{DropList, DroppedMessages};
 use cellswarm_control::ServiceId;
 use cellswarm_types::{CellError, Priority, ReplicaId};
 use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::sleep;
 
 use crate::MqttServer;
+use crate::epoch::ConnectionEpoch;
+use crate::retry::compute_retry_delay;
 use crate::session::Signal;
 use crate::session_store::{ClientKey, ReplicaCopy, decode_value, encode_value, read_local_copy};
 
-/// Covers a pause that is too short for gossip to notice. After a longer one, the node itself
-/// verifies all of its connections.
-const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_QUERIES: usize = 16;
 const MAX_LISTED_DROPS: usize = 1000;
+const MAX_CLIENTS_PER_REQUEST: usize = 1024;
+/// For a call to one of all live peers, or a call that is repeated.
+const SHORT_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_SUCCESSOR_QUERIES: usize = 64;
+/// Limits a node to 1,000 calls a second for successor queries.
+const SUCCESSOR_QUERY_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(1);
+
+/// The connections of one node that must check that they still own their records.
+#[derive(Clone, Serialize, Deserialize)]
+enum ClientSelection {
+    Listed(Vec<ClientKey>),
+    /// Replaces a list of more than [`MAX_CLIENTS_PER_REQUEST`].
+    All,
+}
+
+/// The next notification of each node. A node has an entry while a task notifies it.
+#[derive(Default)]
+pub struct Notifications(Mutex<HashMap<ReplicaId, Option<ClientSelection>>>);
+
+/// Whether a live node has a later connection of a client.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Successor {
+    Present,
+    Absent,
+    /// Some live node has not answered, and no other has one.
+    Unknown,
+}
+
+type ConnectionKey = (ClientKey, ConnectionEpoch);
+
+/// The queries of the next round. Each belongs to a waiting connection or sweep.
+#[derive(Default)]
+pub struct SuccessorQueries {
+    queries: Mutex<Vec<(ConnectionKey, oneshot::Sender<Successor>)>>,
+    requests: Notify,
+}
 
 #[derive(Serialize, Deserialize)]
 enum PeerRequest {
-    /// Makes the client's connection check that it still owns its record.
-    VerifyOwnership(ClientKey),
-    /// Returns those of the clients that are connected or connecting.
+    VerifyOwnership(ClientSelection),
+    /// Passes `VerifyOwnership` on to a node that the caller cannot reach. Returns true on success.
+    RelayVerification(ReplicaId, ClientSelection),
+    /// Returns those of the clients that are connected or connecting, or have a local will.
     SelectConnected(Vec<ClientKey>),
+    /// Returns those of the connections whose client has a later one.
+    SelectSuperseded(Vec<ConnectionKey>),
     ListDrops,
     /// Returns what this node's replica stores of the client's record.
     ReadReplicaCopy(ClientKey),
@@ -47,13 +90,31 @@ impl MqttServer {
 
     async fn handle_peer_request(&self, request: PeerRequest) -> Bytes {
         match request {
-            PeerRequest::VerifyOwnership(client_key) => {
-                self.registry.signal_client(client_key, Signal::VerifyOwnership);
+            PeerRequest::VerifyOwnership(ClientSelection::Listed(clients)) => {
+                for client_key in clients {
+                    self.registry.signal_client(client_key, Signal::VerifyOwnership);
+                }
                 Bytes::new()
             }
+            PeerRequest::VerifyOwnership(ClientSelection::All) => {
+                self.registry.signal_all_clients(Signal::VerifyOwnership);
+                Bytes::new()
+            }
+            PeerRequest::RelayVerification(node, clients) => {
+                let request = PeerRequest::VerifyOwnership(clients);
+                encode_value(&self.call_peer::<()>(node, request, SHORT_TIMEOUT).await.is_ok())
+            }
             PeerRequest::SelectConnected(mut clients) => {
-                clients.retain(|&client_key| self.registry.contains_client(client_key));
+                self.local_wills.wait_until_loaded().await;
+                clients.retain(|&client_key| {
+                    self.registry.contains_client(client_key)
+                        || self.local_wills.contains_client(client_key)
+                });
                 encode_value(&clients)
+            }
+            PeerRequest::SelectSuperseded(mut connections) => {
+                connections.retain(|&(key, epoch)| self.registry.has_later_connection(key, epoch));
+                encode_value(&connections)
             }
             PeerRequest::ReadReplicaCopy(client_key) => {
                 encode_value(&read_local_copy(self, client_key).await)
@@ -80,15 +141,103 @@ impl MqttServer {
 
     /// Tells `node` that its connection of the client may have lost the record.
     pub(crate) fn notify_previous_owner(self: &Arc<Self>, node: ReplicaId, client_key: ClientKey) {
+        let mut notifications = self.notifications.0.lock();
+        let next = notifications.entry(node).or_insert_with(|| {
+            tokio::spawn(self.clone().send_notifications(node));
+            None
+        });
+        match next.get_or_insert(ClientSelection::Listed(Vec::new())) {
+            ClientSelection::Listed(clients) if clients.len() < MAX_CLIENTS_PER_REQUEST => {
+                clients.push(client_key)
+            }
+            selection => *selection = ClientSelection::All,
+        }
+    }
+
+    /// Repeats each notification until `node` has it or counts as failed. A node that learns that it
+    /// counted as failed verifies all of its connections.
+    async fn send_notifications(self: Arc<Self>, node: ReplicaId) {
+        while let Some(clients) = self.take_notification(node) {
+            while self.list_live_nodes().contains(&node)
+                && !self.send_notification(node, &clients).await
+            {
+                sleep(compute_retry_delay(0)).await;
+            }
+        }
+    }
+
+    fn take_notification(&self, node: ReplicaId) -> Option<ClientSelection> {
+        let mut notifications = self.notifications.0.lock();
+        let clients = notifications.remove(&node)??;
+        notifications.insert(node, None);
+        Some(clients)
+    }
+
+    /// Tries the direct link, and then one other node. Returns true on success.
+    async fn send_notification(&self, node: ReplicaId, clients: &ClientSelection) -> bool {
+        let request = PeerRequest::VerifyOwnership(clients.clone());
+        if self.call_peer::<()>(node, request, SHORT_TIMEOUT).await.is_ok() {
+            return true;
+        }
+        let endpoints = [node, self.control.node().get_replica_id()];
+        let relays = self.list_live_nodes().into_iter().filter(|other| !endpoints.contains(other));
+        let Some(relay) = relays.choose(&mut rand::rng()) else { return false };
+        let request = PeerRequest::RelayVerification(node, clients.clone());
+        self.call_peer(relay, request, QUERY_TIMEOUT).await.unwrap_or(false)
+    }
+
+    fn list_live_nodes(&self) -> Vec<ReplicaId> {
         let members = self.control.get_members();
-        if members.iter().any(|member| member.profile.replica == node && member.is_alive())
-            && let Ok(permit) = self.notification_permits.clone().try_acquire_owned()
-        {
-            let (server, request) = (self.clone(), PeerRequest::VerifyOwnership(client_key));
-            tokio::spawn(async move {
-                _ = server.call_peer::<()>(node, request, NOTIFICATION_TIMEOUT).await;
-                drop(permit);
-            });
+        let live_members = members.iter().filter(|member| member.is_alive());
+        live_members.map(|member| member.profile.replica).collect()
+    }
+
+    /// Asks all live nodes, because a record lacks a connection that was accepted during its outage.
+    pub(crate) async fn find_successor(
+        &self,
+        client_key: ClientKey,
+        epoch: ConnectionEpoch,
+    ) -> Successor {
+        let (sender, receiver) = oneshot::channel();
+        self.successor_queries.queries.lock().push(((client_key, epoch), sender));
+        self.successor_queries.requests.notify_one();
+        receiver.await.unwrap_or(Successor::Unknown)
+    }
+
+    /// Answers the waiting calls of [`Self::find_successor`] with one call to each node.
+    pub(crate) async fn serve_successor_queries(self: Arc<Self>) {
+        loop {
+            let queries: Vec<_> = {
+                let mut waiting = self.successor_queries.queries.lock();
+                let count = waiting.len().min(MAX_CLIENTS_PER_REQUEST);
+                waiting.drain(..count).collect()
+            };
+            if queries.is_empty() {
+                self.successor_queries.requests.notified().await;
+                continue;
+            }
+            let connections: Vec<_> = queries.iter().map(|(connection, _)| *connection).collect();
+            let nodes = self.list_live_nodes();
+            let interval = sleep(SUCCESSOR_QUERY_INTERVAL_PER_MEMBER * nodes.len() as u32);
+            let query_node = |node| {
+                let request = PeerRequest::SelectSuperseded(connections.clone());
+                self.call_peer::<Vec<ConnectionKey>>(node, request, SHORT_TIMEOUT)
+            };
+            let mut replies = stream::iter(nodes)
+                .map(query_node)
+                .buffer_unordered(MAX_CONCURRENT_SUCCESSOR_QUERIES);
+            let (mut superseded, mut default) = (HashSet::new(), Successor::Absent);
+            while let Some(reply) = replies.next().await {
+                match reply {
+                    Ok(connections) => superseded.extend(connections),
+                    Err(_) => default = Successor::Unknown,
+                }
+            }
+            for (connection, sender) in queries {
+                let is_present = superseded.contains(&connection);
+                _ = sender.send(if is_present { Successor::Present } else { default });
+            }
+            interval.await;
         }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cellswarm_api::headers::DEFAULT_TIMEOUT_MS;
-use cellswarm_types::CellError;
+use cellswarm_types::{CellError, ErrorCode};
 
 /// Includes the time for a failover.
 pub const OPERATION_TIMEOUT: Duration = Duration::from_millis(DEFAULT_TIMEOUT_MS);
@@ -14,6 +14,12 @@ const MAX_DOUBLING_COUNT: u32 = 4;
 pub fn compute_retry_delay(retry_count: u32) -> Duration {
     let delay = INITIAL_RETRY_DELAY * (1 << retry_count.min(MAX_DOUBLING_COUNT));
     delay.mul_f64(rand::random_range(0.5..1.5))
+}
+
+/// True if a publish or a will must be repeated after `error`. A device cannot do that itself, so
+/// this includes a node that has no room for a new cell.
+pub fn is_temporary_failure(error: &CellError) -> bool {
+    error.code.is_transient() || error.code == ErrorCode::NodeFull
 }
 
 /// Repeats `attempt`, which must be idempotent, until its result is not a transient error.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cellswarm_control::{Control, MemoryBudget};
+use cellswarm_control::{Control, Deadline, MemoryBudget};
 use cellswarm_membership::Incarnation;
 use cellswarm_types::memory::STALLED_PUBLISH_BYTES;
 use cellswarm_types::{CellError, SwarmTime};
@@ -14,12 +14,13 @@ use crate::drops::{DropReason, DropTable};
 use crate::epoch::ConnectionEpoch;
 use crate::handshake::{Refusal, accept_client};
 use crate::metrics::MqttMetrics;
+use crate::peers::{Notifications, SuccessorQueries};
+use crate::retry::{OPERATION_TIMEOUT, compute_retry_delay};
 use crate::route_table::RouteTable;
 use crate::session::{Registry, Signal};
-use crate::session_store::{Sweeper, start_sweeps};
+use crate::session_store::{LocalWills, Sweeper, persist_local_wills, start_sweeps};
 use crate::wire::{ByteStream, PacketStream};
 
-const MAX_PENDING_NOTIFICATIONS: usize = 64;
 /// The connections that may still be finishing publishes or wills after their sockets have closed.
 const MAX_CLOSED_CONNECTIONS: usize = 512;
 
@@ -30,7 +31,9 @@ pub struct MqttServer {
     pub(crate) registry: Registry,
     pub(crate) sweeper: Sweeper,
     pub(crate) drops: Mutex<DropTable>,
-    pub(crate) notification_permits: Arc<Semaphore>,
+    pub(crate) local_wills: LocalWills,
+    pub(crate) notifications: Notifications,
+    pub(crate) successor_queries: SuccessorQueries,
     pub(crate) termination_permits: Semaphore,
     pub(crate) stalled_publish_budget: MemoryBudget,
     routes: Mutex<Arc<RouteTable>>,
@@ -50,10 +53,14 @@ impl MqttServer {
             drops: Mutex::default(),
             stalled_publish_budget: MemoryBudget::new(STALLED_PUBLISH_BYTES),
             termination_permits: Semaphore::new(MAX_CLOSED_CONNECTIONS),
-            notification_permits: Semaphore::new(MAX_PENDING_NOTIFICATIONS).into(),
+            local_wills: LocalWills::default(),
+            notifications: Notifications::default(),
+            successor_queries: SuccessorQueries::default(),
         });
         server.register_peer_service();
         start_sweeps(&server);
+        tokio::spawn(persist_local_wills(server.clone()));
+        tokio::spawn(server.clone().serve_successor_queries());
         tokio::spawn(server.clone().distribute_signals());
         server
     }
@@ -104,6 +111,16 @@ impl MqttServer {
             *routes = Arc::new(RouteTable::new(&catalog));
         }
         routes.clone()
+    }
+
+    /// Returns routes that have every change from before this call. Waits while the catalog has no
+    /// majority, and during a restore, which has not stored all routes yet.
+    pub(crate) async fn confirm_routes(&self) -> Arc<RouteTable> {
+        let read_catalog = || self.control.refresh_catalog(Deadline::after(OPERATION_TIMEOUT));
+        while read_catalog().await.and_then(|catalog| catalog.check_no_restore()).is_err() {
+            tokio::time::sleep(compute_retry_delay(2)).await;
+        }
+        self.get_routes()
     }
 
     pub(crate) fn get_swarm_time(&self) -> SwarmTime {

@@ -1,8 +1,8 @@
 //! The identity of one connection, and the registry through which its node signals it.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::task::Context;
 
 use cellswarm_control::Credential;
@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 
 use crate::MqttServer;
 use crate::drops::DropReason;
+use crate::epoch::ConnectionEpoch;
 use crate::session_store::{ClientKey, Record};
 
 #[derive(Clone, Copy)]
@@ -30,6 +31,8 @@ pub enum Signal {
 struct Signals {
     pending: AtomicU8,
     waker: AtomicWaker,
+    /// Empty until the connection is accepted.
+    epoch: OnceLock<ConnectionEpoch>,
 }
 
 impl Signals {
@@ -48,6 +51,13 @@ type ClientSignals = SmallVec<[Arc<Signals>; 1]>;
 impl Registry {
     pub fn contains_client(&self, client_key: ClientKey) -> bool {
         self.0.lock().contains_key(&client_key)
+    }
+
+    /// True if the client is connecting, or has a connection with an epoch above `epoch`.
+    pub fn has_later_connection(&self, client_key: ClientKey, epoch: ConnectionEpoch) -> bool {
+        let clients = self.0.lock();
+        let mut connections = clients.get(&client_key).into_iter().flatten();
+        connections.any(|signals| signals.epoch.get().is_none_or(|&other| other > epoch))
     }
 
     pub fn signal_client(&self, client_key: ClientKey, signal: Signal) {
@@ -94,6 +104,10 @@ impl Session {
             relies_on_stored_session: false.into(),
             signals,
         }
+    }
+
+    pub fn register_epoch(&self, epoch: ConnectionEpoch) {
+        _ = self.signals.epoch.set(epoch);
     }
 
     pub fn get_record(&self) -> Record {

@@ -11,24 +11,27 @@ use std::time::Duration;
 
 use cellswarm_types::{CellError, ErrorCode};
 use rmqtt_codec::v5::{Disconnect, DisconnectReasonCode};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::Link;
 use crate::epoch::ConnectionEpoch;
 use crate::inbound::{CALL_TIMEOUT, PublishQueue};
 use crate::retry::{OPERATION_TIMEOUT, retry_transient};
 use crate::session::Session;
-use crate::session_store::Owner;
-use crate::will::Will;
+use crate::session_store::{LocalWill, Owner, encode_value};
+use crate::will::{EndedConnection, Will};
 use crate::wire::{CloseReason, PacketStream};
 
 /// 30 days. It is also the expiry of a persistent 3.1.1 session.
 pub const MAX_SESSION_EXPIRY_SECONDS: u32 = 30 * 24 * 3600;
 pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A DISCONNECT that is not in the record after this long goes to this node's disk.
+const LOCAL_DISCARD_DELAY: Duration = Duration::from_millis(250);
 
 pub struct Termination {
     pub connection_id: u64,
     pub epoch: ConnectionEpoch,
+    pub is_clean_start: bool,
     pub will: Option<Arc<Will>>,
     /// True if CONNECT had a will, also after a DISCONNECT has discarded it.
     pub has_declared_will: bool,
@@ -47,9 +50,49 @@ impl Termination {
         Ok(())
     }
 
+    /// Makes the will, or its absence after a DISCONNECT, survive a restart of this node.
+    pub async fn store_local_will(&self, session: &Session) -> Result<(), CellError> {
+        let entry = LocalWill {
+            client_key: session.client_key,
+            connection_id: self.connection_id,
+            epoch: self.epoch,
+            is_clean_start: self.is_clean_start,
+            expiry_seconds: self.expiry_seconds,
+            will: self.will.as_ref().map(|will| (will.delay_seconds, encode_value(will))),
+        };
+        session.server.local_wills.store_entry(entry).await
+    }
+
     /// `reason` is `None` if the client has closed the connection.
     pub async fn close_connection(
         self,
+        link: &mut Link,
+        publishes: PublishQueue,
+        reason: Option<CloseReason>,
+    ) {
+        let (session, is_claimed) = (link.session.clone(), link.record.is_claimed());
+        let store_discard = async {
+            if self.has_declared_will && self.will.is_none() {
+                if is_claimed {
+                    sleep(LOCAL_DISCARD_DELAY).await;
+                }
+                _ = self.store_local_will(&session).await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            () = store_discard => {}
+            () = self.finish_connection(link, publishes, reason) => {}
+        }
+        session
+            .server
+            .local_wills
+            .remove_entry_if(session.client_key, self.connection_id, |_| true);
+    }
+
+    async fn finish_connection(
+        &self,
         link: &mut Link,
         mut publishes: PublishQueue,
         reason: Option<CloseReason>,
@@ -114,29 +157,31 @@ impl Termination {
             _ = link.record.flush_changes().await;
             return None;
         }
-        let run_will = async |will: &Will| {
-            let issue_time = session.server.get_swarm_time();
-            will.run_calls(&session.server, session.client_key, self.epoch, issue_time).await
+        let end_time = Some(Instant::now());
+        let run_will = async |will: &Will, owner| {
+            let (client_key, epoch) = (session.client_key, self.epoch);
+            let connection = EndedConnection { client_key, epoch, owner, end_time };
+            will.run_calls(&session.server, &connection, session.server.get_swarm_time()).await
         };
         let delay_seconds =
             self.will.as_ref().map_or(0, |will| will.delay_seconds.min(self.expiry_seconds));
         // Any other record only takes space, so the next periodic sweep is soon enough.
         let sweep_delay =
             (self.has_declared_will || link.record.is_persistent()).then_some(OPERATION_TIMEOUT);
+        // A successor may end before its claim, which would leave the discarded will in the record.
+        let must_discard_will = self.will.is_none() && link.record.is_claimed();
         let mut disconnection = pin!(self.record_disconnection(link));
-        let mut may_skip_record = delay_seconds == 0;
         let result = loop {
             if let Ok(result) = timeout(OPERATION_TIMEOUT, &mut disconnection).await {
                 break result;
-            } else if !self.has_declared_will || session.has_successor() {
+            } else if !self.has_declared_will || (session.has_successor() && !must_discard_will) {
                 return sweep_delay;
-            } else if let Some(will) = self.will.as_ref().filter(|_| may_skip_record)
-                && run_will(will).await.is_ok()
+            } else if let Some(will) = self.will.as_ref().filter(|_| delay_seconds == 0)
+                && !session.server.is_isolated()
+                && run_will(will, None).await.is_ok()
             {
                 return Some(OPERATION_TIMEOUT);
             }
-            // The client of an isolated node has probably moved, which only its record can tell.
-            may_skip_record = delay_seconds == 0 && !session.server.is_isolated();
         };
         let Some(will) = &self.will else {
             let needs_sweep = result.is_err_and(|error| error.code != ErrorCode::Conflict);
@@ -148,7 +193,7 @@ impl Termination {
                 // Without a record there is no session, so the will is due (MQTT-3.1.2-8).
                 if error.code != ErrorCode::Conflict {
                     _ = retry_transient(|| async {
-                        if session.has_successor() { Ok(()) } else { run_will(will).await }
+                        if session.has_successor() { Ok(()) } else { run_will(will, None).await }
                     })
                     .await;
                 }
@@ -158,7 +203,7 @@ impl Termination {
         if delay_seconds > 0 {
             return Some(Duration::from_secs(delay_seconds.into()));
         }
-        if run_will(will).await.is_ok()
+        if run_will(will, Some(owner)).await.is_ok()
             && session
                 .get_record()
                 .replace_owner(&owner, &Owner { will_delay_seconds: None, ..owner })
@@ -202,8 +247,27 @@ impl Termination {
     }
 }
 
+/// Gives up after [`CALL_TIMEOUT`], unless publishes that were read ahead have started meanwhile.
 async fn drain_publishes(link: &mut Link, publishes: &mut PublishQueue) {
-    let drain = poll_fn(|context| {
+    let message = loop {
+        let held_count = publishes.count_held_publishes();
+        match timeout(CALL_TIMEOUT, finish_publishes(link, publishes)).await {
+            Ok(Ok(())) => return,
+            Ok(Err(CloseReason { message, .. })) => break message,
+            Err(_)
+                if publishes.count_held_publishes() < held_count
+                    && !link.session.server.shutdown.is_cancelled() => {}
+            Err(_) => break "its cell or its session did not answer".into(),
+        }
+    };
+    publishes.abandon_publishes(&link.session, &message)
+}
+
+async fn finish_publishes(
+    link: &mut Link,
+    publishes: &mut PublishQueue,
+) -> Result<(), CloseReason> {
+    poll_fn(|context| {
         link.start_poll();
         while let Poll::Ready(Ok(_)) = link.record.poll_writes(context) {}
         publishes.poll_progress(context, link)?;
@@ -213,14 +277,6 @@ async fn drain_publishes(link: &mut Link, publishes: &mut PublishQueue) {
         _ = link.packets.poll_flush(context);
         link.finish_poll(context);
         if publishes.is_empty() { Poll::Ready(Ok(())) } else { Poll::Pending }
-    });
-    match timeout(CALL_TIMEOUT, drain).await {
-        Ok(Ok(())) => {}
-        Ok(Err(CloseReason { message, .. })) => {
-            publishes.abandon_publishes(&link.session, &message)
-        }
-        Err(_) => {
-            publishes.abandon_publishes(&link.session, "its cell or its session did not answer")
-        }
-    }
+    })
+    .await
 }

@@ -4,20 +4,93 @@
 //!
 //! A will uses the last sequences of its connection's epoch. So it takes effect once however many
 //! nodes run it, and in no cell after a publish of the client's next connection.
+//!
+//! A request cannot be withdrawn. So a will is submitted only once its cell has answered a read, and
+//! no later connection was found after that answer.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_control::Deadline;
-use cellswarm_types::{CellError, SwarmTime};
+use cellswarm_types::{CellError, ErrorCode, Operation, Request, SwarmTime};
 use rmqtt_codec::types::{Publish, QoS};
 use rmqtt_codec::v5::LastWill;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::MqttServer;
 use crate::epoch::ConnectionEpoch;
 use crate::inbound::{CallPosition, MissCache, resolve_publish};
-use crate::retry::OPERATION_TIMEOUT;
+use crate::peers::Successor;
+use crate::retry::{OPERATION_TIMEOUT, is_temporary_failure};
 use crate::session::Session;
-use crate::session_store::ClientKey;
+use crate::session_store::{ClientKey, Owner, Record};
+
+/// It doubles with each further attempt.
+const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+/// If a will has waited for longer, its record may be returning from an outage, and may lack a
+/// connection that was accepted during it.
+const MAX_UNCHECKED_DELAY: Duration = Duration::from_millis(500);
+
+/// The connection that a will belongs to.
+pub struct EndedConnection {
+    pub client_key: ClientKey,
+    pub epoch: ConnectionEpoch,
+    /// What its record must still contain. `None` if that is unavailable, or has no room.
+    pub owner: Option<Owner>,
+    /// `None` unless this node saw it end.
+    pub end_time: Option<Instant>,
+}
+
+impl EndedConnection {
+    /// Fails with `conflict` if the record has changed, and with a transient error if the client has
+    /// a later connection that the record lacks, or may have one.
+    async fn verify_last_connection(&self, server: &MqttServer) -> Result<(), CellError> {
+        let &Self { client_key, epoch, owner, end_time } = self;
+        let is_recent = end_time.is_some_and(|time| time.elapsed() < MAX_UNCHECKED_DELAY);
+        let successor = match is_recent && owner.is_some() {
+            true => Successor::Unknown,
+            false => server.find_successor(client_key, epoch).await,
+        };
+        let is_last = match owner {
+            Some(owner) => {
+                Record { control: server.control.clone(), client_key }.verify_owner(&owner).await?;
+                successor != Successor::Present
+            }
+            // The client of an isolated node has probably moved, which only its record can tell.
+            None => successor == Successor::Absent && !server.is_isolated(),
+        };
+        if is_last && !server.registry.has_later_connection(client_key, epoch) {
+            return Ok(());
+        }
+        Err(ErrorCode::Unavailable.with_message("the client may have connected again"))
+    }
+
+    /// The outer error is that of [`Self::verify_last_connection`].
+    async fn submit_request(
+        &self,
+        server: &MqttServer,
+        request: Request,
+    ) -> Result<Result<(), CellError>, CellError> {
+        let (node, mut attempt_timeout) = (server.control.node(), FIRST_ATTEMPT_TIMEOUT);
+        loop {
+            let read = Request::new(request.cell.clone(), Operation::GetVersion);
+            match node.submit(read, OPERATION_TIMEOUT).await {
+                Err(error) if error.code.is_transient() => return Ok(Err(error)),
+                _ => self.verify_last_connection(server).await?,
+            }
+            match node.submit(request.clone(), attempt_timeout).await {
+                Err(error)
+                    if error.code == ErrorCode::Unavailable
+                        && attempt_timeout < OPERATION_TIMEOUT / 2 =>
+                {
+                    attempt_timeout *= 2
+                }
+                result => return Ok(result.map(drop)),
+            }
+        }
+    }
+}
 
 /// This format is stored.
 #[derive(Serialize, Deserialize)]
@@ -62,20 +135,20 @@ impl Will {
         }
     }
 
-    /// Fails only with a transient error, after which the caller may run the will again.
+    /// Fails with `conflict` if the record has changed, and otherwise only with a transient error,
+    /// after which the caller may run the will again.
     pub async fn run_calls(
         &self,
         server: &MqttServer,
-        client_key: ClientKey,
-        epoch: ConnectionEpoch,
+        connection: &EndedConnection,
         issue_time: SwarmTime,
     ) -> Result<(), CellError> {
         let deadline = Deadline::after(OPERATION_TIMEOUT);
         let record_drop =
             |reason| server.record_dropped_publish(&self.client_label, &self.topic, &reason);
         let handle_error = |error: CellError| {
-            if error.code.is_transient() {
-                return Err(error);
+            if is_temporary_failure(&error) {
+                return Err(ErrorCode::Unavailable.with_message(error.message));
             }
             record_drop(error.into());
             Ok(())
@@ -84,22 +157,27 @@ impl Will {
             Ok(credential) => credential,
             Err(error) => return handle_error(error),
         };
-        let (publish, mut misses) = (self.to_publish(), MissCache::default());
-        let calls = deadline
-            .run("resolving a will", resolve_publish(server, &credential, &publish, &mut misses))
-            .await?;
-        for (call, sequence) in calls.into_iter().zip(epoch.get_will_sequences()) {
+        let publish = self.to_publish();
+        let resolve_will = || async {
+            resolve_publish(server, &credential, &publish, &mut MissCache::default(), None).await
+        };
+        let mut calls = deadline.run("resolving a will", resolve_will()).await?;
+        if calls.iter().all(Result::is_err) {
+            deadline.run("confirming the routes of a will", server.confirm_routes()).await?;
+            calls = deadline.run("resolving a will", resolve_will()).await?;
+        }
+        for (call, sequence) in calls.into_iter().zip(connection.epoch.get_will_sequences()) {
             let position =
                 CallPosition { sequence, oldest_sequence: sequence, predecessor: None, issue_time };
             let request = match call {
-                Ok(call) => call.build_request(client_key, position),
+                Ok(call) => call.build_request(connection.client_key, position),
                 Err(reason) => {
                     record_drop(reason);
                     continue;
                 }
             };
-            match server.control.node().submit(request, OPERATION_TIMEOUT).await {
-                Ok(_) => _ = server.metrics.committed_publishes.inc(),
+            match connection.submit_request(server, request).await? {
+                Ok(()) => _ = server.metrics.committed_publishes.inc(),
                 Err(error) => handle_error(error)?,
             }
         }

@@ -234,6 +234,16 @@ pub struct ClientStream {
     _permit: ConnectionPermit,
 }
 
+impl cellswarm_mqtt::ByteStream for ClientStream {
+    fn get_input_age(&self) -> Duration {
+        #[cfg(target_os = "linux")]
+        if let Some(age) = cellswarm_api::tcp::read_input_age(self.transport.get_ref()) {
+            return age;
+        }
+        Duration::ZERO
+    }
+}
+
 impl AsyncRead for ClientStream {
     fn poll_read(
         mut self: Pin<&mut Self>,

@@ -20,7 +20,7 @@ use super::MAX_BLOCKING_TIME;
 use super::resolution::{CallPosition, ResolvedCall};
 use crate::drops::DropReason;
 use crate::epoch::ConnectionEpoch;
-use crate::retry::compute_retry_delay;
+use crate::retry::{compute_retry_delay, is_temporary_failure};
 use crate::session::Session;
 use crate::session_store::{RecordWriter, Revision};
 use crate::wire::CloseReason;
@@ -96,6 +96,11 @@ impl CallQueue {
             Some((sequence, Err(ErrorCode::Unavailable.with_message(message).into())))
         };
         sequences.filter_map(cancel_call).collect()
+    }
+
+    /// Removes the calls in `sequences`, which must await their receipt.
+    pub fn remove_calls(&mut self, sequences: &std::ops::Range<u64>) {
+        self.calls.retain(|pending| !sequences.contains(&pending.sequence));
     }
 
     pub fn push_call(
@@ -240,7 +245,7 @@ impl CallQueue {
             Err(error) if error.code == ErrorCode::Unavailable && session.server.is_isolated() => {
                 Err(CloseReason::new_isolation())
             }
-            Err(error) if error.code.is_transient() => {
+            Err(error) if is_temporary_failure(&error) => {
                 Ok(self.handle_transient_error(index, error, now))
             }
             Err(CellError {
@@ -269,7 +274,7 @@ impl CallQueue {
         pending.retry_count += 1;
         self.first_waiting_sequence = self.first_waiting_sequence.min(pending.sequence);
         let has_timed_out =
-            error.code == ErrorCode::Unavailable && now - pending.start_time >= CALL_TIMEOUT;
+            error.code != ErrorCode::Overloaded && now - pending.start_time >= CALL_TIMEOUT;
         let (ordered_cell, mut outcomes) = (pending.ordered_cell, Outcomes::new());
         let find_oldest = |calls: &VecDeque<PendingCall>| {
             calls.iter().position(|other| other.ordered_cell == ordered_cell)

@@ -5,11 +5,15 @@
 //! A publish is acknowledged only when each of its calls has committed or can never succeed. A
 //! permanent failure is always acknowledged, because MQTT 3.1.1 clients would otherwise resend it,
 //! and everything after it, for ever. A transient failure delays the acknowledgement.
+//!
+//! A publish that calls nothing is acknowledged only after a quorum read has confirmed the catalog.
 
 mod calls;
+mod read_ahead;
 mod receipts;
 mod resends;
 mod resolution;
+mod route_check;
 mod window;
 
 use std::collections::VecDeque;
@@ -25,21 +29,27 @@ use cellswarm_control::Reservation;
 use cellswarm_types::ErrorCode;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+pub use read_ahead::Intake;
+use read_ahead::ReadAhead;
 use receipts::{Receipt, Receipts};
-use resends::{MIN_RESEND_DELAY, ResendFilter};
+use resends::ResendFilter;
 pub use resolution::{CallPosition, MissCache, resolve_publish};
-use resolution::{ResolvedCall, RouteResults};
+use resolution::{ResolvedCall, RouteResults, is_empty_retained};
 use rmqtt_codec::types::{Publish, QoS};
 use rmqtt_codec::v5::{DisconnectReasonCode, Packet, PublishAck, PublishAckReason};
+use route_check::{RouteCheck, has_gained_route};
 use tokio::time::Instant;
 use window::{MIN_WINDOW_BYTES, PublishWindow};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::connection::Link;
 use crate::drops::DropReason;
 use crate::epoch::ConnectionEpoch;
 use crate::pattern::is_valid_topic;
-use crate::route_table::MAX_ROUTE_COUNT;
+use crate::retry::compute_retry_delay;
+use crate::route_table::{MAX_ROUTE_COUNT, RESERVED_TOPIC_PREFIX, RouteTable};
 use crate::session::Session;
+use crate::session_store::Revision;
 use crate::wire::{CloseReason, FixedHeader, MAX_PACKET_BYTES, is_failure_code};
 
 /// Includes the *stalled* publishes, whose cell has not answered for [`MAX_BLOCKING_TIME`].
@@ -53,8 +63,33 @@ const CALL_OVERHEAD_BYTES: usize = 1024;
 const UNRESERVED_BYTES: usize = CALL_OVERHEAD_BYTES + 512;
 /// Acknowledgements are sent in order of arrival, except that they pass a publish of this age.
 const MAX_BLOCKING_TIME: Duration = Duration::from_secs(1);
+/// How long a stalled publish whose calls have ended waits for the confirmation of its routes.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
-type Resolution = (Box<Publish>, RouteResults<ResolvedCall>, MissCache);
+type Resolution = (Box<Publish>, Progress, RouteResults<ResolvedCall>, MissCache);
+
+/// What a publish keeps if a change of the routes makes it resolve again.
+#[derive(Default)]
+struct Progress {
+    has_calls: bool,
+    has_committed_call: bool,
+    has_receipt: bool,
+    /// The most severe reason among its routes.
+    drop_reason: Option<Box<DropReason>>,
+    /// How often a QoS 2 publish was repeated on this connection.
+    resend_count: u8,
+}
+
+/// Whether the routes that resolved a publish permit its acknowledgement.
+enum RouteState {
+    Accepted,
+    /// It calls nothing. These reasons apply once the catalog is confirmed.
+    Unconfirmed(Vec<DropReason>),
+    /// Its calls stalled, so this node may have been cut off. The deadline is set when they end.
+    Suspect(Option<Instant>),
+    /// It must resolve again.
+    Outdated,
+}
 
 struct PendingPublish {
     publish: Box<Publish>,
@@ -64,25 +99,45 @@ struct PendingPublish {
     is_stalled: bool,
     sequences: Range<u64>,
     open_call_count: usize,
-    has_committed_call: bool,
+    progress: Progress,
+    routes: Arc<RouteTable>,
+    route_state: RouteState,
     needs_receipt: bool,
-    /// The most severe reason among its routes.
-    drop_reason: Option<Box<DropReason>>,
-    /// Above 1 if a QoS 2 publish was repeated on this connection.
-    copy_count: u8,
+    /// Set once the failure of a QoS 2 publish is in the record's next batch.
+    failure_revision: Option<Revision>,
     byte_count: usize,
 }
 
 impl PendingPublish {
     fn record_drop(&mut self, session: &Session, reason: DropReason) {
         session.record_dropped_publish(&self.publish.topic, &reason);
-        if self
-            .drop_reason
-            .as_ref()
-            .is_none_or(|other| u8::from(other.code) < u8::from(reason.code))
-        {
-            self.drop_reason = Some(reason.into());
+        let drop_reason = &mut self.progress.drop_reason;
+        if drop_reason.as_ref().is_none_or(|other| u8::from(other.code) < u8::from(reason.code)) {
+            *drop_reason = Some(reason.into());
         }
+    }
+
+    fn accept_routes(&mut self, session: &Session) {
+        if let RouteState::Unconfirmed(reasons) =
+            std::mem::replace(&mut self.route_state, RouteState::Accepted)
+        {
+            reasons.into_iter().for_each(|reason| self.record_drop(session, reason));
+        }
+    }
+
+    /// True if it may be dropped without a confirmation of the catalog, rather than block others.
+    fn is_expendable(&self) -> bool {
+        self.publish.qos == QoS::AtMostOnce
+            && matches!(self.route_state, RouteState::Unconfirmed(_))
+    }
+
+    /// Returns the reason, if its PUBREC ends the exchange.
+    fn get_final_failure(&self, link: &Link) -> Option<&DropReason> {
+        self.progress.drop_reason.as_deref().filter(|reason| {
+            self.publish.qos == QoS::ExactlyOnce
+                && is_failure_code(reason.code)
+                && link.packets.is_version_5()
+        })
     }
 }
 
@@ -92,6 +147,12 @@ pub struct PublishQueue {
     resolution: Option<BoxFuture<'static, Resolution>>,
     misses: MissCache,
     resends: ResendFilter,
+    read_ahead: ReadAhead,
+    route_check: RouteCheck,
+    /// The catalog revision with which the pending publishes were last compared.
+    route_revision: u64,
+    /// The pending publishes in [`RouteState::Outdated`]. No new publish may overtake them.
+    outdated_count: usize,
     pending: VecDeque<PendingPublish>,
     calls: CallQueue,
     unused_sequences: Range<u64>,
@@ -116,6 +177,10 @@ impl PublishQueue {
             resolution: None,
             misses: MissCache::default(),
             resends: ResendFilter::default(),
+            read_ahead: ReadAhead::new(session.server.stalled_publish_budget.create_reservation(0)),
+            route_check: RouteCheck::default(),
+            route_revision: 0,
+            outdated_count: 0,
             pending: VecDeque::new(),
             calls: CallQueue::default(),
             unused_sequences: epoch.get_publish_sequences(),
@@ -132,11 +197,17 @@ impl PublishQueue {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.pending.is_empty() && self.resolution.is_none()
+        self.pending.is_empty() && self.resolution.is_none() && self.read_ahead.is_empty()
+    }
+
+    /// Returns the number of publishes that have been read ahead, and have not started.
+    pub fn count_held_publishes(&self) -> usize {
+        self.read_ahead.list_publishes().len()
     }
 
     pub fn is_full(&self) -> bool {
         self.resolution.is_some()
+            || self.outdated_count > 0
             || self.active_bytes >= self.window.get_limit()
             || self.is_exhausted()
     }
@@ -150,17 +221,35 @@ impl PublishQueue {
         self.unused_sequences.end - self.unused_sequences.start < MAX_ROUTE_COUNT as u64
     }
 
+    /// Decides on the packet of `header`, and reserves its memory. See [`ReadAhead::select_intake`].
+    pub fn select_intake(
+        &mut self,
+        link: &mut Link,
+        header: FixedHeader,
+        discard_timeout: Option<Duration>,
+    ) -> Intake {
+        let is_blocked = header.is_publish()
+            && (self.is_full() || !self.read_ahead.is_empty() || self.read_ahead.has_discarded());
+        if !is_blocked && self.reserve_memory(header) {
+            return Intake::Start;
+        }
+        self.resends.record_delay(link.now);
+        // Nothing wakes the connection when a memory budget has room again.
+        link.request_wake(link.now + compute_retry_delay(if is_blocked { 3 } else { 1 }));
+        match header.is_publish() {
+            true => self.read_ahead.select_intake(header, link.now, discard_timeout),
+            false => Intake::Wait,
+        }
+    }
+
     /// Returns false if the token's memory budget has no room for the packet of `header` now.
-    pub fn reserve_memory(&mut self, header: FixedHeader) -> bool {
+    fn reserve_memory(&mut self, header: FixedHeader) -> bool {
         let byte_count = header.count_buffered_bytes() + CALL_OVERHEAD_BYTES;
         if !header.is_publish() && byte_count <= UNRESERVED_BYTES {
             return true;
         }
         let is_reserved = self.reservation.try_resize(self.active_bytes + byte_count);
         self.incoming_bytes = if is_reserved { byte_count } else { 0 };
-        if !is_reserved {
-            self.resends.record_delay(Instant::now());
-        }
         is_reserved
     }
 
@@ -171,15 +260,59 @@ impl PublishQueue {
         }
     }
 
-    /// The queue must not be full. [`Self::poll_progress`] must follow.
+    /// `intake` is from [`Self::select_intake`]. [`Self::poll_progress`] must follow.
     pub fn push_publish(
         &mut self,
         link: &mut Link,
         publish: Box<Publish>,
         header: FixedHeader,
+        intake: Intake,
     ) -> Result<(), CloseReason> {
         validate_publish(&publish)?;
-        if let (QoS::ExactlyOnce, Some(packet_id)) = (publish.qos, publish.packet_id)
+        if link.packets.is_version_5() && publish.qos != QoS::AtMostOnce && !publish.dup {
+            self.check_receive_maximum()?;
+        }
+        match intake {
+            Intake::Start => {
+                self.read_ahead.record_start();
+                self.start_publish(link, publish, header)?
+            }
+            Intake::Hold => self.read_ahead.push_publish(publish, header),
+            Intake::Discard | Intake::Wait => link.session.record_dropped_publish(
+                &publish.topic,
+                &DropReason::new("connection_closed", create_discard_reason().message),
+            ),
+        }
+        Ok(())
+    }
+
+    /// Fails if the client may send no further publish at QoS 1 or 2 (MQTT 5, section 4.9).
+    fn check_receive_maximum(&self) -> Result<(), CloseReason> {
+        let limit = usize::from(MAX_PENDING_PUBLISHES.get())
+            .saturating_sub(self.receipts.count_open_exchanges());
+        if self.pending.len() + self.count_held_publishes() < limit {
+            return Ok(());
+        }
+        let pending = self.pending.iter().filter(|other| other.publish.qos == QoS::AtLeastOnce);
+        let held = self.read_ahead.list_publishes();
+        let held = held.filter(|other| other.qos != QoS::AtMostOnce && !other.dup);
+        if pending.count() + held.count() < limit {
+            return Ok(());
+        }
+        let message = format!("more than {MAX_PENDING_PUBLISHES} publishes are unacknowledged");
+        Err(CloseReason::new(DisconnectReasonCode::ReceiveMaximumExceeded, message))
+    }
+
+    /// The queue must not be full.
+    fn start_publish(
+        &mut self,
+        link: &mut Link,
+        publish: Box<Publish>,
+        header: FixedHeader,
+    ) -> Result<(), CloseReason> {
+        if self.is_answered_resend(&publish) {
+            // A second answer could acknowledge a new publish that reuses the packet ID.
+        } else if let (QoS::ExactlyOnce, Some(packet_id)) = (publish.qos, publish.packet_id)
             && !self.receipts.insert_packet_id(packet_id)?
         {
             match self
@@ -187,7 +320,9 @@ impl PublishQueue {
                 .iter_mut()
                 .find(|pending| pending.publish.packet_id == Some(packet_id))
             {
-                Some(original) => original.copy_count = original.copy_count.saturating_add(1),
+                Some(PendingPublish { progress, .. }) => {
+                    progress.resend_count = progress.resend_count.saturating_add(1)
+                }
                 None => {
                     _ = link.packets.queue_packet(Packet::PublishReceived(PublishAck {
                         packet_id,
@@ -195,8 +330,6 @@ impl PublishQueue {
                     }))
                 }
             }
-        } else if self.is_qos_1_resend(&publish, link.now) {
-            // A second PUBACK could acknowledge a new publish that reuses the packet ID.
         } else if header.is_oversized() {
             let error = ErrorCode::TooLarge.with_message(format!(
                 "the packet is {} bytes, above the limit of {MAX_PACKET_BYTES}",
@@ -206,28 +339,43 @@ impl PublishQueue {
                 Some(_) => error.into(),
                 None => DropReason::new("unrouted", "no route matches the topic"),
             };
-            self.add_calls(link, publish, [Err(reason)].into());
+            self.add_calls(link, publish, Progress::default(), [Err(reason)].into(), true);
         } else {
-            let (session, mut misses) =
-                (Arc::clone(&link.session), std::mem::take(&mut self.misses));
-            self.resolution = Some(Box::pin(async move {
-                let calls =
-                    resolve_publish(&session.server, &session.credential, &publish, &mut misses)
-                        .await;
-                (publish, calls, misses)
-            }));
+            self.start_resolution(link, publish, Progress::default(), None);
         }
         Ok(())
     }
 
-    fn is_qos_1_resend(&self, publish: &Publish, now: Instant) -> bool {
+    fn start_resolution(
+        &mut self,
+        link: &Link,
+        publish: Box<Publish>,
+        progress: Progress,
+        called_routes: Option<Arc<RouteTable>>,
+    ) {
+        let (session, mut misses) = (Arc::clone(&link.session), std::mem::take(&mut self.misses));
+        self.resolution = Some(Box::pin(async move {
+            let Session { server, credential, .. } = &*session;
+            let called_routes = called_routes.as_deref();
+            let calls =
+                resolve_publish(server, credential, &publish, &mut misses, called_routes).await;
+            (publish, progress, calls, misses)
+        }));
+    }
+
+    /// True if this connection answers, or has answered, the original of `publish` for both.
+    fn is_answered_resend(&self, publish: &Publish) -> bool {
         let is_original = |PendingPublish { publish: other, .. }: &PendingPublish| {
             (other.packet_id, other.qos, &other.topic, &other.payload)
                 == (publish.packet_id, publish.qos, &publish.topic, &publish.payload)
         };
-        publish.dup
-            && publish.qos == QoS::AtLeastOnce
-            && (self.pending.iter().any(is_original) || self.resends.is_acknowledged(publish, now))
+        match publish.qos {
+            QoS::AtLeastOnce if publish.dup => {
+                self.pending.iter().any(is_original) || self.resends.is_acknowledged(publish)
+            }
+            QoS::ExactlyOnce => self.receipts.is_failure_sent(publish),
+            _ => false,
+        }
     }
 
     pub fn handle_release(
@@ -245,11 +393,12 @@ impl PublishQueue {
 
     /// Queues the calls of the newest publish, if they are known now.
     pub fn poll_resolution(&mut self, context: &mut Context, link: &mut Link) {
-        if let Some(Poll::Ready((publish, calls, misses))) =
+        if let Some(Poll::Ready((publish, progress, calls, misses))) =
             self.resolution.as_mut().map(|resolution| resolution.poll_unpin(context))
         {
             (self.resolution, self.misses, self.incoming_bytes) = (None, misses, 0);
-            self.add_calls(link, publish, calls);
+            let is_final = is_empty_retained(&publish);
+            self.add_calls(link, publish, progress, calls, is_final);
         }
     }
 
@@ -260,10 +409,9 @@ impl PublishQueue {
         link: &mut Link,
     ) -> Result<(), CloseReason> {
         self.window.advance_time(link.now);
-        if self.is_full() {
-            self.resends.record_delay(link.now);
-        }
         self.poll_resolution(context, link);
+        self.start_waiting_publishes(context, link)?;
+        self.route_check.poll_read(context, &link.session.server, link.now);
         if link.record.is_persistent() && link.record.is_loaded() {
             self.store_receipts(link);
         }
@@ -278,8 +426,16 @@ impl PublishQueue {
         }
         if self.next_stall_time.take_if(|time| *time <= link.now).is_some() {
             self.mark_stalled_publishes(link);
+            self.route_check.poll_read(context, &link.session.server, link.now);
         }
+        self.mark_outdated_publishes(&link.session);
+        self.check_unconfirmed_publishes(link)?;
         self.send_acknowledgements(link);
+        if self.find_next_outdated_index().is_some() {
+            context.waker().wake_by_ref();
+        } else if !self.read_ahead.is_empty() && !self.is_full() {
+            link.request_wake(link.now + compute_retry_delay(0));
+        }
         if let Some(time) = self.next_stall_time.filter(|&time| time > link.now) {
             link.request_wake(time);
         }
@@ -292,18 +448,132 @@ impl PublishQueue {
         Ok(())
     }
 
+    /// Fails once the client should reconnect, in order to resend the discarded publishes.
+    pub fn check_discarded_publishes(&self) -> Result<(), CloseReason> {
+        let has_room = || self.read_ahead.is_empty() && !self.is_full();
+        match self.read_ahead.has_discarded()
+            && (self.is_empty() || (has_room() && self.has_unavailable_cell()))
+        {
+            true => Err(create_discard_reason()),
+            false => Ok(()),
+        }
+    }
+
+    /// Starts the outdated publishes, and then those that were read ahead.
+    fn start_waiting_publishes(
+        &mut self,
+        context: &mut Context,
+        link: &mut Link,
+    ) -> Result<(), CloseReason> {
+        self.mark_outdated_publishes(&link.session);
+        while let Some(index) = self.find_next_outdated_index() {
+            self.outdated_count -= 1;
+            let PendingPublish { publish, progress, routes, .. } = self.remove_publish(index);
+            let called_routes = progress.has_calls.then_some(routes);
+            self.start_resolution(link, publish, progress, called_routes);
+            self.poll_resolution(context, link);
+        }
+        while !self.is_full()
+            && let Some((publish, header)) = self.read_ahead.pop_publish(|publish| {
+                self.reservation.try_resize(self.active_bytes + count_publish_bytes(publish))
+            })
+        {
+            self.start_publish(link, publish, header)?;
+            self.poll_resolution(context, link);
+        }
+        Ok(())
+    }
+
+    /// Returns the oldest outdated publish, if it can resolve again now.
+    fn find_next_outdated_index(&self) -> Option<usize> {
+        if self.outdated_count == 0 || self.resolution.is_some() {
+            return None;
+        }
+        let mut states = self.pending.iter().map(|pending| &pending.route_state);
+        let index = states.position(|state| matches!(state, RouteState::Outdated))?;
+        (self.pending[index].open_call_count == 0).then_some(index)
+    }
+
+    /// A publish that has calls only gains routes. After any other change it could take effect twice.
+    fn mark_outdated_publishes(&mut self, session: &Session) {
+        if self.pending.is_empty() {
+            return;
+        }
+        let routes = session.server.get_routes();
+        if std::mem::replace(&mut self.route_revision, routes.revision) == routes.revision {
+            return;
+        }
+        for pending in
+            self.pending.iter_mut().filter(|other| other.routes.revision < routes.revision)
+        {
+            let topic = &pending.publish.topic;
+            let is_outdated = match pending.route_state {
+                RouteState::Outdated => false,
+                RouteState::Unconfirmed(_) => routes.match_topic(topic).next().is_some(),
+                _ => {
+                    pending.progress.has_calls
+                        && pending.failure_revision.is_none()
+                        && has_gained_route(&pending.routes, &routes, topic)
+                }
+            };
+            if is_outdated {
+                pending.route_state = RouteState::Outdated;
+                self.outdated_count += 1;
+            }
+        }
+    }
+
+    /// Treats a catalog that does not answer like a cell that does not.
+    fn check_unconfirmed_publishes(&mut self, link: &mut Link) -> Result<(), CloseReason> {
+        let Some(start_time) = self.route_check.get_read_start_time() else { return Ok(()) };
+        if link.now < start_time + CALL_TIMEOUT {
+            link.request_wake(start_time + CALL_TIMEOUT);
+            return Ok(());
+        }
+        let mut is_any_waiting = false;
+        for pending in &mut self.pending {
+            if pending.is_expendable() {
+                pending.accept_routes(&link.session);
+            }
+            is_any_waiting |= matches!(pending.route_state, RouteState::Unconfirmed(_));
+        }
+        if is_any_waiting {
+            if link.session.server.is_isolated() {
+                return Err(CloseReason::new_isolation());
+            }
+            link.request_wake(link.now + MAX_BLOCKING_TIME);
+        }
+        Ok(())
+    }
+
     /// Reports the publishes whose outcome this connection will not learn.
     pub fn abandon_publishes(&mut self, session: &Session, close_reason: &str) {
         let message =
             format!("the connection ended before the publish was confirmed: {close_reason}");
         let reason = DropReason::new("connection_closed", message);
         (self.calls, self.resolution) = (CallQueue::default(), None);
-        for pending in self.pending.drain(..).filter(|pending| pending.open_call_count > 0) {
-            session.record_dropped_publish(&pending.publish.topic, &reason);
+        self.outdated_count = 0;
+        for pending in self.pending.drain(..) {
+            if pending.open_call_count > 0
+                || matches!(pending.route_state, RouteState::Unconfirmed(_) | RouteState::Outdated)
+            {
+                session.record_dropped_publish(&pending.publish.topic, &reason);
+            }
+        }
+        while let Some((publish, _)) = self.read_ahead.pop_publish(|_| true) {
+            session.record_dropped_publish(&publish.topic, &reason);
         }
     }
 
-    fn add_calls(&mut self, link: &Link, publish: Box<Publish>, calls: RouteResults<ResolvedCall>) {
+    /// `is_final` is true if no catalog would give the publish a call.
+    fn add_calls(
+        &mut self,
+        link: &Link,
+        publish: Box<Publish>,
+        mut progress: Progress,
+        mut calls: RouteResults<ResolvedCall>,
+        is_final: bool,
+    ) {
         let needs_receipt = publish.qos == QoS::ExactlyOnce && link.record.is_persistent();
         let state = if needs_receipt {
             CallState::AwaitingReceipt
@@ -319,18 +589,28 @@ impl PublishQueue {
             .iter()
             .flatten()
             .filter_map(|call| self.calls.get_oldest_start_time(call.request.cell.id()));
+        let (mut start_time, mut route_state) = (start_times.min(), RouteState::Accepted);
+        let byte_count = count_publish_bytes(&publish) * calls.len();
+        progress.has_calls |= calls.iter().any(Result::is_ok);
+        if !progress.has_calls && !is_final {
+            route_state =
+                RouteState::Unconfirmed(calls.drain(..).filter_map(Result::err).collect());
+            start_time = self.route_check.get_read_start_time();
+            self.route_check.request_confirmation(link.now);
+        }
         let mut pending = PendingPublish {
-            stall_time: start_times.min().unwrap_or(link.now) + MAX_BLOCKING_TIME,
+            stall_time: start_time.unwrap_or(link.now) + MAX_BLOCKING_TIME,
             is_stalled: false,
-            byte_count: count_publish_bytes(&publish) * calls.len(),
+            byte_count,
             publish,
             arrival_time: link.now,
             sequences: sequences.clone(),
             open_call_count: 0,
-            has_committed_call: false,
+            progress,
+            routes: link.session.server.get_routes(),
+            route_state,
             needs_receipt,
-            drop_reason: None,
-            copy_count: 1,
+            failure_revision: None,
         };
         for (call, sequence) in calls.into_iter().zip(sequences) {
             match call.and_then(|call| {
@@ -340,7 +620,6 @@ impl PublishQueue {
                 Err(reason) => pending.record_drop(&link.session, reason),
             }
         }
-        pending.needs_receipt &= pending.open_call_count > 0;
         self.active_bytes += pending.byte_count;
         self.schedule_stall_check(pending.stall_time);
         self.pending.push_back(pending);
@@ -368,7 +647,7 @@ impl PublishQueue {
         let index = self.pending.partition_point(|pending| pending.sequences.end <= sequence);
         let pending = &mut self.pending[index];
         pending.open_call_count -= 1;
-        pending.has_committed_call |= outcome.is_ok();
+        pending.progress.has_committed_call |= outcome.is_ok();
         match outcome {
             Ok(()) => _ = session.server.metrics.committed_publishes.inc(),
             Err(reason) => pending.record_drop(session, reason),
@@ -378,12 +657,21 @@ impl PublishQueue {
     fn store_receipts(&mut self, link: &mut Link) {
         for pending in self.pending.iter_mut().filter(|pending| pending.needs_receipt) {
             pending.needs_receipt = false;
-            let PendingPublish { publish, sequences, .. } = &*pending;
+            let PendingPublish { publish, sequences, progress, .. } = pending;
+            if let Some(reason) = self.receipts.get_failure_reason(publish) {
+                self.calls.remove_calls(sequences);
+                *progress = Progress { drop_reason: Some(reason.into()), ..Progress::default() };
+                let state = std::mem::replace(&mut pending.route_state, RouteState::Accepted);
+                self.outdated_count -= usize::from(matches!(state, RouteState::Outdated));
+                pending.open_call_count = 0;
+                continue;
+            }
             let packet_id = publish.packet_id.expect("a QoS 2 publish has a packet ID");
             let receipt =
                 Receipt::new(publish, sequences.start, link.session.server.get_swarm_time());
             // A client that was told of no session may have discarded its packet IDs.
-            let may_be_resent = publish.dup || self.is_session_present;
+            let may_be_resent = publish.dup || self.is_session_present || progress.has_receipt;
+            progress.has_receipt = true;
             let (receipt, revision) =
                 self.receipts.store_receipt(&mut link.record, packet_id, receipt, may_be_resent);
             self.calls.assign_message_ids(sequences, revision, |route_hash| {
@@ -401,19 +689,29 @@ impl PublishQueue {
     fn mark_stalled_publishes(&mut self, link: &Link) {
         for index in 0..self.pending.len() {
             let pending = &mut self.pending[index];
-            if pending.is_stalled || pending.open_call_count == 0 {
+            let stall_time = pending.stall_time;
+            if pending.is_stalled {
+                continue;
+            } else if link.now < stall_time {
+                self.schedule_stall_check(stall_time);
                 continue;
             }
-            let stall_time = pending.stall_time;
-            if link.now < stall_time {
-                self.schedule_stall_check(stall_time);
-            } else if self.stalled_count < MAX_STALLED_PUBLISHES
+            if pending.open_call_count > 0
+                && matches!(pending.route_state, RouteState::Accepted)
+                && !pending.publish.topic.starts_with(RESERVED_TOPIC_PREFIX)
+            {
+                pending.route_state = RouteState::Suspect(None);
+                self.route_check.request_confirmation(pending.arrival_time);
+            }
+            if self.stalled_count < MAX_STALLED_PUBLISHES
                 && self.stalled_reservation.try_resize(self.stalled_bytes + pending.byte_count)
             {
                 pending.is_stalled = true;
                 self.active_bytes -= pending.byte_count;
                 self.stalled_count += 1;
                 self.stalled_bytes += pending.byte_count;
+            } else if pending.is_expendable() {
+                pending.accept_routes(&link.session);
             } else {
                 let sequences = pending.sequences.clone();
                 self.schedule_stall_check(stall_time);
@@ -433,8 +731,8 @@ impl PublishQueue {
         let mut index = 0;
         while let Some(pending) = self.pending.get(index) {
             let unblock_time = pending.arrival_time + MAX_BLOCKING_TIME;
-            if pending.open_call_count == 0 {
-                let pending = self.pending.remove(index).expect("the index is in range");
+            if self.settle_publish(link, index) {
+                let pending = self.remove_publish(index);
                 self.acknowledge_publish(link, pending);
             } else if index > 0 || unblock_time <= link.now {
                 index += 1;
@@ -448,7 +746,40 @@ impl PublishQueue {
         }
     }
 
-    fn acknowledge_publish(&mut self, link: &mut Link, pending: PendingPublish) {
+    /// Takes the steps that precede an acknowledgement. Returns true if it may be sent.
+    fn settle_publish(&mut self, link: &mut Link, index: usize) -> bool {
+        let pending = &mut self.pending[index];
+        if pending.open_call_count > 0 || pending.needs_receipt {
+            return false;
+        }
+        let is_confirmed = self.route_check.is_confirmed(pending.arrival_time);
+        match &mut pending.route_state {
+            RouteState::Outdated => return false,
+            RouteState::Unconfirmed(_) if !is_confirmed => return false,
+            RouteState::Suspect(deadline) if !is_confirmed => {
+                let deadline = *deadline.get_or_insert(link.now + CONFIRMATION_TIMEOUT);
+                if link.now < deadline {
+                    link.request_wake(deadline);
+                    return false;
+                }
+            }
+            _ => {}
+        }
+        pending.accept_routes(&link.session);
+        if pending.failure_revision.is_none()
+            && let Some((reason, packet_id)) =
+                pending.get_final_failure(link).zip(pending.publish.packet_id)
+        {
+            let time = link.session.server.get_swarm_time();
+            let receipt = Receipt::new(&pending.publish, pending.sequences.start, time);
+            pending.failure_revision =
+                Some(self.receipts.store_failure(&mut link.record, packet_id, receipt, reason));
+        }
+        pending.failure_revision.is_none_or(|revision| link.record.is_committed(revision))
+    }
+
+    fn remove_publish(&mut self, index: usize) -> PendingPublish {
+        let pending = self.pending.remove(index).expect("the index is in range");
         if pending.is_stalled {
             self.stalled_count -= 1;
             self.stalled_bytes -= pending.byte_count;
@@ -457,30 +788,42 @@ impl PublishQueue {
             self.active_bytes -= pending.byte_count;
             self.window.record_completion(pending.byte_count);
         }
+        pending
+    }
+
+    fn acknowledge_publish(&mut self, link: &mut Link, pending: PendingPublish) {
         let Some(packet_id) = pending.publish.packet_id else { return };
-        let reason = pending
-            .drop_reason
-            .filter(|reason| is_failure_code(reason.code) || !pending.has_committed_call);
+        let Progress { drop_reason, has_committed_call, resend_count, .. } = pending.progress;
+        let reason =
+            drop_reason.filter(|reason| is_failure_code(reason.code) || !has_committed_call);
         let reason_code = reason.as_ref().map_or(PublishAckReason::Success, |reason| reason.code);
         let reason_string =
             reason.map(|reason| reason.message.replace(char::is_control, " ").into());
         let ack = PublishAck { packet_id, reason_code, reason_string, properties: Vec::new() };
         if pending.publish.qos == QoS::AtLeastOnce {
-            if link.now >= pending.arrival_time + MIN_RESEND_DELAY {
-                self.resends.record_delay(link.now);
-            }
             self.resends.record_acknowledgement(&pending.publish, link.now);
             link.packets.queue_packet(Packet::PublishAck(ack));
             return;
         }
-        // No PUBREL follows a PUBREC that reports a failure (MQTT-4.3.3-9).
-        if is_failure_code(reason_code) && link.packets.is_version_5() {
-            self.receipts.remove_packet_id(&mut link.record, packet_id);
-        }
-        for ack in std::iter::repeat_n(ack, pending.copy_count.into()) {
+        let is_failure = pending.failure_revision.is_some();
+        self.receipts.record_acknowledgement(packet_id, is_failure, pending.publish.dup);
+        // A failure frees the packet ID, so a second one could refuse a new publish.
+        let copy_count = if is_failure { 1 } else { usize::from(resend_count) + 1 };
+        for ack in std::iter::repeat_n(ack, copy_count) {
             link.packets.queue_packet(Packet::PublishReceived(ack));
         }
     }
+}
+
+fn create_discard_reason() -> CloseReason {
+    let message =
+        "too many publishes waited, so later ones were not run; connect again to resend them";
+    CloseReason::new(DisconnectReasonCode::ServerBusy, message)
+}
+
+/// Hashes the topic and the payload. Receipts store the result.
+fn hash_content(publish: &Publish) -> u32 {
+    xxh3_64_with_seed(&publish.payload, xxh3_64(publish.topic.as_bytes())) as u32
 }
 
 fn count_publish_bytes(publish: &Publish) -> usize {

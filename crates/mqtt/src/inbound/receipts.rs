@@ -5,22 +5,34 @@
 //! In a persistent session, a receipt is committed before its publish runs, and its deletion before
 //! PUBCOMP is sent. So on any node a resent publish gets the same message ID, which the cell
 //! deduplicates, and a new publish with the same packet ID gets another.
+//!
+//! No PUBREL follows a PUBREC that reports a failure (MQTT-4.3.3-9). The failure is committed before
+//! that PUBREC is sent, and answers every resend until the client has provably received it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU16;
 
-use cellswarm_types::{MessageId, SenderId, SenderKind, SwarmTime};
+use cellswarm_types::{CellError, MessageId, SenderId, SenderKind, SwarmTime};
 use rmqtt_codec::types::Publish;
-use rmqtt_codec::v5::{DisconnectReasonCode, Packet, PublishAck2, PublishAck2Reason};
+use rmqtt_codec::v5::{
+    DisconnectReasonCode, Packet, PublishAck2, PublishAck2Reason, PublishAckReason,
+};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::resolution::convert_to_seconds;
-use crate::session_store::{ClientKey, EntryKey, RecordWriter, Revision};
+use super::{MAX_PENDING_PUBLISHES, hash_content};
+use crate::drops::DropReason;
+use crate::session_store::{ClientKey, EntryKey, RecordWriter, Revision, decode_value};
 use crate::wire::{CloseReason, PacketStream, create_release};
 
 /// MQTT 3.1.1 has no Receive Maximum, so some clients send many publishes before their first PUBREL.
 const MAX_RECEIPT_COUNT: usize = 2048;
+/// A client that lacks the PUBREC of an older failure has exceeded Receive Maximum.
+const MAX_FAILURE_COUNT: usize = MAX_PENDING_PUBLISHES.get() as usize;
+/// Further failures are stored without their message.
+const MAX_FAILURE_MESSAGE_COUNT: usize = 16;
+const MAX_FAILURE_MESSAGE_BYTES: usize = 256;
 
 /// This format is stored.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -32,23 +44,57 @@ pub struct Receipt {
 
 impl Receipt {
     pub fn new(publish: &Publish, sequence: u64, issue_time: SwarmTime) -> Self {
-        let content_hash = xxh3_64_with_seed(&publish.payload, xxh3_64(publish.topic.as_bytes()));
-        Self { content_hash: content_hash as u32, sequence, issue_time }
+        Self { content_hash: hash_content(publish), sequence, issue_time }
     }
+}
+
+/// It is stored behind its [`Receipt`], in the same entry.
+#[derive(Serialize, Deserialize)]
+struct Failure {
+    reason_code: u8,
+    message: String,
+}
+
+/// Orders the PUBRECs of a session.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum AckPosition {
+    EarlierConnection,
+    Sent(u64),
+    Unsent,
+}
+
+struct FailedReceipt {
+    receipt: Receipt,
+    failure: Failure,
+    position: AckPosition,
 }
 
 #[derive(Default)]
 pub struct Receipts {
     /// The packet IDs whose publish arrived on this connection. The 16-bit ID bounds the size.
-    received_ids: BTreeSet<NonZeroU16>,
+    /// A PUBREL proves that the client has received the PUBRECs before the position.
+    received_ids: BTreeMap<NonZeroU16, AckPosition>,
     stored: BTreeMap<NonZeroU16, Receipt>,
+    failures: BTreeMap<NonZeroU16, FailedReceipt>,
+    sent_count: u64,
     /// Each PUBCOMP with the revision that it waits for, and the deleted receipt.
     completions: VecDeque<(NonZeroU16, PublishAck2Reason, Revision, Option<Receipt>)>,
 }
 
 impl Receipts {
-    pub fn load_receipt(&mut self, packet_id: NonZeroU16, receipt: Receipt) {
-        self.stored.insert(packet_id, receipt);
+    pub fn load_receipt(&mut self, packet_id: NonZeroU16, entry: &[u8]) -> Result<(), CellError> {
+        if let Ok((receipt, failure)) = decode_value(entry) {
+            let position = AckPosition::EarlierConnection;
+            self.failures.insert(packet_id, FailedReceipt { receipt, failure, position });
+        } else {
+            self.stored.insert(packet_id, decode_value(entry)?);
+        }
+        Ok(())
+    }
+
+    /// Returns the number of publishes of this connection that are neither released nor refused.
+    pub fn count_open_exchanges(&self) -> usize {
+        self.received_ids.len()
     }
 
     /// Returns false if this connection has already received an unreleased publish with the ID.
@@ -56,7 +102,28 @@ impl Receipts {
         if !self.stored.contains_key(&packet_id) {
             check_count(self.stored.len())?;
         }
-        Ok(self.received_ids.insert(packet_id))
+        let is_new = !self.received_ids.contains_key(&packet_id);
+        self.received_ids.entry(packet_id).or_insert(AckPosition::EarlierConnection);
+        Ok(is_new)
+    }
+
+    /// Returns the failure of the original, if `publish` is a resend.
+    fn find_failure(&self, publish: &Publish) -> Option<&FailedReceipt> {
+        let failed = self.failures.get(&publish.packet_id.filter(|_| publish.dup)?)?;
+        (failed.receipt.content_hash == hash_content(publish)).then_some(failed)
+    }
+
+    /// True if `publish` is a resend, and this connection has sent the failure of its original.
+    pub fn is_failure_sent(&self, publish: &Publish) -> bool {
+        self.find_failure(publish)
+            .is_some_and(|failed| matches!(failed.position, AckPosition::Sent(_)))
+    }
+
+    /// Returns the outcome of the original, if `publish` is a resend of one that has failed.
+    pub fn get_failure_reason(&self, publish: &Publish) -> Option<DropReason> {
+        let Failure { reason_code, message } = &self.find_failure(publish)?.failure;
+        let code = (*reason_code).try_into().unwrap_or(PublishAckReason::UnspecifiedError);
+        Some(DropReason { code, ..DropReason::new("duplicate", message) })
     }
 
     /// Stores `receipt`, unless `may_be_resent` and an earlier connection stored one for the publish.
@@ -72,9 +139,56 @@ impl Receipts {
                 (stored, Revision::default())
             }
             _ => {
+                self.failures.remove(&packet_id);
                 self.stored.insert(packet_id, receipt);
                 (receipt, record.put_entry(EntryKey::Receipt(packet_id), &receipt))
             }
+        }
+    }
+
+    /// Replaces the receipt of `packet_id`. Its PUBREC must wait for the returned revision.
+    pub fn store_failure(
+        &mut self,
+        record: &mut RecordWriter,
+        packet_id: NonZeroU16,
+        receipt: Receipt,
+        reason: &DropReason,
+    ) -> Revision {
+        let has_room = self.failures.len() < MAX_FAILURE_MESSAGE_COUNT;
+        let message_end = reason.message.floor_char_boundary(MAX_FAILURE_MESSAGE_BYTES);
+        let message = reason.message[..if has_room { message_end } else { 0 }].into();
+        let failure = Failure { reason_code: reason.code.into(), message };
+        let revision = record.put_entry(EntryKey::Receipt(packet_id), &(receipt, &failure));
+        self.stored.remove(&packet_id);
+        let position = AckPosition::Unsent;
+        self.failures.insert(packet_id, FailedReceipt { receipt, failure, position });
+        if self.failures.len() > MAX_FAILURE_COUNT
+            && let Some((&oldest_id, _)) = self
+                .failures
+                .iter()
+                .min_by_key(|(_, failed)| (failed.position, failed.receipt.sequence))
+        {
+            self.failures.remove(&oldest_id);
+            record.delete_entry(EntryKey::Receipt(oldest_id));
+        }
+        revision
+    }
+
+    /// Call it when the PUBREC of `packet_id` is queued. A client resends its unanswered publishes
+    /// first, so only a publish that is no resend follows those of all earlier connections.
+    pub fn record_acknowledgement(
+        &mut self,
+        packet_id: NonZeroU16,
+        is_failure: bool,
+        is_resend: bool,
+    ) {
+        self.sent_count += 1;
+        let position = AckPosition::Sent(self.sent_count);
+        if is_failure {
+            self.received_ids.remove(&packet_id);
+            self.failures.entry(packet_id).and_modify(|failed| failed.position = position);
+        } else if !is_resend {
+            self.received_ids.insert(packet_id, position);
         }
     }
 
@@ -101,32 +215,29 @@ impl Receipts {
         }
     }
 
-    /// Makes `packet_id` available for a new publish.
-    pub fn remove_packet_id(
-        &mut self,
-        record: &mut RecordWriter,
-        packet_id: NonZeroU16,
-    ) -> Revision {
-        self.received_ids.remove(&packet_id);
-        match self.stored.remove(&packet_id).is_some() || !record.is_loaded() {
-            true => record.delete_entry(EntryKey::Receipt(packet_id)),
-            false => Revision::default(),
-        }
-    }
-
     pub fn handle_release(
         &mut self,
         record: &mut RecordWriter,
         packet_id: NonZeroU16,
     ) -> Result<(), CloseReason> {
         check_count(self.completions.len() / 2)?;
-        let is_known = self.received_ids.contains(&packet_id)
+        let is_known = self.received_ids.contains_key(&packet_id)
             || self.stored.contains_key(&packet_id)
             || !record.is_loaded();
         let reason =
             if is_known { PublishAck2Reason::Success } else { PublishAck2Reason::PacketIdNotFound };
-        let receipt = self.stored.get(&packet_id).copied();
-        let revision = self.remove_packet_id(record, packet_id);
+        let position = self.received_ids.remove(&packet_id);
+        let receipt = self.stored.remove(&packet_id);
+        let has_entry = self.failures.remove(&packet_id).is_some() || receipt.is_some();
+        let revision = match has_entry || !record.is_loaded() {
+            true => record.delete_entry(EntryKey::Receipt(packet_id)),
+            false => Revision::default(),
+        };
+        for (failed_id, _) in
+            self.failures.extract_if(.., |_, failed| Some(failed.position) < position)
+        {
+            record.delete_entry(EntryKey::Receipt(failed_id));
+        }
         self.completions.push_back((packet_id, reason, revision, receipt));
         Ok(())
     }
@@ -140,7 +251,7 @@ impl Receipts {
     /// their packet IDs, and paho for Python 2.1 may resend the PUBLISH instead of the PUBREL.
     pub fn restore_uncompleted(&mut self, record: &mut RecordWriter) {
         for (packet_id, _, _, receipt) in std::mem::take(&mut self.completions) {
-            if let Some(receipt) = receipt.filter(|_| !self.received_ids.contains(&packet_id)) {
+            if let Some(receipt) = receipt.filter(|_| !self.received_ids.contains_key(&packet_id)) {
                 self.store_receipt(record, packet_id, receipt, false);
             }
         }

@@ -17,7 +17,7 @@ use crate::pattern::Captures;
 use crate::payload::convert_inbound_payload;
 use crate::retry::{OPERATION_TIMEOUT, retry_transient};
 use crate::route::{CompiledRoute, SENDER_CAPTURE, SEQUENCE_CAPTURE, create_invalid_error};
-use crate::route_table::RESERVED_TOPIC_PREFIX;
+use crate::route_table::{RESERVED_TOPIC_PREFIX, RouteTable};
 use crate::session_store::ClientKey;
 
 const MAX_CACHED_MISSES: usize = 16;
@@ -75,16 +75,18 @@ struct Miss {
 }
 
 /// Waits while the token's rate limit is reached, or the catalog must be read and is unavailable.
+/// Omits the routes that `called_routes` has. A [`DropReason`] may come from a stale catalog.
 pub async fn resolve_publish(
     server: &MqttServer,
     credential: &Credential,
     publish: &Publish,
     misses: &mut MissCache,
+    called_routes: Option<&RouteTable>,
 ) -> RouteResults<ResolvedCall> {
     loop {
         let catalog = server.control.get_catalog();
         let mut results = RouteResults::new();
-        for result in match_routes(server, &catalog, publish) {
+        for result in match_routes(server, &catalog, publish, called_routes) {
             results.push(match result {
                 Err(reason) => Err(reason),
                 Ok((call, route_hash)) => {
@@ -139,13 +141,18 @@ async fn authorize_call(
     })
 }
 
+pub fn is_empty_retained(publish: &Publish) -> bool {
+    publish.retain && publish.payload.is_empty()
+}
+
 /// Returns at least one result.
 fn match_routes(
     server: &MqttServer,
     catalog: &Catalog,
     publish: &Publish,
+    called_routes: Option<&RouteTable>,
 ) -> RouteResults<(Call, u64)> {
-    if publish.retain && publish.payload.is_empty() {
+    if is_empty_retained(publish) {
         let message = "an empty retained publish only clears a retained message";
         return [Err(DropReason::new("empty_retained", message))].into();
     }
@@ -154,8 +161,13 @@ fn match_routes(
         let route_hash = xxh3_64(route.name.as_deref().unwrap_or_default().as_bytes());
         Ok((build_route_call(catalog, publish, route, &captures)?, route_hash))
     };
+    let is_uncalled = |(route, _): &(&CompiledRoute, Captures)| {
+        called_routes.is_none_or(|table| {
+            table.match_topic(&publish.topic).all(|(called, _)| called.name != route.name)
+        })
+    };
     let mut results: RouteResults<_> =
-        routes.match_topic(&publish.topic).map(build_result).collect();
+        routes.match_topic(&publish.topic).filter(is_uncalled).map(build_result).collect();
     if results.is_empty() {
         results.push(Err(match publish.topic.starts_with(RESERVED_TOPIC_PREFIX) {
             true => create_invalid_error(

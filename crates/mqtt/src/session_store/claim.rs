@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellswarm_types::{CellError, ErrorCode, SwarmTime};
+use cellswarm_types::{CellError, ErrorCode, ReplicaId, SwarmTime};
 use parking_lot::Mutex;
 
 use super::{EntryKey, KeyKind, Owner, Record, create_takeover_error, encode_value};
@@ -31,10 +31,14 @@ pub struct ClaimRequest {
     pub will: Option<Arc<Will>>,
     /// When the CONNECT arrived.
     pub arrival_time: SwarmTime,
+    /// How long it then waited for this node to read it.
+    pub socket_delay: Duration,
     /// Set if the connection was accepted before its claim completed.
     pub provisional_epoch: Option<ConnectionEpoch>,
     /// The epoch of the last write, which may have succeeded without an answer.
     pub attempted_epoch: Mutex<Option<ConnectionEpoch>>,
+    /// The node of the open connection that such a write may have replaced.
+    pub previous_node: Mutex<Option<ReplicaId>>,
 }
 
 pub struct Claim {
@@ -116,15 +120,15 @@ impl ClaimRequest {
             (record.build_key(KeyKind::Will), self.will.as_ref().map(encode_value)),
         ];
         *self.attempted_epoch.lock() = Some(owner.epoch);
+        if let Some(other) = previous.filter(|other| other.connection_id != self.connection_id) {
+            *self.previous_node.lock() = other.disconnect_time.is_none().then_some(other.node);
+        }
         match record.write_values(previous.as_ref(), writes).await {
             Err(error) if error.code == ErrorCode::Conflict => return Ok(None),
             result => result?,
         }
-        if let Some(previous) = previous
-            && previous.disconnect_time.is_none()
-            && previous.node != owner.node
-        {
-            server.notify_previous_owner(previous.node, record.client_key);
+        if let Some(node) = self.previous_node.lock().filter(|&node| node != owner.node) {
+            server.notify_previous_owner(node, record.client_key);
         }
         if lacks_session {
             return Err(ErrorCode::InvalidRequest
@@ -150,12 +154,16 @@ impl ClaimRequest {
         };
         let arrival_epoch = server.convert_to_epoch(self.arrival_time)?;
         let min_epoch = min_epoch.map_or(arrival_epoch, |epoch| epoch.max(arrival_epoch));
-        let max_arrival_epoch = self.get_max_arrival_epoch()?;
+        // The client may have given up on a CONNECT that waited, so that one yields in any doubt.
+        let min_later_epoch = match self.socket_delay.as_millis() >= MAX_CLOCK_SKEW_MS.into() {
+            true => server.convert_to_epoch(self.arrival_time.saturating_sub(MAX_CLOCK_SKEW_MS))?,
+            false => self.get_max_arrival_epoch()?.get_successor(),
+        };
         // An epoch above this one was stored before the swarm clock went back.
         let max_current_epoch = server.convert_to_epoch(clock.swarm_time + MAX_CLOCK_SKEW_MS)?;
         let has_later_connection = previous.is_some_and(|other| {
             other.connection_id != *connection_id
-                && (max_arrival_epoch.get_successor()..=max_current_epoch).contains(&other.epoch)
+                && (min_later_epoch..=max_current_epoch).contains(&other.epoch)
         });
         if has_later_connection || self.provisional_epoch.is_some_and(|epoch| min_epoch > epoch) {
             return Err(create_takeover_error());

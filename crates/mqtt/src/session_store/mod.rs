@@ -9,6 +9,7 @@
 //! connection and no sweep that saw the older owner can change it.
 
 mod claim;
+mod local_wills;
 mod replica_copy;
 mod sweep;
 mod writer;
@@ -24,6 +25,7 @@ use cellswarm_types::{
     ReplicaId, StatePage, codec,
 };
 pub use claim::{Claim, ClaimRequest};
+pub use local_wills::{LocalWill, LocalWills, persist_local_wills};
 pub use replica_copy::{ReplicaCopy, StoredFilters, read_local_copy};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

@@ -19,10 +19,10 @@ use super::{
     ClientKey, KeyKind, Owner, Record, SHARD_COUNT, decode_value, encode_value, scan_shard,
 };
 use crate::MqttServer;
-use crate::will::Will;
+use crate::will::{EndedConnection, Will};
 
 /// Gives a failed node's clients time to reconnect, which discards their wills.
-const RECONNECTION_GRACE_PERIOD: Duration = Duration::from_secs(3);
+pub(super) const RECONNECTION_GRACE_PERIOD: Duration = Duration::from_secs(3);
 const PERIODIC_SWEEP_INTERVAL: Duration = Duration::from_secs(300);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_OPERATIONS: usize = 8;
@@ -232,10 +232,12 @@ impl Shard {
             }
             Some(_) => {
                 let will: Option<Will> = record.read_value(KeyKind::Will).await?;
-                // The will that was read belongs to `owner` only if that is still the owner.
-                record.verify_owner(&owner).await?;
+                // The will that was read belongs to `owner` only if that is still the owner, which
+                // each of the following steps checks.
                 if let Some(will) = will {
-                    will.run_calls(server, client_key, owner.epoch, clock.swarm_time).await?;
+                    let (epoch, owner) = (owner.epoch, Some(owner));
+                    let connection = EndedConnection { client_key, epoch, owner, end_time: None };
+                    will.run_calls(server, &connection, clock.swarm_time).await?;
                 }
                 record.replace_owner(&owner, &Owner { will_delay_seconds: None, ..owner }).await
             }

@@ -89,13 +89,18 @@ impl RecordWriter {
         }
     }
 
+    /// True if the record has named this connection as its owner.
+    pub fn is_claimed(&self) -> bool {
+        matches!(self.state, State::Idle(_) | State::Writing(..))
+    }
+
     pub fn is_persistent(&self) -> bool {
         self.is_persistent
     }
 
     /// False while a persistent session may have entries that this connection does not know.
     pub fn is_loaded(&self) -> bool {
-        !self.is_persistent || matches!(self.state, State::Idle(_) | State::Writing(..))
+        !self.is_persistent || self.is_claimed()
     }
 
     /// Returns the time from which the batch in flight counts as stalled.

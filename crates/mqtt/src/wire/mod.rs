@@ -12,6 +12,7 @@ use std::future::poll_fn;
 use std::num::NonZeroU16;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
 pub use close_reason::CloseReason;
@@ -35,14 +36,22 @@ const BULK_READ_BYTES: usize = 4 << 10;
 const MAX_UNSENT_BYTES: usize = 4 << 10;
 const CONNECT_FIRST_BYTE: u8 = 0x10;
 const PUBLISH_TYPE: u8 = 3;
+const DUP_FLAG: u8 = 0x08;
 const SUBSCRIBE_TYPE: u8 = 8;
 const UNSUBSCRIBE_TYPE: u8 = 10;
 /// A Mosquitto bridge sets this bit of the protocol level to identify itself.
 const BRIDGE_FLAG: u8 = 0x80;
 
-pub trait ByteStream: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
+pub trait ByteStream: AsyncRead + AsyncWrite + Unpin + Send + 'static {
+    /// Returns the time since the kernel last received data, or zero if that is unknown.
+    fn get_input_age(&self) -> Duration;
+}
 
-impl<T: AsyncRead + AsyncWrite + Unpin + Send + 'static> ByteStream for T {}
+impl ByteStream for tokio::io::Empty {
+    fn get_input_age(&self) -> Duration {
+        Duration::ZERO
+    }
+}
 
 #[derive(Clone, Copy)]
 pub struct FixedHeader {
@@ -136,6 +145,10 @@ impl PacketStream {
         self.is_bridge
     }
 
+    pub fn get_input_age(&self) -> Duration {
+        self.stream.get_input_age()
+    }
+
     pub fn has_write_failed(&self) -> bool {
         self.has_write_failed
     }
@@ -187,13 +200,16 @@ impl PacketStream {
         }
     }
 
-    /// Reads the packet of `header`. The payload of an oversized PUBLISH is discarded as it arrives.
+    /// Reads the packet of `header`. The payload of a PUBLISH is discarded as it arrives if it is
+    /// oversized, or if it is large and `skips_payload`.
     pub fn poll_packet(
         &mut self,
         context: &mut Context,
         header: FixedHeader,
+        skips_payload: bool,
     ) -> Poll<Result<Option<Packet>, DecodeError>> {
-        if header.is_oversized() && header.is_publish() {
+        let is_skipped = skips_payload && header.packet_bytes > OVERSIZED_PREFIX_BYTES;
+        if (header.is_oversized() || is_skipped) && header.is_publish() {
             return self.poll_oversized_publish(context, header);
         }
         header.check_size(MAX_PACKET_BYTES)?;
@@ -342,7 +358,8 @@ fn decode_publish_prefix(first_byte: u8, mut prefix: &[u8]) -> Option<Publish> {
     };
     let topic = str::from_utf8(topic).ok()?.into();
     let payload = Default::default();
-    Some(Publish { dup: false, retain: false, qos, topic, packet_id, payload, properties: None })
+    let dup = first_byte & DUP_FLAG != 0;
+    Some(Publish { dup, retain: false, qos, topic, packet_id, payload, properties: None })
 }
 
 /// Returns the body of a successful PUBREL or PUBCOMP.

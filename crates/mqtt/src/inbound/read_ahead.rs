@@ -1,0 +1,109 @@
+//! Lets a connection read the packets behind publishes that cannot start.
+//!
+//! The client's acknowledgements, its DISCONNECT and its silence are all behind those publishes in
+//! the stream. So they are held in memory, and discarded unacknowledged as the last resort.
+//!
+//! # Invariant
+//!
+//! Publishes start in order of arrival, and none starts after an earlier one was discarded.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cellswarm_control::Reservation;
+use rmqtt_codec::types::Publish;
+use tokio::time::Instant;
+
+use super::{CALL_OVERHEAD_BYTES, MAX_BLOCKING_TIME, count_publish_bytes};
+use crate::wire::FixedHeader;
+
+const MAX_HELD_BYTES: usize = 1 << 20;
+
+/// What a connection does with its next packet.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Intake {
+    Start,
+    Hold,
+    Discard,
+    /// The packet stays in the socket.
+    Wait,
+}
+
+pub struct ReadAhead {
+    publishes: VecDeque<(Box<Publish>, FixedHeader)>,
+    byte_count: usize,
+    reservation: Reservation,
+    /// Since when a publish has waited, and none has started.
+    blocked_since: Option<Instant>,
+    has_discarded: bool,
+}
+
+impl ReadAhead {
+    pub fn new(reservation: Reservation) -> Self {
+        Self {
+            publishes: VecDeque::new(),
+            byte_count: 0,
+            reservation,
+            blocked_since: None,
+            has_discarded: false,
+        }
+    }
+
+    pub fn list_publishes(&self) -> impl ExactSizeIterator<Item = &Publish> {
+        self.publishes.iter().map(|(publish, _)| &**publish)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.publishes.is_empty()
+    }
+
+    pub fn has_discarded(&self) -> bool {
+        self.has_discarded
+    }
+
+    /// Decides on the PUBLISH of `header`, which cannot start. Without room to hold it, it is
+    /// discarded once no publish has started for `discard_timeout`.
+    pub fn select_intake(
+        &mut self,
+        header: FixedHeader,
+        now: Instant,
+        discard_timeout: Option<Duration>,
+    ) -> Intake {
+        let blocked_duration = now - *self.blocked_since.get_or_insert(now);
+        let byte_count = self.byte_count + header.count_buffered_bytes() + CALL_OVERHEAD_BYTES;
+        if !self.has_discarded
+            && (!self.is_empty() || blocked_duration >= MAX_BLOCKING_TIME)
+            && byte_count <= MAX_HELD_BYTES
+            && self.reservation.try_resize(byte_count)
+        {
+            return Intake::Hold;
+        }
+        self.has_discarded |= discard_timeout.is_some_and(|timeout| blocked_duration >= timeout);
+        if self.has_discarded { Intake::Discard } else { Intake::Wait }
+    }
+
+    pub fn push_publish(&mut self, publish: Box<Publish>, header: FixedHeader) {
+        self.byte_count += count_publish_bytes(&publish);
+        self.publishes.push_back((publish, header));
+    }
+
+    /// Removes the oldest publish, if `can_start` accepts it.
+    pub fn pop_publish(
+        &mut self,
+        can_start: impl FnOnce(&Publish) -> bool,
+    ) -> Option<(Box<Publish>, FixedHeader)> {
+        let (publish, header) = self.publishes.pop_front_if(|(publish, _)| can_start(publish))?;
+        self.byte_count -= count_publish_bytes(&publish);
+        if self.publishes.is_empty() {
+            self.publishes = VecDeque::new();
+        }
+        self.record_start();
+        Some((publish, header))
+    }
+
+    /// Call it whenever a publish starts.
+    pub fn record_start(&mut self) {
+        self.blocked_since = None;
+        self.reservation.try_resize(self.byte_count);
+    }
+}

@@ -1,0 +1,114 @@
+"""Wills and takeovers around outages, restarts, pauses and broken links."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from fault_swarm import cut_links
+from raw_client import CONNACK, DISCONNECT, PUBACK, RawClient, encode_connect, encode_packet
+from support import pause_nodes, wait_until
+
+# A sweep follows a restart or an outage within this time.
+SWEEP_SECONDS = 8
+
+
+@pytest.fixture
+def connect_many(swarm):
+    """Connects clients in parallel. With `will_cell`, each will records its client's ID there."""
+    clients = []
+
+    def create_clients(client_ids, node_index=0, will_cell=None):
+        def create_client(client_id):
+            will = (f"stat/{will_cell}/POWER", client_id) if will_cell else ()
+            clients.append(client := RawClient(swarm.get_port(node_index)))
+            client.open_session(swarm.token, client_id, is_clean=True, will=will)
+            return client
+
+        with ThreadPoolExecutor(32) as executor:
+            return list(executor.map(create_client, client_ids))
+
+    yield create_clients
+    for client in clients:
+        client.close_socket()
+
+
+def list_client_ids(prefix, count):
+    return [f"{prefix}-{index}" for index in range(count)]
+
+
+def test_settles_wills_whose_node_restarts_during_an_outage(swarm, connect_many):
+    swarm.emit_events("wills")
+    leaving = connect_many(list_client_ids("leaving", 8), will_cell="wills")
+    swarm.kill_nodes(swarm.nodes[1:])
+    lost_ids = list_client_ids("lost", 8)
+    connect_many(lost_ids, will_cell="wills")
+    leaving += connect_many(list_client_ids("brief", 8), will_cell="wills")
+    for client in leaving:
+        client.send_bytes(encode_packet(DISCONNECT))
+        client.close_socket()
+    time.sleep(2)
+    swarm.kill_nodes(swarm.nodes[:1])
+    swarm.restart_nodes(swarm.nodes)
+    wait_until(lambda: swarm.send_request("POST", "/v1/cells/recorder/wills/list")[0] == 200)
+    wait_until(lambda: set(lost_ids) <= set(swarm.list_records("wills")))
+    time.sleep(SWEEP_SECONDS)
+    assert sorted(swarm.list_records("wills")) == lost_ids
+
+
+def test_discards_a_will_that_waits_for_its_cell_at_a_reconnection(swarm, connect_many):
+    nodes, client_ids = swarm.nodes[2:5], list_client_ids("sensor", 8)
+    name = swarm.find_recorder(lambda replicas: all(node in replicas for node in nodes))
+    clients = connect_many([*client_ids, "absent"], will_cell=name)
+    swarm.kill_nodes(nodes)
+    for client in clients:
+        client.close_socket()
+    time.sleep(2)
+    connect_many(client_ids, will_cell=name)
+    swarm.restart_nodes(nodes)
+    wait_until(lambda: "absent" in swarm.list_records(name))
+    time.sleep(3)
+    assert swarm.list_records(name) == ["absent"]
+
+
+def test_discards_a_will_whose_client_has_moved_during_an_outage_of_its_record(swarm, connect_many):
+    nodes, client_ids = swarm.nodes[2:5], list_client_ids("sensor", 32)
+    name = swarm.find_recorder(lambda replicas: any(node not in replicas for node in nodes))
+    absent_ids = list_client_ids("absent", 32)
+    clients = connect_many(client_ids + absent_ids, will_cell=name)
+    swarm.kill_nodes(nodes)
+    # The old node cannot be notified about a connection that the record lacks.
+    connect_many(client_ids, node_index=1, will_cell=name)
+    for client in clients:
+        client.close_socket()
+    wait_until(lambda: set(absent_ids) <= set(swarm.list_records(name)))
+    time.sleep(1)
+    assert sorted(swarm.list_records(name)) == sorted(absent_ids)
+
+
+@pytest.mark.parametrize("fault", ["pause", "broken_link"])
+def test_closes_every_connection_after_a_mass_takeover(swarm, connect_many, fault):
+    client_ids, (old_node, new_node) = list_client_ids("relay", 200), swarm.nodes[:2]
+    old_clients = connect_many(client_ids)
+    if fault == "pause":
+        with pause_nodes([old_node]):
+            connect_many(client_ids, node_index=1)
+        assert [client.receive_packet() for client in old_clients] == [None] * len(client_ids)
+    else:
+        with cut_links([old_node], [new_node]):
+            connect_many(client_ids, node_index=1)
+            assert [client.receive_packet() for client in old_clients] == [None] * len(client_ids)
+
+
+def test_refuses_a_connect_that_waited_while_its_client_connected_elsewhere(swarm, connect_raw):
+    with pause_nodes(swarm.nodes[:1]):
+        # The socket stays open, as if the client's FIN had been lost.
+        old_client = RawClient(swarm.get_port(0))
+        old_client.send_bytes(encode_connect(swarm.token, "relay"))
+        client = connect_raw("relay", node_index=1)
+        time.sleep(1)
+    first_byte, (_, return_code) = old_client.receive_packet()
+    # A provisional acceptance ends when the record answers.
+    assert first_byte == CONNACK and (return_code or old_client.receive_packet() is None)
+    old_client.close_socket()
+    client.send_publish("relay/sensor/ph/state", 7, qos=1)
+    client.expect_acknowledgement(PUBACK)
