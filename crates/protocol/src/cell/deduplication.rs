@@ -269,9 +269,9 @@ impl Transaction<'_> {
     fn create_sender_entry(&self, id: &MessageId) -> SenderEntry {
         let mut entry = SenderEntry::default();
         entry.is_short_lived = id.since.is_some();
-        if let Some(class) = EvictionClass::from_entry(&get_sender_key(id), &entry) {
-            entry.horizon = self.get_metadata(class.horizon_key());
-        }
+        // A plain sender may have been evicted as a short-lived one, and may retry such a message.
+        let class = EvictionClass::from_entry(&get_sender_key(id), &entry);
+        entry.horizon = self.get_metadata(class.unwrap_or(EvictionClass::ShortLived).horizon_key());
         entry
     }
 }
