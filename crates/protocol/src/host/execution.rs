@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use cellswarm_types::memory::WITHHELD_REPLY_BYTES;
 use cellswarm_types::{
-    ContentId, Invocation, Operation, RunCost, RunOutcome, RunStatus, Section, Timestamp,
-    WorkClass, fits_share,
+    ContentId, Invocation, Operation, RunCost, RunOutcome, RunStatus, Section, Timestamp, WorkClass,
 };
 
 use super::{Host, PendingWork};
@@ -16,6 +15,7 @@ use crate::cell::{Answer, NodeView, Step, Transaction};
 use crate::context::{Context, ENGINE_RETRY_INTERVAL, RunOwner, is_engine_failure};
 use crate::delivery::Delivery;
 use crate::record::Record;
+use crate::scheduler::ReplyDemand;
 
 /// Execution waits while more than this is proposed and not committed.
 const MAX_UNCOMMITTED_BYTES: usize = 64 << 10;
@@ -137,10 +137,7 @@ impl Host {
             if self.gate.byte_count() > MAX_CELL_ANSWER_BYTES {
                 return None;
             }
-            let free_bytes =
-                WITHHELD_REPLY_BYTES.saturating_sub(context.node.withheld_answer_bytes);
-            let next_bytes = (self.peak_answer_bytes as usize).clamp(1, WITHHELD_REPLY_BYTES / 4);
-            if !fits_share(self.gate.byte_count() + next_bytes, next_bytes, free_bytes) {
+            if !self.try_admit_reply(context, record) {
                 return Some(context.now + ANSWER_MEMORY_RETRY_INTERVAL);
             }
             if self.must_delay_first_write(context, record, queue) {
@@ -161,6 +158,24 @@ impl Host {
         }
         self.fan_in.adjust_step_limit(step_limit, context.node.scheduler.load.get_delay());
         Some(context.now)
+    }
+
+    /// True if the node has memory for the reply of the next step.
+    fn try_admit_reply(&mut self, context: &mut Context, record: &Record) -> bool {
+        let demand = ReplyDemand {
+            cell: record.cell,
+            waiting_since: self.reply_waiting_since.unwrap_or(context.now),
+            held_bytes: self.gate.byte_count(),
+            next_bytes: (self.peak_answer_bytes as usize).clamp(1, WITHHELD_REPLY_BYTES / 4),
+        };
+        let free_bytes = WITHHELD_REPLY_BYTES.saturating_sub(context.node.withheld_answer_bytes);
+        let is_admitted =
+            context.node.scheduler.reply_memory.try_admit_reply(context.now, demand, free_bytes);
+        // A load or a deferred run follows with a further attempt, which keeps the cell's position.
+        if !is_admitted {
+            self.reply_waiting_since = Some(demand.waiting_since);
+        }
+        is_admitted
     }
 
     /// A first write usually holds the whole state, which admission cannot foresee. Without this limit,
@@ -376,6 +391,7 @@ impl Host {
         let statistics = &mut context.node.statistics;
         statistics.duplicates_total += u64::from(answer.is_duplicate);
         self.message_count += 1;
+        self.reply_waiting_since = None;
         let answer_bytes = answer.result.as_ref().map_or(0, |body| body.len() as u32);
         self.peak_answer_bytes = answer_bytes.max(self.peak_answer_bytes / 16 * 15);
         // A stored reply depends only on the version that stored it.

@@ -100,6 +100,8 @@ pub(crate) struct Host {
     was_last_job_timer: bool,
     /// The longest recent reply. It decays with each shorter one.
     peak_answer_bytes: u32,
+    /// Since when the next reply has waited for memory.
+    reply_waiting_since: Option<Timestamp>,
     pub event_gate: EventGate,
     handover: Option<Handover>,
 }
@@ -130,6 +132,7 @@ impl Host {
             fan_in: FanIn::default(),
             was_last_job_timer: false,
             peak_answer_bytes: 0,
+            reply_waiting_since: None,
             event_gate: EventGate::new(adopted.version),
             handover: None,
         }

@@ -8,6 +8,7 @@
 
 mod load;
 mod pool;
+mod reply_memory;
 mod usage;
 
 use std::collections::VecDeque;
@@ -17,6 +18,7 @@ use cellswarm_types::{CellId, ClassSelector, Request, RunCost, SenderKind, Times
 pub(crate) use load::{CONTROL_INTERVAL, LoadMonitor, TARGET_DELAY};
 pub(crate) use pool::RequestMemory;
 pub use pool::SharedPool;
+pub(crate) use reply_memory::{ReplyDemand, ReplyMemory};
 pub(crate) use usage::UsageTracker;
 
 /// With fewer steps per poll, the fixed cost of a turn would limit a hot cell, and add to the delay.
@@ -44,6 +46,7 @@ impl<const MIN: usize, const MAX: usize> WorkLimit<MIN, MAX> {
 #[derive(Default)]
 pub(crate) struct Scheduler {
     pub load: LoadMonitor,
+    pub reply_memory: ReplyMemory,
     /// The requests that this node has admitted as a host, by cell.
     pub hosted_usage: UsageTracker,
     /// The cells to poll, by class, with the time at which each became ready.

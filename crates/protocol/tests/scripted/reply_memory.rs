@@ -89,3 +89,42 @@ fn outcomes_of_deferred_runs_are_not_held_beyond_the_budget() {
     (0..400).for_each(|_| drop(finish_runs(&mut cluster)));
     handles.into_iter().for_each(|handle| drop(cluster.wait_for_result(handle).unwrap()));
 }
+
+/// Each busy cell gets its next read as soon as it has answered, and only half of them fit the memory.
+#[test]
+fn large_reply_is_not_starved_by_cells_with_shorter_ones() {
+    let mut cluster = ScriptedCluster::new();
+    let names = Vec::from_iter((0..20).map(|index| format!("test/{index}")));
+    for name in &names {
+        cluster.execute_request(0, create_call(name, "append", [b'x'; 150_000])).unwrap();
+    }
+    cluster.call(0, "append", vec![b'x'; 500_000]).unwrap();
+    cluster.run_for(2000);
+    // A message takes 15 ms on average, so the replies are released one by one.
+    let mut state = 1u32;
+    cluster.set_filter(move |_, _, _| {
+        state = state.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
+        if (state >> 16).is_multiple_of(15) { Action::Deliver } else { Action::Delay }
+    });
+    let mut reads = vec![None; names.len()];
+    let mut answer_counts = vec![0; names.len()];
+    let mut large_read = None;
+    for time_ms in 0..1500 {
+        for index in 0..names.len().min(2 * time_ms / 3) {
+            let results = &mut cluster.nodes[0].environment.results;
+            let result = reads[index].map(|(_, request_id)| results.remove(&request_id));
+            answer_counts[index] += usize::from(matches!(result, Some(Some(Ok(_)))));
+            if !matches!(result, Some(None)) {
+                reads[index] =
+                    Some(cluster.submit_request(0, create_call(&names[index], "get", "")));
+            }
+        }
+        if time_ms == 300 {
+            large_read = Some(cluster.submit_request(0, create_call(CELL, "get", "")).1);
+        }
+        cluster.run_for(1);
+    }
+    let result = cluster.nodes[0].environment.results.remove(&large_read.unwrap());
+    assert_eq!(result.map(|result| result.unwrap().body.len()), Some(500_000));
+    assert!(answer_counts.iter().all(|&count| count >= 5), "{answer_counts:?}");
+}
