@@ -164,3 +164,48 @@ fn partition_that_outlasts_every_membership_timeout_heals() {
     assert_eq!(read_list(&mut simulation, host), Some(vec![1, 2]));
     simulation.verify_run();
 }
+
+/// Each cell is called through every node of the side that has its majority, and each of those
+/// nodes also holds calls to the other side's cells.
+fn require_answers_on_both_sides(seed: u64) {
+    let mut parameters =
+        Parameters { seed, node_count: 15, directory_count: 4, ..Parameters::default() };
+    parameters.load.cell_count = 20;
+    let (mut simulation, members) = start_swarm_with::<5>(parameters);
+    let mut cells = Vec::from_iter((0..24).map(|index| create_cell_name(&format!("idle-{index}"))));
+    let create_write = |cell: &CellName| Command::new(cell, "counter", Operation::Add(1));
+    for cell in &cells {
+        assert!(execute_command(&mut simulation, 0, create_write(cell)).is_acknowledged());
+    }
+    cells.push(get_scripted_cell());
+    let replicas = Vec::from_iter(cells.iter().map(|cell| simulation.list_members(cell)));
+    // The smaller side has the majority of the scripted cell, with or without its host.
+    let mut side = members[seed as usize % 3..][..3].to_vec();
+    side.extend(simulation.list_other_nodes(&members).into_iter().take(seed as usize % 4));
+    isolate_nodes(&mut simulation, &side);
+    for _ in 0..2 {
+        let mut expected_messages = Vec::new();
+        for ingress in simulation.list_nodes() {
+            for (cell, replicas) in cells.iter().zip(&replicas) {
+                let message = simulation.add_message(create_write(cell), false);
+                simulation.send_message(ingress, message);
+                let is_reachable = |node: &&usize| side.contains(node) == side.contains(&ingress);
+                if replicas.iter().filter(is_reachable).count() >= 3 {
+                    expected_messages.push((ingress, message));
+                }
+            }
+        }
+        simulation.run_for(6 * SECOND);
+        for (ingress, index) in expected_messages {
+            let message = &simulation.get_history().messages[index];
+            let (cell, outcome) = (&message.command.cell, &message.attempts[0].outcome);
+            assert!(outcome.is_acknowledged(), "seed {seed}: {cell} via {ingress}: {outcome:?}");
+        }
+    }
+    simulation.verify_run();
+}
+
+#[test]
+fn cell_answers_through_every_node_on_the_side_of_its_majority() {
+    (0..4).for_each(require_answers_on_both_sides);
+}
