@@ -24,6 +24,8 @@ struct PendingCell {
     request_count: usize,
     /// The end of the retry delay, if the last response for the cell was a refusal.
     refusal_end_time: Option<Instant>,
+    /// The last response, if the node refused the call because the cell has no majority.
+    no_majority_error: Option<Box<CellError>>,
 }
 
 struct Overload {
@@ -48,6 +50,11 @@ impl Backpressure {
     /// After `Ok`, the request must be sent, and [`Self::finish_request`] must get its response.
     pub fn start_request(&mut self, now: Instant, cell: CellId) -> Result<(), CellError> {
         let pending = self.cells.entry(cell).or_default();
+        if let Some(error) = &pending.no_majority_error
+            && pending.refusal_end_time.is_some_and(|time| now < time)
+        {
+            return Err((**error).clone());
+        }
         if let Some(overload) = &self.overload
             && (pending.refusal_end_time.is_some_and(|time| now < time)
                 || pending.request_count >= MIN_BUSY_CALLS
@@ -66,7 +73,11 @@ impl Backpressure {
         };
         let pending = entry.get_mut();
         pending.request_count -= 1;
-        pending.refusal_end_time = refusal.map(|refusal| now + refusal.get_retry_delay());
+        let no_majority_error = error
+            .filter(|error| error.code == ErrorCode::Unavailable && error.retry_after_ms.is_some());
+        pending.refusal_end_time =
+            refusal.or(no_majority_error).map(|error| now + error.get_retry_delay());
+        pending.no_majority_error = no_majority_error.cloned().map(Box::new);
         if pending.request_count == 0 {
             entry.remove();
         }
@@ -87,6 +98,18 @@ impl Backpressure {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn refusal_for_lack_of_a_majority_is_repeated_for_its_cell_until_the_retry_delay_ends() {
+        let (mut backpressure, now) = (Backpressure::default(), Instant::now());
+        let error =
+            CellError { retry_after_ms: Some(800), ..ErrorCode::Unavailable.with_message("") };
+        (0..2).for_each(|_| backpressure.start_request(now, CellId(0)).unwrap());
+        backpressure.finish_request(now, CellId(0), Some(&error));
+        assert_eq!(backpressure.start_request(now, CellId(0)), Err(error.clone()));
+        assert_eq!(backpressure.start_request(now, CellId(1)), Ok(()));
+        assert_eq!(backpressure.start_request(now + error.get_retry_delay(), CellId(0)), Ok(()));
+    }
 
     #[test]
     fn silent_node_gets_few_calls_per_cell_only_if_it_was_overloaded() {

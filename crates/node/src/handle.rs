@@ -12,7 +12,7 @@ use cellswarm_runtime::PeerCall;
 use cellswarm_storage::{NamedFiles, StorageResult, StorageStatistics};
 use cellswarm_transport::SwarmKey;
 use cellswarm_types::{
-    CellError, CellResult, ClockReading, ErrorCode, Priority, ReplicaId, Request,
+    CellError, CellId, CellResult, ClockReading, ErrorCode, Priority, ReplicaId, Request,
 };
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -90,6 +90,11 @@ impl NodeHandle {
     /// Asks admission which of `calls` it has room for. Returns `None` if the node serves no cells.
     pub async fn screen_calls(&self, calls: Vec<OfferedCall>) -> Option<Screening> {
         self.run_job(move |event_loop| event_loop.runtime.screen_calls(&calls)).await.ok()?
+    }
+
+    /// True if this node has found that it reaches no majority of the replicas of `cell`.
+    pub async fn lacks_majority(&self, cell: CellId) -> Result<bool, CellError> {
+        self.run_job(move |event_loop| event_loop.runtime.lacks_majority(cell)).await
     }
 
     /// Calls `service` on `peer`, which may be this node. The handler may run more than once.

@@ -38,7 +38,7 @@ pub use cell::directory::{insert_directory_entry, list_directory_entries};
 pub use cell::restoration::get_observed_time;
 pub use delivery::create_overload_error;
 pub use environment::{Environment, RequestId, Settings};
-pub use ingress::{OfferedCall, OverloadPolicy, Screening};
+pub use ingress::{OfferedCall, OverloadPolicy, Screening, create_no_majority_error};
 pub use message::{Message, RegisterMessage};
 pub use protocol::Protocol;
 pub use scheduler::SharedPool;

@@ -91,7 +91,13 @@ impl Protocol {
         calls: &[OfferedCall],
     ) -> Screening {
         let (components, context) = &mut self.split(environment);
-        components.ingress.screen_calls(context, calls)
+        components.ingress.screen_calls(context, &components.replicas, calls)
+    }
+
+    /// True if this node has found that it reaches no majority of the replicas of `cell`.
+    pub fn lacks_majority(&mut self, environment: &mut dyn Environment, cell: CellId) -> bool {
+        let (components, context) = &mut self.split(environment);
+        components.ingress.lacks_majority(context, &components.replicas, cell)
     }
 
     pub fn handle_subscription_command(

@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cellswarm_board::{BoardLimits, ControlGroup};
 use cellswarm_checker::NodeIndex;
 use cellswarm_client::{Client, ClientConfig, Protocol};
@@ -220,7 +220,7 @@ fn fault_29_calls_to_an_unavailable_cell_leave_connections_to_others() {
         testbed.inject_fault(&[c, d, e], NodeFault::Kill)?;
 
         let client = testbed.clients.get_client(a, Protocol::Http).with_timeout(FAILOVER_TIMEOUT);
-        let flood = Load::start(200, move || read_once(client.clone(), name.clone()));
+        let flood = Load::start(200, move || time_read(client.clone(), name.clone()));
         sleep_seconds(4).await;
         let (mqtt_address, token) =
             (testbed.get_process(a).mqtt_address(), testbed.build_client_config().token);
@@ -231,13 +231,54 @@ fn fault_29_calls_to_an_unavailable_cell_leave_connections_to_others() {
             assert_eq!(read_once(client, healthy_cell.clone()).await, None, "{protocol:?}");
             open_mqtt_stream(mqtt_address, &token, "device").await?;
         }
-        let codes = flood.stop_sending().await;
-        assert!(
-            codes.contains(&Some(ErrorCode::Unavailable))
-                && codes.contains(&Some(ErrorCode::Overloaded))
-        );
-        assert!(!codes.contains(&None));
+        assert_flood_is_unavailable(&flood.stop_sending().await);
         Ok(())
+    });
+}
+
+/// Each of the cells is within its own share, and together their calls would take all 256 slots.
+#[test]
+fn fault_29_calls_to_many_unavailable_cells_leave_http_slots_to_others() {
+    const CALL_COUNT: usize = 300;
+    const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+    Scenario::new(7).run_steps(async |testbed| {
+        let cells = create_cell_names("shared", 400);
+        testbed.write_to_cells(&cells).await?;
+        let [ingress, _, killed_nodes @ ..] = testbed.list_replicas(&cells[0]).await?;
+        let (mut failed_cells, mut healthy_cells) = (Vec::new(), Vec::new());
+        for cell in cells {
+            let replicas = testbed.list_replicas(&cell).await?;
+            let has_failed = killed_nodes.iter().all(|node| replicas.contains(node));
+            if has_failed { &mut failed_cells } else { &mut healthy_cells }.push(cell);
+        }
+        ensure!(failed_cells.len() >= 64, "only {} cells lose their majority", failed_cells.len());
+        testbed.set_flag(ingress, "--max-connections", 512);
+        testbed.inject_fault(&[ingress], NodeFault::Kill)?;
+        testbed.restore_nodes(&[ingress]).await?;
+        testbed.inject_fault(&killed_nodes, NodeFault::Kill)?;
+
+        // The calls start before the ingress has detected the failures, and outlast the test.
+        let client = testbed.clients.get_client(ingress, Protocol::Http).with_timeout(CALL_TIMEOUT);
+        let repeat_read = async |cell: &CellName| loop {
+            assert_ne!(read_once(client.clone(), cell.clone()).await, None, "{cell} answered");
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        };
+        let flood = futures_util::future::join_all(
+            failed_cells.iter().cycle().take(CALL_COUNT).map(repeat_read),
+        );
+        let read_healthy_cells = async || {
+            let reads =
+                healthy_cells[..20].iter().map(|cell| read_once(client.clone(), cell.clone()));
+            Ok(futures_util::future::join_all(reads).await.iter().all(Option::is_none))
+        };
+        let require_answers = async {
+            sleep_seconds(1).await;
+            wait_until("20 concurrent calls to healthy cells succeed", read_healthy_cells).await
+        };
+        tokio::select! {
+            _ = tokio::time::timeout(CALL_TIMEOUT / 2, flood) => bail!("healthy cells are refused"),
+            result = require_answers => result,
+        }
     });
 }
 
@@ -258,16 +299,17 @@ fn fault_29_calls_to_failed_hosts_leave_a_binary_connection_to_others() {
             testbed.clients.get_client(ingress, Protocol::Binary).with_timeout(FAILOVER_TIMEOUT);
         let start_load = |cells: Vec<CellName>, rate| {
             let (client, mut cells) = (client.clone(), cells.into_iter().cycle());
-            Load::start(rate, move || read_once(client.clone(), cells.next().unwrap()))
+            Load::start(rate, move || time_read(client.clone(), cells.next().unwrap()))
         };
         testbed.inject_fault(&paused_nodes, NodeFault::Pause)?;
         let flood = start_load(failed_cells, 3000);
         tokio::join!(testbed.measure_failover(&healthy_cells), sleep_seconds(2)).0?;
         let load = start_load(healthy_cells, 200);
         sleep_seconds(3).await;
-        let (codes, flood_codes) = tokio::join!(load.stop_sending(), flood.stop_sending());
-        assert_eq!(codes.iter().flatten().count(), 0, "errors among {} calls", codes.len());
-        assert!(flood_codes.contains(&Some(ErrorCode::Overloaded)) && !flood_codes.contains(&None));
+        let (reads, flood_reads) = tokio::join!(load.stop_sending(), flood.stop_sending());
+        let error_count = reads.iter().filter_map(|read| read.code).count();
+        assert_eq!(error_count, 0, "errors among {} calls", reads.len());
+        assert_flood_is_unavailable(&flood_reads);
         Ok(())
     });
 }
@@ -298,6 +340,30 @@ fn fault_29_large_payloads_to_slow_handlers_leave_memory_to_an_idle_cell() {
 async fn read_once(client: Client, cell: CellName) -> Option<ErrorCode> {
     let mut message = client.prepare_message_for_new_cell(&cell, "get", r#"{"key":"probe"}"#);
     client.send_single_attempt(&mut message).await.err().map(|error| error.get_code())
+}
+
+struct TimedRead {
+    start_time: Instant,
+    duration: Duration,
+    code: Option<ErrorCode>,
+}
+
+async fn time_read(client: Client, cell: CellName) -> TimedRead {
+    let start_time = Instant::now();
+    let code = read_once(client, cell).await;
+    TimedRead { start_time, duration: start_time.elapsed(), code }
+}
+
+/// Requires that no read succeeds, that some are refused before their timeout, and that the last
+/// ones, for which the node has had seconds to detect the failures, are refused as `unavailable`.
+fn assert_flood_is_unavailable(reads: &[TimedRead]) {
+    assert!(reads.iter().all(|read| read.code.is_some()));
+    let mut refusals =
+        Vec::from_iter(reads.iter().filter(|read| read.duration < FAILOVER_TIMEOUT / 2));
+    assert!(!refusals.is_empty(), "none of {} reads was refused", reads.len());
+    refusals.sort_by_key(|read| read.start_time);
+    let last_codes = Vec::from_iter(refusals.iter().rev().take(20).map(|read| read.code));
+    assert!(last_codes.iter().all(|&code| code == Some(ErrorCode::Unavailable)), "{last_codes:?}");
 }
 
 fn list_child_processes(pid: u32) -> Result<Vec<Pid>> {

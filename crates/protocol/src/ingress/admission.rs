@@ -264,10 +264,14 @@ impl Ingress {
         let Some(pending) = self.pending.get(&counter) else { return };
         let has_room_for_backlog = self.has_room_for_backlog(context, pending);
         let call = OfferedCall { cell: pending.cell, sender: pending.sender };
-        if pending.class == WorkClass::New
-            && matches!(pending.submission.caller, Caller::Client(_, OverloadPolicy::Refuse))
-            && !self.has_room_for_call(context, call)
-        {
+        let needs_room = match pending.submission.caller {
+            Caller::Client(_, OverloadPolicy::Refuse) => true,
+            Caller::Client(_, OverloadPolicy::Screened) => {
+                self.is_exempt_from_screening(context, replicas, call.cell)
+            }
+            _ => false,
+        };
+        if pending.class == WorkClass::New && needs_room && !self.has_room_for_call(context, call) {
             return self.refuse_request(context, replicas, counter);
         }
         let (now, cell, admission) = (context.now, pending.cell, &mut self.admission);

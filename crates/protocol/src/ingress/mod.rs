@@ -29,6 +29,7 @@ use rustc_hash::FxHashMap;
 pub use shedding::{OfferedCall, Screening};
 use smallvec::SmallVec;
 use suspension::SuspendedRequests;
+pub use suspension::create_no_majority_error;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::context::{Context, Schedule};
@@ -206,7 +207,7 @@ impl Ingress {
         {
             let error =
                 create_overload_error(self.admission.compute_retry_delay(context.now, cell));
-            return self.deliver_result(context, replicas, submission.caller, Err(error));
+            return self.deliver_result(context, replicas, submission.caller, cell, Err(error));
         }
         let sender = match submission.caller {
             Caller::Outbox { source, .. } => source.0,
@@ -347,7 +348,7 @@ impl Ingress {
                 .request_latency
                 .record_latency(context.now - pending.started_at);
         }
-        self.deliver_result(context, replicas, caller, result);
+        self.deliver_result(context, replicas, caller, pending.cell, result);
     }
 
     fn deliver_result(
@@ -355,10 +356,17 @@ impl Ingress {
         context: &mut Context,
         replicas: &ReplicaTable,
         caller: Caller,
-        result: CellResult,
+        cell: CellId,
+        mut result: CellResult,
     ) {
         match caller {
             Caller::Client(request_id, _) => {
+                // Less load would not make the request succeed.
+                if result.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded)
+                    && self.lacks_majority(context, replicas, cell)
+                {
+                    result = Err(create_no_majority_error());
+                }
                 let code = result.as_ref().err().map(|error| error.code);
                 context.node.statistics.overloaded_total +=
                     u64::from(code == Some(ErrorCode::Overloaded));

@@ -83,7 +83,12 @@ impl Ingress {
         cached.into_iter().chain(replicas.get_config(cell)).max_by_key(|config| config.epoch)
     }
 
-    fn list_members(&self, context: &Context, replicas: &ReplicaTable, cell: CellId) -> ReplicaSet {
+    pub(super) fn list_members(
+        &self,
+        context: &Context,
+        replicas: &ReplicaTable,
+        cell: CellId,
+    ) -> ReplicaSet {
         match self.get_config(replicas, cell) {
             Some(config) => config.members.clone(),
             None => context.environment.select_replicas(cell),

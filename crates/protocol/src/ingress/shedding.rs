@@ -12,6 +12,7 @@ use super::flow::Flow;
 use super::{Ingress, OverloadPolicy};
 use crate::context::Context;
 use crate::delivery::create_overload_error;
+use crate::replica_table::ReplicaTable;
 
 /// A queue that has not been empty for this long holds an overload, and not a burst.
 pub(super) const MAX_BURST_DURATION: Duration = Duration::from_millis(500);
@@ -101,9 +102,17 @@ impl LoadShedder {
 }
 
 impl Ingress {
-    pub fn screen_calls(&mut self, context: &mut Context, calls: &[OfferedCall]) -> Screening {
+    pub fn screen_calls(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        calls: &[OfferedCall],
+    ) -> Screening {
         let mut refused_cell = None;
         let is_accepted = Vec::from_iter(calls.iter().map(|&call| {
+            if self.is_exempt_from_screening(context, replicas, call.cell) {
+                return true;
+            }
             let has_room = self.has_room_for_call(context, call);
             if has_room {
                 let shedder = &mut self.admission.shedder;
@@ -123,6 +132,18 @@ impl Ingress {
             refusal: create_overload_error(retry_delay.unwrap_or_default()),
             is_node_saturated: self.is_shedding(),
         }
+    }
+
+    /// A screening refuses only with `overloaded`, so admission decides on a call without a majority.
+    pub(super) fn is_exempt_from_screening(
+        &self,
+        context: &Context,
+        replicas: &ReplicaTable,
+        cell: CellId,
+    ) -> bool {
+        // This spares an overloaded node the placement of each call while its cells answer.
+        (!self.suspended.is_empty() || self.admission.get_flow(cell).is_some_and(Flow::is_stalled))
+            && self.lacks_majority(context, replicas, cell)
     }
 
     pub(super) fn has_room_for_call(&self, context: &Context, call: OfferedCall) -> bool {

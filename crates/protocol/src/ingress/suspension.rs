@@ -10,11 +10,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cellswarm_types::memory::{NEW_REQUEST_BYTES, reduce_ceiling};
-use cellswarm_types::{ErrorCode, ReplicaId, ReplicaSet, Timestamp, WorkClass};
+use cellswarm_types::{CellError, CellId, ErrorCode, ReplicaId, ReplicaSet, Timestamp, WorkClass};
 
 use super::{Ingress, OverloadPolicy, PendingRequest};
 use crate::context::Context;
-use crate::delivery::create_overload_error;
 use crate::replica_table::ReplicaTable;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -29,7 +28,14 @@ const MIN_RESUMED_REQUESTS: usize = 8;
 const SUBSCRIPTION_READ_USAGE: u32 = 3;
 /// A resumed request counts against that limit for this long at most.
 const RESUMPTION_TIMEOUT: Duration = Duration::from_millis(200);
-const RETRY_DELAY: Duration = Duration::from_secs(1);
+const RETRY_DELAY_MS: u32 = 800;
+
+/// Replaces `overloaded` for a cell without a reachable majority.
+pub fn create_no_majority_error() -> CellError {
+    let error = ErrorCode::Unavailable
+        .with_message("the cell has no reachable majority; retry with the same message ID");
+    CellError { retry_after_ms: Some(RETRY_DELAY_MS), ..error }
+}
 
 /// The recent usage of a request's cell, and the counter of that cell's newest request. So a quiet
 /// cell does not wait for the backlog of a flood, and the requests of one cell keep their order.
@@ -51,6 +57,10 @@ pub(super) struct SuspendedRequests {
 }
 
 impl SuspendedRequests {
+    pub fn is_empty(&self) -> bool {
+        self.members.is_empty()
+    }
+
     pub fn remove_request(&mut self, counter: u64) {
         self.members.remove(&counter);
         if let Some(rank) = self.resumable.remove(&counter) {
@@ -118,6 +128,14 @@ impl SuspendedRequests {
 }
 
 impl Ingress {
+    /// True if at least half of the replicas of `cell` are unreachable or answer no ping.
+    pub fn lacks_majority(&self, context: &Context, replicas: &ReplicaTable, cell: CellId) -> bool {
+        let members = self.list_members(context, replicas, cell);
+        let is_silent =
+            |&&member: &&ReplicaId| context.has_failed(member) || context.is_unreachable(member);
+        !members.is_empty() && 2 * members.iter().filter(is_silent).count() >= members.len()
+    }
+
     /// True if `pending` may wait for a cell that does not answer. Such requests must leave memory
     /// to other cells, and also half of the requests that a binary connection can have in flight.
     pub(super) fn has_room_for_backlog(&self, context: &Context, pending: &PendingRequest) -> bool {
@@ -148,7 +166,7 @@ impl Ingress {
         let Some(pending) = self.pending.get(&counter) else { return };
         if !self.has_room_for_backlog(context, pending) {
             let error = match pending.open_copy_count {
-                0 => create_overload_error(RETRY_DELAY),
+                0 => create_no_majority_error(),
                 _ => ErrorCode::Unavailable.with_message(format!(
                     "cell {} has no reachable majority, and too many requests wait for such cells; \
                      the outcome is unknown, retry with the same message ID",

@@ -46,6 +46,10 @@ impl SharedPool {
         true
     }
 
+    pub fn is_half_full(&self, is_under_pressure: bool) -> bool {
+        2 * self.used > reduce_ceiling(self.capacity, is_under_pressure)
+    }
+
     pub fn release_amount(&mut self, cell: CellId, amount: usize) {
         if self.oversized.take_if(|oversized| *oversized == (cell, amount)).is_some() {
             return;

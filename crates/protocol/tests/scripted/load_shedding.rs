@@ -2,8 +2,9 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
-use cellswarm_protocol::{Message, OfferedCall};
+use cellswarm_protocol::{Message, OfferedCall, OverloadPolicy};
 use cellswarm_types::{CellName, ErrorCode};
 
 use crate::cluster::*;
@@ -68,4 +69,42 @@ fn waiting_calls_of_a_cell_are_sent_together() {
     let sent_cells = sent_cells.borrow();
     let busy_cells = sent_cells.iter().filter(|cell| cell.type_name() == "busy");
     assert_eq!(String::from_iter(busy_cells.take(6).map(CellName::instance_name)), "aaabbb");
+}
+
+/// The flood exceeds the backlog of the ingress, and then its memory for requests.
+#[test]
+fn flood_of_cells_without_a_majority_is_refused_as_unavailable() {
+    for policy in [OverloadPolicy::Refuse, OverloadPolicy::Screened, OverloadPolicy::Wait] {
+        let mut cluster = ScriptedCluster::with_active_host();
+        cluster.nodes[2..5].iter_mut().for_each(|node| node.is_running = false);
+        assert_eq!(cluster.call(INGRESS, "get", ""), Err(ErrorCode::Unavailable));
+        cluster.nodes[INGRESS].environment.results.clear();
+        for index in 0..6000 {
+            let cell =
+                if index % 2 == 0 { CELL.to_owned() } else { format!("test/{}", index % 99) };
+            if policy == OverloadPolicy::Screened && index > 0 {
+                assert_eq!(screen_calls(&mut cluster, &[&cell]), [true]);
+            }
+            let request = create_call(&cell, "append", vec![b'x'; index % 3 * index]);
+            let TestNode { protocol, environment, .. } = &mut cluster.nodes[INGRESS];
+            protocol.submit_request(
+                environment,
+                100 + index as u64,
+                request,
+                Duration::from_secs(5),
+                policy,
+            );
+            cluster.run_for(u64::from(index % 4 == 0));
+        }
+        let refusal_count = cluster.nodes[INGRESS].environment.results.len();
+        assert!(
+            refusal_count > 3000,
+            "{policy:?}: {refusal_count} calls ended before their deadline"
+        );
+        cluster.run_for(5001);
+        let results = std::mem::take(&mut cluster.nodes[INGRESS].environment.results);
+        let results = Vec::from_iter(results.into_values().map(get_text));
+        let other_results = results.iter().filter(|&result| *result != Err(ErrorCode::Unavailable));
+        assert_eq!((results.len(), other_results.count()), (6000, 0), "{policy:?}");
+    }
 }

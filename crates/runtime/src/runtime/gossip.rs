@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cellswarm_membership::{Destination, Transmit};
 use cellswarm_transport::{Event as TransportEvent, HandshakeError};
-use cellswarm_types::{Engine, Priority, Timestamp};
+use cellswarm_types::{CellId, Engine, Priority, Timestamp};
 
 use super::Runtime;
 use crate::context::Context;
@@ -32,6 +32,13 @@ pub(super) struct GossipState {
 }
 
 impl<E: Engine> Runtime<E> {
+    /// True if gossip or pings show that this node reaches no majority of the replicas of `cell`.
+    pub fn lacks_majority(&mut self, cell: CellId) -> bool {
+        self.protocol
+            .as_mut()
+            .is_some_and(|protocol| protocol.lacks_majority(&mut self.context, cell))
+    }
+
     pub(super) fn advance_gossip(&mut self) -> Timestamp {
         while let Some(event) = self.context.transport.poll_event() {
             self.handle_transport_event(event);

@@ -64,8 +64,7 @@ async fn call_cell(
         LimitedBody::from_request(request, &state).await?;
     let call = Call { cell, method, payload, message_id };
     let request = state.control.build_call(&credential, call, deadline).await?;
-    let _slot = state.call_slots.acquire_slot(request.cell.id())?;
-    let response = state.control.node().submit(request, deadline.get_remaining_time()).await?;
+    let response = state.call_slots.submit_call(state.control.node(), request, deadline).await?;
     Ok(convert_reply(&state, response))
 }
 
