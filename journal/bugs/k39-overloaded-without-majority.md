@@ -35,3 +35,4 @@ Limits that do not depend on the cell, such as those on connections and on a tok
 
 `flood_of_cells_without_a_majority_is_refused_as_unavailable` (scripted). Without the fix, 5,545 of its 6,000 calls got another result.
 Two `fault_29` tests had required an `overloaded` as proof that the flood reached a limit. They now require a refusal before the timeout, and `unavailable` for the last 20 refusals.
+The simulator's `fault_28` repeats a refused probe once a second, and now also takes an `unavailable` before the deadline for a refusal.

@@ -108,11 +108,11 @@ fn repeat_refused_probes(simulation: &mut Simulation, cells: &[CellName]) {
     for cell in cells {
         let messages = &simulation.get_history().messages;
         let probe = messages.iter().rfind(|message| message.command.cell == *cell).unwrap();
-        if probe
-            .attempts
-            .iter()
-            .any(|attempt| attempt.outcome == Outcome::Error(ErrorCode::Overloaded))
-        {
+        // A refusal is `unavailable` until the ingress has found that the majority is back.
+        if probe.attempts.iter().any(|attempt| {
+            attempt.outcome == Outcome::Error(ErrorCode::Overloaded)
+                || attempt.outcome == UNAVAILABLE && attempt.end_time < attempt.deadline
+        }) {
             let message_index = simulation.add_message(probe.command.clone(), false);
             simulation.send_message(0, message_index);
         }
