@@ -48,6 +48,17 @@ pub struct RestoreState {
     pub checksum: String,
     /// The generation of the restored cells. A resumed restore keeps its first one.
     pub generation: u64,
+    /// Present once every import has ended. The nodes then finish the restore without the client.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outcome: Option<RestoreOutcome>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RestoreOutcome {
+    /// True if the backup's tokens were imported.
+    pub has_tokens: bool,
+    /// The floating addresses that were omitted because other machines use them.
+    pub conflicting_addresses: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, IntoParams)]
@@ -82,6 +93,9 @@ pub struct BackupId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StartedBackup {
     pub backup: u64,
+    /// The highest generation in which the directory creates cells.
+    #[serde(default)]
+    pub generation: u64,
     pub time_zone: String,
     pub time_sources: Vec<String>,
     #[schema(value_type = Vec<String>)]

@@ -58,11 +58,12 @@ pub const REMOVED_MEMBERS: &str = "/v1/removed-members";
 pub const STOP_CHECK: &str = "/v1/stop-check";
 /// `POST` with [`crate::RecoveryRequest`] returns [`crate::RecoveryPage`].
 pub const RECOVERY: &str = "/v1/recovery";
-/// `PUT` with [`crate::RestoreState`] starts a restore and returns the same. `DELETE` finishes it.
+/// `POST` returns [`crate::StartedBackup`].
 pub const BACKUPS: &str = "/v1/backups";
+/// `PUT` with [`crate::RestoreState`] starts a restore and returns the same. `DELETE` finishes it.
 pub const RESTORE: &str = "/v1/restore";
-/// `PUT` makes the cells that are created later start in the restore's generation.
-pub const RESTORE_GENERATION: &str = "/v1/restore/generation";
+/// `PUT` with [`crate::RestoreState`] ends the imports. `DELETE` discards their reported outcome.
+pub const RESTORE_OUTCOME: &str = "/v1/restore/outcome";
 /// `GET` returns a type's module. `PUT` with [`crate::RestoreQuery`] restores it.
 pub const MODULE: &str = "/v1/modules/{type}";
 /// `GET` returns a cell's version and value. `PUT` with [`crate::RestoreQuery`] restores the value.

@@ -1,6 +1,7 @@
 //! The backup file: a magic string, the format version, a [`Manifest`], its modules, its cells, and
 //! the SHA-256 of all these. Each record is a 32-bit little-endian length and a postcard encoding.
 //! Each cell is an `Option`, and `None` follows the last. Format 1 has a cell count instead.
+//! The generation of the directory follows the cells. Releases up to 0.4.0 omit and ignore it.
 //!
 //! # Invariant
 //!
@@ -116,6 +117,8 @@ impl BackupWriter {
 pub struct BackupReader {
     file: BufReader<File>,
     version: u32,
+    /// The offset of the checksum.
+    content_length: u64,
     /// The number of unread cells in a file of format 1.
     remaining_cell_count: u64,
     /// In hexadecimal.
@@ -143,7 +146,13 @@ impl BackupReader {
             read_array::<SHA256_OUTPUT_LEN>(&mut file)? == checksum.as_ref(),
             "its checksum does not match, so it is truncated or corrupt"
         );
-        Ok(Self { file, version, remaining_cell_count: 0, checksum: hex::encode(checksum) })
+        Ok(Self {
+            file,
+            version,
+            content_length,
+            remaining_cell_count: 0,
+            checksum: hex::encode(checksum),
+        })
     }
 
     /// Restarts reading at the first record.
@@ -173,6 +182,11 @@ impl BackupReader {
         let Some(count) = self.remaining_cell_count.checked_sub(1) else { return Ok(None) };
         self.remaining_cell_count = count;
         self.read_record().map(Some)
+    }
+
+    /// Must follow the last cell. Returns 0 for a file that has no generation.
+    pub fn read_generation(&mut self) -> Result<u64> {
+        if self.file.stream_position()? < self.content_length { self.read_record() } else { Ok(0) }
     }
 
     pub fn read_record<T: DeserializeOwned>(&mut self) -> Result<T> {

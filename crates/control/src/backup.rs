@@ -5,6 +5,12 @@
 //! From the start of a restore to its end, the catalog names its file and calls are refused.
 //! Otherwise two backups could be mixed. If a node with a stale catalog still admits a call, the
 //! cell refuses its import.
+//!
+//! No cell is resumed before the catalog has an [`ImportRecord`]. From then on the nodes resume
+//! every cell, with or without the client. Otherwise a "start" could run, and its "stop" not.
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_api::{
@@ -12,11 +18,72 @@ use cellswarm_api::{
 };
 use cellswarm_types::{
     CellError, CellName, CellResult, DeploymentNumber, ErrorCode, ImportSettings, Operation,
+    get_generation,
 };
+use futures_util::stream::{self, StreamExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 
 use crate::{Catalog, CatalogEntries, Control, Deadline};
 
 const RESTORE_KEY: &str = "restore";
+/// Must not start with [`RESTORE_KEY`], because it outlives the keys that do.
+const IMPORT_KEY: &str = "imported-backup";
+const MAX_CONCURRENT_CELLS: usize = 32;
+const RESUME_INTERVAL: Duration = Duration::from_secs(1);
+const RESUME_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time that a live member gets to resume the cells before the next one also starts.
+const RESUME_DELAY_PER_MEMBER: Duration = Duration::from_secs(20);
+
+/// Exists from the end of the imports until the client has reported their outcome.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct ImportRecord {
+    state: RestoreState,
+    /// True once no cell is suspended.
+    is_resumed: bool,
+}
+
+fn create_no_restore_error() -> CellError {
+    ErrorCode::Conflict.with_message("no restore is in progress; use `cellswarm restore`")
+}
+
+impl CatalogEntries {
+    /// A resumed restore would replace a changed type under a new deployment number, and the cells
+    /// that it had already imported would run the migration hook again.
+    pub fn require_changeable_types(&self) -> Result<(), CellError> {
+        if self.contains(RESTORE_KEY) {
+            return Err(ErrorCode::Conflict.with_message(
+                "types cannot change while a restore is in progress; if it was interrupted, run \
+                 `cellswarm restore` again",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Returns the state of the restore whose imports have not ended.
+    pub(crate) fn require_open_imports(&self) -> Result<RestoreState, CellError> {
+        let state = self.get(RESTORE_KEY).filter(|_| !self.contains(IMPORT_KEY));
+        state.ok_or_else(create_no_restore_error)
+    }
+
+    fn find_imported_state(&self, checksum: &str) -> Option<RestoreState> {
+        let ImportRecord { state, .. } = self.get(IMPORT_KEY)?;
+        (state.checksum == checksum).then_some(state)
+    }
+
+    fn get_suspended_import(&self) -> Option<ImportRecord> {
+        self.get(IMPORT_KEY).filter(|record: &ImportRecord| !record.is_resumed)
+    }
+
+    fn end_restore(&mut self, is_resumed: bool) {
+        for (key, _) in self.clone().scan_prefix::<serde::de::IgnoredAny>(RESTORE_KEY) {
+            self.remove(key);
+        }
+        if let Some(record) = self.get_suspended_import() {
+            self.insert(IMPORT_KEY, &ImportRecord { is_resumed, ..record });
+        }
+    }
+}
 
 impl Catalog {
     pub fn is_restoring(&self) -> bool {
@@ -41,6 +108,7 @@ impl Control {
         let time_settings = crate::time::get_settings(&catalog.entries);
         Ok(StartedBackup {
             backup: self.node.read_clock().swarm_time,
+            generation: self.read_directory_generation(deadline).await?,
             time_zone: time_settings.zone.to_string(),
             time_sources: time_settings.sources,
             floating_addresses: catalog.list_floating_addresses(),
@@ -58,7 +126,7 @@ impl Control {
         deadline.run("fetching the module", load).await?
     }
 
-    /// Starts a restore, or returns the state of an unfinished one of the same file.
+    /// Starts a restore, or returns the state of an unreported one of the same file.
     pub async fn start_restore(
         &self,
         request: &RestoreState,
@@ -70,14 +138,19 @@ impl Control {
                 request.generation
             )));
         }
-        let is_new = !self.refresh_catalog(deadline).await?.entries.contains(RESTORE_KEY);
+        let catalog = self.refresh_catalog(deadline).await?;
+        let is_new = !catalog.is_restoring()
+            && catalog.entries.find_imported_state(&request.checksum).is_none();
         if is_new {
             self.check_no_user_cells(deadline).await?;
         }
         let state =
             self.update_catalog(deadline, |entries| claim_restore(entries, request)).await?;
         // A call may have created a cell before its node learned of the restore.
-        if is_new && let Err(error) = self.check_no_user_cells(deadline).await {
+        if is_new
+            && state.value.outcome.is_none()
+            && let Err(error) = self.check_no_user_cells(deadline).await
+        {
             self.remove_restore_state(deadline).await?;
             return Err(error);
         }
@@ -93,10 +166,7 @@ impl Control {
         deadline: Deadline,
     ) -> CellResult {
         let read_settings = |catalog: &Catalog| {
-            let state: RestoreState = catalog.entries.get(RESTORE_KEY).ok_or_else(|| {
-                ErrorCode::Conflict
-                    .with_message("no restore is in progress; use `cellswarm restore`")
-            })?;
+            let state = catalog.entries.require_open_imports()?;
             let key = format_type_key(cell.type_name());
             let deployment = catalog.entries.get(&key).or((source_deployment == 0).then_some(0));
             let deployment = deployment.filter(|_| catalog_revision <= catalog.revision).ok_or_else(|| {
@@ -127,8 +197,9 @@ impl Control {
         deadline: Deadline,
     ) -> Result<RestoredType, CellError> {
         let deployed =
-            self.deploy_module(type_name, module, source_deployment, true, deadline).await?;
+            self.deploy_module(type_name, module, Some(source_deployment), true, deadline).await?;
         let record_number = |entries: &mut CatalogEntries| {
+            entries.require_open_imports()?;
             entries.insert(&format_type_key(type_name), &deployed.deployment);
             Ok(())
         };
@@ -136,10 +207,119 @@ impl Control {
         Ok(RestoredType { catalog_revision: self.get_catalog().revision })
     }
 
+    /// Records that every import of `state` has ended. Timers and sends may resume afterwards.
+    pub async fn finish_imports(
+        &self,
+        state: &RestoreState,
+        deadline: Deadline,
+    ) -> Result<(), CellError> {
+        if state.outcome.is_none() {
+            return Err(ErrorCode::InvalidRequest.with_message("outcome is required"));
+        }
+        // A resumed timer or send can create a cell.
+        self.raise_restore_generation(deadline).await?;
+        let record_outcome = |entries: &mut CatalogEntries| {
+            if entries.find_imported_state(&state.checksum).is_some() {
+                return Ok(());
+            }
+            if entries.get(RESTORE_KEY) != Some(RestoreState { outcome: None, ..state.clone() }) {
+                return Err(create_no_restore_error());
+            }
+            entries.insert(IMPORT_KEY, &ImportRecord { state: state.clone(), is_resumed: false });
+            Ok(())
+        };
+        self.update_catalog(deadline, record_outcome).await.map(drop)
+    }
+
+    /// Admits calls. The client has resumed every cell.
+    pub async fn finish_restore(&self, deadline: Deadline) -> Result<(), CellError> {
+        self.raise_restore_generation(deadline).await?;
+        self.remove_restore_state(deadline).await
+    }
+
+    pub async fn discard_restore_outcome(&self, deadline: Deadline) -> Result<(), CellError> {
+        let remove_record = |entries: &mut CatalogEntries| {
+            if entries.get_suspended_import().is_none() {
+                entries.remove(IMPORT_KEY);
+            }
+            Ok(())
+        };
+        self.update_catalog(deadline, remove_record).await.map(drop)
+    }
+
+    /// Finishes each restore whose imports have ended, because its client may have stopped with
+    /// only some cells resumed. The live members start in order of name.
+    pub(crate) async fn finish_abandoned_restores(self: Arc<Self>) {
+        let mut catalog = self.watch_catalog();
+        while catalog.wait_for(|next| next.entries.get_suspended_import().is_some()).await.is_ok() {
+            let start_time = Instant::now();
+            while let Some(record) = self.get_catalog().entries.get_suspended_import() {
+                let (members, replica) = (self.get_members(), self.node.get_replica_id());
+                let earlier = members.iter().take_while(|member| member.profile.replica != replica);
+                let rank = earlier.filter(|member| member.is_alive()).count() as u32;
+                if start_time.elapsed() >= RESUME_INTERVAL + rank * RESUME_DELAY_PER_MEMBER
+                    && let Err(error) = self.resume_restored_cells(&record).await
+                {
+                    tracing::warn!(%error, "cannot resume the restored cells yet");
+                }
+                sleep(RESUME_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Returns when every cell is resumed, or when the catalog no longer has `record`. Calls are
+    /// admitted after the first pass, so that one unavailable cell does not block the others.
+    async fn resume_restored_cells(&self, record: &ImportRecord) -> Result<(), CellError> {
+        let create_deadline = || Deadline::after(RESUME_TIMEOUT);
+        let has_record =
+            |entries: &CatalogEntries| entries.get(IMPORT_KEY).as_ref() == Some(record);
+        let mut query = CellListQuery { include_deleted: Some(true), ..CellListQuery::default() };
+        let mut failed_cells = Vec::new();
+        loop {
+            let page = self.list_cells(&query, |_| true, create_deadline()).await?;
+            // The cells of a later restore must stay suspended.
+            if !has_record(&self.refresh_catalog(create_deadline()).await?.entries) {
+                return Ok(());
+            }
+            let cells = page.cells.iter().map(|name| name.parse()).collect::<Result<_, _>>()?;
+            failed_cells.extend(self.resume_cells(cells).await);
+            query.after = page.next;
+            if query.after.is_none() {
+                break;
+            }
+        }
+        while has_record(&self.get_catalog().entries) {
+            let admit_calls = |entries: &mut CatalogEntries| {
+                if has_record(entries) {
+                    entries.end_restore(failed_cells.is_empty());
+                }
+                Ok(())
+            };
+            if failed_cells.is_empty() || self.get_catalog().is_restoring() {
+                self.update_catalog(create_deadline(), admit_calls).await?;
+            }
+            sleep(RESUME_INTERVAL).await;
+            failed_cells = self.resume_cells(failed_cells).await;
+        }
+        Ok(())
+    }
+
+    /// Returns those of `cells` that did not confirm.
+    async fn resume_cells(&self, cells: Vec<CellName>) -> Vec<CellName> {
+        let resume_cell = |cell: CellName| async move {
+            let deadline = Deadline::after(RESUME_TIMEOUT);
+            let result = self.submit_operation(cell.clone(), Operation::Resume, deadline).await;
+            // The directory can list a cell that was never created.
+            result.is_err_and(|error| error.code != ErrorCode::UnknownCell).then_some(cell)
+        };
+        let results = stream::iter(cells).map(resume_cell).buffer_unordered(MAX_CONCURRENT_CELLS);
+        results.filter_map(std::future::ready).collect().await
+    }
+
     /// Makes the cells that are created later start in the restore's generation.
-    pub async fn raise_restore_generation(&self, deadline: Deadline) -> Result<(), CellError> {
-        let state = self.refresh_catalog(deadline).await?.entries.get(RESTORE_KEY);
-        if let Some(RestoreState { generation, .. }) = state {
+    async fn raise_restore_generation(&self, deadline: Deadline) -> Result<(), CellError> {
+        let catalog = self.refresh_catalog(deadline).await?;
+        if let Ok(RestoreState { generation, .. }) = catalog.entries.require_open_imports() {
             let (operation, count) =
                 (Operation::RaiseGeneration { generation }, self.get_genesis()?.directory_count);
             self.submit_to_directory(&operation, count, deadline).await?;
@@ -147,16 +327,19 @@ impl Control {
         Ok(())
     }
 
-    pub async fn finish_restore(&self, deadline: Deadline) -> Result<(), CellError> {
-        self.raise_restore_generation(deadline).await?;
-        self.remove_restore_state(deadline).await
+    /// `recover` can raise the generation of a directory cell and of no user cell.
+    async fn read_directory_generation(&self, deadline: Deadline) -> Result<u64, CellError> {
+        let read_version = |index| {
+            self.submit_operation(CellName::new_directory(index), Operation::GetVersion, deadline)
+        };
+        let reads = stream::iter(0..self.get_genesis()?.directory_count).map(read_version);
+        let responses: Vec<_> = reads.buffer_unordered(MAX_CONCURRENT_CELLS).try_collect().await?;
+        Ok(responses.iter().map(|response| get_generation(response.version)).max().unwrap_or(0))
     }
 
     async fn remove_restore_state(&self, deadline: Deadline) -> Result<(), CellError> {
         let remove_state = |entries: &mut CatalogEntries| {
-            for (key, _) in entries.clone().scan_prefix::<serde::de::IgnoredAny>(RESTORE_KEY) {
-                entries.remove(key);
-            }
+            entries.end_restore(true);
             Ok(())
         };
         self.update_catalog(deadline, remove_state).await.map(drop)
@@ -181,7 +364,8 @@ fn claim_restore(
     entries: &mut CatalogEntries,
     request: &RestoreState,
 ) -> Result<RestoreState, CellError> {
-    let state = entries.get(RESTORE_KEY).unwrap_or_else(|| request.clone());
+    let state = entries.find_imported_state(&request.checksum).or_else(|| entries.get(RESTORE_KEY));
+    let state = state.unwrap_or_else(|| RestoreState { outcome: None, ..request.clone() });
     if state.checksum != request.checksum || state.generation < request.generation {
         return Err(ErrorCode::Conflict.with_message(format!(
             "the restore of the backup with checksum {:.64} into generation {} is unfinished; \
@@ -189,6 +373,9 @@ fn claim_restore(
             state.checksum, state.generation
         )));
     }
-    entries.insert(RESTORE_KEY, &state);
+    if state.outcome.is_none() {
+        entries.remove(IMPORT_KEY);
+        entries.insert(RESTORE_KEY, &state);
+    }
     Ok(state)
 }

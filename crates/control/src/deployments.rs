@@ -106,13 +106,13 @@ async fn validate_module(module: Bytes) -> Result<Vec<MethodInfo>, CellError> {
 }
 
 impl Control {
-    /// Makes `module` the code of `type_name`, with a deployment number of at least `min_deployment`.
-    /// Unless `is_forced`, it must have every method of the current deployment.
+    /// Makes `module` the code of `type_name`. Unless `is_forced`, it must have every method of the
+    /// current deployment. Only a restore passes `source_deployment`, the lowest number to use.
     pub async fn deploy_module(
         &self,
         type_name: &str,
         module: Bytes,
-        min_deployment: DeploymentNumber,
+        source_deployment: Option<DeploymentNumber>,
         is_forced: bool,
         deadline: Deadline,
     ) -> Result<DeploymentInfo, CellError> {
@@ -120,14 +120,15 @@ impl Control {
         let id = self.store_module(module.clone(), deadline).await?;
         let candidate = DeploymentInfo {
             type_name: type_name.to_owned(),
-            deployment: min_deployment.max(1),
+            deployment: source_deployment.unwrap_or(0).max(1),
             module_hash: id.format_hash(),
             module_bytes: id.byte_count,
             methods,
             rollback_of: None,
             deployed_at: None,
         };
-        self.activate_deployment(candidate, module, is_forced, deadline).await
+        let is_import = source_deployment.is_some();
+        self.activate_deployment(candidate, module, is_forced, is_import, deadline).await
     }
 
     /// Makes the checks of [`Self::deploy_module`] without a change, and returns the methods.
@@ -196,13 +197,8 @@ impl Control {
             })?;
         let module =
             deadline.run("fetching the earlier module", self.load_module(&earlier)).await??;
-        self.activate_deployment(
-            DeploymentInfo { rollback_of: Some(number), ..earlier },
-            module,
-            is_forced,
-            deadline,
-        )
-        .await
+        let candidate = DeploymentInfo { rollback_of: Some(number), ..earlier };
+        self.activate_deployment(candidate, module, is_forced, false, deadline).await
     }
 
     async fn activate_deployment(
@@ -210,12 +206,18 @@ impl Control {
         candidate: DeploymentInfo,
         module: Bytes,
         is_forced: bool,
+        is_import: bool,
         deadline: Deadline,
     ) -> Result<DeploymentInfo, CellError> {
         self.distribute_module(module, deadline.get_remaining_time() / 2).await;
         let deployed_at = Some(format_unix_time(self.node.read_clock().calendar.unix_ms));
         let candidate = DeploymentInfo { deployed_at, ..candidate };
         let append = |entries: &mut CatalogEntries| {
+            if is_import {
+                entries.require_open_imports()?;
+            } else {
+                entries.require_changeable_types()?;
+            }
             if !is_forced {
                 require_current_methods(entries, &candidate.type_name, &candidate.methods)?;
             }

@@ -43,6 +43,7 @@ impl Control {
     ) -> Result<(), CellError> {
         validate_identifier("type name", type_name)?;
         let catalog = self.refresh_catalog(deadline).await?;
+        catalog.entries.require_changeable_types()?;
         if get_removed_deployment(&catalog.entries, type_name) == 0 {
             catalog.get_current_deployment(type_name)?;
         }
@@ -58,6 +59,7 @@ impl Control {
     ) -> Result<RemovedType, CellError> {
         self.check_type_removal(type_name, deadline).await?;
         let remove_history = |entries: &mut CatalogEntries| {
+            entries.require_changeable_types()?;
             require_no_routes(entries, type_name)?;
             let history = read_history(entries, type_name);
             for deployment in &history {

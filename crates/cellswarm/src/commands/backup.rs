@@ -45,7 +45,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 async fn write_backup(arguments: &Arguments) -> Result<Report> {
     let (client, pacer) = (arguments.create_client()?, arguments.create_pacer());
     let mut writer = BackupWriter::create(&arguments.file)?;
-    let StartedBackup { backup, time_zone, time_sources, floating_addresses } =
+    let StartedBackup { backup, generation, time_zone, time_sources, floating_addresses } =
         client.send_bytes(Method::POST, paths::BACKUPS, Bytes::new()).await?;
     let deployments = client.list_types().await?.types;
     let types = deployments.iter().map(|current| TypeRecord {
@@ -68,6 +68,7 @@ async fn write_backup(arguments: &Arguments) -> Result<Report> {
         pacer.charge_value(module.len()).await;
     }
     let cell_count = export_cells(&client, &pacer, BackupId { backup }, &mut writer).await?;
+    writer.write_record(&generation)?;
     // A cell that has run a later deployment would refuse the module in the file.
     ensure!(
         retry_request(|| client.list_types()).await?.types == deployments,

@@ -5,6 +5,7 @@
 //! The operator's command runs for a batch only directly after every affected cell has confirmed a
 //! current majority without that batch.
 
+use std::iter::zip;
 use std::net::SocketAddr;
 use std::process::Stdio;
 use std::time::Duration;
@@ -14,13 +15,15 @@ use cellswarm_api::{MemberActivity, MemberInfo, MemberMode};
 use futures_util::future::{join_all, try_join_all};
 use serde::Serialize;
 use tokio::process::Command;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::maintenance::{MaintenanceArguments, MaintenanceClient, find_member, list_names};
 use crate::output::OutputArguments;
 
 /// A batch that still blocks cells after this long is split. Hand-overs block them only briefly.
 const SPLIT_DELAY: Duration = Duration::from_secs(3);
+/// The longest time between the check of a batch's majorities and its commands.
+const MAX_CHECK_AGE: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -89,6 +92,10 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     })
 }
 
+fn has_restarted(previous: &MemberActivity, current: &MemberActivity) -> bool {
+    current.boot_count > previous.boot_count || current.replica_id != previous.replica_id
+}
+
 impl Reboot {
     /// Returns the members to restart, in order of power domain and rack.
     async fn select_members(&self, report: &mut Report) -> Result<Vec<MemberInfo>> {
@@ -113,9 +120,7 @@ impl Reboot {
 
     async fn restart_batch(&self, batch: &[MemberInfo]) -> Result<()> {
         let swarm = &self.swarm;
-        let activities =
-            try_join_all(batch.iter().map(|member| swarm.drain_node(&member.name))).await?;
-        self.wait_for_majorities(batch, swarm.wait_timeout).await?;
+        let activities = self.prepare_batch(batch).await?;
         // A failure cancels no other command, which could leave a node partly upgraded.
         let restarts = batch
             .iter()
@@ -128,6 +133,31 @@ impl Reboot {
             Ok(())
         };
         swarm.wait_until(check_catch_up).await
+    }
+
+    /// Drains `batch` and waits for majorities without it. Returns its activities after that wait,
+    /// so that a restart during the wait is not mistaken for the result of the command.
+    async fn prepare_batch(&self, batch: &[MemberInfo]) -> Result<Vec<MemberActivity>> {
+        let (swarm, start_time) = (&self.swarm, Instant::now());
+        let read_activities =
+            || try_join_all(batch.iter().map(|member| swarm.get_activity(&member.name)));
+        loop {
+            let previous =
+                try_join_all(batch.iter().map(|member| swarm.drain_node(&member.name))).await?;
+            self.wait_for_majorities(batch, swarm.wait_timeout).await?;
+            // A node that restarted is active again, and a wait for it would outdate the check.
+            if let Ok(Ok(current)) = timeout(MAX_CHECK_AGE, read_activities()).await
+                && !zip(&previous, &current).any(|(old, new)| has_restarted(old, new))
+            {
+                return Ok(current);
+            }
+            ensure!(
+                start_time.elapsed() < swarm.wait_timeout,
+                "a node among {} restarted or stopped answering before its command ran",
+                list_names(batch).join(", ")
+            );
+            swarm.wait_until(async || read_activities().await).await?;
+        }
     }
 
     async fn wait_for_majorities(
@@ -153,11 +183,7 @@ impl Reboot {
         self.run_command(member).await.with_context(|| format!("the command for {name} failed"))?;
         let check_restart = async || {
             let activity = self.swarm.get_activity(name).await?;
-            ensure!(
-                activity.boot_count > previous.boot_count
-                    || activity.replica_id != previous.replica_id,
-                "{name} has not restarted"
-            );
+            ensure!(has_restarted(previous, &activity), "{name} has not restarted");
             Ok(activity.software_version)
         };
         let version = self.swarm.wait_until(check_restart).await?;

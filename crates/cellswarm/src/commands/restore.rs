@@ -6,7 +6,9 @@ use std::net::Ipv4Addr;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
-use cellswarm_api::{RestoreState, RestoredType, TimeSourceSetting, TimeStatus, TimeZoneSetting};
+use cellswarm_api::{
+    RestoreOutcome, RestoreState, RestoredType, TimeSourceSetting, TimeStatus, TimeZoneSetting,
+};
 use cellswarm_client::{CellName, Client, ErrorCode, Method};
 use cellswarm_control::get_observed_time;
 use cellswarm_types::{SwarmTime, Value, get_generation};
@@ -53,22 +55,43 @@ pub async fn run(Arguments { min_generation, keep_tokens, transfer }: Arguments)
     let request = RestoreState {
         checksum: backup.reader.checksum.clone(),
         generation: min_generation.max(backup.highest_generation + 1),
+        outcome: None,
     };
-    let RestoreState { generation, .. } =
+    let RestoreState { checksum, generation, outcome } =
         client.send_json(Method::PUT, paths::RESTORE, &request).await?;
+    let was_imported = outcome.is_some();
     let restoration = async {
         let manifest = backup.reader.read_manifest()?;
-        import_types_and_cells(&client, &transfer.create_pacer(), &manifest, &mut backup).await?;
-        // Devices connect to these addresses, and need the routes and tokens at once.
-        let addresses = manifest.floating_addresses.clone();
-        import_settings(&client, manifest, keep_tokens).await?;
-        let conflicting_addresses = import_addresses(&client, &addresses).await?;
-        finish_restore(&client, &backup.cells_with_pending_work).await?;
-        anyhow::Ok(conflicting_addresses)
+        let outcome = match outcome {
+            Some(outcome) => {
+                if keep_tokens && !outcome.has_tokens {
+                    import_tokens(&client, &manifest).await?;
+                }
+                outcome
+            }
+            None => {
+                let pacer = transfer.create_pacer();
+                import_types_and_cells(&client, &pacer, &manifest, &mut backup).await?;
+                import_settings(&client, &manifest).await?;
+                if keep_tokens {
+                    import_tokens(&client, &manifest).await?;
+                }
+                // Devices connect to these addresses, and need the routes and tokens at once.
+                let conflicting_addresses =
+                    import_addresses(&client, &manifest.floating_addresses).await?;
+                RestoreOutcome { has_tokens: keep_tokens, conflicting_addresses }
+            }
+        };
+        let state = RestoreState { checksum, generation, outcome: Some(outcome.clone()) };
+        finish_restore(&client, &state, &backup.cells_with_pending_work).await?;
+        anyhow::Ok(outcome)
     };
-    let conflicting_addresses = restoration
+    let RestoreOutcome { conflicting_addresses, .. } = restoration
         .await
         .context("the restore is incomplete; run the same command to resume it")?;
+    if was_imported {
+        eprintln!("An earlier run had imported this backup. The cells keep their changes since.");
+    }
     let cell_count = backup.cell_count;
     let report = json!({"cell_count": cell_count, "generation": generation});
     transfer.output.print_result(&report, |_| {
@@ -77,6 +100,8 @@ pub async fn run(Arguments { min_generation, keep_tokens, transfer }: Arguments)
              check that the restored settings fit these nodes."
         )
     })?;
+    // If the outcome stays, another run with this file only reports it again.
+    _ = client.send_bytes::<()>(Method::DELETE, paths::RESTORE_OUTCOME, Bytes::new()).await;
     ensure!(
         conflicting_addresses.is_empty(),
         "the swarm is restored and serves calls, but lacks the floating addresses that other \
@@ -108,6 +133,7 @@ fn verify_records(mut reader: BackupReader) -> Result<VerifiedBackup> {
             backup.cells_with_pending_work.push(name);
         }
     }
+    backup.highest_generation = backup.highest_generation.max(backup.reader.read_generation()?);
     Ok(backup)
 }
 
@@ -166,13 +192,13 @@ async fn import_addresses(client: &Client, addresses: &[Ipv4Addr]) -> Result<Vec
     Ok(conflicting_addresses)
 }
 
-async fn import_settings(client: &Client, manifest: Manifest, keeps_tokens: bool) -> Result<()> {
-    if let Some(zone) = manifest.time_zone {
+async fn import_settings(client: &Client, manifest: &Manifest) -> Result<()> {
+    if let Some(zone) = manifest.time_zone.clone() {
         let setting = TimeZoneSetting { zone };
         let upload = client.send_json::<IgnoredAny>(Method::PUT, paths::TIME_ZONE, &setting);
         upload.await.with_context(|| format!("cannot restore the time zone {}", setting.zone))?;
     }
-    if let Some(nodes) = manifest.time_sources {
+    if let Some(nodes) = manifest.time_sources.clone() {
         let setting = TimeSourceSetting { nodes };
         // Choosing sources ends the priority of `time set`, even if they are the same ones.
         if client.get_json::<TimeStatus>(paths::TIME).await?.time_sources != setting.nodes {
@@ -180,12 +206,16 @@ async fn import_settings(client: &Client, manifest: Manifest, keeps_tokens: bool
             upload.await.context("cannot restore the time sources")?;
         }
     }
-    for (name, route) in manifest.routes {
+    for (name, route) in manifest.routes.clone() {
         let path = format_path(paths::ROUTE, &[&name]);
         let upload = client.send_bytes::<IgnoredAny>(Method::PUT, &path, route.into());
         upload.await.with_context(|| format!("cannot restore route {name}"))?;
     }
-    for page in manifest.token_pages.into_iter().filter(|_| keeps_tokens) {
+    Ok(())
+}
+
+async fn import_tokens(client: &Client, manifest: &Manifest) -> Result<()> {
+    for page in manifest.token_pages.iter().cloned() {
         let upload =
             client.send_bytes::<IgnoredAny>(Method::POST, paths::TOKEN_BACKUP, page.into());
         upload.await.context("cannot restore the tokens")?;
@@ -193,14 +223,17 @@ async fn import_settings(client: &Client, manifest: Manifest, keeps_tokens: bool
     Ok(())
 }
 
-/// Starts the timers and sends, now that each destination exists, and admits calls.
-async fn finish_restore(client: &Client, suspended_cells: &[CellName]) -> Result<()> {
+/// Starts the timers and sends, now that each destination exists, and admits calls. The nodes do
+/// the same after the first request, but must visit every cell to find `suspended_cells`.
+async fn finish_restore(
+    client: &Client,
+    state: &RestoreState,
+    suspended_cells: &[CellName],
+) -> Result<()> {
     let send_deletion = async |path: String| {
         retry_request(|| client.send_bytes::<()>(Method::DELETE, &path, Bytes::new())).await
     };
-    // A resumed timer or send can create a cell.
-    retry_request(|| client.send_bytes::<()>(Method::PUT, paths::RESTORE_GENERATION, Bytes::new()))
-        .await?;
+    retry_request(|| client.send_json::<()>(Method::PUT, paths::RESTORE_OUTCOME, state)).await?;
     let progress = create_progress_bar("Starting timers", suspended_cells.len() as u64);
     let suspension_paths = progress.wrap_iter(suspended_cells.iter()).map(|name| {
         Ok(format_path(paths::VALUE_SUSPENSION, &[name.type_name(), name.instance_name()]))

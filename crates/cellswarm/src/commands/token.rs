@@ -1,5 +1,7 @@
 //! `cellswarm token`: creates, lists and revokes API tokens.
 
+use std::convert::Infallible;
+
 use anyhow::Result;
 use cellswarm_api::paths::{self, format_path};
 use cellswarm_api::{
@@ -37,7 +39,7 @@ enum Action {
 #[derive(clap::Args)]
 struct CreateArguments {
     /// Label for `token list` and error messages
-    #[arg(value_name = "NAME", required = true)]
+    #[arg(value_name = "NAME", required = true, value_parser = parse_name)]
     names: Vec<String>,
     /// admin, deploy, call or read, separated by commas
     #[arg(long = "scope", value_name = "SCOPE", value_delimiter = ',', required = true)]
@@ -55,6 +57,11 @@ struct CreateArguments {
     /// Requests a second that each node accepts with the token; 0 is unlimited
     #[arg(long, value_name = "RATE", default_value_t = DEFAULT_MAX_REQUEST_RATE)]
     max_request_rate: u32,
+}
+
+/// `xargs` passes on the byte order mark and the carriage returns of a file from Windows.
+fn parse_name(text: &str) -> Result<String, Infallible> {
+    Ok(text.trim_start_matches('\u{feff}').trim_end_matches('\r').to_owned())
 }
 
 impl CreateArguments {
@@ -75,7 +82,11 @@ impl CreateArguments {
 pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<()> {
     let client = connection.create_client()?;
     match action {
-        Action::Create(arguments) => {
+        Action::Create(mut arguments) => {
+            // Such a file's blank lines are arguments too. Without any name, validation fails below.
+            if arguments.names.iter().any(|name| !name.is_empty()) {
+                arguments.names.retain(|name| !name.is_empty());
+            }
             let created = create_tokens(&client, &arguments).await?;
             if let [created] = &created.tokens[..] {
                 return output.print_result(created, |created| created.token.clone());

@@ -17,7 +17,6 @@ use cellswarm_types::{
 
 use super::backup_snapshot::is_snapshot_key;
 use super::calendar::is_floor_key;
-use super::deletion::is_deleted;
 use super::outbox::{OutboxContent, OutboxEntry};
 use super::sender_compaction::{EvictionClass, list_sender_entries};
 use super::sender_entry::{Activity, SenderEntry};
@@ -68,7 +67,7 @@ impl Transaction<'_> {
         }
         self.renumber_deployment(settings.source_deployment, settings.deployment);
         // The backup lacks a removed type, so its deployment numbers start anew in this swarm.
-        if settings.source_deployment == 0 && is_deleted(&imported) {
+        if settings.source_deployment == 0 {
             self.set_metadata(MetadataKey::Deployment, 0u32);
         }
         self.adapt_imported_senders();

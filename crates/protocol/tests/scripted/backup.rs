@@ -6,8 +6,11 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::cluster::*;
 use crate::sends::*;
+use crate::subscriber::*;
 
 const BACKUP: BackupNumber = 1000;
+/// The stored form of `MetadataKey::Deployment`.
+const DEPLOYMENT_KEY: u8 = 0;
 
 fn export_cell(cluster: &mut ScriptedCluster, cell: &str) -> Bytes {
     let request = create_request(cell, Operation::Export { backup: BACKUP });
@@ -141,4 +144,64 @@ fn import_never_overwrites_an_acknowledged_write() {
         import_cell(cluster, OTHER_CELL, value).unwrap();
         assert_eq!(read_text(cluster, OTHER_CELL), "ac");
     });
+}
+
+#[test]
+#[should_panic(expected = "known issue: the timer waits")]
+fn known_issue_send_to_a_suspended_cell_starts_the_timers_that_it_sets() {
+    let create_timer = |name: &'static str, delay_ms| {
+        let setting = TimerSetting::new("append", name.into(), TimerSchedule::Delay { delay_ms });
+        Bytes::from(codec::encode(&(name, Some(setting))))
+    };
+    let source = &mut create_cluster();
+    let watchdog = create_call(SINK, "set_timer", create_timer("watchdog", 3_600_000));
+    source.execute_request(5, watchdog).unwrap();
+    let cluster = &mut ScriptedCluster::new();
+    import_cell(cluster, SINK, export_cell(source, SINK)).unwrap();
+    let send = CellSend::new(SINK.parse().unwrap(), "set_timer", create_timer("stop", 1000));
+    commit_sends(cluster, &[send]);
+    cluster.run_for(5000);
+    assert_eq!(read_text(cluster, SINK), "stop", "known issue: the timer waits");
+}
+
+#[test]
+fn cell_of_a_type_that_the_backup_lacks_accepts_any_deployment() {
+    let mut value = Value::decode(&export_cell(&mut create_cluster(), CELL)).unwrap();
+    value[Section::Metadata].set(&[DEPLOYMENT_KEY], Some(codec::encode(&3u32).into()));
+    let cluster = &mut ScriptedCluster::new();
+    import_cell(cluster, CELL, value.encode()).unwrap();
+    let response = cluster.execute_request(0, create_request(CELL, Operation::Inspect)).unwrap();
+    assert_eq!(response.decode_body::<CellDescription>().unwrap().deployment, 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: old token")]
+fn known_issue_restored_current_values_have_higher_tokens_than_the_source_issued_after_the_backup()
+{
+    let source = &mut ScriptedCluster::new();
+    let dose = EmittedEvent {
+        expires_in_ms: Some(60_000),
+        fallback: Some("off".into()),
+        ..create_event("pump", "on")
+    };
+    let command = EmittedEvent { is_retained: false, ..create_event("valve", "pulse") };
+    let events = [dose, create_event("light", "off"), command];
+    source.execute_request(0, create_emit_call(CELL, events)).unwrap();
+    let value = export_cell(source, CELL);
+    source.execute_request(0, create_emit_call(CELL, [create_event("light", "on")])).unwrap();
+    let device_token = read_batch(source, EventPosition::Now).current_values.unwrap()[1].token;
+
+    let cluster = &mut ScriptedCluster::new();
+    import_cell(cluster, CELL, value).unwrap();
+    let batch = read_batch(cluster, EventPosition::After(device_token));
+    assert_eq!(batch.events, []);
+    let values = batch.current_values.unwrap();
+    let pairs = Vec::from_iter(values.iter().map(|event| (&*event.name, &*event.payload)));
+    assert_eq!(pairs, [("pump", &b"off"[..]), ("light", b"off")]);
+    assert!(values[0].token < values[1].token);
+    assert!(device_token < values[0].token, "known issue: old token");
+
+    cluster.execute_request(0, create_emit_call(CELL, [create_event("fan", "on")])).unwrap();
+    let later_values = read_batch(cluster, EventPosition::Now).current_values.unwrap();
+    assert_eq!(later_values[..2], values);
 }

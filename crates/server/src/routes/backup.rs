@@ -21,7 +21,7 @@ pub fn create_router() -> ApiRouter {
         .routes(routes!(start_backup))
         .routes(routes!(release_snapshot))
         .routes(routes!(start_restore, finish_restore))
-        .routes(routes!(raise_restore_generation))
+        .routes(routes!(finish_imports, discard_restore_outcome))
         .routes(routes!(export_module, import_type))
         .routes(routes!(export_cell, import_cell))
         .routes(routes!(resume_cell))
@@ -43,11 +43,21 @@ async fn start_restore(
     Ok(Json(caller.authorize(Scope::Admin, None)?.start_restore(&request, caller.deadline).await?))
 }
 
-/// Makes new cells start in the restore's generation. It must precede the first resumed timer or send.
-#[utoipa::path(put, path = paths::RESTORE_GENERATION, responses((status = OK)))]
-async fn raise_restore_generation(caller: Caller) -> ApiResult<Json<()>> {
+/// Ends the imports. The nodes then resume the restored timers and sends, and admit calls.
+#[utoipa::path(put, path = paths::RESTORE_OUTCOME, request_body = RestoreState,
+    responses((status = OK)))]
+async fn finish_imports(
+    caller: Caller,
+    JsonBody(state): JsonBody<RestoreState>,
+) -> ApiResult<Json<()>> {
+    Ok(Json(caller.authorize(Scope::Admin, None)?.finish_imports(&state, caller.deadline).await?))
+}
+
+/// Discards the outcome of a finished restore, so that its file is treated as any other again.
+#[utoipa::path(delete, path = paths::RESTORE_OUTCOME, responses((status = OK)))]
+async fn discard_restore_outcome(caller: Caller) -> ApiResult<Json<()>> {
     let control = caller.authorize(Scope::Admin, None)?;
-    Ok(Json(control.raise_restore_generation(caller.deadline).await?))
+    Ok(Json(control.discard_restore_outcome(caller.deadline).await?))
 }
 
 /// Finishes the restore.

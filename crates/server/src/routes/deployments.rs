@@ -43,7 +43,7 @@ async fn deploy_type(
 ) -> ApiResult<Json<DeploymentInfo>> {
     let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
     let body = LimitedBody::<MAX_MODULE_BYTES>::from_request(request, &caller.state).await?;
-    Ok(Json(control.deploy_module(&type_name, body.bytes, 1, force, caller.deadline).await?))
+    Ok(Json(control.deploy_module(&type_name, body.bytes, None, force, caller.deadline).await?))
 }
 
 /// Removes a type. It is a `conflict` while the type has cells or routes, and may be repeated.
@@ -69,6 +69,7 @@ async fn check_deployment(
     let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
     let body = LimitedBody::<MAX_MODULE_BYTES>::from_request(request, &caller.state).await?;
     let methods = control.check_deployment(&type_name, body.bytes, force, caller.deadline).await?;
+    control.refresh_catalog(caller.deadline).await?.entries.require_changeable_types()?;
     let added_bytes = estimate_deployment_bytes(&methods) + reserved_bytes as usize;
     control.require_catalog_space(added_bytes, caller.deadline).await?;
     Ok(Json(methods))
