@@ -151,6 +151,8 @@ fn compile_module(name: &str, javascript: &str, map: &SourceMap) -> Result<Vec<u
             .and_then(|module| {
                 module.write(WriteOptions { strip_source: true, ..Default::default() })
             })
-            .map_err(|error| describe_exception(&context, error, &codec::encode(map)).error.message)
+            .map_err(|error| {
+                describe_exception(&context, error, &codec::encode(map), false).error.message
+            })
     })
 }

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 pub use cellswarm_engine::script::protocol::Failure;
 use cellswarm_handler_api::limits::MAX_MEMORY_BYTES;
 use cellswarm_types::{CellError, ErrorCode, codec};
-use rquickjs::{Coerced, Ctx, Value};
+use rquickjs::{Coerced, Ctx, Object, Value};
 
 use crate::json::format_value;
 use crate::modules::parse_module_name;
+use crate::raw::RawValue;
 use crate::transpile::LineMap;
 
 /// The path of each file, by index, and its line map unless it is a dependency.
@@ -23,7 +24,13 @@ pub fn create_memory_failure() -> Failure {
     Failure { error: ErrorCode::HandlerTrapped.with_message(message), is_exhausted: true }
 }
 
-pub fn describe_exception(context: &Ctx, error: rquickjs::Error, line_map: &[u8]) -> Failure {
+/// With `is_run`, the caller detects a full heap itself, by the failure of an allocation.
+pub fn describe_exception(
+    context: &Ctx,
+    error: rquickjs::Error,
+    line_map: &[u8],
+    is_run: bool,
+) -> Failure {
     let exception = context.catch();
     let text = match error {
         rquickjs::Error::Exception => format_exception(&exception),
@@ -31,11 +38,11 @@ pub fn describe_exception(context: &Ctx, error: rquickjs::Error, line_map: &[u8]
         other => Some(other.to_string()),
     };
     // QuickJS throws `null` if it cannot even allocate the error object.
-    let Some(text) =
-        text.filter(|text| !exception.is_null() && text != "InternalError: out of memory")
-    else {
+    let is_null_thrown = exception.is_null() || (text.is_none() && context.catch().is_null());
+    let text = text.unwrap_or_else(|| "the conversion of an exception to text failed".into());
+    if (is_null_thrown && !is_run) || text == "InternalError: out of memory" {
         return create_memory_failure();
-    };
+    }
     let code = match text.as_str() {
         "RangeError: Maximum call stack size exceeded" => ErrorCode::HandlerTrapped,
         _ => ErrorCode::HandlerError,
@@ -54,13 +61,16 @@ fn replace_module_name(text: &str, line_map: &[u8]) -> Option<String> {
 
 /// Returns `None` if the conversion itself fails, as it does when the heap is full.
 fn format_exception(exception: &Value) -> Option<String> {
-    if exception.as_object().is_some_and(|object| !object.contains_key("stack").unwrap_or(true))
+    let lacks_stack = |object: &Object| !object.contains_key("stack").unwrap_or(true);
+    if (exception.is_symbol() || exception.as_object().is_some_and(lacks_stack))
         && !exception.is_error()
         && let Ok(json) = format_value(exception)
     {
         return Some(json);
     }
-    exception.get::<Coerced<String>>().ok().map(|text| text.0)
+    // A string may have a lone surrogate, such as half of an emoji.
+    let Coerced(text) = exception.get::<Coerced<rquickjs::String>>().ok()?;
+    RawValue::from_value(&text).read_text(|bytes| String::from_utf8_lossy(bytes).into_owned()).ok()
 }
 
 /// Appends the source line of the innermost frame in the user's own files. If they have several

@@ -34,13 +34,14 @@ pub fn track_rejections(runtime: &Runtime) {
 pub fn fail_on_unhandled_rejection<T>(
     context: &Ctx,
     line_map: &[u8],
+    is_run: bool,
     body: impl FnOnce() -> rquickjs::Result<T>,
 ) -> Result<T, Failure> {
     let result = body().and_then(|output| match REJECTIONS.take().into_iter().next() {
         Some([_, reason]) => Err(context.throw(reason.restore(context)?)),
         None => Ok(output),
     });
-    let result = result.map_err(|error| describe_exception(context, error, line_map));
+    let result = result.map_err(|error| describe_exception(context, error, line_map, is_run));
     REJECTIONS.take();
     result
 }

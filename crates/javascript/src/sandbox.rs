@@ -79,7 +79,7 @@ impl Sandbox {
         let entry_point = install_files(runtime, files);
         let state = Rc::new(RefCell::new(HostState { zone, transaction: None, first_error: None }));
         let (_host, cell, exports) = context.with(|context| {
-            fail_on_unhandled_rejection(&context, &line_map, || {
+            fail_on_unhandled_rejection(&context, &line_map, false, || {
                 let host = create_host_object(&context, &state)?;
                 host.set("memberNames", hints.member_names)?;
                 host.set("keyLists", hints.key_lists)?;
@@ -129,7 +129,7 @@ impl Sandbox {
         self.state.borrow_mut().transaction = Some(transaction);
         let call_method = || {
             self.context.with(|context| {
-                fail_on_unhandled_rejection(&context, &self.line_map, || {
+                fail_on_unhandled_rejection(&context, &self.line_map, true, || {
                     self.call_method(&context, task)
                 })
             })

@@ -119,7 +119,7 @@ pub fn list_export_names(files: &mut [SourceFile], index: usize) -> Result<Vec<S
     let bytecode = std::mem::take(&mut code.files[index].bytecode);
     install_files(&runtime, code.files);
     let names = Context::custom::<Intrinsics>(&runtime)?.with(|context| {
-        fail_on_unhandled_rejection(&context, &code.line_map, || {
+        fail_on_unhandled_rejection(&context, &code.line_map, false, || {
             install_globals(&context, &prelude)?;
             evaluate_module(&context, &bytecode)?.get("default")
         })

@@ -1,9 +1,12 @@
 //! Configures `oxc_resolver` to find the files that esbuild finds for the platform `browser`.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use anyhow::{Result, bail};
-use oxc_resolver::{CompilerOptions, ResolveError, ResolveOptions, Resolver, TsconfigDiscovery};
+use anyhow::{Context, Result, bail};
+use oxc_resolver::{
+    CompilerOptions, ResolveError, ResolveOptions, Resolver, TsConfig, TsconfigDiscovery,
+};
 
 #[derive(Clone, Copy)]
 pub enum ImportKind {
@@ -42,7 +45,23 @@ impl ImportResolver {
 
     /// Returns the options of the tsconfig.json that applies to `path`, if there is one.
     pub fn find_compiler_options(&self, path: &Path) -> Result<Option<CompilerOptions>> {
-        let config = self.configure_resolver(path, ImportKind::Type).find_tsconfig(path)?;
+        let resolver = self.configure_resolver(path, ImportKind::Type);
+        let config = resolver.find_tsconfig(path)?;
+        // That search skips a tsconfig.json if it cannot read that file, or one that it refers to.
+        let candidates = path.ancestors().map(|directory| directory.join("tsconfig.json"));
+        for candidate in candidates.filter(|candidate| candidate.is_file() && !is_in_package(path))
+        {
+            let loaded = resolver.resolve_tsconfig(&candidate).with_context(|| {
+                format!("cannot read {} or a file that it refers to as UTF-8", candidate.display())
+            })?;
+            let is_applied = |config: &Arc<TsConfig>| {
+                config.path == loaded.path
+                    || loaded.references_resolved.iter().any(|other| other.path == config.path)
+            };
+            if config.as_ref().is_some_and(is_applied) {
+                break;
+            }
+        }
         Ok(config.map(|config| config.compiler_options.clone()))
     }
 

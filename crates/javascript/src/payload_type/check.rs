@@ -86,6 +86,7 @@ impl<'a> Checker<'a> {
     fn check_value<'js>(self, expected: &'a Type, value: &RawValue<'js>) -> CheckResult<'a, 'js> {
         let is_match = match expected {
             Type::Unchecked(_) => true,
+            Type::Approximate(_, inner) => return self.check_value(inner, value),
             Type::Undefined => value.get_kind() == ValueKind::Undefined,
             Type::Null => value.get_kind() == ValueKind::Null,
             Type::Boolean => matches!(value.get_kind(), ValueKind::Boolean(_)),
@@ -106,7 +107,9 @@ impl<'a> Checker<'a> {
             }
             Type::Tuple(elements)
                 if value.is_array()
-                    && (value.get_length()? as usize == elements.len() || self.is_partial) =>
+                    && let length = value.get_length()? as usize
+                    && (length == elements.len()
+                        || (self.is_partial && length < elements.len())) =>
             {
                 return self.check_elements(elements.iter(), value);
             }

@@ -1,12 +1,13 @@
 //! Converts the syntax tree of type annotations to [`Type`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use oxc::allocator::Allocator;
 use oxc::ast::AstKind;
 use oxc::ast::ast::{
-    Expression, TSEnumDeclaration, TSInterfaceDeclaration, TSLiteral, TSSignature, TSTupleElement,
-    TSType, TSTypeOperatorOperator, TSTypeParameterInstantiation, UnaryExpression, UnaryOperator,
+    BinaryOperator, Expression, TSEnumDeclaration, TSInterfaceDeclaration, TSIntersectionType,
+    TSLiteral, TSSignature, TSTupleElement, TSType, TSTypeOperatorOperator,
+    TSTypeParameterInstantiation, UnaryExpression, UnaryOperator,
 };
 use oxc::span::{GetSpan, Span};
 
@@ -75,14 +76,26 @@ impl<'a> Converter<'a, '_> {
         };
         self.file_index = file_index;
         let mut payload_type = self.convert_type(&annotation.type_annotation);
-        let unchecked_types = Vec::from_iter(self.output.list_unchecked_types(&payload_type));
         let warning = if signature.is_nested && payload_type.is_top_type() {
             Some("its function is a wrapper that accepts any payload".into())
         } else if payload_type.is_send_outcome() {
             None
         } else {
-            let list = unchecked_types.join("`, `");
-            (!list.is_empty()).then(|| format!("any value is accepted for `{list:.200}`"))
+            let format_reason = |prefix: &str, texts: BTreeSet<&str>| {
+                let list = Vec::from_iter(texts).join("`, `");
+                (!list.is_empty()).then(|| format!("{prefix} `{list:.200}`"))
+            };
+            let reasons = [
+                format_reason(
+                    "any value is accepted for",
+                    self.output.list_unchecked_types(&payload_type),
+                ),
+                format_reason(
+                    "only the JSON type is checked for",
+                    self.output.list_approximate_types(&payload_type),
+                ),
+            ];
+            reasons.into_iter().flatten().reduce(|first, second| format!("{first}, and {second}"))
         };
         if parameter.optional || parameter.initializer.is_some() {
             payload_type = Type::Union(vec![payload_type, Type::Undefined]);
@@ -95,8 +108,16 @@ impl<'a> Converter<'a, '_> {
         span.source_text(&self.files[self.file_index].source)
     }
 
+    fn format_source_line(&self, span: Span) -> String {
+        Vec::from_iter(self.get_source_text(span).split_whitespace()).join(" ")
+    }
+
     fn create_unchecked_type(&self, span: Span) -> Type {
-        Type::Unchecked(Vec::from_iter(self.get_source_text(span).split_whitespace()).join(" "))
+        Type::Unchecked(self.format_source_line(span))
+    }
+
+    fn create_approximate_type(&self, span: Span, wider_type: Type) -> Type {
+        Type::Approximate(self.format_source_line(span), wider_type.into())
     }
 
     fn convert_type(&mut self, node: &TSType<'a>) -> Type {
@@ -113,20 +134,13 @@ impl<'a> Converter<'a, '_> {
             TSType::TSNullKeyword(_) => Type::Null,
             TSType::TSBooleanKeyword(_) => Type::Boolean,
             TSType::TSNumberKeyword(_) => Type::Number,
-            TSType::TSStringKeyword(_) | TSType::TSTemplateLiteralType(_) => Type::String,
+            TSType::TSStringKeyword(_) => Type::String,
+            TSType::TSTemplateLiteralType(node) => {
+                self.create_approximate_type(node.span, Type::String)
+            }
             TSType::TSLiteralType(node) => convert_literal(&node.literal)?,
             TSType::TSUnionType(node) => Type::Union(self.convert_types(&node.types)),
-            TSType::TSIntersectionType(node) => {
-                // In `number & { brand: "ph" }`, the object type exists only at compile time.
-                let mut members = self.convert_types(&node.types);
-                match members.iter().position(|member| self.is_primitive(member)) {
-                    Some(index) => members.swap_remove(index),
-                    None if node.types.iter().any(|member| self.is_type_parameter(member)) => {
-                        return None;
-                    }
-                    None => Type::Intersection(members),
-                }
-            }
+            TSType::TSIntersectionType(node) => self.convert_intersection(node)?,
             TSType::TSArrayType(node) => Type::Array(self.convert_type(&node.element_type).into()),
             TSType::TSTupleType(node) => {
                 let elements = node.element_types.iter();
@@ -150,15 +164,79 @@ impl<'a> Converter<'a, '_> {
         })
     }
 
-    fn is_primitive(&self, member: &Type) -> bool {
-        let definitions = &self.output.definitions;
-        let aliases = std::iter::successors(Some(member), |member| match member {
-            Type::Reference(index) => Some(&definitions[*index].1),
-            _ => None,
+    /// In `number & { brand: "ph" }`, the object type is a brand, which exists only at compile time.
+    fn convert_intersection(&mut self, node: &TSIntersectionType<'a>) -> Option<Type> {
+        let members = self.convert_types(&node.types);
+        let is_object = |part: &&Type| matches!(part, Type::Object { .. });
+        let is_brandable = |part: &&Type| {
+            !is_object(part) && !matches!(part, Type::Unchecked(_) | Type::Null | Type::Undefined)
+        };
+        let alternatives: Vec<_> =
+            members.iter().map(|member| self.output.list_alternatives(member)).collect();
+        if !alternatives.iter().flatten().any(is_brandable) {
+            let is_generic = node.types.iter().any(|member| self.is_type_parameter(member));
+            return (!is_generic).then_some(Type::Intersection(members));
+        }
+        let are_brands: Vec<_> = std::iter::zip(&node.types, &alternatives)
+            .map(|(node, parts)| {
+                matches!(node, TSType::TSTypeLiteral(_)) || parts.iter().all(is_object)
+            })
+            .collect();
+        // A brand would apply to only some members of a union such as `string | { id: number }`.
+        let is_branded =
+            alternatives.iter().any(|parts| !parts.is_empty() && parts.iter().all(is_brandable));
+        if !is_branded && are_brands.contains(&true) {
+            return None;
+        }
+        // Strings and arrays do have this field.
+        let limits_length = alternatives.iter().flatten().any(|part| {
+            matches!(part, Type::Object { fields, .. } if fields.iter().any(|field| field.name == "length"))
         });
-        aliases
-            .take(definitions.len() + 1)
-            .any(|member| matches!(member, Type::Number | Type::String))
+        let mut members: Vec<_> = std::iter::zip(members, are_brands)
+            .filter_map(|(member, is_brand)| (!is_brand).then_some(member))
+            .collect();
+        let result =
+            if members.len() == 1 { members.remove(0) } else { Type::Intersection(members) };
+        Some(if limits_length { self.create_approximate_type(node.span, result) } else { result })
+    }
+
+    /// A computed member is approximate, because combinations of flags are valid values too.
+    fn convert_enum(&self, declaration: &TSEnumDeclaration) -> Vec<Type> {
+        let mut variants = Vec::new();
+        for member in &declaration.body.members {
+            let initializer = member.initializer.as_ref().map(Expression::without_parentheses);
+            let variant = match (initializer, variants.last()) {
+                (None, None) => Some(Type::NumberLiteral(0.0)),
+                (None, Some(Type::NumberLiteral(previous))) => {
+                    Some(Type::NumberLiteral(previous + 1.0))
+                }
+                (Some(Expression::NumericLiteral(literal)), _) => {
+                    Some(Type::NumberLiteral(literal.value))
+                }
+                (Some(Expression::StringLiteral(literal)), _) => {
+                    Some(Type::StringLiteral(literal.value.to_string()))
+                }
+                (Some(Expression::UnaryExpression(expression)), _) => {
+                    convert_negative_number(expression)
+                }
+                _ => None,
+            };
+            let wider_type = match initializer {
+                None | Some(Expression::UnaryExpression(_)) => Type::Number,
+                Some(Expression::BinaryExpression(node))
+                    if node.operator != BinaryOperator::Addition =>
+                {
+                    Type::Number
+                }
+                _ => Type::Union(vec![Type::Number, Type::String]),
+            };
+            variants.push(
+                variant.unwrap_or_else(|| {
+                    self.create_approximate_type(declaration.id.span, wider_type)
+                }),
+            );
+        }
+        variants
     }
 
     fn is_type_parameter(&self, member: &TSType) -> bool {
@@ -251,7 +329,7 @@ impl<'a> Converter<'a, '_> {
                     parts.push(self.convert_type(&alias.type_annotation));
                 }
                 AstKind::TSInterfaceDeclaration(node) => self.convert_interface(node, &mut parts),
-                AstKind::TSEnumDeclaration(node) => variants.extend(convert_enum(node)),
+                AstKind::TSEnumDeclaration(node) => variants.extend(self.convert_enum(node)),
                 _ => {}
             }
         }
@@ -293,28 +371,4 @@ fn convert_negative_number(expression: &UnaryExpression) -> Option<Type> {
     let Expression::NumericLiteral(literal) = &expression.argument else { return None };
     (expression.operator == UnaryOperator::UnaryNegation)
         .then_some(Type::NumberLiteral(-literal.value))
-}
-
-fn convert_enum(declaration: &TSEnumDeclaration) -> Vec<Type> {
-    let mut variants = Vec::new();
-    for member in &declaration.body.members {
-        let variant = match (&member.initializer, variants.last()) {
-            (None, None) => Some(Type::NumberLiteral(0.0)),
-            (None, Some(Type::NumberLiteral(previous))) => {
-                Some(Type::NumberLiteral(previous + 1.0))
-            }
-            (Some(Expression::NumericLiteral(literal)), _) => {
-                Some(Type::NumberLiteral(literal.value))
-            }
-            (Some(Expression::StringLiteral(literal)), _) => {
-                Some(Type::StringLiteral(literal.value.to_string()))
-            }
-            (Some(Expression::UnaryExpression(expression)), _) => {
-                convert_negative_number(expression)
-            }
-            _ => None,
-        };
-        variants.push(variant.unwrap_or(Type::Union(vec![Type::Number, Type::String])));
-    }
-    variants
 }

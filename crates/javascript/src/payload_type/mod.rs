@@ -3,7 +3,8 @@
 //! # Invariant
 //!
 //! A JSON value that TypeScript would accept for an annotation passes its check. Every annotation
-//! that is not understood becomes [`Type::Unchecked`], and its method gets a warning.
+//! that is not understood becomes [`Type::Unchecked`] or [`Type::Approximate`], and its method gets
+//! a warning.
 
 mod check;
 mod convert;
@@ -24,6 +25,8 @@ const MAX_TYPE_TEXT_BYTES: usize = 400;
 enum Type {
     /// Accepts every value. Holds the source text.
     Unchecked(String),
+    /// Accepts the values of a wider type. Holds the source text.
+    Approximate(String, Box<Type>),
     Undefined,
     Null,
     Boolean,
@@ -80,13 +83,40 @@ impl PayloadTypes {
         self.methods.get(method).map(|payload_type| self.format_type(payload_type))
     }
 
-    /// Returns the source text of each part of `root` that accepts more values than TypeScript does.
+    /// Returns the source text of each part of `root` that accepts every value.
     fn list_unchecked_types<'a>(&'a self, root: &'a Type) -> BTreeSet<&'a str> {
         let texts = self.list_parts(vec![root]).into_iter().filter_map(|part| match part {
             Type::Unchecked(text) if !part.is_top_type() => Some(text.as_str()),
             _ => None,
         });
         texts.collect()
+    }
+
+    /// Returns the source text of each part of `root` that is checked against a wider type.
+    fn list_approximate_types<'a>(&'a self, root: &'a Type) -> BTreeSet<&'a str> {
+        let texts = self.list_parts(vec![root]).into_iter().filter_map(|part| match part {
+            Type::Approximate(text, _) => Some(text.as_str()),
+            _ => None,
+        });
+        texts.collect()
+    }
+
+    /// Returns the members of `root`, after expanding its aliases, unions and intersections.
+    fn list_alternatives<'a>(&'a self, root: &'a Type) -> Vec<&'a Type> {
+        let (mut pending_types, mut visited_indexes) = (vec![root], BTreeSet::new());
+        let mut alternatives = Vec::new();
+        while let Some(part) = pending_types.pop() {
+            match part {
+                Type::Union(parts) | Type::Intersection(parts) => pending_types.extend(parts),
+                Type::Approximate(_, inner) | Type::Partial(inner) => pending_types.push(inner),
+                Type::Reference(index) if visited_indexes.insert(index) => {
+                    pending_types.push(&self.definitions[*index].1);
+                }
+                Type::Reference(_) => {}
+                _ => alternatives.push(part),
+            }
+        }
+        alternatives
     }
 
     /// Senders usually write an object's fields in the order of their declaration.
@@ -107,7 +137,9 @@ impl PayloadTypes {
                 Type::Union(parts) | Type::Intersection(parts) | Type::Tuple(parts) => {
                     pending_types.extend(parts);
                 }
-                Type::Array(inner) | Type::Partial(inner) => pending_types.push(inner),
+                Type::Array(inner) | Type::Partial(inner) | Type::Approximate(_, inner) => {
+                    pending_types.push(inner);
+                }
                 Type::Object { fields, value_type } => {
                     pending_types.extend(fields.iter().map(|field| &field.value_type));
                     pending_types.extend(value_type.as_deref());
@@ -147,6 +179,7 @@ impl TypeWriter<'_> {
         }
         match payload_type {
             Type::Unchecked(source) => self.text += source,
+            Type::Approximate(_, inner) => return self.write_type(inner),
             Type::Undefined => self.text += "undefined",
             Type::Null => self.text += "null",
             Type::Boolean => self.text += "boolean",

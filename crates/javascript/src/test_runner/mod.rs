@@ -45,10 +45,10 @@ pub fn run_test_file(path: &Path) -> Result<Vec<TestResult>> {
             let tests: Vec<List<(String, Function)>> = host.get("tests")?;
             host.remove("tests").map(|()| tests)
         };
-        let tests = fail_on_unhandled_rejection(&context, &code.line_map, load_tests)
+        let tests = fail_on_unhandled_rejection(&context, &code.line_map, false, load_tests)
             .map_err(|failure| anyhow::Error::msg(failure.error.message))?;
         let results = tests.into_iter().map(|List((name, body))| {
-            let result = fail_on_unhandled_rejection(&context, &code.line_map, || {
+            let result = fail_on_unhandled_rejection(&context, &code.line_map, false, || {
                 settle_value(body.call(())?)
             });
             TestResult { name, error: result.err().map(|failure| failure.error.message) }
