@@ -31,5 +31,6 @@ A client whose CONNECT waited, and which had connected less than a second before
 
 ## Test
 
+Open: `test_known_issue_reports_no_session_after_a_clean_start_during_an_outage`. Fixed:
 `test_refuses_a_connect_that_waited_while_its_client_connected_elsewhere` in
 `tests/regressions/test_mqtt_connection_faults.py`.

@@ -2,10 +2,20 @@
 
 import pytest
 from known_issues import check_known_issue, known_issue
-from raw_client import DISCONNECT, PUBACK, PUBCOMP, PUBREC, PUBREL
+from raw_client import (
+    DISCONNECT,
+    PUBACK,
+    PUBCOMP,
+    PUBREC,
+    PUBREL,
+    RawClient,
+    encode_connect,
+    encode_publish,
+)
 from version_5_client import Version5Client
 
 HANDLER_ERROR, RECEIVE_MAXIMUM_EXCEEDED = 0x83, 0x93
+RETAIN = 0x01
 PUMP_SOURCE = """
 export const readOnly = ["isRunning"];
 export default {
@@ -100,6 +110,20 @@ def test_ignores_a_qos_2_resend_that_crosses_its_failure(
     assert swarm.call_method(running_pump, "isRunning") is False
 
 
+def test_recognizes_a_qos_2_resend_after_its_routes_are_renamed(swarm, connect_raw, name):
+    options = f"--topic {name}/dose --cell recorder/{name} --method record"
+    for node_index, prefix in enumerate(["old", "new"]):
+        route_names = [f"{prefix}-{name}-{index}" for index in range(2)]
+        for route_name in route_names:
+            swarm.run_command(f"route add {route_name} {options}")
+        client = connect_raw(name, node_index)
+        client.send_publish(f"{name}/dose", 5, qos=2, is_duplicate=node_index > 0)
+        client.expect_acknowledgement(PUBREC)
+        for route_name in route_names:
+            swarm.run_command("route remove", route_name)
+        assert swarm.list_records(name) == [5, 5]
+
+
 @pytest.mark.parametrize("count", [1, 600])
 def test_ignores_qos_1_resends_that_cross_prompt_pubacks(swarm, connect_raw, name, count):
     client, topic = connect_raw(name, is_clean=True), f"cells/recorder/{name}/record"
@@ -138,3 +162,28 @@ def test_known_issue_ignores_a_publish_that_paho_repeats_after_a_lost_pubcomp(
     records = swarm.list_records(name)
     assert records in ([7], [7, 7])
     check_known_issue(records == [7], "the repeated publish ran twice")
+
+
+@known_issue("a Mosquitto bridge publishes its retained messages again at each connection")
+def test_known_issue_ignores_the_retained_messages_that_a_bridge_repeats(swarm, name):
+    """Sends the packets of Mosquitto 2.0.11, with the bridge flag in the protocol level."""
+    for packet_id in [4, 14]:
+        client = RawClient(swarm.get_port(0))
+        client.send_bytes(encode_connect(swarm.token, name, level=0x84))
+        client.receive_connack()
+        first_byte, *remainder = encode_publish(f"tele/{name}/LWT", 7, 1, packet_id)
+        client.send_bytes(bytes([first_byte | RETAIN, *remainder]))
+        client.expect_acknowledgement(PUBACK, packet_id)
+        client.close_socket()
+    records = swarm.list_records(name)
+    assert records in ([7], [7, 7])
+    check_known_issue(records == [7], "the retained message ran twice")
+
+
+@known_issue("MQTT 3.1.1 acknowledges a publish that has failed")
+def test_known_issue_tells_a_version_3_client_of_a_failed_publish(swarm, connect_raw, name):
+    client = connect_raw(name, is_clean=True)
+    client.send_publish(f"cells/recorder/{name}/fail", 7, qos=1)
+    packet = client.receive_packet()
+    assert swarm.count_drops(name) == {"handler_error": 1}
+    check_known_issue(packet != (PUBACK, b"\0\1"), "the PUBACK is that of a success")

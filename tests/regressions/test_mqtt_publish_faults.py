@@ -1,10 +1,14 @@
 """Publishes on a node with stale routes, and behind publishes that cannot run."""
 
+import json
+import os
 import threading
 import time
 
+import dev_cluster
 import pytest
-from raw_client import PUBACK, encode_publish
+import support
+from raw_client import PUBACK, PUBREC, RawClient, encode_publish
 from support import ONE_SHOT, wait_until
 
 
@@ -78,6 +82,74 @@ def test_runs_the_will_of_a_silent_client_whose_publishes_wait(swarm, connect_ra
     )
     swarm.kill_nodes(nodes)
     start_flood(client, unavailable_name, count, 1).join()
-    while client.receive_packet():
-        pass
+    # The node sends PINGRESP unasked while it does not read.
+    wait_until(lambda: client.receive_packet() is None)
     wait_until(lambda: swarm.list_records(healthy_name) == ["Offline"])
+
+
+def test_holds_an_unrouted_publish_during_a_restore(swarm, connect_raw):
+    client, state = connect_raw("sensor", is_clean=True), {"checksum": "00", "generation": 1}
+    headers = {"Content-Type": "application/json"}
+    assert swarm.send_request("PUT", "/v1/restore", json.dumps(state), headers)[0] == 200
+    client.send_publish("restored", 7, qos=1)
+    time.sleep(0.5)
+    swarm.run_command("route add restored --topic restored --cell recorder/a --method record")
+    assert swarm.send_request("PUT", "/v1/restore/generation")[0] == 200
+    assert swarm.send_request("DELETE", "/v1/restore")[0] == 200
+    client.expect_acknowledgement(PUBACK)
+    assert swarm.list_records("a") == [7]
+
+
+def test_recognizes_a_qos_2_resend_by_a_receipt_of_the_previous_release(start_swarm, monkeypatch):
+    def publish_reading(is_duplicate):
+        client = RawClient(swarm.get_port(0))
+        client.open_session(swarm.token, "sensor")
+        client.send_publish("a/sensor/ph/state", 7, qos=2, is_duplicate=is_duplicate)
+        client.expect_acknowledgement(PUBREC)
+        client.close_socket()
+
+    for module in [dev_cluster, support]:
+        monkeypatch.setattr(module, "BINARY", os.environ["CELLSWARM_PREVIOUS_BINARY"])
+    swarm = start_swarm()
+    publish_reading(is_duplicate=False)
+    swarm.kill_nodes(swarm.nodes)
+    monkeypatch.undo()
+    for node in swarm.nodes:
+        node["command"][0] = str(dev_cluster.BINARY)
+    swarm.restart_nodes(swarm.nodes)
+    path = "/v1/cells/recorder/a/list"
+    wait_until(lambda: swarm.send_request("POST", path, node=swarm.nodes[0])[0] == 200)
+    publish_reading(is_duplicate=True)
+    assert swarm.send_request("POST", path, node=swarm.nodes[0]) == (200, [7])
+
+
+def test_repeats_a_publish_while_the_outbox_of_its_cell_is_full(swarm, connect_raw):
+    source = """
+    export const readOnly = ["list"];
+    export default {
+      forward(cell, { name, count }) {
+        for (let i = 0; i < count; i++) cell.send(`recorder/${name}`, "emit", []);
+        cell.state.put("counts", [...(cell.state.get("counts") ?? []), count]);
+      },
+      list: (cell) => cell.state.get("counts") ?? [],
+    };
+    """
+    swarm.deploy_source("forwarder", source)
+    nodes = swarm.nodes[2:5]
+    name = swarm.find_recorder(lambda replicas: all(node in replicas for node in nodes))
+    for cell in (f"forwarder/{index}" for index in range(100)):
+        swarm.call_method(cell, "forward", {"name": name, "count": 0})
+        if any(node not in swarm.list_replicas(cell) for node in nodes):
+            break
+    client = connect_raw("panel", is_clean=True)
+    swarm.kill_nodes(nodes)
+    for _ in range(16):
+        swarm.call_method(cell, "forward", {"name": name, "count": 64})
+    for packet_id, count in [(1, 1), (2, 0)]:
+        payload = json.dumps({"name": name, "count": count})
+        client.send_publish(f"cells/{cell}/forward", payload, qos=1, packet_id=packet_id)
+    time.sleep(1)
+    swarm.restart_nodes(nodes)
+    client.expect_acknowledgement(PUBACK, 1)
+    client.expect_acknowledgement(PUBACK, 2)
+    assert swarm.call_method(cell, "list") == [0, *[64] * 16, 1, 0]

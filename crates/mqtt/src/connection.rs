@@ -229,6 +229,10 @@ impl Connection {
                         "the node is stopping",
                     ));
                 }
+                Signal::Superseded => {
+                    self.termination.will = None;
+                    return Err(CloseReason::new_takeover());
+                }
                 Signal::VerifyOwnership => _ = self.link.record.request_verification(),
                 Signal::CatalogChanged if session.credential.is_revoked() => {
                     return Err(CloseReason::new(

@@ -271,8 +271,11 @@ async fn open_session(
         will,
         expiry_seconds,
     };
-    if is_provisional && termination.has_declared_will {
-        termination.store_local_will(&session).await?;
+    if is_provisional {
+        if termination.has_declared_will {
+            termination.store_local_will(&session).await?;
+        }
+        server.announce_connection(session.client_key, epoch);
     }
     Ok(Admission {
         record: RecordWriter::new(session.get_record(), claim, is_persistent),

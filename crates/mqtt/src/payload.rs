@@ -1,13 +1,18 @@
 //! Converts payloads between the form that a device uses and the form that a cell uses.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cellswarm_api::Route;
 use serde::de::IgnoredAny;
 use serde_json::Value;
+use serde_json::value::RawValue;
 
 use crate::drops::DropReason;
+
+/// A 64-bit float keeps every number of this many decimal digits.
+const MAX_EXACT_DIGITS: usize = 15;
 
 /// Returns the payload for a method. It is JSON, unless the method declares `has_text_payload`.
 pub fn convert_inbound_payload(
@@ -39,21 +44,47 @@ pub fn convert_outbound_payload(route: &Route, payload: &Bytes) -> Result<Bytes,
 
 fn select_field(route: &Route, payload: &Bytes) -> Result<Bytes, DropReason> {
     let Some(field) = &route.field else { return Ok(payload.clone()) };
-    let (document, was_repaired): (Value, _) = match serde_json::from_slice(payload) {
-        Ok(document) => (document, false),
-        Err(_) => {
-            let repaired = replace_non_finite_numbers(&String::from_utf8_lossy(payload));
-            let create_reason = |error| {
-                DropReason::new("invalid_payload", format!("the payload is not JSON: {error}"))
-            };
-            (serde_json::from_str(&repaired).map_err(create_reason)?, true)
-        }
+    let text = String::from_utf8_lossy(payload);
+    // Firmware in C may send the terminator of its string.
+    let text = text.trim_end_matches('\0');
+    let document = if is_json(text) {
+        text.into()
+    } else {
+        Cow::Owned(replace_non_finite_numbers(text, "null"))
     };
-    match document.pointer(field) {
-        None => Err(DropReason::new("missing_field", format!("the payload has no field {field}"))),
-        Some(Value::Null) if was_repaired => Err(create_non_finite_reason(field)),
-        Some(value) => Ok(value.to_string().into()),
+    let value = find_raw_value(&document, field)?;
+    let is_non_finite = match value {
+        "null" if document != text => {
+            find_raw_value(&replace_non_finite_numbers(text, "0"), field)? != "null"
+        }
+        _ => value.parse().is_ok_and(f64::is_infinite),
+    };
+    if is_non_finite {
+        return Err(create_non_finite_reason(field));
     }
+    let mut numbers =
+        value.split(|character: char| !character.is_ascii_digit() && character != '.');
+    let is_exact = value.starts_with('"') || numbers.all(|number| number.len() <= MAX_EXACT_DIGITS);
+    let parsed = serde_json::from_str::<Value>(value).ok().filter(|_| is_exact);
+    Ok(parsed.map_or_else(|| value.into(), |parsed| parsed.to_string()).into())
+}
+
+/// Returns the text at the JSON pointer `field` (RFC 6901). Unlike [`Value`], it rounds no number.
+fn find_raw_value<'a>(document: &'a str, field: &str) -> Result<&'a str, DropReason> {
+    let root: &RawValue = serde_json::from_str(document).map_err(|error| {
+        DropReason::new("invalid_payload", format!("the payload is not JSON: {error}"))
+    })?;
+    let find_child = |parent: &'a RawValue, token: &str| {
+        if let Ok(members) = serde_json::from_str::<BTreeMap<String, &RawValue>>(parent.get()) {
+            return members.get(&token.replace("~1", "/").replace("~0", "~")).copied();
+        }
+        let index = token.parse().ok().filter(|index: &usize| index.to_string() == token)?;
+        serde_json::from_str::<Vec<&RawValue>>(parent.get()).ok()?.get(index).copied()
+    };
+    let value = field.split('/').skip(1).try_fold(root, find_child).map(RawValue::get);
+    value.ok_or_else(|| {
+        DropReason::new("missing_field", format!("the payload has no field {field}"))
+    })
 }
 
 fn remove_quotes(text: &str) -> Cow<'_, str> {
@@ -71,7 +102,7 @@ fn convert_to_json(text: &str) -> Result<Cow<'_, str>, DropReason> {
     } else if is_non_finite_number(text.trim()) {
         return Err(create_non_finite_reason("the payload"));
     }
-    let repaired = replace_non_finite_numbers(text);
+    let repaired = replace_non_finite_numbers(text, "null");
     Ok(if is_json(&repaired) { repaired } else { Value::from(text).to_string() }.into())
 }
 
@@ -84,15 +115,15 @@ fn is_non_finite_number(word: &str) -> bool {
     ["nan", "inf", "infinity"].iter().any(|name| magnitude.eq_ignore_ascii_case(name))
 }
 
-/// Replaces `nan` and `inf` outside of strings with `null`. Firmware that formats JSON with
+/// Replaces `nan` and `inf` outside of strings with `replacement`. Firmware that formats JSON with
 /// `printf` sends them when a sensor fails.
-fn replace_non_finite_numbers(text: &str) -> String {
+fn replace_non_finite_numbers(text: &str, replacement: &str) -> String {
     let is_delimiter = |character: char| !character.is_alphanumeric() && !"+-".contains(character);
     let (mut repaired, mut is_in_string, mut is_escaped) = (String::new(), false, false);
     for token in text.split_inclusive(is_delimiter) {
         let (word, delimiter) = token.split_at(token.trim_end_matches(is_delimiter).len());
         repaired.extend([
-            if !is_in_string && is_non_finite_number(word) { "null" } else { word },
+            if !is_in_string && is_non_finite_number(word) { replacement } else { word },
             delimiter,
         ]);
         let is_delimiter_escaped = is_escaped && word.is_empty();

@@ -29,8 +29,9 @@ const MAX_CLIENTS_PER_REQUEST: usize = 1024;
 /// For a call to one of all live peers, or a call that is repeated.
 const SHORT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_SUCCESSOR_QUERIES: usize = 64;
-/// Limits a node to 1,000 calls a second for successor queries.
-const SUCCESSOR_QUERY_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(1);
+const MAX_WAITING_ANNOUNCEMENTS: usize = 8 * MAX_CLIENTS_PER_REQUEST;
+/// Limits a node to 200 calls a second for successor queries.
+const SUCCESSOR_QUERY_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(5);
 
 /// The connections of one node that must check that they still own their records.
 #[derive(Clone, Serialize, Deserialize)]
@@ -55,7 +56,7 @@ pub enum Successor {
 
 type ConnectionKey = (ClientKey, ConnectionEpoch);
 
-/// The queries of the next round. Each belongs to a waiting connection or sweep.
+/// The queries of the next round. Each belongs to a waiting connection or sweep, or is an announcement.
 #[derive(Default)]
 pub struct SuccessorQueries {
     queries: Mutex<Vec<(ConnectionKey, oneshot::Sender<Successor>)>>,
@@ -69,7 +70,7 @@ enum PeerRequest {
     RelayVerification(ReplicaId, ClientSelection),
     /// Returns those of the clients that are connected or connecting, or have a local will.
     SelectConnected(Vec<ClientKey>),
-    /// Returns those of the connections whose client has a later one.
+    /// Returns those of the connections whose client has a later one, and closes the earlier ones.
     SelectSuperseded(Vec<ConnectionKey>),
     ListDrops,
     /// Returns what this node's replica stores of the client's record.
@@ -113,6 +114,9 @@ impl MqttServer {
                 encode_value(&clients)
             }
             PeerRequest::SelectSuperseded(mut connections) => {
+                for &(client_key, epoch) in &connections {
+                    self.registry.signal_earlier_connections(client_key, epoch);
+                }
                 connections.retain(|&(key, epoch)| self.registry.has_later_connection(key, epoch));
                 encode_value(&connections)
             }
@@ -202,6 +206,16 @@ impl MqttServer {
         self.successor_queries.queries.lock().push(((client_key, epoch), sender));
         self.successor_queries.requests.notify_one();
         receiver.await.unwrap_or(Successor::Unknown)
+    }
+
+    /// Makes the live nodes close the client's earlier connections, while its record cannot. The
+    /// claim later notifies a node that misses this.
+    pub(crate) fn announce_connection(&self, client_key: ClientKey, epoch: ConnectionEpoch) {
+        let mut queries = self.successor_queries.queries.lock();
+        if queries.len() < MAX_WAITING_ANNOUNCEMENTS {
+            queries.push(((client_key, epoch), oneshot::channel().0));
+            self.successor_queries.requests.notify_one();
+        }
     }
 
     /// Answers the waiting calls of [`Self::find_successor`] with one call to each node.

@@ -25,6 +25,8 @@ pub enum Signal {
     Isolated = 8,
     /// The node has lost its floating addresses, and resets their connections next.
     CutOff = 16,
+    /// The client has a later connection, which its record may lack.
+    Superseded = 32,
 }
 
 #[derive(Default)]
@@ -58,6 +60,15 @@ impl Registry {
         let clients = self.0.lock();
         let mut connections = clients.get(&client_key).into_iter().flatten();
         connections.any(|signals| signals.epoch.get().is_none_or(|&other| other > epoch))
+    }
+
+    /// Signals the client's connections whose epoch is below `epoch`.
+    pub fn signal_earlier_connections(&self, client_key: ClientKey, epoch: ConnectionEpoch) {
+        let clients = self.0.lock();
+        let connections = clients.get(&client_key).into_iter().flatten();
+        connections
+            .filter(|signals| signals.epoch.get().is_some_and(|&other| other < epoch))
+            .for_each(|signals| signals.raise_signal(Signal::Superseded));
     }
 
     pub fn signal_client(&self, client_key: ClientKey, signal: Signal) {
@@ -133,6 +144,7 @@ impl Session {
         self.signals.waker.register(context.waker());
         let pending = self.signals.pending.swap(0, Ordering::AcqRel);
         let signals = [
+            Signal::Superseded,
             Signal::Shutdown,
             Signal::CatalogChanged,
             Signal::VerifyOwnership,

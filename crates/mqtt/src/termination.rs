@@ -52,13 +52,21 @@ impl Termination {
 
     /// Makes the will, or its absence after a DISCONNECT, survive a restart of this node.
     pub async fn store_local_will(&self, session: &Session) -> Result<(), CellError> {
+        self.store_local_entry(session, self.will.as_deref()).await
+    }
+
+    async fn store_local_entry(
+        &self,
+        session: &Session,
+        will: Option<&Will>,
+    ) -> Result<(), CellError> {
         let entry = LocalWill {
             client_key: session.client_key,
             connection_id: self.connection_id,
             epoch: self.epoch,
             is_clean_start: self.is_clean_start,
             expiry_seconds: self.expiry_seconds,
-            will: self.will.as_ref().map(|will| (will.delay_seconds, encode_value(will))),
+            will: will.map(|will| (will.delay_seconds, encode_value(will))),
         };
         session.server.local_wills.store_entry(entry).await
     }
@@ -170,17 +178,30 @@ impl Termination {
             (self.has_declared_will || link.record.is_persistent()).then_some(OPERATION_TIMEOUT);
         // A successor may end before its claim, which would leave the discarded will in the record.
         let must_discard_will = self.will.is_none() && link.record.is_claimed();
+        let needs_clean_claim = self.is_clean_start && !link.record.is_claimed();
         let mut disconnection = pin!(self.record_disconnection(link));
+        let (mut has_run_will, mut must_end_session) = (false, false);
         let result = loop {
             if let Ok(result) = timeout(OPERATION_TIMEOUT, &mut disconnection).await {
                 break result;
-            } else if !self.has_declared_will || (session.has_successor() && !must_discard_will) {
+            }
+            // Only the claim of a clean start ends the stored session.
+            if needs_clean_claim && !must_end_session {
+                let filters = session.server.find_stored_filters(session.client_key).await;
+                must_end_session = filters.is_some();
+            }
+            if !(self.has_declared_will || must_end_session)
+                || (session.has_successor() && !must_discard_will)
+            {
                 return sweep_delay;
             } else if let Some(will) = self.will.as_ref().filter(|_| delay_seconds == 0)
+                && !has_run_will
                 && !session.server.is_isolated()
                 && run_will(will, None).await.is_ok()
             {
-                return Some(OPERATION_TIMEOUT);
+                // A sweep would run it again after its cell has forgotten the message ID.
+                has_run_will = true;
+                _ = self.store_local_entry(&session, None).await;
             }
         };
         let Some(will) = &self.will else {
@@ -191,7 +212,7 @@ impl Termination {
             Ok(owner) => owner?,
             Err(error) => {
                 // Without a record there is no session, so the will is due (MQTT-3.1.2-8).
-                if error.code != ErrorCode::Conflict {
+                if error.code != ErrorCode::Conflict && !has_run_will {
                     _ = retry_transient(|| async {
                         if session.has_successor() { Ok(()) } else { run_will(will, None).await }
                     })
@@ -203,7 +224,7 @@ impl Termination {
         if delay_seconds > 0 {
             return Some(Duration::from_secs(delay_seconds.into()));
         }
-        if run_will(will, Some(owner)).await.is_ok()
+        if (has_run_will || run_will(will, Some(owner)).await.is_ok())
             && session
                 .get_record()
                 .replace_owner(&owner, &Owner { will_delay_seconds: None, ..owner })

@@ -17,7 +17,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::Instant;
 
 use super::MAX_BLOCKING_TIME;
-use super::resolution::{CallPosition, ResolvedCall};
+use super::resolution::{CallPosition, ResolvedCall, RouteHash};
 use crate::drops::DropReason;
 use crate::epoch::ConnectionEpoch;
 use crate::retry::{compute_retry_delay, is_temporary_failure};
@@ -144,7 +144,7 @@ impl CallQueue {
         &mut self,
         sequences: &std::ops::Range<u64>,
         revision: Revision,
-        build_id: impl Fn(u64) -> MessageId,
+        build_id: impl Fn(RouteHash) -> MessageId,
     ) {
         for pending in self.calls.iter_mut().filter(|pending| sequences.contains(&pending.sequence))
         {

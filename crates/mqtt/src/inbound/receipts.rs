@@ -20,7 +20,7 @@ use rmqtt_codec::v5::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::resolution::convert_to_seconds;
+use super::resolution::{RouteHash, convert_to_seconds};
 use super::{MAX_PENDING_PUBLISHES, hash_content};
 use crate::drops::DropReason;
 use crate::session_store::{ClientKey, EntryKey, RecordWriter, Revision, decode_value};
@@ -34,21 +34,24 @@ const MAX_FAILURE_COUNT: usize = MAX_PENDING_PUBLISHES.get() as usize;
 const MAX_FAILURE_MESSAGE_COUNT: usize = 16;
 const MAX_FAILURE_MESSAGE_BYTES: usize = 256;
 
-/// This format is stored.
+/// An entry of the record holds it, and then an `Option<Failure>`, which release 0.4.0 lacks.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Receipt {
     content_hash: u32,
     sequence: u64,
     issue_time: SwarmTime,
+    /// True if release 0.4.0 has stored it, whose message IDs depend on the names of routes.
+    #[serde(skip)]
+    is_legacy: bool,
 }
 
 impl Receipt {
     pub fn new(publish: &Publish, sequence: u64, issue_time: SwarmTime) -> Self {
-        Self { content_hash: hash_content(publish), sequence, issue_time }
+        Self { content_hash: hash_content(publish), sequence, issue_time, is_legacy: false }
     }
 }
 
-/// It is stored behind its [`Receipt`], in the same entry.
+/// This format is stored.
 #[derive(Serialize, Deserialize)]
 struct Failure {
     reason_code: u8,
@@ -83,11 +86,15 @@ pub struct Receipts {
 
 impl Receipts {
     pub fn load_receipt(&mut self, packet_id: NonZeroU16, entry: &[u8]) -> Result<(), CellError> {
-        if let Ok((receipt, failure)) = decode_value(entry) {
-            let position = AckPosition::EarlierConnection;
-            self.failures.insert(packet_id, FailedReceipt { receipt, failure, position });
-        } else {
-            self.stored.insert(packet_id, decode_value(entry)?);
+        match decode_value(entry) {
+            Ok((receipt, Some(failure))) => {
+                let position = AckPosition::EarlierConnection;
+                self.failures.insert(packet_id, FailedReceipt { receipt, failure, position });
+            }
+            Ok((receipt, None)) => _ = self.stored.insert(packet_id, receipt),
+            Err(_) => {
+                self.stored.insert(packet_id, Receipt { is_legacy: true, ..decode_value(entry)? });
+            }
         }
         Ok(())
     }
@@ -141,7 +148,11 @@ impl Receipts {
             _ => {
                 self.failures.remove(&packet_id);
                 self.stored.insert(packet_id, receipt);
-                (receipt, record.put_entry(EntryKey::Receipt(packet_id), &receipt))
+                let key = EntryKey::Receipt(packet_id);
+                match receipt.is_legacy {
+                    true => (receipt, record.put_entry(key, &receipt)),
+                    false => (receipt, record.put_entry(key, &(receipt, None::<Failure>))),
+                }
             }
         }
     }
@@ -158,7 +169,7 @@ impl Receipts {
         let message_end = reason.message.floor_char_boundary(MAX_FAILURE_MESSAGE_BYTES);
         let message = reason.message[..if has_room { message_end } else { 0 }].into();
         let failure = Failure { reason_code: reason.code.into(), message };
-        let revision = record.put_entry(EntryKey::Receipt(packet_id), &(receipt, &failure));
+        let revision = record.put_entry(EntryKey::Receipt(packet_id), &(receipt, Some(&failure)));
         self.stored.remove(&packet_id);
         let position = AckPosition::Unsent;
         self.failures.insert(packet_id, FailedReceipt { receipt, failure, position });
@@ -196,8 +207,9 @@ impl Receipts {
         &self,
         receipt: Receipt,
         client_key: ClientKey,
-        route_hash: u64,
+        route_hash: RouteHash,
     ) -> MessageId {
+        let route_hash = if receipt.is_legacy { route_hash.by_name } else { route_hash.by_effect };
         let released = self.completions.iter().filter_map(|(.., receipt)| receipt.as_ref());
         let oldest_sequence = self
             .stored

@@ -28,8 +28,16 @@ pub type RouteResults<T> = SmallVec<[Result<T, DropReason>; 1]>;
 pub struct ResolvedCall {
     /// Its `original_id` is the message ID that the device supplied.
     pub request: Request,
-    /// Distinguishes the calls of one publish.
-    pub route_hash: u64,
+    pub route_hash: RouteHash,
+}
+
+/// Distinguishes the calls of one publish to one cell.
+#[derive(Clone, Copy)]
+pub struct RouteHash {
+    /// Of the method and the field, so that it survives a change of the route's name.
+    pub by_effect: u64,
+    /// For the receipts of release 0.4.0.
+    pub by_name: u64,
 }
 
 /// The position of a call among its connection's unanswered calls to the same cell.
@@ -151,15 +159,23 @@ fn match_routes(
     catalog: &Catalog,
     publish: &Publish,
     called_routes: Option<&RouteTable>,
-) -> RouteResults<(Call, u64)> {
+) -> RouteResults<(Call, RouteHash)> {
     if is_empty_retained(publish) {
         let message = "an empty retained publish only clears a retained message";
         return [Err(DropReason::new("empty_retained", message))].into();
     }
     let routes = server.get_routes();
+    let mut effects = SmallVec::<[(CellName, u64); 1]>::new();
     let build_result = |(route, captures): (&CompiledRoute, Captures)| {
-        let route_hash = xxh3_64(route.name.as_deref().unwrap_or_default().as_bytes());
-        Ok((build_route_call(catalog, publish, route, &captures)?, route_hash))
+        let call = build_route_call(catalog, publish, route, &captures)?;
+        let field = route.definition.field.as_deref().unwrap_or_default();
+        let mut by_effect = xxh3_64_with_seed(field.as_bytes(), xxh3_64(call.method.as_bytes()));
+        while effects.iter().any(|(cell, hash)| (cell, *hash) == (&call.cell, by_effect)) {
+            by_effect = by_effect.wrapping_add(1);
+        }
+        effects.push((call.cell.clone(), by_effect));
+        let by_name = xxh3_64(route.name.as_deref().unwrap_or_default().as_bytes());
+        Ok((call, RouteHash { by_effect, by_name }))
     };
     let is_uncalled = |(route, _): &(&CompiledRoute, Captures)| {
         called_routes.is_none_or(|table| {

@@ -36,7 +36,7 @@ pub struct LocalWill {
     pub epoch: ConnectionEpoch,
     pub is_clean_start: bool,
     pub expiry_seconds: u32,
-    /// The delay in seconds, and the encoded will. `None` after a DISCONNECT.
+    /// The delay in seconds, and the encoded will. `None` once it is discarded or has run.
     pub will: Option<(u32, Bytes)>,
 }
 
@@ -53,9 +53,10 @@ struct Entries {
 }
 
 impl Entries {
-    /// Keeps the entry of a later connection instead.
+    /// An entry without a will does not replace that of a later connection.
     fn insert_entry(&mut self, entry: LocalWill) {
-        if self.by_client.get(&entry.client_key).is_none_or(|other| other.epoch <= entry.epoch) {
+        let other = self.by_client.get(&entry.client_key);
+        if entry.will.is_some() || other.is_none_or(|other| other.epoch <= entry.epoch) {
             self.byte_count += entry.count_bytes();
             let replaced = self.by_client.insert(entry.client_key, entry);
             self.byte_count -= replaced.map_or(0, |entry| entry.count_bytes());
@@ -116,7 +117,7 @@ impl LocalWills {
         }
     }
 
-    /// Call [`Self::wait_until_loaded`] first.
+    /// Includes the previous process's entries only after [`Self::wait_until_loaded`].
     pub fn contains_client(&self, client_key: ClientKey) -> bool {
         self.entries.lock().by_client.contains_key(&client_key)
     }
@@ -138,7 +139,9 @@ pub async fn persist_local_wills(server: Arc<MqttServer>) {
     };
     let entries = content.and_then(|content| decode_value::<Vec<LocalWill>>(&content).ok());
     for entry in entries.into_iter().flatten() {
-        wills.entries.lock().insert_entry(entry.clone());
+        if !wills.contains_client(entry.client_key) {
+            wills.entries.lock().insert_entry(entry.clone());
+        }
         tokio::spawn(recover_entry(server.clone(), entry));
     }
     let (mut revisions, mut durable_revision) = (wills.revision.subscribe(), 0);
@@ -183,6 +186,10 @@ async fn write_owner(server: &MqttServer, entry: &LocalWill) -> Result<(), CellE
             Owner { will_delay_seconds: None, ..own }
         }
         Some(other) if other.epoch >= entry.epoch => return Ok(()),
+        // A restart of all nodes can set the swarm clock back, and with it the epochs.
+        Some(other) if other.disconnect_time.is_none() && other.is_process_alive(server) => {
+            return Ok(());
+        }
         _ => {
             let clock = server.control.node().read_clock();
             let resumed =

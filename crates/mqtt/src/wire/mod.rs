@@ -113,6 +113,8 @@ pub struct PacketStream {
     stream: Box<dyn ByteStream>,
     codec: Codec,
     is_bridge: bool,
+    /// The client's Maximum Packet Size.
+    max_packet_bytes: usize,
     received: BytesMut,
     /// The bytes of the current oversized packet that were removed from `received`.
     discarded_bytes: usize,
@@ -128,6 +130,7 @@ impl PacketStream {
             stream: Box::new(stream),
             codec: Codec::Version3(v3::Codec::default()),
             is_bridge: false,
+            max_packet_bytes: usize::MAX,
             received: BytesMut::new(),
             discarded_bytes: 0,
             was_last_read_full: false,
@@ -183,6 +186,7 @@ impl PacketStream {
         };
         if let (Codec::Version5(codec), Some(size)) = (&mut self.codec, connect.max_packet_size) {
             codec.set_max_outbound_size(size.get());
+            self.max_packet_bytes = size.get() as usize;
         }
         Ok(Some(connect)).into()
     }
@@ -232,11 +236,32 @@ impl PacketStream {
     /// which MQTT-3.1.2-25 then requires the server to discard.
     pub fn queue_packet(&mut self, packet: impl Into<Packet>) -> bool {
         self.needs_flush = true;
-        match &mut self.codec {
-            Codec::Version5(codec) => codec.encode(packet.into(), &mut self.unsent).is_ok(),
-            Codec::Version3(codec) => downgrade_packet(packet.into())
+        match (&mut self.codec, packet.into()) {
+            (Codec::Version5(_), Packet::Publish(publish))
+                if self.max_packet_bytes < usize::MAX =>
+            {
+                self.queue_limited_publish(*publish)
+            }
+            (Codec::Version5(codec), packet) => codec.encode(packet, &mut self.unsent).is_ok(),
+            (Codec::Version3(codec), packet) => downgrade_packet(packet)
                 .is_some_and(|packet| codec.encode(packet, &mut self.unsent).is_ok()),
         }
+    }
+
+    /// Omits user properties, from the first on, until `publish` fits. The codec's own limit would
+    /// also refuse a packet that fits only with a short fixed header.
+    fn queue_limited_publish(&mut self, mut publish: Publish) -> bool {
+        let start = self.unsent.len();
+        while v5::Codec::default().encode(publish.clone().into(), &mut self.unsent).is_err()
+            || self.unsent.len() - start > self.max_packet_bytes
+        {
+            self.unsent.truncate(start);
+            match publish.properties.as_mut().map(|properties| &mut properties.user_properties) {
+                Some(properties) if !properties.is_empty() => _ = properties.remove(0),
+                _ => return false,
+            }
+        }
+        true
     }
 
     pub fn count_unsent_bytes(&self) -> usize {
