@@ -21,6 +21,8 @@ pub(crate) const RANK_DELAY: Duration = Duration::from_millis(700);
 const MAX_CONCURRENT_TAKEOVERS: usize = 48;
 /// Keeps the scans for cells to take over below 3% of a board's CPU.
 const SCAN_INTERVAL_PER_REPLICA: Duration = Duration::from_micros(70);
+/// The same at 20%, for a scan that follows the failure of a further peer.
+const URGENT_SCAN_INTERVAL_PER_REPLICA: Duration = Duration::from_micros(10);
 
 #[derive(Default)]
 pub(crate) struct Takeovers {
@@ -29,24 +31,34 @@ pub(crate) struct Takeovers {
     /// The most urgent cell is last.
     queued_cells: Vec<CellId>,
     running_cells: Vec<CellId>,
-    next_scan_at: Timestamp,
+    scanned_at: Option<Timestamp>,
+    /// True if a peer has failed since the last scan. Its timers must not wait for `queued_cells`.
+    has_new_failure: bool,
 }
 
 impl Takeovers {
     pub fn record_failed_peer(&mut self, peer: ReplicaId, now: Timestamp) {
+        self.has_new_failure |= !self.failure_times.contains_key(&peer);
         self.failure_times.entry(peer).or_insert(now);
     }
 
     /// Queues the failed peers' cells for which it is this node's turn, those with timers or sends
     /// first. Takes time linear in the number of replicas while there are such peers.
     pub fn queue_cells(&mut self, context: &Context, replicas: &ReplicaTable) {
+        let interval = if self.has_new_failure {
+            URGENT_SCAN_INTERVAL_PER_REPLICA
+        } else {
+            SCAN_INTERVAL_PER_REPLICA
+        };
         if self.failure_times.is_empty()
-            || !self.queued_cells.is_empty()
-            || context.now < self.next_scan_at
+            || !(self.queued_cells.is_empty() || self.has_new_failure)
+            || self
+                .scanned_at
+                .is_some_and(|time| context.now - time < interval * replicas.iter().len() as u32)
         {
             return;
         }
-        self.next_scan_at = context.now + SCAN_INTERVAL_PER_REPLICA * replicas.iter().len() as u32;
+        (self.scanned_at, self.has_new_failure) = (Some(context.now), false);
         let failure_times = std::mem::take(&mut self.failure_times);
         let mut due_cells = Vec::new();
         for replica in replicas.iter() {

@@ -1,6 +1,7 @@
 //! Takeover without a request, and the resignation of a host that cannot run handlers.
 
-use cellswarm_protocol::{Message, RegisterMessage};
+use cellswarm_protocol::{Message, Protocol, RegisterMessage, Settings};
+use cellswarm_types::{CellName, PeerStatus, RecordHeader, StoredCell};
 
 use crate::cluster::*;
 
@@ -155,4 +156,41 @@ fn invited_member_that_lacks_the_last_change_does_not_stop_the_cell() {
         (cluster.get_record(1).unwrap().0.promised, ballot.proposer),
         (ballot, get_replica(1))
     );
+}
+
+/// Restarts `node` with 100,000 further idle replicas, which are copies of the records of `cells`.
+fn add_idle_replicas(cluster: &mut ScriptedCluster, node: usize, cells: [&str; 2]) {
+    let TestNode { protocol, environment, .. } = &mut cluster.nodes[node];
+    let stored = environment.replay_log();
+    let idle_records = (0..100_000).map(|index| {
+        let StoredCell::Record(header) = &stored[&CellName::compute_id(cells[index % 2])].0 else {
+            panic!("node {node} has no record of {}", cells[index % 2]);
+        };
+        let name = CellName::new("idle", &index.to_string()).unwrap();
+        (name.id(), StoredCell::Record(RecordHeader { name, ..header.clone() }))
+    });
+    let records = stored.iter().map(|(&cell, (record, _))| (cell, record.clone()));
+    *protocol =
+        Protocol::new(Settings::new(get_replica(node), 5, 1, 1, 1), records.chain(idle_records));
+}
+
+/// The boards of a strip fail together, and are reported one after the other.
+#[test]
+fn timer_of_a_second_failed_host_is_not_delayed_by_a_large_replica_table() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    for node in &mut cluster.nodes {
+        let target = [1, 0, 2, 3, 4].map(get_replica).into();
+        node.environment.cell_targets.insert(CellName::compute_id(OTHER_CELL), target);
+    }
+    let response = cluster.execute_request(1, create_call(OTHER_CELL, "append", "a")).unwrap();
+    assert_eq!(response.host, get_replica(1));
+    cluster.run_for(100);
+    (2..5).for_each(|node| add_idle_replicas(&mut cluster, node, [CELL, OTHER_CELL]));
+    cluster.execute_request(1, create_call(OTHER_CELL, "schedule", "")).unwrap();
+    (0..2).for_each(|node| cluster.nodes[node].is_running = false);
+    for node in 0..2 {
+        cluster.set_status(node, PeerStatus::Down);
+        cluster.run_for(1200);
+    }
+    assert_eq!(cluster.sum_statistic(|statistics| statistics.timer_firings_total), 1);
 }
