@@ -307,8 +307,9 @@ fn fault_29_calls_to_failed_hosts_leave_a_binary_connection_to_others() {
         let load = start_load(healthy_cells, 200);
         sleep_seconds(3).await;
         let (reads, flood_reads) = tokio::join!(load.stop_sending(), flood.stop_sending());
-        let error_count = reads.iter().filter_map(|read| read.code).count();
-        assert_eq!(error_count, 0, "errors among {} calls", reads.len());
+        let errors =
+            Vec::from_iter(reads.iter().filter_map(|read| Some((read.code?, read.duration))));
+        assert_eq!(errors, [], "errors among {} calls", reads.len());
         assert_flood_is_unavailable(&flood_reads);
         Ok(())
     });

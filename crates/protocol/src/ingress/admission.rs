@@ -262,7 +262,8 @@ impl Ingress {
         counter: u64,
     ) {
         let Some(pending) = self.pending.get(&counter) else { return };
-        let has_room_for_backlog = self.has_room_for_backlog(context, pending);
+        let has_room_for_backlog = self.has_room_for_backlog(context, pending)
+            || self.has_reserve_in_backlog(context, replicas, pending.cell);
         let call = OfferedCall { cell: pending.cell, sender: pending.sender };
         let needs_room = match pending.submission.caller {
             Caller::Client(_, OverloadPolicy::Refuse) => true,
@@ -271,7 +272,10 @@ impl Ingress {
             }
             _ => false,
         };
-        if pending.class == WorkClass::New && needs_room && !self.has_room_for_call(context, call) {
+        if pending.class == WorkClass::New
+            && needs_room
+            && !self.has_room_for_call(context, replicas, call)
+        {
             return self.refuse_request(context, replicas, counter);
         }
         let (now, cell, admission) = (context.now, pending.cell, &mut self.admission);

@@ -203,6 +203,13 @@ impl Ingress {
         let memory_bytes = if is_admitted { 0 } else { get_request_bytes(&submission.request) };
         let is_reduced = context.node.memory.is_under_pressure && class == WorkClass::New;
         if !is_admitted
+            && self.is_committed_backlog_full(class)
+            && self.lacks_majority(context, replicas, cell)
+        {
+            let result = Err(create_no_majority_error());
+            return self.deliver_result(context, replicas, submission.caller, cell, result);
+        }
+        if !is_admitted
             && !self.memory.get_pool(class).try_take_amount(cell, memory_bytes, is_reduced)
         {
             let error =

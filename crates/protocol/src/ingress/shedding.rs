@@ -113,7 +113,7 @@ impl Ingress {
             if self.is_exempt_from_screening(context, replicas, call.cell) {
                 return true;
             }
-            let has_room = self.has_room_for_call(context, call);
+            let has_room = self.has_room_for_call(context, replicas, call);
             if has_room {
                 let shedder = &mut self.admission.shedder;
                 *shedder.screened_counts.entry(call.cell).or_default() += 1;
@@ -146,7 +146,12 @@ impl Ingress {
             && self.lacks_majority(context, replicas, cell)
     }
 
-    pub(super) fn has_room_for_call(&self, context: &Context, call: OfferedCall) -> bool {
+    pub(super) fn has_room_for_call(
+        &self,
+        context: &Context,
+        replicas: &ReplicaTable,
+        call: OfferedCall,
+    ) -> bool {
         let (admission, shedder) = (&self.admission, &self.admission.shedder);
         let flow = admission.get_flow(call.cell);
         let queue = flow.map(Flow::get_arrival_queue);
@@ -156,7 +161,10 @@ impl Ingress {
         let is_overdue = queue
             .and_then(|queue| queue.front())
             .is_some_and(|first| context.now - first.arrived_at > max_wait);
-        if is_stalled && !self.has_room_in_backlog(context, OverloadPolicy::Refuse, 0) {
+        if is_stalled
+            && !self.has_room_in_backlog(context, OverloadPolicy::Refuse, 0)
+            && !self.has_reserve_in_backlog(context, replicas, call.cell)
+        {
             return false;
         } else if !shedder.is_shedding() {
             return !(is_overdue && is_limited);

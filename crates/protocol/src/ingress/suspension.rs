@@ -28,6 +28,7 @@ const MIN_RESUMED_REQUESTS: usize = 8;
 const SUBSCRIPTION_READ_USAGE: u32 = 3;
 /// A resumed request counts against that limit for this long at most.
 const RESUMPTION_TIMEOUT: Duration = Duration::from_millis(200);
+const RESERVED_BACKLOG_PER_CELL: usize = 16;
 const RETRY_DELAY_MS: u32 = 800;
 
 /// Replaces `overloaded` for a cell without a reachable majority.
@@ -143,6 +144,28 @@ impl Ingress {
             || self.has_room_in_backlog(context, pending.get_policy(), pending.memory_bytes)
     }
 
+    /// True if `class` is committed work, and may not wait for a cell without a majority. Its caller
+    /// repeats it, and the other half of its memory stays with the cells that answer.
+    pub(super) fn is_committed_backlog_full(&self, class: WorkClass) -> bool {
+        class == WorkClass::Committed && self.memory.is_committed_pool_half_full()
+    }
+
+    /// True if a call to `cell` may exceed a backlog that the cells without a majority have filled.
+    /// Otherwise each short delay of a healthy cell would cause refusals during a partition.
+    pub(super) fn has_reserve_in_backlog(
+        &self,
+        context: &Context,
+        replicas: &ReplicaTable,
+        cell: CellId,
+    ) -> bool {
+        !self.suspended.is_empty()
+            && self
+                .counters_by_cell
+                .get(&cell)
+                .is_none_or(|counters| counters.len() <= RESERVED_BACKLOG_PER_CELL)
+            && !self.lacks_majority(context, replicas, cell)
+    }
+
     /// `own_bytes` is the memory that the request has already taken.
     pub(super) fn has_room_in_backlog(
         &self,
@@ -164,7 +187,9 @@ impl Ingress {
         members: ReplicaSet,
     ) {
         let Some(pending) = self.pending.get(&counter) else { return };
-        if !self.has_room_for_backlog(context, pending) {
+        if !self.has_room_for_backlog(context, pending)
+            || pending.memory_bytes > 0 && self.is_committed_backlog_full(pending.class)
+        {
             let error = match pending.open_copy_count {
                 0 => create_no_majority_error(),
                 _ => ErrorCode::Unavailable.with_message(format!(

@@ -83,6 +83,10 @@ impl RequestMemory {
         self.new.used
     }
 
+    pub fn is_committed_pool_half_full(&self) -> bool {
+        self.committed.is_half_full(false)
+    }
+
     pub fn get_pool(&mut self, class: WorkClass) -> &mut SharedPool {
         if class <= WorkClass::Committed { &mut self.committed } else { &mut self.new }
     }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use cellswarm_protocol::{Message, OfferedCall, OverloadPolicy};
-use cellswarm_types::{CellName, ErrorCode};
+use cellswarm_types::{CellName, CellSend, ErrorCode, codec};
 
 use crate::cluster::*;
 
@@ -106,5 +106,64 @@ fn flood_of_cells_without_a_majority_is_refused_as_unavailable() {
         let results = Vec::from_iter(results.into_values().map(get_text));
         let other_results = results.iter().filter(|&result| *result != Err(ErrorCode::Unavailable));
         assert_eq!((results.len(), other_results.count()), (6000, 0), "{policy:?}");
+    }
+}
+
+/// Gives 100 cells the nodes 5 to 9, and stops three of those. Returns the names of the cells.
+fn create_cells_without_a_majority(cluster: &mut ScriptedCluster) -> Vec<String> {
+    let names = Vec::from_iter((0..100).map(|index| format!("test/{index}")));
+    for name in &names {
+        for node in &mut cluster.nodes {
+            let target = (5..10).map(get_replica).collect();
+            node.environment.cell_targets.insert(CellName::compute_id(name), target);
+        }
+        cluster.execute_request(0, create_call(name, "append", "")).unwrap();
+    }
+    cluster.nodes[6..9].iter_mut().for_each(|node| node.is_running = false);
+    names
+}
+
+#[test]
+fn backlog_of_cells_without_a_majority_does_not_refuse_calls_to_a_delayed_cell() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let names = create_cells_without_a_majority(&mut cluster);
+    for name in names.iter().cycle().take(3000) {
+        cluster.submit_request(INGRESS, create_call(name, "get", ""));
+        cluster.run_for(1);
+    }
+    cluster.set_filter(|_, _, message| match message {
+        Message::Request(forwarded) if forwarded.request.cell.as_str() == CELL => Action::Delay,
+        _ => Action::Deliver,
+    });
+    let handles = Vec::from_iter((0..6).map(|_| {
+        cluster.run_for(100);
+        cluster.submit_request(INGRESS, create_call(CELL, "get", ""))
+    }));
+    cluster.isolate_nodes(&[]);
+    for handle in handles {
+        assert_eq!(get_text(cluster.wait_for_result(handle)).as_deref(), Ok("a"));
+    }
+}
+
+#[test]
+fn sends_to_cells_without_a_majority_leave_memory_to_other_sends() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let names = create_cells_without_a_majority(&mut cluster);
+    let encode_sends = |names: &[String], byte_count| {
+        let sends = names.iter().map(|name| {
+            CellSend::new(name.parse().unwrap(), "append", vec![b'x'; byte_count].into())
+        });
+        codec::encode(&Vec::from_iter(sends))
+    };
+    for index in 0..20 {
+        let call = create_call(&format!("test/source-{index}"), "send", encode_sends(&names, 1000));
+        cluster.execute_request(0, call).unwrap();
+    }
+    cluster.run_for(7000);
+    for send_count in 1..=3 {
+        cluster.call(0, "send", encode_sends(&[OTHER_CELL.to_owned()], 4000)).unwrap();
+        cluster.run_for(500);
+        let text = get_text(cluster.execute_request(1, create_call(OTHER_CELL, "get", "")));
+        assert_eq!(text.map(|text| text.len()), Ok(4000 * send_count));
     }
 }
