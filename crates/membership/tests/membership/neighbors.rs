@@ -93,6 +93,38 @@ fn targets_fit_the_caps_of_random_topologies() {
     }
 }
 
+/// Returns one count for each of 200 failures of a random 5% of the members.
+fn count_cells_without_a_majority(targets: &[ReplicaSet], member_count: usize) -> Vec<usize> {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(0);
+    Vec::from_iter((0..200).map(|_| {
+        let mut is_down = vec![false; member_count];
+        rand::seq::index::sample(&mut rng, member_count, member_count / 20)
+            .iter()
+            .for_each(|index| is_down[index] = true);
+        let is_lost = |target: &&ReplicaSet| {
+            target.iter().filter(|replica| is_down[replica.0 as usize]).count() > 2
+        };
+        targets.iter().filter(is_lost).count()
+    }))
+}
+
+#[test]
+#[should_panic(expected = "known issue: neighbors concentrate the loss of majorities")]
+fn known_issue_neighbors_raise_the_worst_loss_of_majorities() {
+    let members = create_site(300);
+    let placements = [Placement::new(&members, 5), Placement::without_neighbors(&members, 5)];
+    let [with_neighbors, without_neighbors] = placements.map(|placement| {
+        let targets =
+            Vec::from_iter(list_cells(50_000).map(|cell| placement.select_replicas(cell)));
+        count_cells_without_a_majority(&targets, members.len()).into_iter().max().unwrap()
+    });
+    assert!(without_neighbors > 0);
+    assert!(
+        with_neighbors <= 2 * without_neighbors,
+        "known issue: neighbors concentrate the loss of majorities: {with_neighbors} cells instead of {without_neighbors}"
+    );
+}
+
 #[test]
 #[ignore = "prints measurements"]
 fn measure_neighbors() {
@@ -116,17 +148,7 @@ fn measure_neighbors() {
         let moves = [&members[1..], &members[strip_size..], &grown_members]
             .map(|changed| count_moved_replicas(&targets, &list_targets(changed, 50_000)));
         let hosts = [0, strip_size].map(|down_count| measure_hosts(&targets, count, down_count));
-        let mut rng = Xoshiro256PlusPlus::seed_from_u64(0);
-        let lost_counts = Vec::from_iter((0..200).map(|_| {
-            let mut is_down = vec![false; count];
-            rand::seq::index::sample(&mut rng, count, count / 20)
-                .iter()
-                .for_each(|index| is_down[index] = true);
-            let is_lost = |target: &&ReplicaSet| {
-                target.iter().filter(|replica| is_down[replica.0 as usize]).count() > 2
-            };
-            targets.iter().filter(is_lost).count()
-        }));
+        let lost_counts = count_cells_without_a_majority(&targets, count);
         println!(
             "{name}: built in {build_time:.1?}; load {max_load:.2}; peers and host load {hosts:.2?}; \
              moves {moves:?}; cells without a majority: mean {}, max {}",

@@ -249,3 +249,42 @@ fn proxies_refuse_what_a_slow_host_cannot_answer() {
     assert!(refusal_count > 5000 && latencies.len() > 1500, "{} answers", latencies.len());
     assert!(reply_count < latencies.len() * 21 / 20, "{reply_count} replies of the host");
 }
+
+/// The handler takes 2 ms, so the cell can answer 500 messages/s. It is offered 300, as MQTT publishes are.
+#[test]
+#[should_panic(expected = "known issue: the backlog of an outage delays new publishes")]
+fn known_issue_busy_cell_is_late_for_over_5_s_after_an_outage() {
+    const HEAL_TIME_MS: u64 = 8000;
+    const PROBE_TIME_MS: u64 = HEAL_TIME_MS + 5000;
+    let mut cluster = ScriptedCluster::with_active_host();
+    let mut run_count = 0;
+    for time_ms in 0..PROBE_TIME_MS + 250 {
+        cluster.nodes[2..5].iter_mut().for_each(|node| node.is_running = time_ms >= HEAL_TIME_MS);
+        if let index @ 0..3 = time_ms % 10 {
+            let TestNode { protocol, environment, .. } = &mut cluster.nodes[7 + index as usize];
+            let (request, timeout) =
+                (create_call(CELL, "defer", ""), std::time::Duration::from_secs(60));
+            protocol.submit_request(
+                environment,
+                time_ms,
+                request,
+                timeout,
+                cellswarm_protocol::OverloadPolicy::Wait,
+            );
+        }
+        for TestNode { protocol, environment, .. } in
+            cluster.nodes.iter_mut().filter(|_| time_ms % 2 == 0)
+        {
+            for run_id in std::mem::take(&mut environment.deferred_run_ids) {
+                let outcome = cellswarm_types::RunOutcome::new(1, Ok(Default::default()));
+                protocol.handle_run_outcome(environment, run_id, outcome);
+                run_count += 1;
+            }
+        }
+        cluster.run_for(1);
+    }
+    assert!(run_count > 1500, "the cell has run only {run_count} messages since the heal");
+    let result = cluster.nodes[7].environment.results.get(&PROBE_TIME_MS);
+    assert!(result.is_none_or(Result::is_ok), "{result:?}");
+    assert!(result.is_some(), "known issue: the backlog of an outage delays new publishes");
+}

@@ -1,0 +1,35 @@
+# K37: a hot cell is late for up to 20 s after a heal
+
+## Status
+
+Open.
+
+## Found by
+
+The site testbed's `hot-cell-site` with `ballot-fight` or `three-way-partition`.
+
+## Symptom
+
+In one run of fe338ba on 120 boards, `ballot-fight` failed 3 of 31 checks. After 8 s without a majority, the cell had its rate back in 1 s, but its messages were late for 12 s,
+and 609 failed later than 5 s after the heal. The check reports 20.25 s, because the next fault followed. `three-way-partition` passed in the same session, with 2 s.
+
+## Cause
+
+A traced publish waited 5.8 s for a credit at its ingress, and then 4 s in its proxy's queue. The host ran each request within 100 ms of its arrival.
+Its link was full, with a send delay of 80 to 160 ms, and it answered about 3,400 messages/s. The outage had left about 16,000 publishes, which must keep their order and cannot be refused.
+With 2,000 new ones a second, they drain in 12 s. A request that reaches its deadline meanwhile ends as `unavailable`, although the cell has its majority.
+
+Saturation alone did not cause that error for clients: 400 senders that offered 20,000/s for 30 s got 4,764 answers a second and only `overloaded`, and the backlog was gone 2 s after the load.
+That run had one method, and the original one had several.
+
+## Fix
+
+None. The backlog drains faster only if a message costs fewer bytes or less CPU time.
+
+## Cost
+
+None.
+
+## Test
+
+`known_issue_busy_cell_is_late_for_over_5_s_after_an_outage` (scripted) has the same ratio of load to capacity, with a slow handler in place of the link.
