@@ -7,10 +7,12 @@ import socketserver
 import subprocess
 import threading
 import time
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
 from dev_cluster import BINARY
+from known_issues import check_known_issue, known_issue
 from support import wait_until
 
 FARM_SOURCE = """export const readOnly = ["getCounts"];
@@ -187,3 +189,18 @@ def test_errors_shows_the_reason_in_a_message_of_several_lines(start_swarm):
     swarm.send_request("POST", "/v1/cells/doser/a/validate")
     command = [BINARY, "errors", "--url", swarm.nodes[0]["url"], "--token", swarm.token]
     wait_until(lambda: b"too_big" in subprocess.check_output(command))
+
+
+@known_issue("`reboot --expect-version` cannot tell two builds of one release apart")
+def test_known_issue_nodes_of_two_builds_report_different_versions(start_swarm, tmp_path):
+    swarm, other_binary = start_swarm(), tmp_path / "cellswarm"
+    other_binary.write_bytes(Path(BINARY).read_bytes() + b"another build")
+    other_binary.chmod(0o700)
+    first, second = swarm.nodes[:2]
+    swarm.kill_nodes([first])
+    first["command"][0] = str(other_binary)
+    swarm.restart_nodes([first])
+    wait_until(lambda: get_activity(swarm, first).get("boot_count") == 2)
+    wait_until(lambda: get_activity(swarm, second))
+    versions = [get_activity(swarm, node)["software_version"] for node in (first, second)]
+    check_known_issue(versions[0] != versions[1], f"both builds report {versions[0]}")
