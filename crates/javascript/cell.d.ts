@@ -62,7 +62,7 @@ interface CellSendOptions {
   onReply?: string;
   /** The method of this cell that receives a `CellSendError` if the message has no effect. */
   onError?: string;
-  /** The message never takes effect later than this. */
+  /** The message has no effect unless its run ends, and its commit starts, within this time. */
   expiresInMs?: number;
 }
 

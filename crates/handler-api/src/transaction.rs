@@ -198,9 +198,9 @@ impl Transaction {
         ))
     }
 
-    /// True for a read-only invocation, which discards the effects of the migration hook.
+    /// True for a read-only invocation or method, which discards the effects of the migration hook.
     pub fn discards_writes(&self) -> bool {
-        self.invocation.is_read_only
+        self.invocation.is_read_only || self.is_read_only
     }
 
     pub fn finish(self, result: Result<(), CellError>) -> RunOutcome {
@@ -234,6 +234,7 @@ impl Transaction {
             result,
             log_lines: self.log_lines,
             has_read_time: self.has_read_time,
+            is_read_only: self.is_read_only,
         };
         (outcome, (has_successor && !self.state.has_writes()).then_some(self.state))
     }

@@ -96,7 +96,8 @@ pub struct Settings {
     pub seed: u64,
     /// The memory budget for the values of hosted cells.
     pub value_cache_bytes: usize,
-    /// The size of a cell's inbox from which the sends of further sources wait for an eviction.
+    /// The size of a cell's inbox from which sources with many stored outcomes wait for an eviction.
+    /// Other sources may fill it to four times this size.
     pub max_inbox_bytes: usize,
     /// The number of ingresses from which a busy cell uses proxies. With 0, every cell does.
     pub hot_ingress_count: u32,

@@ -52,7 +52,7 @@ impl<'a> SendOptions<'a> {
         Self { on_error: Some(method), ..self }
     }
 
-    /// The message never takes effect later than `lifetime` after this run.
+    /// The message has no effect unless its run ends, and its commit starts, within `lifetime` of this run.
     pub fn with_expiry(self, lifetime: Duration) -> Self {
         Self { expires_in_ms: Some(convert_to_ms(lifetime)), ..self }
     }

@@ -264,6 +264,9 @@ pub struct EventBatch {
     /// The one-shot commands that `events` omits because they had expired, without their payloads.
     /// Empty for a reader with [`CurrentValues::Never`].
     pub expired_commands: Vec<Event>,
+    /// The highest token of an ended value that the cell has evicted. Any one-shot command with a
+    /// lower token may have been cancelled. Only a read of the cell sets it.
+    pub cancellation_horizon: FencingToken,
     /// Set if the reader has missed events that are no longer stored. None of them has a higher
     /// token. Members of `events` may have lower ones, because each name has its own share of storage.
     pub gap: Option<FencingToken>,
@@ -289,6 +292,7 @@ impl EventBatch {
             current_values: None,
             ended_values: Vec::new(),
             expired_commands: Vec::new(),
+            cancellation_horizon: FencingToken::default(),
             gap: None,
             cursor,
         }

@@ -123,12 +123,20 @@ pub struct RunOutcome {
     /// True if the handler may have read `Invocation::calendar`, which must then be stored. An error
     /// or a log line can show the time too.
     pub has_read_time: bool,
+    /// True if the method has started as a read-only one. Its only effect is then its reply.
+    pub is_read_only: bool,
 }
 
 impl RunOutcome {
     /// Returns the outcome of a run that has neither logged nor read the time.
     pub fn new(deployment: DeploymentNumber, result: Result<Effects, CellError>) -> Self {
-        Self { deployment, result, log_lines: Vec::new(), has_read_time: false }
+        Self {
+            deployment,
+            result,
+            log_lines: Vec::new(),
+            has_read_time: false,
+            is_read_only: false,
+        }
     }
 
     pub fn estimate_memory_bytes(&self) -> usize {

@@ -57,8 +57,7 @@ impl Transaction<'_> {
     /// this node is still measuring the outage before its start.
     pub(super) fn update_current_values(&mut self) -> Result<(), CellError> {
         let is_clock_starting = !self.is_clock_ready();
-        let may_end =
-            |entry| Event::is_legacy_entry(entry) || self.has_event_expired(&decode_event(entry));
+        let may_end = |entry| self.has_event_expired(&decode_event(entry));
         if is_clock_starting
             && self.value[Section::LatestEvents].iter().any(|(_, entry)| may_end(entry))
         {
@@ -99,12 +98,15 @@ impl Transaction<'_> {
             self.set(Section::Metadata, &build_ended_value_key(&oldest.name), None);
             // No reader could tell any more whether it has cancelled them.
             self.drop_events_before(&EVENTS, oldest.token);
+            let horizon = oldest.token.max(self.get_metadata(MetadataKey::CancellationHorizon));
+            self.set_metadata(MetadataKey::CancellationHorizon, horizon);
         }
     }
 
     /// In token order.
     pub(super) fn list_current_values(&self) -> Vec<Event> {
         let entries = self.value[Section::LatestEvents].iter();
+        let entries = entries.filter(|(_, entry)| !self.is_withheld_entry(entry));
         let mut events: Vec<_> = entries.map(|(_, entry)| decode_event(entry)).collect();
         events.sort_by_key(|event| event.token);
         events

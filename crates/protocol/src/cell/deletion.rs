@@ -24,7 +24,7 @@ impl Transaction<'_> {
             self.require_no_obligations()?;
         }
         self.clear_section(Section::State);
-        self.clear_section(Section::Timers);
+        self.clear_timers();
         self.clear_events();
         self.clear_errors();
         self.put_encoded(Section::Metadata, &MARKER_KEY, &0u32);

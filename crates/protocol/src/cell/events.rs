@@ -15,8 +15,8 @@ use cellswarm_types::{
     get_generation_start,
 };
 
-use super::Transaction;
 use super::event_buffer::{EVENTS, EventBuffer, LOGS, build_token_key};
+use super::{MetadataKey, Transaction};
 use crate::subscription::Segment;
 
 pub(super) fn decode_event(entry: &[u8]) -> Event {
@@ -123,6 +123,7 @@ impl Transaction<'_> {
                 current_values: includes_current_values.then(|| self.list_current_values()),
                 ended_values: ended_values.collect(),
                 expired_commands,
+                cancellation_horizon: self.get_metadata(MetadataKey::CancellationHorizon),
                 gap,
                 cursor: start.get_cursor_at(self.base_version),
             },

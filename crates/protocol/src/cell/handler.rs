@@ -4,6 +4,7 @@ use bytes::Bytes;
 use cellswarm_types::{CellError, DeploymentNumber, Invocation, RunOutcome, Section};
 
 use super::outbox_quota::RunKind;
+use super::timers::Footprint;
 use super::{MetadataKey, Transaction};
 
 /// Error messages are stored in replies and events, so they are truncated to this length.
@@ -56,25 +57,32 @@ impl Transaction<'_> {
         if outcome.has_read_time {
             self.store_calendar_floor(is_read_only);
         }
+        // Only the code knows whether the method of a send, a timer or a callback is read-only.
+        if outcome.is_read_only && !is_read_only {
+            self.mark_unused_cell_deleted();
+        }
         let effects = outcome.result.map_err(|mut error| {
             error.message.truncate(error.message.floor_char_boundary(MAX_ERROR_MESSAGE_BYTES));
             error
         })?;
-        if is_read_only {
+        if is_read_only || outcome.is_read_only {
             return Ok(effects.reply);
         }
-        let refusals = self.check_outbox_capacity(&effects.sends, kind)?;
+        self.check_outbox_capacity(&effects.sends, kind)?;
+        self.check_failed_callbacks(&effects.sends, kind)?;
         self.check_timer_changes(&effects.timers)?;
         self.reserve_event_capacity(&effects.events)?;
 
+        let footprint = (!effects.timers.is_empty()).then(|| Footprint::from_effects(&effects));
         self.set_metadata(MetadataKey::StateDeployment, outcome.deployment);
         effects.writes.into_iter().for_each(|(key, entry)| self.set(Section::State, &key, entry));
         effects.range_writes.iter().for_each(|write| self.write_range(write));
         effects.state_id.inspect(|&id| self.value[Section::State].set_content_id(id));
         effects.events.into_iter().for_each(|event| self.publish_event(event));
-        std::iter::zip(effects.sends, refusals)
-            .for_each(|(send, error)| self.enqueue_send(send, error));
-        effects.timers.into_iter().for_each(|(name, setting)| self.set_timer(&name, setting));
+        effects.sends.into_iter().for_each(|send| self.enqueue_send(send));
+        for (name, setting) in effects.timers {
+            self.set_timer(&name, setting, footprint.as_ref());
+        }
         Ok(effects.reply)
     }
 }

@@ -43,6 +43,15 @@ impl InboxEntry {
         result.map_err(|(code, message)| code.with_message(message))
     }
 
+    /// Returns the size of the outcomes that remain after `progress`.
+    fn count_outcome_bytes(&self, progress: SourceProgress) -> usize {
+        let pending =
+            self.outcomes.iter().filter(|outcome| outcome.0 >= progress.first_pending_sequence);
+        pending
+            .map(|(_, result)| result.as_ref().map_or_else(|error| error.1.len(), Bytes::len))
+            .sum()
+    }
+
     fn release_outcomes(&mut self, progress: SourceProgress) {
         self.outcomes.retain(|&(sequence, _)| sequence >= progress.first_pending_sequence);
     }
@@ -72,9 +81,8 @@ impl Transaction<'_> {
         if !is_mutation_active("send_omits_backup_number") {
             self.take_snapshot(send.progress.backup);
         }
-        let SendContent { method, payload, catalog_revision, expiry, .. } = &send.content;
-        let is_expired =
-            expiry.is_some_and(|(start, lifetime_ms)| self.clock.has_expired(start, lifetime_ms));
+        let SendContent { method, payload, catalog_revision, .. } = &send.content;
+        let is_expired = self.has_send_expired(send);
         let entry = get_inbox_entry(self.value, send.source.id());
         let has_outcome =
             |sequence| entry.as_ref().is_some_and(|entry| sequence <= entry.highest_sequence);
@@ -90,7 +98,7 @@ impl Transaction<'_> {
             let last_sequence = entry.map_or(0, |entry| entry.highest_sequence);
             return Step::AwaitPredecessor { last_sequence };
         }
-        if let Some(status) = self.check_inbox_admission(send, entry.is_some()) {
+        if let Some(status) = self.check_inbox_admission(send, entry.as_ref()) {
             return Step::Answer(self.create_receipt(status));
         }
         if let Some(result) = self.find_outcome_under_client_id(send) {
@@ -115,6 +123,11 @@ impl Transaction<'_> {
         send: &SendAttempt,
         mut outcome: RunOutcome,
     ) -> Answer {
+        // The run may have waited for a worker, and its outcome for a majority.
+        if self.has_send_expired(send) {
+            return self.record_incoming_send(send, Err(create_expiry_error()));
+        }
+        let (was_deleted, is_read_only) = (is_deleted(self.value), outcome.is_read_only);
         let reply_bytes = outcome.result.as_ref().map_or(0, |effects| effects.reply.len());
         if send.content.needs_reply && reply_bytes > MAX_EFFECT_PAYLOAD_BYTES {
             outcome.result = Err(ErrorCode::TooLarge.with_message(format!(
@@ -129,11 +142,14 @@ impl Transaction<'_> {
             }
             result => {
                 let answer = self.record_incoming_send(send, result.clone());
-                // An error record would make a cell of a misspelt or removed type appear in lists.
-                if let Err(error) = &result
-                    && (error.code != ErrorCode::UnknownType || !is_deleted(self.value))
-                {
+                let Err(error) = &result else { return answer };
+                // An error record would list a cell that is deleted, or that no write was meant for.
+                let creates_cell =
+                    !was_deleted && !is_read_only && error.code != ErrorCode::UnknownType;
+                if creates_cell || !is_deleted(self.value) {
                     self.record_error(ErrorSource::Call, &send.content.method, None, error);
+                } else {
+                    self.count_error(ErrorSource::Call);
                 }
                 answer
             }
@@ -160,16 +176,32 @@ impl Transaction<'_> {
         }
     }
 
-    /// Returns the status of a new send that cannot run now.
-    fn check_inbox_admission(&self, send: &SendAttempt, has_entry: bool) -> Option<SendStatus> {
-        // Only an error lets a further send of a known source grow the inbox.
-        let factor = if has_entry && !send.content.needs_reply { 2 } else { 1 };
-        if self.get_metadata::<usize>(MetadataKey::InboxBytes) >= factor * self.node.max_inbox_bytes
-        {
+    fn has_send_expired(&self, send: &SendAttempt) -> bool {
+        let expiry = send.content.expiry;
+        expiry.is_some_and(|(start, lifetime_ms)| self.clock.has_expired(start, lifetime_ms))
+    }
+
+    /// Returns the status of a new send that cannot run now. `entry` is that of its source.
+    fn check_inbox_admission(
+        &self,
+        send: &SendAttempt,
+        entry: Option<&InboxEntry>,
+    ) -> Option<SendStatus> {
+        // An unavailable source cannot release its outcomes. So the fuller the inbox is, the fewer
+        // one source may hold, and the rest is reserved for the others.
+        let max_bytes = self.node.max_inbox_bytes;
+        let factor = match entry.map_or(0, |entry| entry.count_outcome_bytes(send.progress)) {
+            // Only an error lets such a send store an outcome.
+            0 if !send.content.needs_reply => 8,
+            own_bytes if own_bytes <= max_bytes / 256 => 7,
+            own_bytes if own_bytes <= max_bytes / 16 => 3,
+            _ => 2,
+        };
+        if 2 * self.get_metadata::<usize>(MetadataKey::InboxBytes) >= factor * max_bytes {
             return Some(SendStatus::Deferred);
         }
         let may_be_evicted =
-            !has_entry && send.since < self.get_metadata(MetadataKey::InboxHorizon);
+            entry.is_none() && send.since < self.get_metadata(MetadataKey::InboxHorizon);
         (may_be_evicted && !is_mutation_active("ignore_inbox_horizon"))
             .then_some(SendStatus::NeedsSince)
     }

@@ -5,6 +5,7 @@
 
 pub(crate) mod backup_snapshot;
 pub(crate) mod calendar;
+mod callback_quota;
 mod current_values;
 mod deduplication;
 pub(crate) mod deletion;
@@ -71,6 +72,8 @@ enum MetadataKey {
     DroppedLogTime = 25,
     /// The first byte of the key of an ended value's token. The event's name follows.
     EndedValue = 26,
+    /// The highest token of an evicted ended value.
+    CancellationHorizon = 27,
     /// The first byte of the key of each error record.
     Errors = 16,
     /// The number of keys of [`Section::Senders`] that are blocks of replies.

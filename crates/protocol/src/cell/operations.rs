@@ -135,8 +135,10 @@ impl Transaction<'_> {
         let is_read_only = matches!(request.operation, Operation::Call { is_read_only: true, .. });
         let result = self.apply_outcome(outcome, RunKind::Call, is_read_only);
         match (&request.operation, &result) {
-            // A read stays a read, even if it fails.
-            (_, Err(_)) if is_read_only => self.count_error(ErrorSource::Call),
+            // A read stays a read, even if it fails. An error record would list a deleted cell again.
+            (_, Err(_)) if is_read_only || is_deleted(self.value) => {
+                self.count_error(ErrorSource::Call)
+            }
             (Operation::Call { method, .. }, Err(error)) => {
                 self.record_error(ErrorSource::Call, method, None, error)
             }

@@ -19,9 +19,7 @@ const MAX_PENDING_ACTIVATIONS: usize = 1024;
 /// The creator of a cell normally activates it within this time, and the directory only checks.
 const ACTIVATION_DELAY_MS: u64 = 1000;
 /// Starts the timer name of a callback. No name that a handler can use does.
-const CALLBACK_PREFIX: &str = "$send-";
-/// Above this size of pending callbacks, a send that needs another stays in the outbox.
-const MAX_CALLBACK_BYTES: usize = 128 << 10;
+pub(super) const CALLBACK_PREFIX: &str = "$send-";
 
 /// Entries sort by `sequence`. The destination is part of the key so that scans decode nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,6 +119,11 @@ fn convert_to_json(bytes: &[u8]) -> String {
     }
 }
 
+/// Returns the start of the argument of each callback of a send to `destination`.
+pub(super) fn format_callback_prefix(destination: &CellName) -> String {
+    format!(r#"{{"destination":{},"#, json!(destination))
+}
+
 /// The payload and the reply keep their text, so that no number in them is rounded.
 fn format_callback_argument(
     destination: &CellName,
@@ -133,14 +136,13 @@ fn format_callback_argument(
             format!(r#""error":{},"message":{}"#, json!(error.code), json!(error.message))
         }
     };
-    let (destination, method) = (json!(destination), json!(content.method));
+    let (prefix, method) = (format_callback_prefix(destination), json!(content.method));
     let payload = convert_to_json(&content.payload);
-    format!(r#"{{"destination":{destination},"method":{method},"payload":{payload},{outcome}}}"#)
+    format!(r#"{prefix}"method":{method},"payload":{payload},{outcome}}}"#)
 }
 
 impl Transaction<'_> {
-    /// Stores `send`, or fails it with `refusal`.
-    pub(super) fn enqueue_send(&mut self, send: CellSend, refusal: Option<CellError>) {
+    pub(super) fn enqueue_send(&mut self, send: CellSend) {
         let CellSend { destination, method, payload, on_reply, on_error, expires_in_ms } = send;
         let content = SendContent {
             method,
@@ -151,13 +153,7 @@ impl Transaction<'_> {
             has_client_id: false,
         };
         let send = StoredSend { content, on_reply, on_error };
-        match refusal {
-            None => self.enqueue_entry(destination, OutboxContent::Send(send)),
-            Some(error) => {
-                let sequence = self.allocate_send_sequence();
-                self.report_send_outcome(sequence, &destination, &send, &Err(error));
-            }
-        }
+        self.enqueue_entry(destination, OutboxContent::Send(send));
     }
 
     pub(super) fn enqueue_activation(&mut self, cell: &CellName) -> Result<(), CellError> {
@@ -178,7 +174,9 @@ impl Transaction<'_> {
     pub fn finish_send(&mut self, key: OutboxKey, result: &Result<Bytes, CellError>) -> bool {
         let Some(entry) = get_outbox_entry(self.value, key) else { return true };
         if let Some(send) = entry.content.into_send() {
-            if send.select_callback(result).is_some() && !self.has_callback_capacity() {
+            if let Some(method) = send.select_callback(result)
+                && !self.has_callback_capacity(&entry.destination, method)
+            {
                 return false;
             }
             self.report_send_outcome(key.sequence, &entry.destination, &send, result);
@@ -193,13 +191,6 @@ impl Transaction<'_> {
             .find(|key| key.destination == destination)
             .map_or_else(|| self.get_next_send_sequence(), |key| key.sequence);
         SourceProgress { first_pending_sequence, backup: self.get_backup_number() }
-    }
-
-    pub(super) fn has_callback_capacity(&self) -> bool {
-        let timers = &self.value[Section::Timers];
-        let callbacks = timers.scan_prefix(CALLBACK_PREFIX.as_bytes());
-        timers.byte_count() < MAX_CALLBACK_BYTES
-            || callbacks.map(|(_, timer)| timer.len()).sum::<usize>() < MAX_CALLBACK_BYTES
     }
 
     fn report_send_outcome(

@@ -13,17 +13,26 @@ use super::outbox::OutboxKey;
 
 /// The quotas of a call. [`RunKind`] gives the factor for other runs.
 const DESTINATION_QUOTA: Usage = Usage { count: 1024, byte_count: 256 << 10 };
-const TOTAL_QUOTA: Usage = DESTINATION_QUOTA.multiply(RunKind::Timer as usize + 1);
+const TOTAL_QUOTA: Usage = Usage { count: 4096, byte_count: 1 << 20 };
 
-/// What started a run. The discriminant multiplies the quotas.
+/// What started a run. The discriminant is its percentage of the quotas.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum RunKind {
     /// Is refused first, so cells that send to each other take no new work before they can deadlock.
-    Call = 1,
+    Call = 100,
     /// Waits in the outbox of its source.
-    Send = 2,
-    /// Commits, and only its excess sends fail.
-    Timer = 3,
+    Send = 200,
+    /// Fails, and is retried.
+    Timer = 300,
+    /// A one-shot timer that does not set itself again, such as a pump's `stop`. Its reserve is
+    /// left even if a repeating timer has filled the outbox.
+    FinalTimer = 325,
+}
+
+impl RunKind {
+    pub fn scale_quota(self, quota: usize) -> usize {
+        quota * self as usize / 100
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -33,8 +42,8 @@ struct Usage {
 }
 
 impl Usage {
-    const fn multiply(self, factor: usize) -> Self {
-        Self { count: self.count * factor, byte_count: self.byte_count * factor }
+    fn scale_quota(self, kind: RunKind) -> Self {
+        Self { count: kind.scale_quota(self.count), byte_count: kind.scale_quota(self.byte_count) }
     }
 
     fn add_send(self, byte_count: usize) -> Self {
@@ -59,7 +68,7 @@ impl OutboxUsage {
         let usages = [*destination, self.total].map(|usage| usage.add_send(send.payload.len()));
         let scopes = [(DESTINATION_QUOTA, send.destination.as_str()), (TOTAL_QUOTA, "all cells")];
         for (usage, (quota, scope)) in usages.into_iter().zip(scopes) {
-            let quota = quota.multiply(kind as usize);
+            let quota = quota.scale_quota(kind);
             if usage.exceeds(quota) {
                 return Err(format!(
                     "{} undelivered sends of {} bytes to {scope}, above the limit of {} sends or {} bytes",
@@ -73,17 +82,17 @@ impl OutboxUsage {
 }
 
 impl Transaction<'_> {
-    /// Returns the refusal, if any, of each of `sends`, or an error if the whole run must fail.
+    /// Fails unless all of `sends` fit.
     pub(super) fn check_outbox_capacity(
         &self,
         sends: &[CellSend],
         kind: RunKind,
-    ) -> Result<Vec<Option<CellError>>, CellError> {
+    ) -> Result<(), CellError> {
         let outbox = &self.value[Section::Outbox];
         let total = Usage { count: outbox.len(), byte_count: outbox.byte_count() };
         let new_total = sends.iter().fold(total, |usage, send| usage.add_send(send.payload.len()));
         if sends.is_empty() || !new_total.exceeds(DESTINATION_QUOTA) {
-            return Ok(vec![None; sends.len()]);
+            return Ok(());
         }
         let mut usage = OutboxUsage { total, ..OutboxUsage::default() };
         for (key, entry) in outbox.iter() {
@@ -91,27 +100,18 @@ impl Transaction<'_> {
                 usage.by_destination.entry(OutboxKey::decode(key).destination).or_default();
             *destination = destination.add_send(entry.len());
         }
-        let create_error = |code: ErrorCode, excess: String, effect: &str| {
-            code.with_message(format!("cell {} would have {excess}; {effect}", self.name))
+        let create_error = |code: ErrorCode, excess: String| {
+            code.with_message(format!(
+                "cell {} would have {excess}; nothing was changed",
+                self.name
+            ))
+        };
+        let reserve_all = |mut usage: OutboxUsage| {
+            sends.iter().try_for_each(|send| usage.reserve_capacity(send, kind))
         };
         // Waiting cannot help sends that exceed an empty outbox.
-        let mut run_usage = OutboxUsage::default();
-        if kind != RunKind::Timer
-            && let Err(excess) =
-                sends.iter().try_for_each(|send| run_usage.reserve_capacity(send, kind))
-        {
-            return Err(create_error(ErrorCode::StateTooLarge, excess, "nothing was changed"));
-        }
-        let check_send = |send: &CellSend| match usage.reserve_capacity(send, kind) {
-            Ok(()) => Ok(None),
-            Err(excess)
-                if kind == RunKind::Timer
-                    && (send.on_error.is_none() || self.has_callback_capacity()) =>
-            {
-                Ok(Some(create_error(ErrorCode::OutboxFull, excess, "this send had no effect")))
-            }
-            Err(excess) => Err(create_error(ErrorCode::OutboxFull, excess, "nothing was changed")),
-        };
-        sends.iter().map(check_send).collect()
+        reserve_all(OutboxUsage::default())
+            .map_err(|excess| create_error(ErrorCode::StateTooLarge, excess))?;
+        reserve_all(usage).map_err(|excess| create_error(ErrorCode::OutboxFull, excess))
     }
 }

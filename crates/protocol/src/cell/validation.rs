@@ -42,7 +42,7 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
             decode::<u32>(entry).is_ok()
         }
         Section::Metadata
-            if is_any_of(&[LastDroppedEvent, LastDroppedLog])
+            if is_any_of(&[LastDroppedEvent, LastDroppedLog, CancellationHorizon])
                 || key.starts_with(&[EndedValue as u8]) =>
         {
             decode::<FencingToken>(entry).is_ok()

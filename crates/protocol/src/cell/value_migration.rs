@@ -1,68 +1,79 @@
 //! Migrates the current values of disk format 3.
 //!
-//! In that format, a stored value was not current while a one-shot timer of its run had failed or
-//! might be overdue. Such a value can be the "on" of an interrupted dose, so it ends here for good.
+//! In that format, a stored value was not current while a one-shot timer of its run had failed. Such
+//! a value can be the "on" of a dose that could not stop, so it stays withheld until that timer succeeds.
 
 use cellswarm_types::codec::decode;
-use cellswarm_types::{ClockInstant, Event, Format3Event, Section};
+use cellswarm_types::{ClockInstant, EmittedEvent, Event, Format3Event, Section, Version};
 
 use super::Transaction;
-use super::timers::{Delay, Timer, TimerKind, list_timers};
+use super::timers::{Timer, TimerKind, list_timers};
+
+/// Returns `None` for an entry of another format.
+fn decode_format_3_value(entry: &[u8]) -> Option<Event> {
+    let entry = Some(entry).filter(|entry| Event::is_legacy_entry(entry))?;
+    decode::<(Format3Event, ClockInstant)>(entry).ok().map(|(event, _)| event.into())
+}
+
+/// Returns the version whose values of format 3 `timer` withholds, if any.
+pub(super) fn get_withheld_version(timer: &Timer) -> Option<Version> {
+    let is_one_shot = matches!(timer.kind, TimerKind::Delay(_) | TimerKind::At(_));
+    (is_one_shot && timer.failure.is_some()).then_some(timer.version)
+}
 
 impl Transaction<'_> {
-    /// Ends each value of format 3 that is not current by its rule, and converts the others.
+    /// Converts each value of format 3 that is current. No later failure withholds it.
     pub(super) fn migrate_current_values(&mut self) {
-        for (event, emitted_at) in self.list_format_3_values() {
-            let has_late_timer = list_timers(self.value).any(|(_, timer)| {
-                timer.version == event.token.version
-                    && self.get_min_remaining_ms(&timer, emitted_at).unwrap_or(0) == 0
-            });
-            if has_late_timer {
-                self.end_current_value(&event.name);
-            } else {
+        for event in self.list_format_3_values() {
+            if !self.is_version_withheld(event.token.version) {
                 self.supersede_current_value(&event);
             }
         }
     }
 
-    /// Must precede a run or a change of the timer `name`. A timer that is merely due ends no value.
+    /// `entry` is from [`Section::LatestEvents`].
+    pub(super) fn is_withheld_entry(&self, entry: &[u8]) -> bool {
+        decode_format_3_value(entry)
+            .is_some_and(|event| self.is_version_withheld(event.token.version))
+    }
+
+    /// Must precede the cancellation or replacement of the timer `name`, which then never succeeds.
     pub(super) fn migrate_values_of_timer(&mut self, name: &str) {
-        for (event, emitted_at) in self.list_format_3_values() {
+        for event in self.list_format_3_values() {
             if let Ok(timer) = self.get_timer(name)
-                && timer.version == event.token.version
-                && self.get_min_remaining_ms(&timer, emitted_at).is_none()
+                && get_withheld_version(&timer) == Some(event.token.version)
             {
                 self.end_current_value(&event.name);
             }
         }
     }
 
-    /// Returns each value with the instant of its run.
-    fn list_format_3_values(&self) -> Vec<(Event, ClockInstant)> {
-        self.value[Section::LatestEvents]
-            .iter()
-            .filter(|(_, entry)| Event::is_legacy_entry(entry))
-            .filter_map(|(_, entry)| decode::<(Format3Event, ClockInstant)>(entry).ok())
-            .map(|(event, emitted_at)| (event.into(), emitted_at))
-            .collect()
+    /// Follows the success of a timer that has withheld the values of `version`. They get new tokens,
+    /// because connected subscribers have passed the old ones.
+    pub(super) fn release_withheld_values(&mut self, version: Version) {
+        for event in self.list_format_3_values() {
+            if event.token.version != version || self.is_version_withheld(version) {
+                continue;
+            }
+            if !self.has_event_expired(&event) {
+                let lifetime = event.get_remaining_lifetime(&self.clock);
+                let expires_in_ms = lifetime.map(|lifetime| lifetime.as_millis() as u64);
+                let event = EmittedEvent::new(event.name, event.payload);
+                self.publish_event(EmittedEvent { expires_in_ms, ..event });
+            }
+        }
     }
 
-    /// Returns the lower bound of the time until `timer` is late, or `None` if it has failed or an
-    /// outage of unknown length has followed `set_at`. Only a handler's one-shot timer can be late.
-    fn get_min_remaining_ms(&self, timer: &Timer, set_at: ClockInstant) -> Option<u64> {
-        let clock = &self.clock;
-        match timer.kind {
-            TimerKind::Period { .. } | TimerKind::Cron(_) | TimerKind::Callback(_) => {
-                Some(u64::MAX)
-            }
-            _ if timer.failure.is_some() => None,
-            TimerKind::Delay(Delay { start, duration_ms, .. }) => {
-                Some(duration_ms.saturating_sub(clock.get_max_elapsed_ms(start)?))
-            }
-            // Verified calendar time measures every outage.
-            TimerKind::At(unix_ms) => (clock.calendar.is_verified
-                || !clock.has_unknown_outage_since(set_at))
-            .then(|| unix_ms.saturating_sub(clock.calendar.unix_ms)),
-        }
+    fn is_version_withheld(&self, version: Version) -> bool {
+        list_timers(self.value).any(|(_, timer)| get_withheld_version(&timer) == Some(version))
+    }
+
+    /// In token order.
+    fn list_format_3_values(&self) -> Vec<Event> {
+        let entries = self.value[Section::LatestEvents].iter();
+        let mut events: Vec<_> =
+            entries.filter_map(|(_, entry)| decode_format_3_value(entry)).collect();
+        events.sort_by_key(|event| event.token);
+        events
     }
 }

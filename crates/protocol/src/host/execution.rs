@@ -35,7 +35,8 @@ pub(super) enum Job {
     Timer(Box<Firing>),
 }
 
-/// A job whose handler runs on another thread. Nothing else changes the value meanwhile.
+/// A job whose handler runs on another thread, or whose outcome waits for a majority check. Nothing
+/// else changes the value meanwhile.
 pub(super) struct DeferredJob {
     pub run_id: u64,
     pub job: Job,
@@ -62,7 +63,9 @@ impl Host {
         }
         let has_room = self.replication.count_uncommitted_bytes() <= MAX_UNCOMMITTED_BYTES;
         let continue_at = if has_room { self.run_steps(context, record, queue) } else { None };
-        self.discard_blocked_outcome(queue);
+        if !self.is_awaiting_majority(context) {
+            self.discard_blocked_outcome(queue);
+        }
         if !self.senders.is_empty() {
             self.transact(context, record, |transaction| transaction.store_sender_entries());
         }
@@ -104,6 +107,7 @@ impl Host {
         else {
             return;
         };
+        self.majority_check = None;
         if let Some(RunOutcome { result: Ok(effects), .. }) = &deferred.outcome {
             self.peak_answer_bytes = self.peak_answer_bytes.max(effects.reply.len() as u32);
         }
@@ -208,7 +212,7 @@ impl Host {
         queue: &VecDeque<Delivery>,
     ) -> bool {
         match &self.deferred_job {
-            Some(deferred) => deferred.outcome.is_some(),
+            Some(deferred) => deferred.outcome.is_some() && !self.is_awaiting_majority(context),
             None if self.is_paused(context.now) => false,
             None => {
                 !queue.is_empty()
@@ -228,6 +232,19 @@ impl Host {
 
     fn is_timer_due(&self, context: &Context, record: &Record) -> bool {
         self.get_timer_delay(context, record).is_some_and(|delay| delay.is_zero())
+    }
+
+    /// True if the next request reads events, and a timer became due while the cell had no host. A
+    /// subscriber would otherwise get the "on" of a dose whose `stop` is overdue.
+    fn must_delay_event_read(&self, context: &Context, queue: &VecDeque<Delivery>) -> bool {
+        let operation = queue.front().map(|delivery| &delivery.forwarded.request.operation);
+        let hosting_duration = self.started_at.map_or(Duration::ZERO, |time| context.now - time);
+        matches!(operation, Some(Operation::ReadEvents { .. }))
+            && self.pending_work.as_ref().and_then(|work| work.timers.as_ref()).is_some_and(
+                |timers| {
+                    timers.has_overdue_timer(&context.environment.read_clock(), hosting_duration)
+                },
+            )
     }
 
     fn get_timer_poll_time(&self, context: &Context, record: &Record) -> Option<Timestamp> {
@@ -253,7 +270,7 @@ impl Host {
             self.apply_send_result(context, record);
         } else if self.is_timer_due(context, record)
             // Timers and requests alternate, so that a slow periodic timer cannot starve requests.
-            && (queue.is_empty() || !self.was_last_job_timer)
+            && (queue.is_empty() || !self.was_last_job_timer || self.must_delay_event_read(context, queue))
         {
             self.was_last_job_timer = true;
             let deployment = context.environment.get_deployment(record.header().name.type_name());
@@ -357,6 +374,12 @@ impl Host {
             return Err(self.postpone_job(context, record, queue, job));
         }
         context.node.engine_health.record_success(&record.header().name);
+        if !self.pass_majority_check(context, &job, &outcome) {
+            // No run has the ID 0.
+            self.deferred_job =
+                Some(Box::new(DeferredJob { run_id: 0, job, outcome: Some(outcome) }));
+            return Err(Blocked(None));
+        }
         if outcome.result.as_ref().is_ok_and(|effects| !effects.sends.is_empty()) {
             context.node.catalog_revision = context.environment.get_catalog_revision();
         }

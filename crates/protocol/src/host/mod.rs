@@ -11,6 +11,7 @@ mod execution;
 mod fan_in;
 mod forecast;
 mod inbox_evictor;
+mod majority_check;
 mod outbox_sender;
 mod output_gate;
 mod pending_work;
@@ -33,6 +34,7 @@ use event_gate::EventGate;
 use execution::{DeferredJob, Job};
 use fan_in::FanIn;
 use inbox_evictor::InboxEvictor;
+use majority_check::MajorityCheck;
 use outbox_sender::OutboxSender;
 use output_gate::OutputGate;
 use pending_work::PendingWork;
@@ -95,6 +97,7 @@ pub(crate) struct Host {
     inbox: Option<Box<InboxEvictor>>,
     may_need_inbox_eviction: bool,
     deferred_job: Option<Box<DeferredJob>>,
+    majority_check: Option<Box<MajorityCheck>>,
     pub admission: HostAdmission,
     pub fan_in: FanIn,
     was_last_job_timer: bool,
@@ -128,6 +131,7 @@ impl Host {
             inbox: None,
             may_need_inbox_eviction: false,
             deferred_job: None,
+            majority_check: None,
             admission: HostAdmission::default(),
             fan_in: FanIn::default(),
             was_last_job_timer: false,
@@ -162,10 +166,11 @@ impl Host {
         let is_open = record.get_next_config().is_none() || is_mutation_active("serve_after_seal");
         let execution_time = if is_open { self.execute(context, record, queue) } else { None };
         self.gate.release_answers(context, self.replication.committed(), &mut self.fan_in);
+        let required_round = self.majority_check.as_ref().map(|check| check.read_round);
         let poll_times = [
             execution_time,
             self.propose_when_due(context, record),
-            self.gate.confirm_reads(context, record, &self.replication),
+            self.gate.confirm_reads(context, record, &self.replication, required_round),
             self.replication.retransmit(context, record),
             self.submit_sends(context, record),
             self.query_sources(context, record),
@@ -221,7 +226,9 @@ impl Host {
     }
 
     pub fn count_answer_bytes(&self) -> usize {
-        self.gate.byte_count()
+        let held_outcome =
+            self.deferred_job.as_ref().and_then(|deferred| deferred.outcome.as_ref());
+        self.gate.byte_count() + held_outcome.map_or(0, RunOutcome::estimate_memory_bytes)
     }
 
     /// Returns why this host can no longer serve its cell, if that is so.
@@ -322,6 +329,7 @@ impl Host {
             self.gate.release_memory();
             self.replication.release_memory();
             self.event_gate.release_memory();
+            self.majority_check.take_if(|_| self.deferred_job.is_none());
             self.inbox.take_if(|_| !self.may_need_inbox_eviction);
             self.outbox.take_if(|_| self.pending_work.as_ref().is_some_and(|work| !work.has_sends));
         }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellId, CellName, CellResult, Operation, Request, Section, SendAttempt, SendReceipt,
+    CellId, CellName, CellResult, ErrorCode, Operation, Request, Section, SendAttempt, SendReceipt,
     SendStatus, SourceProgress, Timestamp, Value, Version,
 };
 
@@ -105,7 +105,8 @@ impl OutboxSender {
                 }
                 Ok(SendReceipt { status: SendStatus::Deferred, .. }) | Err(_) => None,
             },
-            Err(error) if error.code.is_transient() => None,
+            // Another attempt may still create the destination, on nodes that have memory for it.
+            Err(error) if error.code.is_transient() || error.code == ErrorCode::NodeFull => None,
             // The destination can never be created.
             Err(error) => Some(SendOutcome { result: Err(error), backup: 0 }),
         };

@@ -89,10 +89,19 @@ impl OutputGate {
     /// Withholds the answer to a request that saw `version` and changed nothing.
     pub fn withhold_read(&mut self, delivery: Delivery, version: Version, result: CellResult) {
         let read_round =
-            if is_mutation_active("read_without_quorum") { 0 } else { self.started_round + 1 };
+            if is_mutation_active("read_without_quorum") { 0 } else { self.get_next_round() };
         let answer = WithheldAnswer { version, read_round, delivery, result };
         self.byte_count += answer.count_bytes();
         self.reads.push_back(answer);
+    }
+
+    /// Returns the first round that has not started yet.
+    pub fn get_next_round(&self) -> u64 {
+        self.started_round + 1
+    }
+
+    pub fn is_round_confirmed(&self, read_round: u64) -> bool {
+        read_round <= self.confirmed_round
     }
 
     pub fn handle_confirmed(&mut self, record: &Record, rank: usize, read_round: u64) {
@@ -125,7 +134,8 @@ impl OutputGate {
         }
     }
 
-    /// Starts a confirmation round if reads wait for one, and returns the time to try again.
+    /// Starts a confirmation round if reads wait for one or `required_round` is unconfirmed, and
+    /// returns the time to try again.
     ///
     /// A round first goes to the smallest majority, of the members that answered most recently.
     /// If it times out, the next one goes to all.
@@ -134,8 +144,10 @@ impl OutputGate {
         context: &mut Context,
         record: &Record,
         replication: &Replication,
+        required_round: Option<u64>,
     ) -> Option<Timestamp> {
-        self.reads.back().filter(|read| read.read_round > self.confirmed_round)?;
+        let last_round = self.reads.back().map(|read| read.read_round).max(required_round);
+        last_round.filter(|&round| !self.is_round_confirmed(round))?;
         // Until the write-back commits no answer can leave, and a majority may have no record.
         replication.committed()?;
         let ballot = replication.ballot();

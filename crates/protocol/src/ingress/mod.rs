@@ -161,6 +161,8 @@ pub(crate) struct Ingress {
     suspended: SuspendedRequests,
     memory: RequestMemory,
     last_counter: u64,
+    /// Replaces the replica ID as the sender of assigned IDs, once a cell has known a later sequence.
+    replacement_sender: Option<SenderId>,
     /// An assigned sequence is this plus the request's counter.
     sequence_base: u64,
     schedule: Schedule<u64>,
@@ -227,7 +229,7 @@ impl Ingress {
         let request = &mut submission.request;
         request.message_id = request.operation.needs_message_id().then(|| {
             request.message_id.unwrap_or(MessageId {
-                sender: SenderId(context.local_replica().0),
+                sender: self.replacement_sender.unwrap_or(SenderId(context.local_replica().0)),
                 sequence: self.sequence_base + counter,
                 since: None,
                 retry_window: Some(counter - counters[0]),

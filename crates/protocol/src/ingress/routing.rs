@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use cellswarm_types::{
-    CellId, CellResult, Config, ErrorCode, PeerStatus, RateBucket, ReplicaId, ReplicaSet, Timestamp,
+    CellId, CellResult, Config, ErrorCode, PeerStatus, RateBucket, ReplicaId, ReplicaSet, SenderId,
+    SenderKind, Timestamp,
 };
 
 use super::{Caller, Ingress, PROGRESS_TIMEOUT, PendingRequest, Stage};
@@ -21,8 +22,6 @@ const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(400);
 /// The same under congestion. Only such a copy replaces a lost reply, so it counts toward a failover.
 const MAX_SCALED_CHECK_INTERVAL: Duration = Duration::from_millis(800);
-/// Leaves 40 random bits.
-const SEQUENCE_JUMP_SHIFT: u32 = 24;
 /// The pause after every replica has been tried.
 const EXHAUSTION_DELAY: Duration = Duration::from_millis(50);
 /// A cell whose host is silent may still answer through a relay. It is stalled after this long.
@@ -339,8 +338,9 @@ impl Ingress {
     ) {
         let Some(pending) = self.pending.get_mut(&counter) else { return };
         let is_only_delivery = pending.open_copy_count == 0;
-        let sender = pending.submission.request.message_id.map(|id| id.sender.0);
-        let has_assigned_id = sender == Some(context.local_replica().0);
+        // A client can name any sender, but cannot select the kind.
+        let kind = pending.submission.request.message_id.map(|id| id.kind);
+        let has_assigned_id = matches!(kind, Some(SenderKind::Node { .. }));
         match &mut result {
             Ok(response) => {
                 self.retry_budget.refund_cost(context.now, RETRY_COST * RETRIES_PER_ANSWER);
@@ -365,12 +365,11 @@ impl Ingress {
             Err(error) => {
                 error.is_duplicate &= !has_assigned_id;
                 // The cell knows a higher sequence of this node only after a rollback of its disk.
-                // Other cells may know still higher ones, so the sequences restart at a random distance.
+                // Other cells may know still higher ones, so the node continues as a new sender.
                 if let Some(details) = error.sequence.filter(|_| has_assigned_id)
                     && details.highest_sequence > self.sequence_base + self.last_counter
                 {
-                    self.sequence_base =
-                        details.highest_sequence + (context.draw_random() >> SEQUENCE_JUMP_SHIFT);
+                    self.replacement_sender = Some(SenderId(context.draw_random()));
                 }
                 // `sequence_expired` tells the client that this attempt had no effect.
                 if error.code == ErrorCode::SequenceExpired

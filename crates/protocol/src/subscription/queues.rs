@@ -74,6 +74,7 @@ impl QueuedBatch {
             current_values,
             ended_values,
             expired_commands,
+            cancellation_horizon,
             gap,
             cursor,
         } = &self.batch.value;
@@ -92,6 +93,7 @@ impl QueuedBatch {
             current_values: current_values.as_deref().map(select_events),
             ended_values: ended_values.clone(),
             expired_commands: expired_commands.clone(),
+            cancellation_horizon: *cancellation_horizon,
             gap: *gap,
             cursor: *cursor,
         };

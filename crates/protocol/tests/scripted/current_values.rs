@@ -297,3 +297,63 @@ fn scenarios_catch_mutations() {
         assert!(std::panic::catch_unwind(scenario).is_err(), "{mutation} was not caught");
     }
 }
+
+/// Restores the value "off" in disk format 3, with a timer of the same run, and returns the cluster.
+fn restore_format_3_value(
+    delay_ms: u64,
+    failing_payloads: &'static [&'static str],
+) -> ScriptedCluster {
+    let mut clusters = [(); 2].map(|()| ScriptedCluster::new());
+    clusters
+        .iter_mut()
+        .for_each(|cluster| cluster.nodes[0].environment.failing_payloads = failing_payloads);
+    let [mut source, mut cluster] = clusters;
+    let setting = TimerSetting::new("append", "cycle".into(), TimerSchedule::Delay { delay_ms });
+    let effects =
+        Effects { timers: vec![("cycle".to_owned(), Some(setting))], ..Effects::default() };
+    let version = source.execute_request(0, create_effects_call(CELL, &effects)).unwrap().version;
+    let mut value = Value::decode(&export_value(&mut source)).unwrap();
+    let (token, instant) = (FencingToken { version, index: 0 }, ClockInstant::from_elapsed_ms(0));
+    let event = (token, 1u64, "pump", "off", 1u64, true, None::<Expiry>, None::<ClockInstant>);
+    value[Section::LatestEvents].set(b"pump", Some(codec::encode(&(event, instant)).into()));
+    import_value(&mut cluster, value.encode());
+    cluster.execute_request(0, create_request(CELL, Operation::Resume)).unwrap();
+    cluster
+}
+
+#[test]
+fn value_of_disk_format_3_with_a_pending_timer_survives_an_outage_of_unknown_length() {
+    let cluster = &mut restore_format_3_value(60_000, &[]);
+    restart_after_unknown_outage(cluster);
+    assert_eq!(read_current_values(cluster), ["off"]);
+}
+
+#[test]
+fn withheld_value_of_disk_format_3_returns_when_its_timer_succeeds() {
+    let cluster = &mut restore_format_3_value(0, &["cycle"]);
+    assert!(!read_current_values(cluster).contains(&"off".to_owned()));
+    let mut subscriber = TestSubscriber::subscribe(cluster, 8, 0, create_interest(CELL));
+    cluster.nodes[0].environment.failing_payloads = &[];
+    subscriber.read_for(cluster, 4000);
+    assert_eq!(subscriber.list_payloads(), ["off"]);
+    assert_eq!(read_current_values(cluster).last().unwrap(), "off");
+}
+
+#[test]
+fn read_reports_the_token_of_an_evicted_cancellation() {
+    let mut cluster = ScriptedCluster::new();
+    let version = emit(&mut cluster, create_event("pump", "stop")).unwrap().version;
+    emit(&mut cluster, create_command("pump", "5 ml")).unwrap();
+    for run_index in 0..4 {
+        assert_eq!(
+            read_batch(&mut cluster, EventPosition::Now).cancellation_horizon,
+            FencingToken::default()
+        );
+        let names = (0..128).map(|index| format!("job-{run_index}-{index}"));
+        let events = names.flat_map(|name| [create_event(&name, 1), create_command(&name, 0)]);
+        cluster.execute_request(0, create_emit_call(CELL, events)).unwrap();
+    }
+    let batch = read_batch(&mut cluster, EventPosition::Now);
+    assert!(batch.ended_values.iter().all(|value| value.name != "pump"));
+    assert_eq!(batch.cancellation_horizon, FencingToken { version, index: 0 });
+}

@@ -355,3 +355,35 @@ proptest! {
         prop_assert_eq!(cluster.call(0, "get", "").unwrap().len(), 1 + applied.len());
     }
 }
+
+#[test]
+fn client_with_the_sender_id_of_a_node_does_not_change_its_sequences() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let message_id = Some(MessageId::new(SenderId(get_replica(7).0), u64::MAX));
+    for (payload, expected) in
+        [("x", Ok(false)), ("x", Ok(true)), ("y", Err(ErrorCode::SequenceReused))]
+    {
+        let request = Request { message_id, ..create_call(OTHER_CELL, "append", payload) };
+        let result = cluster.execute_request(7, request);
+        assert_eq!(
+            result.map(|response| response.is_duplicate).map_err(|error| error.code),
+            expected
+        );
+    }
+    assert_eq!(cluster.call(7, "append", "b").as_deref(), Ok("ab"));
+    cluster.restart_node(7);
+    assert_eq!(cluster.call(7, "append", "c").as_deref(), Ok("abc"));
+}
+
+/// Release 0.4.0 could store such a sequence.
+#[test]
+fn node_recovers_from_a_cell_that_knows_its_highest_possible_sequence() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let id = MessageId::new(SenderId(get_replica(7).0), u64::MAX);
+    let id = MessageId { kind: SenderKind::Node { issued_at_s: 2 }, retry_window: Some(0), ..id };
+    cluster
+        .execute_request(8, Request { message_id: Some(id), ..create_call(CELL, "append", "b") })
+        .unwrap();
+    assert_eq!(cluster.call(7, "append", "c"), Err(ErrorCode::Unavailable));
+    assert_eq!(cluster.call(7, "append", "d").as_deref(), Ok("abd"));
+}

@@ -29,6 +29,8 @@ pub struct TestEnvironment {
     pub deferred_run_ids: Vec<u64>,
     /// A run with one of these payloads fails.
     pub failing_payloads: &'static [&'static str],
+    /// So does a run with one of these replies.
+    pub failing_replies: &'static [&'static str],
     /// The number of deployments after the first.
     pub upgrade_count: u32,
     /// Each starts a timeline, and leaves the earlier ones without an upper bound.
@@ -166,12 +168,16 @@ impl Engine for TestEnvironment {
             }
             _ => {}
         }
-        let result = if method == "fail" || is_failing {
+        let result = if method == "fail"
+            || is_failing
+            || self.failing_replies.iter().any(|&reply| effects.reply == reply)
+        {
             Err(ErrorCode::HandlerError.with_message("failed"))
         } else {
             Ok(effects)
         };
-        RunStatus::Finished(RunOutcome::new(deployment, result))
+        let is_read_only = method == "get";
+        RunStatus::Finished(RunOutcome { is_read_only, ..RunOutcome::new(deployment, result) })
     }
 }
 

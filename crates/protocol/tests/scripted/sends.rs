@@ -13,8 +13,22 @@ use crate::cluster::*;
 pub const SINK: &str = "test/remote";
 
 /// `send` commits the sends that its payload encodes, and `send_later` does so in a timer.
-pub fn run_sending_method(Invocation { method, payload, .. }: &Invocation) -> Option<Effects> {
+/// `send_repeatedly` also appends one byte for each send, and runs again after 10 ms.
+pub fn run_sending_method(
+    Invocation { method, payload, state, .. }: &Invocation,
+) -> Option<Effects> {
     match method.as_str() {
+        "send_repeatedly" => {
+            let sends: Vec<CellSend> = codec::decode(payload).unwrap();
+            let text = vec![b'x'; state.get(b"text").map_or(0, <[u8]>::len) + sends.len()];
+            let timer =
+                TimerSetting::new(method, payload.clone(), TimerSchedule::Delay { delay_ms: 10 });
+            let timer = TimerSetting { retries_always: true, ..timer };
+            let (writes, timers) =
+                (vec![("text".into(), Some(text.into()))], vec![("repeat".into(), Some(timer))]);
+            Some(Effects { sends, writes, timers, ..Effects::default() })
+        }
+        "get_curve" => Some(Effects { reply: vec![b'1'; 7000].into(), ..Effects::default() }),
         "send" => Some(Effects { sends: codec::decode(payload).unwrap(), ..Effects::default() }),
         "send_later" => {
             let timer =
@@ -27,13 +41,17 @@ pub fn run_sending_method(Invocation { method, payload, .. }: &Invocation) -> Op
 
 /// The inbox of [`SINK`] holds one source, and evicts it as soon as it may.
 pub fn create_cluster() -> ScriptedCluster {
+    create_cluster_with_inbox(30)
+}
+
+fn create_cluster_with_inbox(max_inbox_bytes: usize) -> ScriptedCluster {
     let mut cluster = ScriptedCluster::new();
     for (index, node) in cluster.nodes.iter_mut().enumerate() {
         let sink = SINK.parse::<CellName>().unwrap().id();
         node.environment.cell_targets.insert(sink, (5..10).map(get_replica).collect());
         if index >= 5 {
             let settings = Settings::new(get_replica(index), 5, 1, 0, 0);
-            node.protocol = Protocol::new(Settings { max_inbox_bytes: 30, ..settings }, []);
+            node.protocol = Protocol::new(Settings { max_inbox_bytes, ..settings }, []);
         }
     }
     for (host, cell) in [(0, CELL), (5, SINK)] {
@@ -243,10 +261,259 @@ fn unavailable_destination_delays_no_timer_and_no_other_destination() {
     }
     commit_sends(cluster, &sends[128..]);
     cluster.run_for(50);
-    assert_eq!((read_text(cluster, OTHER_CELL).len(), count_pending_sends(cluster)), (18, 3072));
-    let events = &cluster.get_record(1).unwrap().1[Section::Events];
-    let mut failures = events.iter().map(|(_, event)| String::from_utf8_lossy(event));
-    assert!(events.len() == 128 && failures.all(|failure| failure.contains("outbox_full")));
+    assert_eq!((read_text(cluster, OTHER_CELL).len(), count_pending_sends(cluster)), (18, 3200));
+    assert!(cluster.get_record(1).unwrap().1[Section::Events].is_empty());
     heal_network(cluster);
-    assert_eq!((read_text(cluster, SINK).len(), count_pending_sends(cluster)), (3072, 0));
+    assert_eq!((read_text(cluster, SINK).len(), count_pending_sends(cluster)), (3200, 0));
+}
+
+fn inspect_cell(cluster: &mut ScriptedCluster, cell: &str) -> CellDescription {
+    cluster
+        .execute_request(1, create_request(cell, Operation::Inspect))
+        .unwrap()
+        .decode_body()
+        .unwrap()
+}
+
+#[test]
+fn timer_commits_only_with_its_sends_and_leaves_a_reserve_for_a_final_timer() {
+    let cluster = &mut create_cluster();
+    cluster.isolate_nodes(&[0, 1, 2, 3, 4]);
+    let sends = vec![create_send("append_quietly", "x"); 128];
+    cluster.call(0, "send_repeatedly", codec::encode(&sends)).unwrap();
+    cluster.run_for(500);
+    assert_eq!((read_text(cluster, CELL).len(), count_pending_sends(cluster)), (3072, 3072));
+    assert!(inspect_cell(cluster, CELL).timers[0].error.as_ref().unwrap().contains("outbox_full"));
+
+    cluster.call(0, "send_later", codec::encode(&sends[..1])).unwrap();
+    cluster.run_for(50);
+    assert_eq!(count_pending_sends(cluster), 3073);
+
+    cluster.set_filter(|_, _, _| Action::Deliver);
+    let is_retried = (0..160).any(|_| {
+        cluster.run_for(100);
+        read_text(cluster, CELL).len() > 3072
+    });
+    assert!(is_retried, "the timer was not retried");
+    let cancellation = create_request(CELL, Operation::CancelTimer { name: "repeat".into() });
+    cluster.execute_request(0, cancellation).unwrap();
+    cluster.run_for(3000);
+    let sent_count = read_text(cluster, CELL).len();
+    assert_eq!(read_text(cluster, SINK).len(), sent_count + 1);
+}
+
+fn create_expiring_send(method: &str) -> CellSend {
+    CellSend { expires_in_ms: Some(1000), ..create_send_with_callbacks(method, "on") }
+}
+
+/// Supplies the outcome of the deferred run of [`SINK`], which sets its text.
+fn finish_deferred_run(cluster: &mut ScriptedCluster) {
+    let TestNode { protocol, environment, .. } = &mut cluster.nodes[5];
+    let run_id = environment.deferred_run_ids.pop().unwrap();
+    let effects =
+        Effects { writes: vec![("text".into(), Some("on".into()))], ..Effects::default() };
+    protocol.handle_run_outcome(environment, run_id, RunOutcome::new(1, Ok(effects)));
+}
+
+fn assert_send_expired(cluster: &mut ScriptedCluster) {
+    heal_network(cluster);
+    assert_eq!(read_text(cluster, SINK), "");
+    assert_eq!(list_callback_arguments(cluster)[0]["error"], "expired");
+}
+
+/// Leaves [`SINK`] its host and one follower.
+fn isolate_sink_followers(cluster: &mut ScriptedCluster) {
+    cluster.isolate_nodes(&[7, 8, 9]);
+}
+
+#[test]
+fn send_that_expires_during_its_run_has_no_effect() {
+    for run_duration_ms in [900, 1100] {
+        let cluster = &mut create_cluster();
+        commit_sends(cluster, &[create_expiring_send("defer")]);
+        cluster.run_for(run_duration_ms);
+        finish_deferred_run(cluster);
+        if run_duration_ms > 1000 {
+            assert_send_expired(cluster);
+        } else {
+            assert_eq!(read_text(cluster, SINK), "on");
+        }
+    }
+}
+
+#[test]
+fn send_with_an_expiry_is_not_proposed_without_a_majority() {
+    for is_deferred in [false, true] {
+        let cluster = &mut create_cluster();
+        // The check of this send must not cover the next one.
+        commit_sends(
+            cluster,
+            &[CellSend { expires_in_ms: Some(1000), ..create_send("append", "") }],
+        );
+        cluster.run_for(30);
+        if is_deferred {
+            commit_sends(cluster, &[create_expiring_send("defer")]);
+            cluster.run_for(30);
+            isolate_sink_followers(cluster);
+            finish_deferred_run(cluster);
+        } else {
+            isolate_sink_followers(cluster);
+            commit_sends(cluster, &[create_expiring_send("append")]);
+        }
+        cluster.run_for(4000);
+        assert_send_expired(cluster);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the send took effect after its expiry")]
+fn known_issue_send_commits_late_if_the_majority_is_lost_during_its_commit() {
+    let cluster = &mut create_cluster();
+    (7..10).for_each(|index| cluster.nodes[index].is_syncing = false);
+    commit_sends(cluster, &[create_expiring_send("append")]);
+    cluster.run_for(4000);
+    assert!(list_callback_arguments(cluster).is_empty());
+    (7..10).for_each(|index| cluster.nodes[index].is_syncing = true);
+    cluster.run_for(3000);
+    assert_eq!(read_text(cluster, SINK), "", "known issue: the send took effect after its expiry");
+}
+
+#[test]
+fn sends_with_an_expiry_share_confirmation_rounds() {
+    let cluster = &mut create_cluster();
+    let send = CellSend { expires_in_ms: Some(1000), ..create_send("append", "x") };
+    commit_sends(cluster, &vec![send; 60]);
+    cluster.run_for(50);
+    assert_eq!(count_pending_sends(cluster), 0);
+    assert_eq!(read_text(cluster, SINK).len(), 60);
+}
+
+#[test]
+fn sources_that_release_no_outcomes_block_no_other_source() {
+    let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
+    let commit_sends_of = |cluster: &mut ScriptedCluster, source: &str, sends: &[CellSend]| {
+        cluster.execute_request(0, create_call(source, "send", codec::encode(sends))).unwrap();
+    };
+    // Only the source with this target gets its receipts.
+    let other_cell = OTHER_CELL.parse::<CellName>().unwrap().id();
+    for node in &mut cluster.nodes {
+        node.environment.cell_targets.insert(other_cell, [1, 2, 3, 4, 5].map(get_replica).into());
+    }
+    drop_receipts(cluster);
+    for index in 0..10 {
+        let sends = vec![create_send_with_callbacks("get_curve", ""); 64];
+        commit_sends_of(cluster, &format!("test/bed-{index}"), &sends);
+    }
+    cluster.run_for(3000);
+    let callback = Some("append_quietly".to_owned());
+    let mut sends = vec![create_send("append", "x"); 20];
+    sends.extend(vec![CellSend { on_reply: callback, ..create_send("append", "y") }; 20]);
+    cluster.execute_request(1, create_call(OTHER_CELL, "send", codec::encode(&sends))).unwrap();
+    cluster.run_for(1000);
+    assert_eq!(read_text(cluster, SINK).len(), 40);
+    assert_eq!(inspect_cell(cluster, OTHER_CELL).outbox_count, 0);
+}
+
+fn create_send_with_failing_callback() -> CellSend {
+    CellSend { on_reply: Some("fail".into()), ..create_send("get_curve", "") }
+}
+
+#[test]
+fn failed_callbacks_block_no_other_send_and_refuse_only_their_own() {
+    let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
+    commit_sends(cluster, &vec![create_send_with_failing_callback(); 80]);
+    commit_sends(cluster, &vec![create_send_with_callbacks("append", "x"); 80]);
+    cluster.run_for(2000);
+    assert_eq!((read_text(cluster, SINK).len(), list_callback_arguments(cluster).len()), (80, 80));
+
+    let failing_send = create_send_with_failing_callback();
+    assert_eq!(
+        cluster.call(0, "send", codec::encode(&[failing_send.clone()][..])),
+        Err(ErrorCode::OutboxFull)
+    );
+    let other_send = CellSend { destination: OTHER_CELL.parse().unwrap(), ..failing_send };
+    commit_sends(cluster, &[other_send, create_send_with_callbacks("append", "y")]);
+    cluster.run_for(500);
+    assert_eq!((list_callback_arguments(cluster).len(), count_pending_sends(cluster)), (81, 0));
+}
+
+#[test]
+fn failed_callbacks_are_bounded_and_leave_capacity_for_other_destinations() {
+    let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
+    commit_sends(cluster, &vec![create_send_with_failing_callback(); 256]);
+    cluster.run_for(2500);
+    let timer_bytes = cluster.get_record(1).unwrap().1[Section::Timers].byte_count();
+    assert!((768 << 10..1 << 20).contains(&timer_bytes), "{timer_bytes} bytes");
+    let send = CellSend {
+        destination: OTHER_CELL.parse().unwrap(),
+        ..create_send_with_callbacks("append", "x")
+    };
+    commit_sends(cluster, &vec![send; 80]);
+    cluster.run_for(1000);
+    assert_eq!(list_callback_arguments(cluster).len(), 80);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the send waits behind failed callbacks")]
+fn known_issue_burst_of_failed_callbacks_blocks_later_sends_to_their_destination() {
+    let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
+    let mut sends = vec![create_send_with_failing_callback(); 255];
+    sends.push(create_send("append", "off"));
+    commit_sends(cluster, &sends);
+    cluster.run_for(4000);
+    assert_eq!(
+        read_text(cluster, SINK),
+        "off",
+        "known issue: the send waits behind failed callbacks"
+    );
+}
+
+#[test]
+fn send_waits_for_a_destination_whose_node_is_full() {
+    let cluster = &mut ScriptedCluster::with_active_host();
+    let protocol = &mut cluster.nodes[0].protocol;
+    let max_replica_count = Some(protocol.count_stored_cells());
+    protocol.set_memory_state(cellswarm_types::memory::MemoryState {
+        max_replica_count,
+        is_under_pressure: false,
+    });
+    commit_sends(cluster, &[create_send("append", "x")]);
+    cluster.run_for(1000);
+    cluster.nodes[0].protocol.set_memory_state(Default::default());
+    cluster.run_for(2000);
+    assert_eq!(read_text(cluster, SINK), "x");
+}
+
+#[test]
+fn failed_or_read_only_run_does_not_create_a_deleted_cell() {
+    let cluster = &mut create_cluster();
+    let deletion = create_request(SINK, Operation::Delete { is_forced: false });
+    cluster.execute_request(5, deletion).unwrap();
+    let read = create_send_with_callbacks("get", "");
+    let read_of_new_cell = CellSend { destination: OTHER_CELL.parse().unwrap(), ..read.clone() };
+    commit_sends(cluster, &[read, read_of_new_cell, create_send_with_callbacks("fail", "")]);
+    cluster.run_for(500);
+    assert_eq!(list_callback_arguments(cluster).len(), 3);
+    assert!(inspect_cell(cluster, SINK).is_deleted && inspect_cell(cluster, OTHER_CELL).is_deleted);
+
+    let result = cluster.execute_request(5, create_call(SINK, "fail", ""));
+    assert_eq!(get_text(result), Err(ErrorCode::HandlerError));
+    assert!(inspect_cell(cluster, SINK).is_deleted);
+    cluster.execute_request(5, create_call(SINK, "append", "x")).unwrap();
+    assert!(!inspect_cell(cluster, SINK).is_deleted);
+}
+
+#[test]
+fn forced_deletion_keeps_a_callback_that_has_not_run() {
+    let cluster = &mut create_cluster();
+    commit_sends(cluster, &[create_send_with_callbacks("append", "x")]);
+    cluster.nodes[0].environment.is_engine_busy = true;
+    cluster.run_for(100);
+    assert_eq!(inspect_cell(cluster, CELL).timers.len(), 1);
+    cluster
+        .execute_request(0, create_request(CELL, Operation::Delete { is_forced: true }))
+        .unwrap();
+    cluster.nodes[0].environment.is_engine_busy = false;
+    cluster.run_for(100);
+    assert_eq!(list_callback_arguments(cluster).len(), 1);
 }

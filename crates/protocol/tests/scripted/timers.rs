@@ -5,6 +5,7 @@ use cellswarm_types::mutation::set_active_mutation;
 use cellswarm_types::*;
 
 use crate::cluster::*;
+use crate::subscriber::{create_effects_call, create_event, read_batch};
 
 const HOUR_MS: u64 = 3_600_000;
 
@@ -266,4 +267,151 @@ fn timers_of_disk_format_2_fire_on_time() {
     }
     assert_eq!(read_text_after(cluster, 1700), "");
     assert_eq!(read_text_after(cluster, 2500), "pxpp");
+}
+
+/// Returns the effects of a run that replies with `name`, writes it to `keys`, and emits it as `events`.
+fn create_effects(name: &'static str, keys: &[&'static str], events: &[&str]) -> Effects {
+    Effects {
+        reply: name.into(),
+        writes: keys.iter().map(|&key| (key.into(), Some(name.into()))).collect(),
+        events: events.iter().map(|event| create_event(event, name)).collect(),
+        ..Effects::default()
+    }
+}
+
+/// Commits `effects` with a timer for each pair of a delay and its effects, named after their reply.
+fn set_effect_timers(
+    cluster: &mut ScriptedCluster,
+    mut effects: Effects,
+    timers: &[(u64, &Effects)],
+) {
+    for &(delay_ms, timer) in timers {
+        let setting = TimerSetting::new(
+            "apply_effects",
+            encode(timer).into(),
+            TimerSchedule::Delay { delay_ms },
+        );
+        effects.timers.push((String::from_utf8(timer.reply.to_vec()).unwrap(), Some(setting)));
+    }
+    cluster.execute_request(7, create_effects_call(CELL, &effects)).unwrap();
+}
+
+/// The timer "first" fails until `later` has succeeded and the host has failed. Returns whether it is
+/// parked in the end, and otherwise asserts that it has run.
+fn is_parked_after(
+    cluster: &mut ScriptedCluster,
+    setter: Effects,
+    first: Effects,
+    later: Effects,
+) -> bool {
+    cluster.nodes[0].environment.failing_replies = &["first"];
+    set_effect_timers(cluster, setter, &[(200, &first), (500, &later)]);
+    cluster.run_for(700);
+    stop_host(cluster);
+    cluster.run_for(3000);
+    let (timers, state) =
+        (inspect_cell(cluster).timers, &cluster.get_record(2).unwrap().1[Section::State]);
+    assert!(timers.iter().all(|timer| timer.is_parked));
+    assert_eq!(state.iter().any(|(_, entry)| entry == b"first"), timers.is_empty());
+    !timers.is_empty()
+}
+
+#[test]
+fn failed_stop_is_retried_after_an_unrelated_timer() {
+    let cluster = &mut ScriptedCluster::with_active_host();
+    let (dose, stop) =
+        (create_effects("dose", &["on"], &["pump"]), create_effects("first", &["on"], &["pump"]));
+    assert!(!is_parked_after(
+        cluster,
+        dose,
+        stop,
+        create_effects("report", &["count"], &["report"])
+    ));
+}
+
+#[test]
+fn failed_start_is_parked_if_it_could_undo_the_later_timer() {
+    let create_start = || create_effects("first", &["phase"], &["open"]);
+    for (setter, stop) in [
+        (create_effects("plan", &["phase"], &[]), create_effects("stop", &["phase"], &[])),
+        (create_effects("plan", &["phase"], &[]), create_effects("stop", &[], &["open"])),
+        (create_effects("plan", &["phase"], &[]), create_effects("stop", &[], &[])),
+        (create_effects("plan", &["plan"], &[]), create_effects("stop", &[], &["close"])),
+    ] {
+        let cluster = &mut ScriptedCluster::with_active_host();
+        assert!(is_parked_after(cluster, setter, create_start(), stop));
+        execute_operation(cluster, Operation::RetryTimer { name: "first".into() }).unwrap();
+        cluster.run_for(100);
+        assert_eq!(inspect_cell(cluster).timers, []);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the stop timer is parked")]
+fn known_issue_failed_stop_is_parked_by_a_timer_that_writes_the_same_key() {
+    let cluster = &mut ScriptedCluster::with_active_host();
+    let (dose, stop) =
+        (create_effects("dose", &["all"], &["pump"]), create_effects("first", &["all"], &["pump"]));
+    let is_parked = is_parked_after(cluster, dose, stop, create_effects("report", &["all"], &[]));
+    assert!(!is_parked, "known issue: the stop timer is parked");
+}
+
+fn start_dose(cluster: &mut ScriptedCluster) {
+    let timers = [
+        (1000, &create_effects("report", &[], &[])),
+        (1500, &create_effects("off", &[], &["pump"])),
+    ];
+    set_effect_timers(cluster, create_effects("on", &[], &["pump"]), &timers);
+    cluster.run_for(100);
+}
+
+fn read_pump_value(cluster: &mut ScriptedCluster) -> bytes::Bytes {
+    read_batch(cluster, EventPosition::Now).current_values.unwrap().remove(0).payload
+}
+
+#[test]
+fn timers_that_became_due_in_an_outage_run_before_a_read_of_the_current_values() {
+    let cluster = &mut ScriptedCluster::with_active_host();
+    start_dose(cluster);
+    cluster.nodes.iter_mut().for_each(|node| node.is_running = false);
+    cluster.run_for(5000);
+    (0..NODE_COUNT).for_each(|index| cluster.restart_node(index));
+    assert_eq!(read_pump_value(cluster), "off");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the value without an expiry is still current")]
+fn known_issue_on_without_an_expiry_is_current_after_an_outage_of_unknown_length() {
+    let cluster = &mut ScriptedCluster::with_active_host();
+    start_dose(cluster);
+    restart_with_stale_timelines(cluster);
+    assert_eq!(
+        read_pump_value(cluster),
+        "off",
+        "known issue: the value without an expiry is still current"
+    );
+}
+
+#[test]
+fn slow_retries_do_not_starve_a_timer() {
+    let cluster = &mut ScriptedCluster::with_active_host();
+    let setting = TimerSetting::new("defer", "".into(), TimerSchedule::Delay { delay_ms: 0 });
+    let setting = Some(TimerSetting { retries_always: true, ..setting });
+    let mut timers: Vec<_> =
+        (0..70).map(|index| (format!("slow-{index}"), setting.clone())).collect();
+    let stop = TimerSetting::new("append", "x".into(), TimerSchedule::Delay { delay_ms: 80_000 });
+    timers.push(("stop".into(), Some(stop)));
+    cluster
+        .execute_request(0, create_effects_call(CELL, &Effects { timers, ..Effects::default() }))
+        .unwrap();
+    // Each run fails after one second.
+    for _ in 0..80 + 2 * 70 {
+        cluster.advance_swarm_time(std::time::Duration::from_secs(1));
+        let TestNode { protocol, environment, .. } = &mut cluster.nodes[0];
+        let outcome = RunOutcome::new(1, Err(ErrorCode::HandlerTrapped.with_message("CPU limit")));
+        let run_id = environment.deferred_run_ids.pop().expect("a timer is always due");
+        protocol.handle_run_outcome(environment, run_id, outcome);
+        cluster.run_for(5);
+    }
+    assert_eq!(read_text_after(cluster, 100), "x");
 }

@@ -1,10 +1,14 @@
-//! The entries of [`Section::Timers`]: a [`Timer`], then the call that it makes.
+//! The entries of [`Section::Timers`]: a [`Timer`], the call that it makes, and optionally its
+//! [`RetryCondition`].
 
 use bytes::Bytes;
-use cellswarm_types::codec::{DecodeError, decode, encode, serialize_bytes};
+use cellswarm_types::codec::{
+    DecodeError, decode, decode_next, encode, encode_into, serialize_bytes,
+};
 use cellswarm_types::{ClockInstant, Section, SwarmTime, Value};
 use serde::{Deserialize, Serialize};
 
+use super::footprint::RetryCondition;
 use super::timer::{Delay, Timer, TimerKind};
 
 /// No entry of disk format 1 or 2 starts so: after its due time comes the tag of an `Option`.
@@ -18,21 +22,29 @@ pub(crate) struct TimerCall<'a> {
 }
 
 pub(super) fn encode_timer(timer: &Timer, call: TimerCall) -> Bytes {
-    encode(&(FORMAT_3_PREFIX, timer, call)).into()
+    let mut entry = encode(&(FORMAT_3_PREFIX, timer, call));
+    if timer.retry_condition != RetryCondition::default() {
+        encode_into(&timer.retry_condition, &mut entry);
+    }
+    entry.into()
 }
 
 pub(crate) fn decode_timer(entry: &[u8]) -> Result<(Timer, TimerCall<'_>), DecodeError> {
-    if let Some(entry) = entry.strip_prefix(&FORMAT_3_PREFIX) {
-        return decode(entry);
+    if let Some(mut entry) = entry.strip_prefix(&FORMAT_3_PREFIX) {
+        let (mut timer, call): (Timer, _) = decode_next(&mut entry)?;
+        if !entry.is_empty() {
+            timer.retry_condition = decode(entry)?;
+        }
+        return Ok((timer, call));
     }
     let (due_time, period_ms, call): (SwarmTime, Option<u64>, _) = decode(entry)?;
     let delay = Delay::from_start(ClockInstant::from_swarm_time(0), due_time);
     let kind = period_ms
         .map_or(TimerKind::Delay(delay), |period_ms| TimerKind::Period { delay, period_ms });
-    Ok((Timer { kind, version: 0, retries_always: false, failure: None }, call))
+    Ok((Timer::new(kind, 0, false), call))
 }
 
-pub(super) fn decode_stored_timer(entry: &[u8]) -> (Timer, TimerCall<'_>) {
+pub(crate) fn decode_stored_timer(entry: &[u8]) -> (Timer, TimerCall<'_>) {
     decode_timer(entry).expect("timers are written or validated by this module")
 }
 

@@ -2,9 +2,9 @@
 //!
 //! # Invariant
 //!
-//! A failed firing stays stored. Unless it retries always, it is not retried after a one-shot timer
+//! A failed firing stays stored. Unless it retries always, it takes no effect after a one-shot timer
 //! that was due later has succeeded. Otherwise a late `start` could follow its `stop`. A cron timer
-//! has that effect only on calendar timers.
+//! has that effect only on calendar timers. [`super::footprint`] has the exception for a late `stop`.
 
 use std::cmp::Reverse;
 
@@ -17,10 +17,12 @@ use cellswarm_types::{
 use serde_json::json;
 
 use super::encoding::{TimerCall, decode_stored_timer};
+use super::footprint::Footprint;
 use super::list_timers;
 use super::timer::{Delay, FailedFiring, Timer, TimerKind};
 use crate::cell::Transaction;
 use crate::cell::outbox_quota::RunKind;
+use crate::cell::value_migration::get_withheld_version;
 
 const FIRST_RETRY_DELAY_MS: u64 = 1000;
 const MAX_RETRY_DELAY_MS: u64 = 60_000;
@@ -70,8 +72,17 @@ impl Transaction<'_> {
 
     pub fn finish_timer(&mut self, firing: Firing, outcome: RunOutcome) {
         let Firing { name, mut timer, method, payload, order, min_deployment } = firing;
-        self.migrate_values_of_timer(&name);
         let call = TimerCall { method: &method, payload: &payload };
+        let footprint = outcome.result.as_ref().map(Footprint::from_effects).unwrap_or_default();
+        if outcome.result.is_ok()
+            && !timer.retry_condition.permits_run(&footprint)
+            && let Some(failure) = &mut timer.failure
+        {
+            failure.retry_delay = None;
+            self.store_timer(&name, &timer, call);
+            return self.report_failure("timer_parked", &json!({"timer": name}));
+        }
+        let withheld_version = get_withheld_version(&timer);
         let previous_attempt_count =
             timer.failure.take().map_or(0, |failure| failure.attempt_count);
         let first_attempt = match order {
@@ -88,8 +99,19 @@ impl Transaction<'_> {
             self.set(Section::Timers, name.as_bytes(), None);
         }
         let deployment = outcome.deployment.max(min_deployment);
-        let Err(error) = self.apply_outcome(outcome, RunKind::Timer, false) else {
-            self.park_earlier_failures(&timer.kind, first_attempt);
+        let sets_itself = outcome.result.as_ref().is_ok_and(|effects| {
+            effects
+                .timers
+                .iter()
+                .any(|(other_name, setting)| *other_name == name && setting.is_some())
+        });
+        let kind = match timer.kind {
+            TimerKind::Delay(_) | TimerKind::At(_) if !sets_itself => RunKind::FinalTimer,
+            _ => RunKind::Timer,
+        };
+        let Err(error) = self.apply_outcome(outcome, kind, false) else {
+            withheld_version.inspect(|&version| self.release_withheld_values(version));
+            self.park_earlier_failures(&timer.kind, first_attempt, &footprint);
             return;
         };
         let attempt_count = previous_attempt_count.saturating_add(1);
@@ -114,13 +136,41 @@ impl Transaction<'_> {
 
     fn find_due_timer(&self, deployment: DeploymentNumber) -> Option<(FiringOrder, &str)> {
         // Callbacks run in commit order, which the bounds of different timelines could reverse.
-        let is_new_callback =
-            |timer: &Timer| matches!(timer.kind, TimerKind::Callback(_)) && timer.failure.is_none();
         let (callbacks, mut timers): (Vec<_>, Vec<_>) =
-            list_timers(self.value).partition(|(_, timer)| is_new_callback(timer));
+            list_timers(self.value).partition(|(_, timer)| timer.is_new_callback());
         timers.extend(callbacks.into_iter().min_by_key(|(_, timer)| timer.version));
-        let get_key = |(name, timer)| Some((self.get_firing_order(&timer, deployment)?, name));
-        timers.into_iter().filter_map(get_key).min()
+        let add_order =
+            |(name, timer)| Some((self.get_firing_order(&timer, deployment)?, name, timer));
+        let due_timers: Vec<_> = timers.into_iter().filter_map(add_order).collect();
+
+        // Slow retries can become due faster than they run. So each gets only one attempt before the
+        // timer that has waited longest, and a failed callback gets none before a one-shot timer.
+        let get_wait_ms = |(order, _, timer): &(FiringOrder, _, Timer)| match order {
+            FiringOrder::FirstAttempt { lateness_ms, .. } => Some(lateness_ms.0),
+            FiringOrder::Retry { .. } => {
+                timer.failure.as_ref()?.retry_delay?.get_overdue_ms(&self.clock)
+            }
+        };
+        let has_one_shot_timer = due_timers.iter().any(|(order, _, timer)| {
+            matches!(order, FiringOrder::FirstAttempt { .. })
+                && matches!(timer.kind, TimerKind::Delay(_) | TimerKind::At(_))
+        });
+        let candidates = due_timers.iter().filter(|(order, _, timer)| {
+            let is_retry = matches!(order, FiringOrder::Retry { .. });
+            !(has_one_shot_timer && is_retry && matches!(timer.kind, TimerKind::Callback(_)))
+        });
+        let max_wait_ms = candidates.clone().filter_map(get_wait_ms).max().unwrap_or(0);
+        let may_run = |(order, _, timer): &&(FiringOrder, _, Timer)| {
+            let failure =
+                timer.failure.as_ref().filter(|_| matches!(order, FiringOrder::Retry { .. }));
+            failure.is_none_or(|failure| {
+                let get_elapsed_ms =
+                    |delay: Delay| Some(delay.get_overdue_ms(&self.clock)? + delay.duration_ms);
+                deployment > failure.deployment
+                    || failure.retry_delay.and_then(get_elapsed_ms) >= Some(max_wait_ms)
+            })
+        };
+        candidates.filter(may_run).map(|&(order, name, _)| (order, name)).min()
     }
 
     /// Returns `None` unless `timer` is due.
@@ -136,7 +186,13 @@ impl Transaction<'_> {
         is_due.then_some(FiringOrder::Retry { first_attempt: failure.first_attempt })
     }
 
-    fn park_earlier_failures(&mut self, succeeded: &TimerKind, first_attempt: Version) {
+    /// `footprint` is that of the run that has succeeded.
+    fn park_earlier_failures(
+        &mut self,
+        succeeded: &TimerKind,
+        first_attempt: Version,
+        footprint: &Footprint,
+    ) {
         let may_park: fn(&TimerKind) -> bool = match succeeded {
             TimerKind::Period { .. } | TimerKind::Callback(_) => return,
             // A delay is independent of the calendar, so it has no order with a cron timer.
@@ -152,8 +208,10 @@ impl Transaction<'_> {
                 && (failure.first_attempt < first_attempt || is_mutation_active("park_later_timer"))
                 && (!timer.retries_always || is_mutation_active("park_despite_retry_always"))
                 && !is_mutation_active("skip_parking")
-                && failure.retry_delay.take().is_some()
+                && failure.retry_delay.is_some()
+                && !timer.retry_condition.record_later_run(footprint)
             {
+                failure.retry_delay = None;
                 parked_names.push(name.to_owned());
             }
         });

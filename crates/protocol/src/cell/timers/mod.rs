@@ -8,6 +8,7 @@
 mod clock_changes;
 mod encoding;
 mod firing;
+mod footprint;
 mod queue;
 pub(super) mod timer;
 
@@ -18,9 +19,11 @@ use cellswarm_calendar::validate_cron;
 use cellswarm_types::{
     CellError, ErrorCode, Section, TimerDescription, TimerSchedule, TimerSetting,
 };
-use encoding::{TimerCall, decode_stored_timer, encode_timer};
-pub(crate) use encoding::{decode_timer, list_timers};
+use encoding::{TimerCall, encode_timer};
+pub(crate) use encoding::{decode_stored_timer, decode_timer, list_timers};
 pub(crate) use firing::Firing;
+pub(crate) use footprint::Footprint;
+use footprint::RetryCondition;
 pub(crate) use queue::TimerQueue;
 pub(crate) use timer::{Delay, Timer, TimerKind};
 
@@ -66,13 +69,22 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    pub(super) fn set_timer(&mut self, name: &str, setting: Option<TimerSetting>) {
+    /// `footprint` is that of the run that sets the timer.
+    pub(super) fn set_timer(
+        &mut self,
+        name: &str,
+        setting: Option<TimerSetting>,
+        footprint: Option<&Footprint>,
+    ) {
         self.migrate_values_of_timer(name);
         let Some(TimerSetting { method, payload, schedule, retries_always }) = setting else {
             return self.set(Section::Timers, name.as_bytes(), None);
         };
         let kind = TimerKind::new(schedule, &self.clock);
-        let timer = Timer { kind, version: self.new_version, retries_always, failure: None };
+        let mut timer = Timer::new(kind, self.new_version, retries_always);
+        if let Some(footprint) = footprint.filter(|_| timer.is_one_shot() && !retries_always) {
+            timer.retry_condition = RetryCondition::new(footprint);
+        }
         self.store_timer(name, &timer, TimerCall { method: &method, payload: &payload });
     }
 
@@ -80,7 +92,7 @@ impl Transaction<'_> {
     pub fn schedule_callback(&mut self, name: &str, method: String, payload: Bytes) {
         debug_assert!(name.as_bytes().starts_with(CALLBACK_PREFIX));
         let kind = TimerKind::Callback(Delay::new(&self.clock, 0));
-        let timer = Timer { kind, version: self.new_version, retries_always: true, failure: None };
+        let timer = Timer::new(kind, self.new_version, true);
         self.store_timer(name, &timer, TimerCall { method: &method, payload: &payload });
     }
 
@@ -96,6 +108,7 @@ impl Transaction<'_> {
         self.update_timers(|other_name, timer| {
             if let Some(failure) = timer.failure.as_mut().filter(|_| other_name == name) {
                 failure.retry_delay = retry_delay;
+                timer.retry_condition.clear_later_runs();
             }
         });
         Ok(())
@@ -103,8 +116,17 @@ impl Transaction<'_> {
 
     pub(super) fn cancel_timer(&mut self, name: &str) -> Result<(), CellError> {
         self.get_timer(name)?;
-        self.set_timer(name, None);
+        self.set_timer(name, None, None);
         Ok(())
+    }
+
+    /// Keeps the callbacks that have had no attempt, like those of the sends that are still pending.
+    pub(super) fn clear_timers(&mut self) {
+        for (name, entry) in self.value[Section::Timers].clone().iter() {
+            if !decode_stored_timer(entry).0.is_new_callback() {
+                self.set(Section::Timers, name, None);
+            }
+        }
     }
 
     pub(super) fn describe_timers(&self) -> Vec<TimerDescription> {

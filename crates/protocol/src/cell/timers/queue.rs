@@ -89,6 +89,12 @@ impl TimerQueue {
         Some(Duration::from_millis(delay_ms).max(self.postponed_until - clock.now))
     }
 
+    /// True if a timer has been due for longer than `duration`.
+    pub fn has_overdue_timer(&self, clock: &ClockReading, duration: Duration) -> bool {
+        let overdue_times = self.due_times.iter().filter_map(|time| time.get_overdue_ms(clock));
+        overdue_times.max().is_some_and(|overdue_ms| Duration::from_millis(overdue_ms) > duration)
+    }
+
     /// Prevents a busy loop when the cell's calendar time, which can be ahead of its host's, leaves
     /// `start_due_timer` nothing to do.
     pub fn postpone(&mut self, now: Timestamp) {

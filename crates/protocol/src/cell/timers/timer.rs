@@ -7,6 +7,8 @@ use cellswarm_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::footprint::RetryCondition;
+
 /// A duration of real time that began at `start`.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Delay {
@@ -30,7 +32,7 @@ impl Delay {
         clock.get_remaining_ms(self.select_start(clock), self.duration_ms)
     }
 
-    fn get_overdue_ms(self, clock: &ClockReading) -> Option<u64> {
+    pub(super) fn get_overdue_ms(self, clock: &ClockReading) -> Option<u64> {
         clock.get_min_elapsed_ms(self.select_start(clock)).checked_sub(self.duration_ms)
     }
 
@@ -55,6 +57,14 @@ pub(crate) enum DueTime {
 }
 
 impl DueTime {
+    /// Returns `None` unless the time has come.
+    pub fn get_overdue_ms(self, clock: &ClockReading) -> Option<u64> {
+        match self {
+            Self::After(delay) => delay.get_overdue_ms(clock),
+            Self::At(unix_ms) => clock.calendar.unix_ms.checked_sub(unix_ms),
+        }
+    }
+
     pub fn get_remaining_ms(self, clock: &ClockReading) -> u64 {
         match self {
             Self::After(delay) => delay.get_remaining_ms(clock),
@@ -99,6 +109,9 @@ pub(crate) struct Timer {
     pub retries_always: bool,
     /// In a repeating timer, the next firing replaces it.
     pub failure: Option<Box<FailedFiring>>,
+    /// Stored after the timer's call, and only if it is not the default.
+    #[serde(skip)]
+    pub retry_condition: RetryCondition,
 }
 
 /// How long ago a timer was last due. The local time orders the times that one jump skipped.
@@ -133,8 +146,16 @@ impl TimerKind {
 }
 
 impl Timer {
+    pub fn new(kind: TimerKind, version: Version, retries_always: bool) -> Self {
+        Self { kind, version, retries_always, failure: None, retry_condition: Default::default() }
+    }
+
     pub fn is_one_shot(&self) -> bool {
         !matches!(self.kind, TimerKind::Period { .. } | TimerKind::Cron(_))
+    }
+
+    pub(super) fn is_new_callback(&self) -> bool {
+        matches!(self.kind, TimerKind::Callback(_)) && self.failure.is_none()
     }
 
     /// Returns the time of the next first attempt, or `None` if a one-shot timer has had it.
@@ -168,8 +189,7 @@ impl Timer {
             (TimerKind::Period { delay, period_ms }, _) => {
                 delay.get_overdue_ms(clock)? % period_ms.max(&1)
             }
-            (_, DueTime::After(delay)) => delay.get_overdue_ms(clock)?,
-            (_, DueTime::At(unix_ms)) => now.checked_sub(unix_ms)?,
+            (_, due_time) => due_time.get_overdue_ms(clock)?,
         };
         Some((lateness_ms, None))
     }

@@ -1,0 +1,62 @@
+//! Keeps a host without a majority from proposing the effect of a send that has an expiry.
+//!
+//! A proposal cannot be withdrawn: it may commit whenever the majority returns. So the outcome of the
+//! send's run waits for a confirmation round that started after the send arrived, and is discarded if
+//! the send has expired by then. Only a majority that is lost between that round and the commit can
+//! still delay the effect.
+
+use std::time::Duration;
+
+use cellswarm_types::{Operation, RunOutcome, Timestamp};
+
+use super::Host;
+use super::execution::Job;
+use crate::context::Context;
+
+/// For this long, a passed check also covers the other sends that had arrived before it.
+const REUSE_DURATION: Duration = Duration::from_millis(100);
+/// Followers confirm without their disks, so a check also waits while a commit is this late.
+const MAX_COMMIT_DELAY: Duration = Duration::from_millis(250);
+
+pub(super) struct MajorityCheck {
+    started_at: Timestamp,
+    pub read_round: u64,
+    /// `None` while the host's deferred job holds the outcome that started the check.
+    passed_at: Option<Timestamp>,
+}
+
+impl Host {
+    /// True if `outcome` may be applied now. Otherwise starts a check, and the caller must defer `job`.
+    pub(super) fn pass_majority_check(
+        &mut self,
+        context: &Context,
+        job: &Job,
+        outcome: &RunOutcome,
+    ) -> bool {
+        let Job::Request(delivery) = job else { return true };
+        let Operation::Send(send) = &delivery.forwarded.request.operation else { return true };
+        if send.content.expiry.is_none() || outcome.result.is_err() || outcome.is_read_only {
+            return true;
+        }
+        if let Some(check) = &mut self.majority_check
+            && delivery.received_at <= check.started_at
+            && context.now - *check.passed_at.get_or_insert(context.now) <= REUSE_DURATION
+        {
+            return true;
+        }
+        let (started_at, read_round) = (context.now, self.gate.get_next_round());
+        self.majority_check =
+            Some(Box::new(MajorityCheck { started_at, read_round, passed_at: None }));
+        false
+    }
+
+    /// True while the outcome of the deferred job must wait.
+    pub(super) fn is_awaiting_majority(&self, context: &Context) -> bool {
+        let is_late = |since| context.now - since >= context.scale_timeout(MAX_COMMIT_DELAY);
+        self.majority_check.as_ref().is_some_and(|check| {
+            check.passed_at.is_none()
+                && (!self.gate.is_round_confirmed(check.read_round)
+                    || self.replication.commit_waiting_since().is_some_and(is_late))
+        })
+    }
+}

@@ -1,0 +1,33 @@
+# A timer committed without its send
+
+## Status
+
+Fixed.
+
+## Found by
+
+The documents of 0.4.0, which described it.
+
+## Symptom
+
+A timer that sent faster than its destination ran counted 240 sends in its state, and 98 arrived.
+
+## Cause
+
+Beyond three times the outbox limit, a timer's run committed and its excess sends failed. That kept a dead destination from
+delaying a pump's `stop`, but broke the atomicity of a run.
+
+## Fix
+
+The run fails with `outbox_full` and is retried. A one-shot timer that does not set itself again has a further 256 sends and 64 KiB
+per destination, so a repeating timer that has filled the outbox does not delay a `stop`. The run is parked like any other
+failure: otherwise a `start` could follow its `stop`.
+
+## Cost
+
+Once that reserve is used too, a `stop` that sends to the dead destination waits for it. Its event's fallback still applies.
+A retry can come up to 60 s after the outbox has drained.
+
+## Test
+
+`timer_commits_only_with_its_sends_and_leaves_a_reserve_for_a_final_timer` in `scripted/sends.rs`.

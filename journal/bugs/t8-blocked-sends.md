@@ -1,0 +1,39 @@
+# Failed callbacks or one unavailable source blocked other sends
+
+## Status
+
+Partly fixed. The three reported cases are fixed. A burst of over 768 KiB of failing callbacks still blocks later sends from
+the same source to the same destination.
+
+## Found by
+
+An independent model tester of cells.
+
+## Symptom
+
+After 128 KiB of callbacks had thrown, a cell's sends to healthy cells stopped. The unreleased replies of such a source, or of one
+without a majority, made the destination defer the sends of every other cell.
+
+## Cause
+
+Two limits were shared without any reserve: the source's size of callbacks, and the destination's size of its inbox.
+
+## Fix
+
+Failed callbacks count apart from new ones. From 256 KiB, the run that makes another send with the same destination and callback
+fails with `outbox_full`. Outcomes of sends that are already committed get further capacity, with reserves for other destinations
+and other methods. The inbox admits a source by the size of its own outcomes, so the first ones cannot take the rest.
+
+The remaining case needs unbounded storage or a dropped callback: 1,024 committed sends can have 8 MiB of replies. Reserving that
+size when a send is made would cut the outbox to about 100 sends with `onReply`.
+
+## Cost
+
+A value can hold 1 MiB of inbox instead of 512 KiB, and 1.3 MiB of callbacks instead of 128 KiB. While an inbox is above 384 KiB, a
+source gets about four large replies a second. About 70 unavailable sources with replies of 8 KiB still stop sends with `onReply`.
+
+## Test
+
+In `scripted/sends.rs`: `sources_that_release_no_outcomes_block_no_other_source`, `failed_callbacks_block_no_other_send_and_refuse_only_their_own`,
+`failed_callbacks_are_bounded_and_leave_capacity_for_other_destinations` and
+`known_issue_burst_of_failed_callbacks_blocks_later_sends_to_their_destination`.
