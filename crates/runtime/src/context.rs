@@ -58,10 +58,12 @@ impl<E> Context<E> {
 }
 
 impl<E: Engine> Engine for Context<E> {
-    fn run_handler(&mut self, invocation: Invocation) -> RunStatus {
-        if !self.local.clock.is_ready() {
+    fn run_handler(&mut self, mut invocation: Invocation) -> RunStatus {
+        let catalog_version = self.membership.get_required_catalog_version(self.local.now);
+        let Some(catalog_version) = catalog_version.filter(|_| self.local.clock.is_ready()) else {
             return RunStatus::NotReady;
-        }
+        };
+        invocation.min_catalog_revision = invocation.min_catalog_revision.max(catalog_version);
         self.engine.run_handler(invocation)
     }
 

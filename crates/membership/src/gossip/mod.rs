@@ -6,6 +6,7 @@
 //! limit, so no failure or overload can cause a gossip storm.
 
 mod broadcast;
+mod catalog_version;
 mod expiry;
 mod identity;
 mod join;
@@ -93,6 +94,7 @@ pub struct Membership {
     join_budget: RateBucket,
     swarm_time: SwarmTime,
     catalog_version: u64,
+    catalog_version_state: catalog_version::CatalogVersionState,
     probes: probe::ProbeState,
     broadcasts: broadcast::BroadcastState,
     sync: sync::SyncState,
@@ -132,6 +134,7 @@ impl Membership {
             join_budget: RateBucket::default(),
             swarm_time: 0,
             catalog_version: 0,
+            catalog_version_state: Default::default(),
             probes: Default::default(),
             broadcasts: Default::default(),
             sync: Default::default(),
@@ -181,6 +184,9 @@ impl Membership {
             Body::Join { sender, receiver } => self.handle_join(from, *sender, receiver),
             Body::SyncRequest(digests) => self.handle_sync_request(from, &digests),
             Body::Records(updates) => self.handle_records(updates),
+        }
+        if self.get_required_catalog_version(now).is_none() {
+            self.start_probe(from);
         }
         Ok(())
     }
@@ -293,6 +299,7 @@ impl Membership {
     pub fn raise_catalog_version(&mut self, version: u64) {
         if version > self.catalog_version {
             self.catalog_version = version;
+            self.catalog_version_state.raised_at = self.now;
             self.broadcasts.schedule_rounds();
         }
     }

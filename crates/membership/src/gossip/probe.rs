@@ -150,6 +150,7 @@ impl Membership {
     }
 
     fn send_pings(&mut self, target: ReplicaId, relay_count: usize) {
+        self.catalog_version_state.last_ping_time = self.now;
         self.send_to_peer(target, Body::Ping { requester: None });
         let peers = self.sample_peers(relay_count + 1);
         for relay in peers.into_iter().filter(|&peer| peer != target).take(relay_count) {
@@ -186,6 +187,7 @@ impl Membership {
 
     pub(super) fn handle_ack(&mut self, target: ReplicaId, requester: Option<ReplicaId>) {
         self.probes.last_ack_time = Some(self.now);
+        self.catalog_version_state.confirmed_at = Some(self.catalog_version_state.last_ping_time);
         self.probes.cancel_probe(target);
         if let Some(requester) = requester {
             self.send_to_peer(requester, Body::IndirectAck { target });

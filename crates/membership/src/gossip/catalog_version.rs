@@ -1,0 +1,33 @@
+//! Tells a node whether it may have missed a deployment.
+//!
+//! A deployment waits 1.5 s for a member that does not answer, or 250 ms for one that has been silent
+//! for a whole probe. Every acknowledgement carries its sender's catalog version. So a node that was
+//! paused, stopped or cut off for that long learns the version before it runs another handler.
+
+use std::time::Duration;
+
+use cellswarm_types::Timestamp;
+
+use super::Membership;
+
+/// Longer than the probe interval plus two attempts, and shorter than either wait of a deployment.
+const CONFIRMATION_LIFETIME: Duration = Duration::from_millis(1200);
+/// No node may have the catalog of a gossiped version any more. Timers must then run without it.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct CatalogVersionState {
+    pub last_ping_time: Timestamp,
+    /// The `last_ping_time` at the last acknowledgement, which may have waited during a pause.
+    pub confirmed_at: Option<Timestamp>,
+    pub raised_at: Timestamp,
+}
+
+impl Membership {
+    /// Returns the catalog version that a handler's code must have, or `None` if no handler may run.
+    pub fn get_required_catalog_version(&self, now: Timestamp) -> Option<u64> {
+        let CatalogVersionState { confirmed_at, raised_at, .. } = self.catalog_version_state;
+        confirmed_at.filter(|&time| now - time < CONFIRMATION_LIFETIME)?;
+        Some(if now - raised_at < FETCH_TIMEOUT { self.catalog_version } else { 0 })
+    }
+}

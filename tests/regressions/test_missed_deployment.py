@@ -1,0 +1,56 @@
+"""The code that a node runs after it has missed a deployment."""
+
+import itertools
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from known_issues import check_known_issue, known_issue
+from support import pause_nodes
+
+
+def deploy_version(swarm, version):
+    method = f'cell.state.put("version", {version}); return {version};'
+    swarm.deploy_source("doser", f"export default {{ write(cell: Cell) {{ {method} }} }};")
+
+
+def create_dosers(swarm):
+    """Yields new cells, each with its replicas."""
+    for index in range(500):
+        swarm.call_method(f"doser/{index}", "write")
+        yield f"doser/{index}", swarm.list_replicas(f"doser/{index}")
+
+
+@pytest.mark.parametrize("fault", ["pause", "isolation"])
+def test_node_that_missed_a_deployment_does_not_run_the_previous_code(start_swarm, fault):
+    swarm = start_swarm()
+    node = swarm.nodes[0]
+    deploy_version(swarm, 1)
+    cells = (cell for cell, replicas in create_dosers(swarm) if replicas[0] == node)
+    cells = list(itertools.islice(cells, 5))
+    ingress = swarm.select_node(node)
+    with ThreadPoolExecutor(len(cells)) as executor:
+        with pause_nodes([node]) if fault == "pause" else swarm.isolate_nodes([node]):
+            deploy_version(swarm, 2)
+            replies = [executor.submit(ingress.call_method, cell, "write") for cell in cells]
+            # Lets the calls reach the node during its fault.
+            time.sleep(0.2)
+        assert [reply.result() for reply in replies] == [2] * len(cells)
+
+
+@known_issue("the side of a partition that has missed a deployment runs the previous code")
+def test_known_issue_partition_with_the_majority_of_a_cell_runs_the_previous_code(swarm):
+    deploy_version(swarm, 1)
+    deploy_version(swarm, 2)
+    for cell, replicas in create_dosers(swarm):
+        side = [node for node in replicas if node != swarm.nodes[-1]][:3]
+        with swarm.isolate_nodes(side):
+            # This reads the catalog, whose majority must be on the other side.
+            if swarm.send_request("GET", "/v1/types/doser/deployments")[0] == 503:
+                continue
+            swarm.run_command("deployment rollback --type doser")
+            status, version = swarm.send_request("POST", f"/v1/cells/{cell}/write", node=side[0])
+        assert status in (200, 503)
+        if status == 200:
+            check_known_issue(version == 1, "the call ran the code from before the rollback")
+            return
