@@ -160,8 +160,9 @@ async fn fault_24_stop_runs_although_the_outbox_is_full() {
     };
     wait_until(|| call_doser("report", &history).body.contains("outbox_full"));
     let mut relay = connect_relay(&swarm, doser_nodes[0]);
+    assert_eq!(read_command(&mut relay), ON);
     call_doser("dose", &json!({"durationMs": 500, "history": history})).expect_json();
-    assert_eq!([(); 3].map(|()| read_command(&mut relay)), [ON, ON, OFF]);
+    assert_eq!([(); 2].map(|()| read_command(&mut relay)), [ON, OFF]);
     let refusal = swarm.build_request(doser_nodes[0], "DELETE /v1/cells/doser/a").send();
     assert_contains(&refusal.expect_error(409, "conflict").to_string(), "send to kv/");
 }
