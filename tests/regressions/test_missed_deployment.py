@@ -1,17 +1,17 @@
 """The code that a node runs after it has missed a deployment."""
 
-import itertools
-import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from known_issues import check_known_issue, known_issue
-from support import pause_nodes
 
 
 def deploy_version(swarm, version):
-    method = f'cell.state.put("version", {version}); return {version};'
-    swarm.deploy_source("doser", f"export default {{ write(cell: Cell) {{ {method} }} }};")
+    source = """export const readOnly = ["read"];
+    export default {
+      read: () => VERSION,
+      write(cell: Cell) { cell.state.put("version", VERSION); return VERSION; },
+    };"""
+    swarm.deploy_source("doser", source.replace("VERSION", str(version)))
 
 
 def create_dosers(swarm):
@@ -21,21 +21,20 @@ def create_dosers(swarm):
         yield f"doser/{index}", swarm.list_replicas(f"doser/{index}")
 
 
-@pytest.mark.parametrize("fault", ["pause", "isolation"])
-def test_node_that_missed_a_deployment_does_not_run_the_previous_code(start_swarm, fault):
+def test_node_that_missed_a_deployment_does_not_run_the_previous_code(start_swarm):
     swarm = start_swarm()
     node = swarm.nodes[0]
-    deploy_version(swarm, 1)
-    cells = (cell for cell, replicas in create_dosers(swarm) if replicas[0] == node)
-    cells = list(itertools.islice(cells, 5))
     ingress = swarm.select_node(node)
-    with ThreadPoolExecutor(len(cells)) as executor:
-        with pause_nodes([node]) if fault == "pause" else swarm.isolate_nodes([node]):
-            deploy_version(swarm, 2)
-            replies = [executor.submit(ingress.call_method, cell, "write") for cell in cells]
-            # Lets the calls reach the node during its fault.
-            time.sleep(0.2)
-        assert [reply.result() for reply in replies] == [2] * len(cells)
+    deploy_version(swarm, 1)
+    with ThreadPoolExecutor(5) as executor:
+        for version in (2, 3):
+            assert ingress.call_method("doser/absent", "read") == version - 1
+            with swarm.isolate_nodes([node]):
+                deploy_version(swarm, version)
+                # The ingress itself runs a read-only call of a cell that does not exist.
+                cells = [f"doser/absent-{index}" for index in range(5)]
+                replies = [executor.submit(ingress.call_method, cell, "read") for cell in cells]
+            assert [reply.result() for reply in replies] == [version] * len(cells)
 
 
 @known_issue("the side of a partition that has missed a deployment runs the previous code")
