@@ -19,6 +19,9 @@ pub const MAX_EVIDENCE_AGE: Duration = Duration::from_millis(1500);
 pub const HOLD_DOWN_DURATION: Duration = Duration::from_secs(3);
 /// A node that leaves releases an address after this time even if no standby has taken it.
 pub const HANDOVER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A node that is cut off keeps its addresses for at most this long while TCP repeats its last data.
+/// That covers six retransmissions.
+pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(13);
 /// The kernel removes an address that is not renewed, as when the process is killed or paused.
 pub const ADDRESS_LIFETIME: Duration = Duration::from_secs(2);
 pub const RENEWAL_INTERVAL: Duration = Duration::from_millis(400);

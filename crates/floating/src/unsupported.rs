@@ -21,6 +21,10 @@ impl HostNetwork {
         match *self {}
     }
 
+    pub fn has_unacknowledged_data(&self, _addresses: &[Ipv4Addr]) -> bool {
+        match *self {}
+    }
+
     pub fn find_conflict(
         &self,
         _addresses: &[Ipv4Addr],

@@ -1,10 +1,11 @@
 //! Connects the election to the catalog, the member table, the peers and the kernel.
 
+use std::net::Ipv4Addr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use cellswarm_floating::timing::{PROBE_TIMEOUT, TICK_INTERVAL};
+use cellswarm_floating::timing::{DRAIN_TIMEOUT, PROBE_TIMEOUT, TICK_INTERVAL};
 use cellswarm_floating::{
     Candidate, HostNetwork, NetworkChanges, Output, Probe, ProbeReply, QuorumCheck,
 };
@@ -32,6 +33,25 @@ fn convert_member(member: &Member) -> Candidate {
         power: placed.power,
         rack: placed.rack,
         is_alive: member.is_alive(),
+    }
+}
+
+impl AddressService {
+    /// Renews `addresses` until their clients have acknowledged all data, or for [`DRAIN_TIMEOUT`].
+    /// Without its address, a connection cannot repeat a lost fallback.
+    async fn drain_connections(&self, addresses: &[Ipv4Addr]) {
+        let deadline = Instant::now() + DRAIN_TIMEOUT;
+        while Instant::now() < deadline {
+            let renewal = NetworkChanges { assigned: addresses.into(), ..Default::default() };
+            let is_draining = self.access_network(move |network| {
+                network.has_unacknowledged_data(&renewal.assigned)
+                    && network.apply_changes(&renewal).is_ok()
+            });
+            if is_draining.await != Ok(true) {
+                return;
+            }
+            sleep(TICK_INTERVAL).await;
+        }
     }
 }
 
@@ -119,6 +139,7 @@ impl Control {
         }
         if is_cut_off {
             notify_cut_off().await;
+            service.drain_connections(&changes.released).await;
         }
         self.addresses.connections.reset_connections(&changes.released);
         if let Ok(Err(error)) =

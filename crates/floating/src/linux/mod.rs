@@ -5,6 +5,7 @@
 mod interface;
 mod netlink;
 mod packets;
+mod send_queues;
 
 use std::io;
 use std::net::Ipv4Addr;
@@ -62,6 +63,11 @@ impl HostNetwork {
             _ = self.packet_sender.send_tickle_ack(connection);
         }
         Ok(())
+    }
+
+    /// True if a TCP connection from one of `addresses`, even a closed one, has yet to deliver data.
+    pub fn has_unacknowledged_data(&self, addresses: &[Ipv4Addr]) -> bool {
+        send_queues::list_sending_addresses().any(|address| addresses.contains(&address))
     }
 
     /// Returns one of `addresses` that another machine uses, with that machine's MAC address.
