@@ -25,6 +25,8 @@ pub enum PatternNotification {
 pub struct PatternSubscription {
     source: EventSource,
     cursor: Option<u64>,
+    /// The last `id` of the stream. After a dot, it can hold more than `cursor`.
+    last_id: Option<String>,
     tokens: FxHashMap<CellName, FencingToken>,
 }
 
@@ -57,7 +59,8 @@ impl Client {
     ) -> Result<PatternSubscription, ClientError> {
         let query = serde_urlencoded::to_string(query).expect("the query has only text fields");
         let source = EventSource::new(self.clone(), format!("{path}?{query}"));
-        let mut subscription = PatternSubscription { source, cursor, tokens: FxHashMap::default() };
+        let (last_id, tokens) = (cursor.map(|time| time.to_string()), FxHashMap::default());
+        let mut subscription = PatternSubscription { source, cursor, last_id, tokens };
         // A stream without a cursor starts with a message that holds only an ID.
         while subscription.cursor.is_none() {
             subscription.receive_message().await?;
@@ -83,9 +86,11 @@ impl PatternSubscription {
 
     async fn receive_message(&mut self) -> Result<Option<PatternNotification>, ClientError> {
         let ServerMessage { event, id, data, delay, .. } =
-            self.source.receive_message(self.cursor).await?;
+            self.source.receive_message(self.last_id.as_deref()).await?;
         if let Some(id) = id {
-            self.cursor = Some(parse_json(id.as_bytes())?);
+            let time = id.split_once('.').map_or(&*id, |(time, _)| time);
+            self.cursor = Some(parse_json(time.as_bytes())?);
+            self.last_id = Some(id);
         }
         let Some(name) = event else { return Ok(None) };
         let EventEnvelope { cell, token, time, payload, expiry } = parse_json(data.as_bytes())?;

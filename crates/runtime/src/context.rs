@@ -189,13 +189,10 @@ impl<E: Engine> Environment for Context<E> {
         if domains.len() < replica_count {
             return false;
         }
-        // The placement puts no cell into a single power domain if others have room.
-        let others = self
-            .membership
-            .list_members()
-            .filter(|member| member.is_in_placement() && get_domain(member) != domains[0]);
+        // The placement limits the replicas of a cell in each power domain, if others have room.
+        let tolerance = self.membership.get_placement().get_fault_tolerance();
         domains.iter().any(|domain| domain.is_none() || *domain != domains[0])
-            || others.count() < replica_count
+            || tolerance.power.max_replicas_per_domain >= replica_count
     }
 
     /// A partial member table gives no target, so that it neither places nor moves a cell.

@@ -50,6 +50,8 @@ pub(super) struct CatchUp {
     pub segments: Vec<(Version, SharedBatch)>,
     /// The cursor after which a read found a gap, and the time until which pushes may still fill it.
     pub gap_deadline: Option<(Version, Timestamp)>,
+    /// The time until which events wait for this node to learn the timelines of their expiries.
+    pub timeline_deadline: Option<Timestamp>,
     /// The start of the first of the reads that have failed in a row.
     pub failing_since: Option<Timestamp>,
     pub is_reported_unavailable: bool,
@@ -119,6 +121,7 @@ impl CatchUps {
             committed_version: 0,
             segments: Vec::new(),
             gap_deadline: None,
+            timeline_deadline: None,
             failing_since: None,
             is_reported_unavailable: false,
             created_at: now,

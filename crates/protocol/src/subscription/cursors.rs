@@ -5,6 +5,7 @@
 //! A cursor passes an event only by queueing it or by reporting a gap. A segment that does not
 //! continue at the cursor therefore causes a read, whatever became of the segments before it.
 
+use std::cell::LazyCell;
 use std::time::Duration;
 
 use cellswarm_types::mutation::is_mutation_active;
@@ -25,6 +26,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(4);
 /// A read can overtake the pushes of a burst that the cell no longer stores. So a gap is reported
 /// only after the cursor has not moved for this long.
 const GAP_TIMEOUT: Duration = Duration::from_secs(1);
+/// Nodes exchange their timelines at least every 2 s.
+const TIMELINE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_SEGMENTS_PER_READ: usize = 256;
 
 /// A recovery can discard committed events, so only a read crosses into a new generation.
@@ -33,20 +36,33 @@ fn is_continuation(cursor: Version, base_version: Version, end_version: Version)
     (base_version <= cursor && has_same_generation) || is_mutation_active("push_without_base_check")
 }
 
+/// True if this node would treat an event of `batch` as expired only because it has no upper bound of
+/// its age. The host had one, so this node lacks a timeline.
+fn has_undated_expiry(context: &Context, batch: &EventBatch) -> bool {
+    let clock = LazyCell::new(|| context.environment.read_clock());
+    let events = batch.events.iter().chain(batch.current_values.iter().flatten());
+    let mut expiries = events.filter_map(|event| event.expiry.as_deref());
+    expiries.any(|expiry| clock.has_unknown_outage_since(expiry.start))
+}
+
 impl Subscriptions {
     /// Gives the subscription `id` the events of `batch`, which follow `base_version`.
     pub(super) fn offer_segment(
         &mut self,
-        now: Timestamp,
+        context: &Context,
         id: SubscriptionId,
         base_version: Version,
         batch: &SharedBatch,
     ) {
+        let now = context.now;
         let Some(filter) = self.registry.get_filter(id) else { return };
         let EventBatch { cell, events, cursor: end, .. } = &batch.value;
         match self.registry.get_cursor(id, cell.id()) {
             Some(cursor) if end.version <= cursor => {}
-            Some(cursor) if is_continuation(cursor, base_version, end.version) => {
+            Some(cursor)
+                if is_continuation(cursor, base_version, end.version)
+                    && !has_undated_expiry(context, &batch.value) =>
+            {
                 self.registry.set_cursor(id, cell.id(), Some(end.version));
                 if events.iter().any(|event| filter.matches_name(&event.name)) {
                     self.queues.push_batch(QueuedBatch {
@@ -148,6 +164,12 @@ impl Subscriptions {
             self.registry.pattern_hosts.insert(cell, (catch_up.name.clone(), Some(host)));
         }
         catch_up.failing_since = None;
+        if has_undated_expiry(context, &page.batch)
+            && context.now
+                < *catch_up.timeline_deadline.get_or_insert(context.now + TIMELINE_TIMEOUT)
+        {
+            return self.catch_ups.schedule_retry(context.now, key, catch_up);
+        }
         let cell_start = catch_up.calendar_start.as_deref().copied();
         if let Some(start) = self.registry.get_calendar_start(id).or(cell_start) {
             let clock = &context.environment.read_clock();
@@ -163,7 +185,7 @@ impl Subscriptions {
                     .retain(|_| !start.follows_command(host_ages.next().flatten(), clock));
             }
         }
-        self.apply_page(context.now, key, catch_up, page.batch);
+        self.apply_page(context, key, catch_up, page.batch);
     }
 
     /// Evicts queued batches until the rest fit the budget, and moves their cursors back.
@@ -198,11 +220,12 @@ impl Subscriptions {
 
     fn apply_page(
         &mut self,
-        now: Timestamp,
+        context: &Context,
         key @ (id, cell): CatchUpKey,
         mut catch_up: CatchUp,
         mut batch: EventBatch,
     ) {
+        let now = context.now;
         let Some(filter) = self.registry.get_filter(id) else { return };
         // Segments may have advanced the cursor during the read.
         let cursor = self.registry.get_cursor(id, cell);
@@ -242,7 +265,7 @@ impl Subscriptions {
             });
         }
         for (base_version, batch) in &catch_up.segments {
-            self.offer_segment(now, id, *base_version, batch);
+            self.offer_segment(context, id, *base_version, batch);
         }
         let cursor = self.registry.get_cursor(id, cell);
         if cursor.is_some_and(|cursor| cursor < catch_up.committed_version) {

@@ -103,14 +103,14 @@ impl Link {
         self.channel.push_item(item, true);
     }
 
-    /// A change that no push depends on yet waits for the next frame or probe.
     pub fn send_change(&mut self, change: InterestChange) {
-        let may_wait = matches!(
-            change,
-            InterestChange::AddCell { expects_host: false, .. } | InterestChange::RemoveCell { .. }
-        );
+        self.queue_change(change, true);
+    }
+
+    /// Unless it `is_urgent`, `change` waits for the next frame or probe. No push may depend on it yet.
+    pub fn queue_change(&mut self, change: InterestChange, is_urgent: bool) {
         let item = encode(&Notice::Interest(change)).into_boxed_slice().into();
-        self.channel.push_item(item, !may_wait);
+        self.channel.push_item(item, is_urgent);
     }
 
     pub fn has_deferred_items(&self) -> bool {

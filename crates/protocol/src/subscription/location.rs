@@ -48,6 +48,11 @@ impl Location {
         self.has_host.then_some(self.links[0])
     }
 
+    /// True if the replica `index` is the host, or can become the first one.
+    pub fn may_push_next(&self, index: LinkIndex) -> bool {
+        self.host().is_none_or(|host| host == index)
+    }
+
     /// True if the cell may be unavailable, or may have a host whose pushes cannot arrive.
     pub fn is_unreachable(&self, links: &Links) -> bool {
         let mut replicas = self.replicas().iter().map(|&index| links.get(index));

@@ -238,9 +238,9 @@ impl Subscriptions {
             let mut ages = batch.value.events.iter().filter_map(|event| event.get_age(&clock));
             ages.any(|age| !age.is_bounded)
         };
-        for &id in &ids {
-            self.discover_cell(id, cell.id(), link, base_version, has_undated_command);
-        }
+        ids.retain(|&id| {
+            self.discover_cell(id, &batch.value, link, base_version, has_undated_command)
+        });
         for (id, subscription) in self.registry.list_cell_subscriptions(cell.id()) {
             if subscription.filter.stream == stream {
                 ids.push(id);
@@ -251,7 +251,7 @@ impl Subscriptions {
             }
         }
         for id in ids {
-            self.offer_segment(context.now, id, base_version, &batch);
+            self.offer_segment(context, id, base_version, &batch);
         }
     }
 

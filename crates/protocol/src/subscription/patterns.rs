@@ -8,8 +8,8 @@ use std::time::Duration;
 use cellswarm_types::memory::PATTERN_BYTES;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CalendarStart, CellId, CellName, CellPattern, EventPosition, FencingToken, Interest, ReplicaId,
-    SubscriptionId, Timestamp, UpdateKind, Version,
+    CalendarStart, CellId, CellName, CellPattern, EventBatch, EventPosition, FencingToken,
+    Interest, ReplicaId, SubscriptionId, SwarmTime, Timestamp, UpdateKind, Version,
 };
 
 use super::catch_ups::CatchUpKey;
@@ -38,9 +38,34 @@ const READS_PER_TURN: usize = 16;
 /// A pattern starts no read while its subscriber has more queued updates.
 const MAX_UPDATES_FOR_READ: usize = 64;
 
+/// True if the members that have failed since `time` can be the only ones that know of some cell. A
+/// creation or a move needs only a majority of the replicas.
+fn may_have_lost_cell(context: &Context, time: SwarmTime) -> bool {
+    context.environment.may_have_lost_replica_set(time, context.settings.replica_count / 2 + 1)
+}
+
 impl PatternSubscription {
     fn count_bytes(&self) -> usize {
         (self.cursors.len() + self.unread_cells.len()) * BYTES_PER_POSITION
+    }
+
+    /// True while a pattern from the present waits for listings. It delivers nothing until then,
+    /// because a delayed push, or the listing of a deposed host, can show an old version of a cell.
+    fn is_starting(&self) -> bool {
+        self.start == EventPosition::Now && !self.unlisted_peers.is_empty()
+    }
+
+    /// Makes this starting pattern skip the events of `cell` up to `version`.
+    fn raise_start_version(&mut self, cell: CellId, version: Version) {
+        if let Some(&cursor) = self.cursors.get(&cell) {
+            self.cursors.insert(cell, cursor.max(version));
+        } else if let Some(&start) = self.unread_cells.get(&cell) {
+            self.unread_cells.insert(cell, start.max(version));
+        } else if self.filter.includes_current_values && version > 0 {
+            self.unread_cells.insert(cell, version);
+        } else {
+            self.cursors.insert(cell, version);
+        }
     }
 
     /// Removes the next unread cell. Returns it with the start of a first read.
@@ -129,37 +154,43 @@ impl Subscriptions {
         }
     }
 
-    /// Starts to follow `cell` for the pattern `id`, unless it already does. `host` has sent a segment
-    /// of the cell with `base_version`. If it `has_undated_command`, only the host can tell its age.
+    /// Starts to follow the cell of `batch` for the pattern `id`, unless it already does. `host` has sent
+    /// `batch` after `base_version`. If it `has_undated_command`, only the host can tell its age.
+    /// Returns false if the pattern must not be offered `batch`.
     pub(super) fn discover_cell(
         &mut self,
         id: SubscriptionId,
-        cell: CellId,
+        batch: &EventBatch,
         host: LinkIndex,
         base_version: Version,
         has_undated_command: bool,
-    ) {
-        let Some(subscription) = self.registry.patterns.get_mut(&id) else { return };
+    ) -> bool {
+        let Some(subscription) = self.registry.patterns.get_mut(&id) else { return false };
+        let (cell, is_starting) = (batch.cell.id(), subscription.is_starting());
+        if is_starting && subscription.unlisted_peers.contains(&host) {
+            subscription.raise_start_version(cell, batch.cursor.version);
+            return false;
+        }
         let PatternSubscription { start, cursors, unread_cells, .. } = subscription;
-        if cursors.get(&cell).or_else(|| unread_cells.get(&cell)).is_some()
-            || self.catch_ups.contains((id, cell))
+        let is_known = cursors.get(&cell).or_else(|| unread_cells.get(&cell)).is_some()
+            || self.catch_ups.contains((id, cell));
+        if is_starting {
+            self.defer_pattern_read((id, cell), EventPosition::Now);
+        } else if is_known {
+            return true;
+        } else if has_undated_command
+            || matches!(start, EventPosition::After(_))
+            || base_version > 0
         {
-            return;
-        }
-        let starts_here =
-            *start == EventPosition::Now && subscription.unlisted_peers.contains(&host);
-        let needs_history = !starts_here || subscription.filter.includes_current_values;
-        if has_undated_command {
             unread_cells.insert(cell, 0);
-        } else if matches!(start, EventPosition::After(_)) || (needs_history && base_version > 0) {
-            unread_cells.insert(cell, if starts_here { base_version } else { 0 });
         } else {
-            cursors.insert(cell, base_version);
+            cursors.insert(cell, 0);
         }
+        !is_starting
     }
 
     /// Removes the one-shot commands that precede their pattern from `deliveries[first_index..]`.
-    /// A delayed push, or the listing of a deposed host, can start a pattern at an old version.
+    /// A pattern starts at an old version of a cell whose current host was too late to list it.
     pub(super) fn remove_earlier_commands(&mut self, context: &Context, first_index: usize) {
         let clock = LazyCell::new(|| context.environment.read_clock());
         let deliveries = self.deliveries[first_index..].iter_mut();
@@ -176,6 +207,7 @@ impl Subscriptions {
     pub(super) fn queue_unread_cells(&mut self, now: Timestamp) {
         for (&id, subscription) in &mut self.registry.patterns {
             if subscription.unread_cells.len() == 0
+                || subscription.is_starting()
                 || self.queues.count_updates(id) > MAX_UPDATES_FOR_READ
             {
                 continue;
@@ -220,9 +252,7 @@ impl Subscriptions {
     /// Covers the known cells that have no replica left to report them as unhosted.
     pub(super) fn read_cells_of_failed_hosts(&mut self, context: &Context) {
         let hosts = &mut self.registry.pattern_hosts;
-        if hosts.is_empty()
-            || !context.environment.may_have_lost_replica_set(0, context.settings.replica_count)
-        {
+        if hosts.is_empty() || !may_have_lost_cell(context, 0) {
             return;
         }
         let take_failed = |(cell, host): &mut (CellName, Option<ReplicaId>)| {
@@ -253,11 +283,10 @@ impl Subscriptions {
             }
             let was_unavailable =
                 std::mem::replace(&mut subscription.is_unavailable, is_unavailable);
-            // No node can name a cell whose replicas are all down, or push its last events.
-            let may_miss_cell = context.environment.may_have_lost_replica_set(
-                subscription.resume_time.unwrap_or(subscription.start_time),
-                context.settings.replica_count,
-            ) && !is_mutation_active("checkpoint_passes_lost_replica_set");
+            // No node can name a cell whose holders are all down, or push its last events.
+            let position = subscription.resume_time.unwrap_or(subscription.start_time);
+            let may_miss_cell = may_have_lost_cell(context, position)
+                && !is_mutation_active("checkpoint_passes_lost_replica_set");
             if was_unavailable || may_miss_cell {
                 subscription.available_since = context.now;
             }

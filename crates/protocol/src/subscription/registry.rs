@@ -218,12 +218,13 @@ impl Registry {
             };
             if !is_registered {
                 let change = InterestChange::AddCell { cell, stream, expects_host };
-                self.links.get_mut(index).send_change(change);
+                self.links.get_mut(index).queue_change(change, location.may_push_next(index));
             }
         }
         for &index in previous.replicas() {
             if !location.replicas().contains(&index) && !is_shared(index) {
-                self.links.get_mut(index).send_change(InterestChange::RemoveCell { cell, stream });
+                let change = InterestChange::RemoveCell { cell, stream };
+                self.links.get_mut(index).queue_change(change, false);
             }
         }
     }
@@ -261,11 +262,8 @@ impl Registry {
         for (id, CellSubscription { filter, location, .. }) in self.cells.iter() {
             if location.replicas().contains(&index) {
                 let (cell, expects_host) = (id.selector_id(), location.host() == Some(index));
-                link.send_change(InterestChange::AddCell {
-                    cell,
-                    stream: filter.stream,
-                    expects_host,
-                });
+                let change = InterestChange::AddCell { cell, stream: filter.stream, expects_host };
+                link.queue_change(change, location.may_push_next(index));
             }
         }
         for (&id, subscription) in &self.patterns {

@@ -288,6 +288,7 @@ fn pattern_filters_events_and_resumes_from_its_checkpoint() {
 #[test]
 fn checkpoint_does_not_pass_an_event_of_an_unavailable_cell() {
     check_resumption_after_failures(3);
+    check_resumption_after_failures(2);
 }
 
 #[test]
@@ -295,14 +296,49 @@ fn checkpoint_does_not_pass_an_event_of_a_cell_without_live_replicas() {
     check_resumption_after_failures(5);
 }
 
-fn check_resumption_after_failures(failure_count: usize) {
-    let get_resume_time = |subscriber: &TestSubscriber| {
-        let mut times = subscriber.updates.iter().filter_map(|update| match update {
-            UpdateKind::Checkpoint { resume_time } => Some(*resume_time),
-            _ => None,
-        });
-        times.next_back().unwrap()
+fn get_resume_time(subscriber: &TestSubscriber) -> SwarmTime {
+    let mut times = subscriber.updates.iter().filter_map(|update| match update {
+        UpdateKind::Checkpoint { resume_time } => Some(*resume_time),
+        _ => None,
+    });
+    times.next_back().unwrap()
+}
+
+#[test]
+fn checkpoint_does_not_pass_an_event_of_a_cell_that_only_its_failed_majority_knows() {
+    let mut cluster = ScriptedCluster::new();
+    for node in &mut cluster.nodes {
+        let target = [5, 6, 7, 8, 9].map(get_replica).into();
+        node.environment.cell_targets.insert(CELL.parse::<CellName>().unwrap().id(), target);
+    }
+    let mut first = TestSubscriber::subscribe(&mut cluster, 1, 0, create_interest("test/*"));
+    cluster.set_filter(|from, to, message| match message {
+        Message::Subscription(_) if (5..8).contains(&from) => Action::Drop,
+        Message::Create { .. } if to >= 8 => Action::Drop,
+        _ if (5..8).contains(&from) && to >= 8 => Action::Drop,
+        _ => Action::Deliver,
+    });
+    cluster.call(5, "emit", "alarm").unwrap();
+    assert!(cluster.get_record(8).is_none() && cluster.get_record(9).is_none());
+    let set_majority_status = |cluster: &mut ScriptedCluster, status: PeerStatus| {
+        for index in 5..8 {
+            cluster.nodes[index].is_running = status.is_alive();
+            cluster.set_status(index, status);
+        }
     };
+    set_majority_status(&mut cluster, PeerStatus::Down);
+    first.read_for(&mut cluster, 60_000);
+
+    let start = EventPosition::Since(get_resume_time(&first));
+    let interest = Interest { start, ..create_interest("test/*") };
+    let mut resumed = TestSubscriber::subscribe(&mut cluster, 2, 0, interest);
+    cluster.isolate_nodes(&[]);
+    set_majority_status(&mut cluster, PeerStatus::Stable);
+    resumed.read_for(&mut cluster, 5000);
+    assert_eq!(resumed.list_payloads(), ["alarm"]);
+}
+
+fn check_resumption_after_failures(failure_count: usize) {
     let set_majority_status = |cluster: &mut ScriptedCluster, status: PeerStatus| {
         let evicted_count = usize::from(!status.is_alive() && 2 * failure_count >= NODE_COUNT);
         cluster.nodes.iter_mut().for_each(|node| node.environment.evicted_count = evicted_count);
@@ -315,6 +351,13 @@ fn check_resumption_after_failures(failure_count: usize) {
     let mut first = subscribe(&mut cluster, "test/*");
     drop_pushes_of_first_node(&mut cluster);
     cluster.call(0, "emit", "alarm").unwrap();
+    // Two failures can hide no cell, but take its majority if a third replica gets no requests.
+    cluster.set_filter(|from, to, message| match message {
+        Message::Subscription(_) if from == 0 => Action::Drop,
+        Message::Subscription(_) => Action::Deliver,
+        _ if from == 2 || to == 2 => Action::Drop,
+        _ => Action::Deliver,
+    });
     set_majority_status(&mut cluster, PeerStatus::Down);
     first.read_for(&mut cluster, 60_000);
     assert!(first.updates.contains(&UpdateKind::Unavailable { cell: CELL.parse().ok() }));
@@ -338,7 +381,7 @@ fn check_resumption_after_failures(failure_count: usize) {
         subscriber.read_for(&mut cluster, 5000);
         assert_eq!(subscriber.list_payloads(), ["alarm"]);
     }
-    if failure_count == 5 {
+    if failure_count > 2 {
         first.read_for(&mut cluster, 15_000);
     }
     assert!(get_resume_time(&first) > 40_000);
@@ -465,6 +508,161 @@ fn new_pattern_gets_no_earlier_one_shot_after_the_listing_of_a_deposed_host() {
         cluster.call(1, "emit", "after").unwrap();
         subscriber.read_for(&mut cluster, 2000);
         assert_eq!(subscriber.list_payloads(), ["after"], "{host_outage_count} outages");
+    }
+}
+
+/// The clock of `node_index` is 100 ms ahead, so no clock shows that its last commands precede a pattern.
+fn create_cluster_with_skew(node_index: usize) -> ScriptedCluster {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.nodes[node_index].environment.swarm_time_offset = 100;
+    cluster
+}
+
+fn list_payloads_of_new_pattern(cluster: &mut ScriptedCluster, has_values: bool) -> Vec<String> {
+    let interest = Interest { includes_current_values: has_values, ..create_interest("test/*") };
+    let mut subscriber = TestSubscriber::subscribe(cluster, 8, 1, interest);
+    cluster.isolate_nodes(&[]);
+    let event = EmittedEvent { is_retained: false, ..create_event("dose", "after") };
+    cluster.execute_request(1, create_emit_call(CELL, [event])).unwrap();
+    subscriber.read_for(cluster, 2000);
+    subscriber.list_payloads()
+}
+
+#[test]
+fn new_pattern_gets_no_earlier_one_shot_from_a_delayed_push_within_the_clock_skew() {
+    for has_values in [false, true] {
+        let mut cluster = create_cluster_with_skew(0);
+        subscribe(&mut cluster, "test/*");
+        drop_pushes_of_first_node(&mut cluster);
+        emit_one_shot(&mut cluster, "before");
+        cluster.run_for(2);
+        cluster.isolate_nodes(&[]);
+        assert_eq!(list_payloads_of_new_pattern(&mut cluster, has_values), ["after"]);
+    }
+}
+
+#[test]
+fn new_pattern_gets_no_earlier_one_shot_after_a_stale_listing_within_the_clock_skew() {
+    for has_values in [false, true] {
+        let mut cluster = create_cluster_with_skew(1);
+        cluster.isolate_nodes(&[0]);
+        let event = EmittedEvent { is_retained: false, ..create_event("dose", "before") };
+        cluster.execute_request(1, create_emit_call(CELL, [event])).unwrap();
+        // The deposed host lists the cell first.
+        let mut delay_count = 0;
+        cluster.set_filter(move |from, to, message| match message {
+            Message::Register { .. } if from == 0 || to == 0 => Action::Drop,
+            Message::Subscription(_) if from != 0 && to == 8 && delay_count < 200 => {
+                delay_count += 1;
+                Action::Delay
+            }
+            _ => Action::Deliver,
+        });
+        assert_eq!(list_payloads_of_new_pattern(&mut cluster, has_values), ["after"]);
+    }
+}
+
+#[test]
+fn new_pattern_gets_a_one_shot_that_follows_the_listing_while_another_peer_is_silent() {
+    for includes_current_values in [false, true] {
+        let mut cluster = ScriptedCluster::with_active_host();
+        emit_one_shot(&mut cluster, "before");
+        cluster.nodes[9].is_running = false;
+        let interest = Interest { includes_current_values, ..create_interest("test/*") };
+        let event = EmittedEvent { is_retained: false, ..create_event("dose", "after") };
+        let id = SubscriptionId::new(SubscriberId(0), 1, &interest.cells);
+        send_command(&mut cluster, 8, SubscriptionCommand::Subscribe(id, Box::new(interest)));
+        cluster.run_for(100);
+        cluster.execute_request(0, create_emit_call(CELL, [event])).unwrap();
+        let mut subscriber = subscribe(&mut cluster, OTHER_CELL);
+        subscriber.read_for(&mut cluster, 2000);
+        assert_eq!(subscriber.list_payloads(), ["after"]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a pattern gets a command from within the clock skew")]
+fn known_issue_new_pattern_gets_an_earlier_one_shot_of_a_silent_host_within_the_clock_skew() {
+    let mut cluster = create_cluster_with_skew(0);
+    emit_one_shot(&mut cluster, "before");
+    cluster.nodes[0].environment.swarm_time_offset = 0;
+    cluster.run_for(2);
+    drop_pushes_of_first_node(&mut cluster);
+    let payloads = list_payloads_of_new_pattern(&mut cluster, false);
+    assert_eq!(payloads.last().unwrap(), "after");
+    assert!(
+        payloads.len() == 1,
+        "known issue: a pattern gets a command from within the clock skew"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a pattern resumes before its start after two outages")]
+fn known_issue_resumed_pattern_gets_an_earlier_one_shot_after_a_second_unmeasured_outage() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let lagging_time = cluster.nodes[8].environment.get_swarm_time();
+    cluster.nodes.iter_mut().for_each(|node| node.environment.calendar_offset_ms = 60_000);
+    emit_one_shot(&mut cluster, "before");
+    cluster.run_for(100);
+    for node in &mut cluster.nodes {
+        (node.environment.unknown_outage_count, node.environment.calendar_offset_ms) = (1, 0);
+    }
+    let interest = Interest {
+        start: EventPosition::Since(lagging_time),
+        calendar_start: Some(CalendarStart::new(&cluster.nodes[8].environment.read_clock())),
+        ..create_interest("test/*")
+    };
+    cluster.nodes.iter_mut().for_each(|node| node.environment.unknown_outage_count = 2);
+    let mut subscriber = TestSubscriber::subscribe(&mut cluster, 8, 0, interest);
+    subscriber.read_for(&mut cluster, 1000);
+    assert!(
+        !subscriber.list_payloads().contains(&"before".to_owned()),
+        "known issue: a pattern resumes before its start after two outages"
+    );
+}
+
+#[test]
+fn first_event_of_an_absent_cell_is_not_delayed_after_a_heal() {
+    for heal_age_ms in [0, 100, 300, 600, 1000, 5000] {
+        let mut cluster = ScriptedCluster::new();
+        cluster.execute_request(8, create_call(OTHER_CELL, "emit", "on")).unwrap();
+        cluster.isolate_nodes(&[8]);
+        cluster.execute_request(8, create_call(OTHER_CELL, "emit", "off")).unwrap_err();
+        cluster.isolate_nodes(&[]);
+        cluster.run_for(heal_age_ms);
+        let mut subscriber = TestSubscriber::subscribe(&mut cluster, 8, 0, create_interest(CELL));
+        cluster.call(7, "emit", "on").unwrap();
+        subscriber.read_for(&mut cluster, 20);
+        assert_eq!(subscriber.list_payloads(), ["on"], "{heal_age_ms} ms after the heal");
+    }
+}
+
+/// Node 8 learns the timeline of an event that lasts 10 s only `delay_ms` after its commit. Returns the
+/// remaining lifetime at the delivery.
+fn measure_lifetime_on_unknown_timeline(cells: &str, delay_ms: u64) -> u128 {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let mut subscriber = subscribe(&mut cluster, cells);
+    cluster.nodes[..8].iter_mut().for_each(|node| node.environment.unknown_outage_count = 1);
+    let (expires_in_ms, fallback) = (Some(10_000), Some("off".into()));
+    let event = EmittedEvent { expires_in_ms, fallback, ..create_event("pump", "on") };
+    cluster.execute_request(0, create_emit_call(CELL, [event])).unwrap();
+    for elapsed_ms in 0..4000 {
+        let environment = &mut cluster.nodes[8].environment;
+        environment.unknown_outage_count = (elapsed_ms >= delay_ms).into();
+        let clock = environment.read_clock();
+        subscriber.read_for(&mut cluster, 1);
+        if let Some(event) = subscriber.list_batches().flat_map(|batch| &batch.events).next() {
+            return event.get_remaining_lifetime(&clock).unwrap().as_millis();
+        }
+    }
+    panic!("the subscription to {cells} got no event within 4 s");
+}
+
+#[test]
+fn event_with_an_expiry_waits_a_limited_time_for_its_timeline() {
+    for cells in SELECTORS {
+        assert!(measure_lifetime_on_unknown_timeline(cells, 1000) > 8500, "{cells}");
+        assert_eq!(measure_lifetime_on_unknown_timeline(cells, u64::MAX), 0, "{cells}");
     }
 }
 
@@ -629,7 +827,7 @@ fn ended_subscriptions_leave_no_memory() {
 
 #[test]
 fn scenarios_catch_mutations() {
-    let cases: [(&str, fn()); 12] = [
+    let cases: [(&str, fn()); 13] = [
         (
             "start_pattern_without_timelines",
             new_pattern_gets_a_gap_for_a_one_shot_from_before_an_unmeasured_outage,
@@ -645,6 +843,10 @@ fn scenarios_catch_mutations() {
         (
             "checkpoint_passes_lost_replica_set",
             checkpoint_does_not_pass_an_event_of_a_cell_without_live_replicas,
+        ),
+        (
+            "checkpoint_passes_lost_replica_set",
+            checkpoint_does_not_pass_an_event_of_a_cell_that_only_its_failed_majority_knows,
         ),
         (
             "checkpoint_passes_unhosted_cell",

@@ -6,6 +6,8 @@
 //! does. A client can therefore treat silence as unavailability, and resume on any node.
 
 use std::collections::VecDeque;
+use std::fmt;
+use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use axum::body::Body;
@@ -13,11 +15,13 @@ use axum::http::HeaderMap;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use cellswarm_api::{EVENT_HEARTBEAT_MS, EventQuery, Scope, paths};
-use cellswarm_control::{Reservation, Resource};
+use cellswarm_control::{Control, Reservation, Resource};
+use cellswarm_membership::Mode;
 use cellswarm_node::Subscriber;
+use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::{
-    CellError, CellName, CellSelector, ErrorCode, Event, EventBatch, EventPosition, EventStream,
-    Interest, UpdateKind, validate_identifier,
+    CalendarStart, CellError, CellName, CellSelector, ErrorCode, Event, EventBatch, EventPosition,
+    EventStream, Interest, SwarmTime, UpdateKind, validate_identifier,
 };
 use futures_util::stream::{self, StreamExt};
 use utoipa_axum::routes;
@@ -63,7 +67,7 @@ async fn stream_logs(caller: Caller, path: CellPath, headers: HeaderMap) -> ApiR
 /// Streams the events of all matching cells, including cells that are created later.
 #[utoipa::path(get, path = paths::EVENTS,
     params(EventQuery,
-        ("Last-Event-ID" = Option<u64>, Header, description = "Resumes at this checkpoint.")),
+        ("Last-Event-ID" = Option<String>, Header, description = "Resumes at this checkpoint.")),
     responses((status = OK, content_type = "text/event-stream", body = String)))]
 async fn stream_pattern_events(
     caller: Caller,
@@ -76,7 +80,7 @@ async fn stream_pattern_events(
 /// Streams the log lines of all matching cells, as events named `log`.
 #[utoipa::path(get, path = paths::LOGS,
     params(EventQuery,
-        ("Last-Event-ID" = Option<u64>, Header, description = "Resumes at this checkpoint.")),
+        ("Last-Event-ID" = Option<String>, Header, description = "Resumes at this checkpoint.")),
     responses((status = OK, content_type = "text/event-stream", body = String)))]
 async fn stream_pattern_logs(
     caller: Caller,
@@ -117,14 +121,59 @@ async fn open_pattern_stream(
             control.require_type(type_name, caller.deadline).await?;
         }
     }
-    let start =
-        parse_header(headers, LAST_EVENT_ID)?.map_or(EventPosition::Now, EventPosition::Since);
-    if start == EventPosition::Now {
-        caller.state.control.wait_for_clocks().await;
-    }
-    let interest =
-        Interest { stream, event_name, start, ..Interest::new(CellSelector::Pattern(pattern)) };
+    let (start, calendar_start) = match parse_header(headers, LAST_EVENT_ID)? {
+        Some(Checkpoint { resume_time, calendar_start }) => {
+            (EventPosition::Since(resume_time), calendar_start)
+        }
+        None => {
+            let control = &caller.state.control;
+            control.wait_for_clocks().await;
+            let clock = may_swarm_time_lag(control).then(|| control.node().read_clock());
+            (EventPosition::Now, clock.as_ref().map(CalendarStart::new))
+        }
+    };
+    let cells = CellSelector::Pattern(pattern);
+    let interest = Interest { stream, event_name, start, calendar_start, ..Interest::new(cells) };
     Subscription::start_response(caller, interest).await
+}
+
+/// True if the members that are down can be a majority of a cell's replicas. They may have run last, and
+/// have committed events with a later swarm time than any running node has.
+fn may_swarm_time_lag(control: &Control) -> bool {
+    let members = control.get_members();
+    let missing =
+        members.iter().filter(|member| !member.is_alive() && member.mode != Mode::Removed);
+    control.get_genesis().is_ok_and(|genesis| missing.count() > genesis.replica_count / 2)
+}
+
+/// The `id` of a pattern stream: `resume_time`, followed by a dot and `calendar_start` if it has one.
+struct Checkpoint {
+    resume_time: SwarmTime,
+    /// Set if `resume_time` alone cannot exclude the events from before the stream began.
+    calendar_start: Option<CalendarStart>,
+}
+
+impl fmt::Display for Checkpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.resume_time)?;
+        self.calendar_start
+            .map_or(Ok(()), |start| write!(formatter, ".{}", hex::encode(encode(&start))))
+    }
+}
+
+impl FromStr for Checkpoint {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        const ERROR: &str = "expected 0, or an `id` of a stream of many cells";
+        let (time, suffix) =
+            text.split_once('.').map_or((text, None), |(time, suffix)| (time, Some(suffix)));
+        let parse_start = |suffix| decode(&hex::decode(suffix).ok()?).ok();
+        Ok(Self {
+            resume_time: time.parse().or(Err(ERROR))?,
+            calendar_start: suffix.map(|suffix| parse_start(suffix).ok_or(ERROR)).transpose()?,
+        })
+    }
 }
 
 enum Message {
@@ -151,6 +200,7 @@ struct Subscription {
     caller: Caller,
     subscriber: Subscriber,
     format: StreamFormat,
+    calendar_start: Option<CalendarStart>,
     messages: VecDeque<Message>,
     /// The memory of `messages`.
     message_bytes: usize,
@@ -172,6 +222,7 @@ impl Subscription {
         };
         let mut subscriber = caller.state.control.node().create_subscriber();
         let (start, timeout) = (interest.start, caller.deadline.get_remaining_time());
+        let calendar_start = interest.calendar_start;
         subscriber.subscribe(interest);
         let budget = caller.credential.memory.responses.clone();
         let reservation = budget.create_reservation(EXEMPT_BYTES);
@@ -179,6 +230,7 @@ impl Subscription {
             caller,
             subscriber,
             format,
+            calendar_start,
             messages: VecDeque::new(),
             message_bytes: 0,
             reservation,
@@ -194,12 +246,16 @@ impl Subscription {
         Ok((response_headers, Body::from_stream(chunks)).into_response())
     }
 
+    fn format_checkpoint(&self, resume_time: SwarmTime) -> String {
+        format_position(Checkpoint { resume_time, calendar_start: self.calendar_start })
+    }
+
     /// Returns once no later event can be missed.
     async fn wait_until_started(&mut self, start: EventPosition) -> Result<(), CellError> {
         loop {
             let update = self.subscriber.receive_update().await?.kind;
             if let UpdateKind::Checkpoint { resume_time } = update {
-                self.queue_messages([Message::Text(format_position(resume_time))]);
+                self.queue_messages([Message::Text(self.format_checkpoint(resume_time))]);
                 // The position precedes the events that have arrived meanwhile.
                 self.messages.rotate_right(1);
                 return Ok(());
@@ -295,7 +351,7 @@ impl Subscription {
                 format_unavailable_cell(&cell)
             }
             UpdateKind::Unavailable { cell } => return Err(create_unavailable_error(cell)),
-            UpdateKind::Checkpoint { resume_time } => format_position(resume_time),
+            UpdateKind::Checkpoint { resume_time } => self.format_checkpoint(resume_time),
         };
         self.queue_messages([Message::Text(text)]);
         Ok(())

@@ -1,0 +1,44 @@
+# A new or resumed pattern got commands from before its start
+
+## Status
+
+Partly fixed. Two cases are open, each with a test that is expected to fail.
+
+## Found by
+
+The [independent check](../independent-check.md).
+
+## Symptom
+
+A new pattern got a command that was acknowledged 7 ms before its request. An HTTP pattern that began while the
+nodes that ran last were down got their earlier commands when it resumed.
+
+## Cause
+
+The first segment of a cell set the pattern's cursor, even if it was a delayed push or the listing of a deposed
+host. Only the clocks then excluded earlier commands, and they cannot order events within their skew.
+`Last-Event-ID` held only a swarm time, which lags after a staggered outage.
+
+## Fix
+
+A new pattern delivers and reads nothing until the listings have arrived. It starts in each cell at the highest
+version that a node showed up to its listing. That needs no clock.
+
+The `id` of a stream that begins while a majority's worth of nodes are down also holds its start on a timeline.
+Other streams keep a plain number, because the Rust client of 0.4.0 parses it as one.
+
+Open: a cell whose host is silent at the start still depends on the clocks. Dropping every command that the clocks
+cannot order would lose commands that follow the confirmation. Also open: after a second outage of unknown length,
+neither the start nor the command has a bounded age. A gap for each such command would discard those that waited
+legitimately. Neither alternative was built. The Rust client's `cursor()` is still a number, so another process that
+resumes from it lacks the suffix.
+
+## Cost
+
+While a node is silent but not yet reported down, a new pattern's current values wait for up to about 1.1 s, as its
+confirmation already did. The Rust client and `tail` of 0.4.0 fail on an `id` with a suffix.
+
+## Test
+
+`new_pattern_gets_no_earlier_one_shot_*_within_the_clock_skew` and the two `known_issue_*` tests in the scripted
+suite's subscriptions.rs, and `test_a_pattern_that_began_in_an_outage_resumes_without_earlier_commands`.

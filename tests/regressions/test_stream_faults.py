@@ -1,0 +1,100 @@
+"""Where a pattern stream resumes, and what a relay gets from a node that gives up its address."""
+
+import contextlib
+import socket
+import subprocess
+import time
+import urllib.request
+
+from fault_swarm import drop_packets, get_node_flag
+from raw_client import RawClient
+from support import ONE_SHOT, TIMEOUT_SECONDS, wait_until
+
+BOARD_ADDRESS, FLOATING_ADDRESS = "198.18.0.1", "198.18.0.200"
+
+
+def open_pattern_stream(swarm, last_id=None):
+    headers = {"Authorization": f"Bearer {swarm.token}"}
+    headers |= {"Last-Event-ID": last_id} if last_id else {}
+    url = f"{swarm.nodes[-1]['url']}/v1/events?type=recorder"
+    request = urllib.request.Request(url, headers=headers)
+    return urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS)
+
+
+def read_field(stream, name):
+    lines = (line.decode().strip() for line in stream)
+    return next(line.split(": ", 1)[1] for line in lines if line.startswith(f"{name}: "))
+
+
+def test_a_pattern_that_began_in_an_outage_resumes_without_earlier_commands(swarm):
+    failed_nodes = swarm.nodes[:3]
+    name = swarm.find_recorder(lambda replicas: any(node not in replicas for node in failed_nodes))
+    swarm.emit_events(name, ("open", "before", ONE_SHOT))
+    with open_pattern_stream(swarm) as stream:
+        assert read_field(stream, "id").isdigit()
+    swarm.kill_nodes(failed_nodes)
+    checkpoints = []
+
+    def has_extended_checkpoint():
+        with contextlib.suppress(OSError), open_pattern_stream(swarm) as stream:
+            checkpoints.append(read_field(stream, "id"))
+        return checkpoints and "." in checkpoints[-1]
+
+    wait_until(has_extended_checkpoint)
+    swarm.emit_events(name, ("open", "after", ONE_SHOT))
+    # Time 0 stands for a swarm time that lagged behind the nodes that ran last.
+    for last_id, expected in [("0", "before"), (f"0.{checkpoints[-1].split('.')[1]}", "after")]:
+        with open_pattern_stream(swarm, last_id) as stream:
+            assert expected in read_field(stream, "data")
+    status, _ = swarm.send_request("GET", "/v1/events", headers={"Last-Event-ID": "0.zz"})
+    assert status == 400
+
+
+def has_floating_address():
+    return FLOATING_ADDRESS in subprocess.check_output(["ip", "address"], text=True)
+
+
+def test_a_lost_early_fallback_is_repeated_before_its_address_is_released(start_swarm, monkeypatch):
+    for command in [
+        "link add lan type veth peer name switch",
+        f"address add {BOARD_ADDRESS}/24 dev lan",
+        "link set lan up",
+        "link set switch up",
+    ]:
+        subprocess.check_call(["ip", *command.split()])
+    swarm = start_swarm("--allow-plain-mqtt")
+    holder, port = swarm.nodes[0], swarm.get_port(0)
+    # Only a node that listens on every address can hold a floating one.
+    swarm.kill_nodes([holder])
+    for address in [get_node_flag(holder, flag) for flag in ["--http", "--mqtt"]]:
+        wildcard = address.replace("127.0.0.1", "0.0.0.0")
+        holder["command"] = [argument.replace(address, wildcard) for argument in holder["command"]]
+    swarm.restart_nodes([holder])
+    path = f"/v1/addresses/{FLOATING_ADDRESS}-{FLOATING_ADDRESS}"
+    wait_until(lambda: swarm.send_request("PUT", path, node=holder)[0] in range(200, 300))
+    wait_until(has_floating_address)
+
+    create_connection = socket.create_connection
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            socket,
+            "create_connection",
+            lambda _, timeout: create_connection(
+                (FLOATING_ADDRESS, port), timeout, (BOARD_ADDRESS, 0)
+            ),
+        )
+        relay = RawClient(port)
+    with contextlib.closing(relay.socket):
+        relay.open_session(swarm.token, "relay", is_clean=True)
+        relay.add_subscription("cells/recorder/bed/events/power", 0)
+        swarm.emit_events("bed", ("power", "ON", {"expiresInMs": 600_000, "fallback": "OFF"}))
+        assert relay.receive_publish().payload == '"ON"'
+        log_path = swarm.directory / f"{holder['name']}.log"
+        log_length = len(log_path.read_text())
+        with drop_packets(f"tcp sport {port}"):
+            swarm.kill_nodes(swarm.nodes[1:4])
+            wait_until(lambda: "releasing a floating" in log_path.read_text()[log_length:])
+            # This exceeds the lifetime of an address that is not renewed.
+            time.sleep(2.5)
+        assert relay.receive_publish().payload == '"OFF"'
+        wait_until(lambda: not has_floating_address())
