@@ -34,4 +34,6 @@ no majority, such publishes fill the client's window.
 
 ## Test
 
+Open: a node that is cut off still calls the previous cell of a replaced route, which
+`test_known_issue_follows_a_route_that_was_replaced_during_a_partition` shows. Fixed:
 `test_runs_publishes_on_routes_that_their_node_has_missed` in `tests/regressions/test_mqtt_publish_faults.py`.

@@ -8,6 +8,7 @@ import time
 import dev_cluster
 import pytest
 import support
+from known_issues import check_known_issue, known_issue
 from raw_client import PUBACK, PUBREC, RawClient, encode_publish
 from support import ONE_SHOT, wait_until
 
@@ -153,3 +154,17 @@ def test_repeats_a_publish_while_the_outbox_of_its_cell_is_full(swarm, connect_r
     client.expect_acknowledgement(PUBACK, 1)
     client.expect_acknowledgement(PUBACK, 2)
     assert swarm.call_method(cell, "list") == [0, *[64] * 16, 1, 0]
+
+
+@known_issue("a node that is cut off follows the previous route of a topic")
+def test_known_issue_follows_a_route_that_was_replaced_during_a_partition(swarm, connect_raw):
+    swarm.run_command("route add dose --topic dose --cell recorder/old --method record")
+    client = connect_raw("sensor", is_clean=True)
+    with swarm.isolate_nodes(swarm.nodes[:1]):
+        swarm.run_command("route add dose --topic dose --cell recorder/new --method record")
+        client.send_publish("dose", 7, qos=1)
+        client.exchange_ping()
+    client.expect_acknowledgement(PUBACK)
+    records = [swarm.list_records(name) for name in ["old", "new"]]
+    assert records in ([[7], []], [[], [7]])
+    check_known_issue(records == [[], [7]], "the publish has called the previous cell")
