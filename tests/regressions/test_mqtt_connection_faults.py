@@ -6,8 +6,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from fault_swarm import cut_links
 from known_issues import check_known_issue, known_issue
+from overload_retries import retry_overloaded_requests
 from raw_client import CONNACK, DISCONNECT, PUBACK, RawClient, encode_connect, encode_packet
 from support import pause_nodes, wait_until
+
+__all__ = ["retry_overloaded_requests"]
 
 # A sweep follows a restart or an outage within this time.
 SWEEP_SECONDS = 8

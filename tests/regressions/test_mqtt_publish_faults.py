@@ -9,8 +9,11 @@ import dev_cluster
 import pytest
 import support
 from known_issues import check_known_issue, known_issue
+from overload_retries import retry_overloaded_requests
 from raw_client import PUBACK, PUBREC, RawClient, encode_publish
 from support import ONE_SHOT, wait_until
+
+__all__ = ["retry_overloaded_requests"]
 
 
 def test_runs_publishes_on_routes_that_their_node_has_missed(swarm, connect_raw):
@@ -67,12 +70,15 @@ def test_delivers_events_while_publishes_wait_for_another_cell(
     swarm.emit_events(healthy_name, *[("open", number) for number in range(70)], ("close", "OFF"))
     client.receive_payloads_until("OFF")
     swarm.restart_nodes(nodes)
-    acknowledged_count = 0
-    while acknowledged_count < count and (packet := client.receive_packet()):
-        acknowledged_count += 1
-        assert packet == (PUBACK, acknowledged_count.to_bytes(2, "big"))
-    assert (acknowledged_count == count) == is_held
-    assert swarm.list_records(unavailable_name) == list(range(1, acknowledged_count + 1))
+    # An acknowledgement may pass a publish that has waited, but the effects keep their order.
+    packet_ids = set()
+    while len(packet_ids) < count and (packet := client.receive_packet()):
+        assert packet[0] == PUBACK
+        packet_ids.add(int.from_bytes(packet[1], "big"))
+    assert (len(packet_ids) == count) == is_held
+    records = swarm.list_records(unavailable_name)
+    assert records == list(range(1, len(records) + 1))
+    assert packet_ids <= set(records)
 
 
 @pytest.mark.parametrize("count", [1100, 2500])
@@ -151,8 +157,7 @@ def test_repeats_a_publish_while_the_outbox_of_its_cell_is_full(swarm, connect_r
         client.send_publish(f"cells/{cell}/forward", payload, qos=1, packet_id=packet_id)
     time.sleep(1)
     swarm.restart_nodes(nodes)
-    client.expect_acknowledgement(PUBACK, 1)
-    client.expect_acknowledgement(PUBACK, 2)
+    assert {client.receive_packet() for _ in range(2)} == {(PUBACK, b"\0\1"), (PUBACK, b"\0\2")}
     assert swarm.call_method(cell, "list") == [0, *[64] * 16, 1, 0]
 
 
