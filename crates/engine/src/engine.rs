@@ -143,7 +143,16 @@ impl Engine for CellEngine {
             divert_read_only_lines(&invocation, &mut outcome);
             return RunStatus::Finished(outcome);
         }
-        let mut run = Run { deployment, invocation, limits: self.limits, started_run: None };
+        let mut run = Run {
+            deployment,
+            invocation,
+            limits: self.limits,
+            started_run: None,
+            queue_time: None,
+        };
+        if self.workers.must_refuse_slow_call(&run) {
+            return RunStatus::Finished(run.create_refusal());
+        }
         match self.try_run_inline(&mut run) {
             Some(mut outcome) => {
                 divert_read_only_lines(&run.invocation, &mut outcome);

@@ -36,6 +36,8 @@ pub(crate) struct Deployment {
     pub compiled: OnceLock<CompiledCode>,
     /// The memory of its runs that are queued or executing.
     pub pending_bytes: AtomicUsize,
+    /// The part of `pending_bytes` that belongs to the long worker.
+    pub long_run_bytes: AtomicUsize,
     /// True if its latest single run was short. A batch would discard the work of a long one.
     pub is_fast: AtomicBool,
 }
@@ -93,6 +95,7 @@ impl TypeRegistry {
             module,
             compiled: OnceLock::new(),
             pending_bytes: 0.into(),
+            long_run_bytes: 0.into(),
             is_fast: false.into(),
         });
         let entry = Entry { deployment, last_use: registry.use_count };

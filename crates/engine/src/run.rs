@@ -4,7 +4,7 @@
 //! starts again under a larger one.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cellswarm_handler_api::Transaction;
 use cellswarm_handler_api::limits::{DEFAULT_MAX_STATE_BYTES, MAX_MEMORY_BYTES};
@@ -86,6 +86,8 @@ pub(crate) struct Run {
     pub limits: Limits,
     /// Present if a script outlasted the event loop's wait. The short worker continues it.
     pub started_run: Option<Box<StartedRun>>,
+    /// When the run was queued for the short worker.
+    pub queue_time: Option<Instant>,
 }
 
 impl Run {
@@ -120,6 +122,14 @@ impl Run {
 
     pub fn is_script(&self) -> bool {
         crate::Language::from_module(&self.deployment.module) == crate::Language::JavaScript
+    }
+
+    /// The outcome of a run for which the workers have no capacity. It has no effect.
+    pub fn create_refusal(&self) -> RunOutcome {
+        let error = ErrorCode::Overloaded.with_message(
+            "the node has more slow runs than it can serve; this attempt had no effect, retry after a delay",
+        );
+        create_failed_outcome(self.deployment.number, error)
     }
 
     pub fn create_failed_attempt(&self, mut error: CellError) -> Attempt {

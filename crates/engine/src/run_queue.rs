@@ -68,6 +68,16 @@ impl RunQueue {
         Some(run)
     }
 
+    /// Removes the runs for which `is_selected` holds. No run may be executing.
+    pub fn remove_runs(&mut self, is_selected: impl Fn(&Run) -> bool) -> Vec<Run> {
+        let mut runs = Vec::new();
+        self.flows.retain_mut(|flow| {
+            runs.extend(flow.runs.extract_if(.., |_, run| is_selected(run)).map(|(_, run)| run));
+            !flow.runs.is_empty()
+        });
+        runs
+    }
+
     /// Charges `duration` to `cell`, whose run was the last to be popped.
     pub fn finish_run(&mut self, cell: CellId, duration: Duration) {
         let Some(mut flow) = self.flows.pop_front().filter(|flow| !flow.runs.is_empty()) else {

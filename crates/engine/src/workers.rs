@@ -6,17 +6,20 @@
 //! # Invariant
 //!
 //! The runs that are queued or executing exceed [`MAX_PENDING_BYTES`] by at most one run, which bounds
-//! every channel. Neither calls nor one type can use the whole capacity.
+//! every channel. Neither calls nor one type can use the whole capacity. A call that has waited for
+//! too long is refused, so a worker spends no time on callers that have gone.
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
-use cellswarm_types::RunOutcome;
 use cellswarm_types::memory::VALUE_CACHE_BYTES;
+use cellswarm_types::{CellId, RunOutcome};
 use parking_lot::{Mutex, MutexGuard};
+use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use crate::read_log::divert_read_only_lines;
 use crate::registry::TypeRegistry;
@@ -34,6 +37,10 @@ const STATE_DIVISOR: usize = VALUE_CACHE_BYTES / MAX_PENDING_BYTES;
 /// After this many fast scripts in a row, the worker takes no more until it is idle. Otherwise one late
 /// run would keep a busy node from ever running scripts inline or in batches again.
 const MAX_FAST_RUN_STREAK: usize = 16;
+/// Half of a type's limit for calls, so that its slow calls leave the rest to its fast ones.
+const MAX_LONG_CALL_BYTES: usize = MAX_PENDING_BYTES / 16 * 3;
+const MAX_SLOW_METHODS: usize = 4096;
+const EXPIRY_SCAN_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -49,6 +56,14 @@ impl Stage {
     fn get_idle_timeout(self) -> Duration {
         Duration::from_secs(if self == Self::Long { 2 } else { 300 })
     }
+
+    /// True if `run` has waited for too long. The short worker leaves half of the time to the long one.
+    fn has_expired(self, run: &Run, now: Instant) -> bool {
+        let divisor = if self == Self::Short { 2 } else { 1 };
+        let limit = run.queue_time.zip(run.invocation.max_queue_delay);
+        // A started script occupies the process until the worker has continued it.
+        run.started_run.is_none() && limit.is_some_and(|(time, delay)| now > time + delay / divisor)
+    }
 }
 
 type OutcomeHandler = Box<dyn Fn(u64, RunOutcome) + Send + Sync>;
@@ -62,6 +77,8 @@ struct Shared {
     short_script_count: AtomicUsize,
     /// Consecutive runs within the inline budget, since `short_script_count` was last zero.
     fast_run_streak: AtomicUsize,
+    /// The methods that have needed the long worker since it was last idle.
+    slow_methods: Mutex<FxHashSet<(CellId, u64)>>,
     handle_outcome: OutcomeHandler,
 }
 
@@ -73,6 +90,7 @@ impl Shared {
                 let outcome = run.compile_module(&self.registry).err();
                 self.short_script_count
                     .fetch_add((outcome.is_none() && run.is_script()).into(), Relaxed);
+                run.queue_time = Some(Instant::now());
                 return outcome.map(|outcome| *outcome);
             }
             Stage::Short if run.is_script() => {
@@ -95,11 +113,37 @@ impl Shared {
         (stage == Stage::Long || !attempt.is_exhausted).then_some(attempt.outcome)
     }
 
-    fn complete_run(&self, run: Run, mut outcome: RunOutcome) {
+    /// Returns the refusal of `run`, which needs the long worker, or charges it to that worker.
+    fn admit_long_run(&self, run: &Run) -> Option<RunOutcome> {
+        let mut slow_methods = self.slow_methods.lock();
+        if slow_methods.len() == MAX_SLOW_METHODS {
+            slow_methods.clear();
+        }
+        slow_methods.insert(get_method_key(run));
+        if is_long_worker_full_for(run) {
+            return Some(run.create_refusal());
+        }
+        run.deployment.long_run_bytes.fetch_add(count_pending_bytes(run), Relaxed);
+        None
+    }
+
+    fn refuse_expired_runs(&self, stage: Stage, queue: &mut RunQueue, now: Instant) {
+        for run in queue.remove_runs(|run| stage.has_expired(run, now)) {
+            self.short_script_count
+                .fetch_sub((stage == Stage::Short && run.is_script()).into(), Relaxed);
+            let outcome = run.create_refusal();
+            self.complete_run(stage, run, outcome);
+        }
+    }
+
+    fn complete_run(&self, stage: Stage, run: Run, mut outcome: RunOutcome) {
         divert_read_only_lines(&run.invocation, &mut outcome);
         let byte_count = count_pending_bytes(&run);
         self.pending_bytes.fetch_sub(byte_count, Relaxed);
         run.deployment.pending_bytes.fetch_sub(byte_count, Relaxed);
+        if stage == Stage::Long {
+            run.deployment.long_run_bytes.fetch_sub(byte_count, Relaxed);
+        }
         let run_id = run.invocation.run_id;
         // While the run shares the state table, the protocol would have to copy it to write.
         drop(run);
@@ -121,6 +165,7 @@ impl Workers {
             short_run_process: Mutex::default(),
             short_script_count: 0.into(),
             fast_run_streak: 0.into(),
+            slow_methods: Mutex::default(),
             handle_outcome,
         });
         let long_queue = spawn_worker("engine-long", shared.clone(), Stage::Long, None);
@@ -148,8 +193,14 @@ impl Workers {
             && self.shared.fast_run_streak.load(Relaxed) >= MAX_FAST_RUN_STREAK
     }
 
+    /// True if the short worker would only find again that `run` is slow, and then refuse it.
+    pub fn must_refuse_slow_call(&self, run: &Run) -> bool {
+        is_long_worker_full_for(run)
+            && self.shared.slow_methods.lock().contains(&get_method_key(run))
+    }
+
     /// Queues `run`, or returns false if the workers are at capacity.
-    pub fn try_submit_run(&self, run: Run) -> bool {
+    pub fn try_submit_run(&self, mut run: Run) -> bool {
         let limit = MAX_PENDING_BYTES / 4 * if run.invocation.is_committed_work { 4 } else { 3 };
         let (total_bytes, type_bytes) = (&self.shared.pending_bytes, &run.deployment.pending_bytes);
         let is_full = total_bytes.load(Relaxed) >= limit || type_bytes.load(Relaxed) >= limit / 2;
@@ -160,10 +211,20 @@ impl Workers {
         type_bytes.fetch_add(count_pending_bytes(&run), Relaxed);
         let is_compiled = run.deployment.compiled.get().is_some();
         self.shared.short_script_count.fetch_add((is_compiled && run.is_script()).into(), Relaxed);
+        run.queue_time = is_compiled.then(Instant::now);
         let queue = if is_compiled { &self.short_queue } else { &self.compile_queue };
         queue.send(run).expect("a worker outlives its queue's sender");
         true
     }
+}
+
+fn is_long_worker_full_for(run: &Run) -> bool {
+    run.invocation.max_queue_delay.is_some()
+        && run.deployment.long_run_bytes.load(Relaxed) >= MAX_LONG_CALL_BYTES
+}
+
+fn get_method_key(run: &Run) -> (CellId, u64) {
+    (run.invocation.cell.id(), FxBuildHasher.hash_one(&run.invocation.method))
 }
 
 fn count_pending_bytes(run: &Run) -> usize {
@@ -179,10 +240,13 @@ fn spawn_worker(
     next_queue: Option<Sender<Run>>,
 ) -> Sender<Run> {
     let (sender, receiver) = channel();
-    let mut queue = RunQueue::default();
+    let (mut queue, mut scan_time) = (RunQueue::default(), Instant::now());
     let execute_runs = move || loop {
         receiver.try_iter().for_each(|run| queue.push_run(run));
         let Some(mut run) = queue.pop_run() else {
+            if stage == Stage::Long {
+                *shared.slow_methods.lock() = FxHashSet::default();
+            }
             match receiver.recv_timeout(stage.get_idle_timeout()) {
                 Ok(run) => queue.push_run(run),
                 Err(RecvTimeoutError::Timeout) if stage == Stage::Long => {
@@ -199,11 +263,20 @@ fn spawn_worker(
         let start_time = Instant::now();
         let outcome = shared.execute_stage(stage, &mut run);
         receiver.try_iter().for_each(|run| queue.push_run(run));
-        queue.finish_run(run.invocation.cell.id(), start_time.elapsed());
+        let end_time = Instant::now();
+        queue.finish_run(run.invocation.cell.id(), end_time - start_time);
+        let outcome = match outcome {
+            None if stage == Stage::Short => shared.admit_long_run(&run),
+            outcome => outcome,
+        };
         if let Some(outcome) = outcome {
-            shared.complete_run(run, outcome);
+            shared.complete_run(stage, run, outcome);
         } else if let Some(queue) = &next_queue {
             queue.send(run).expect("a worker outlives its queue's sender");
+        }
+        if end_time >= scan_time {
+            scan_time = end_time + EXPIRY_SCAN_INTERVAL;
+            shared.refuse_expired_runs(stage, &mut queue, end_time);
         }
     };
     let builder = std::thread::Builder::new().name(name.to_owned());

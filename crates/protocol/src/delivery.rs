@@ -71,6 +71,12 @@ pub fn create_overload_error(retry_delay: Duration) -> CellError {
     CellError { retry_after_ms: delay_ms.or(Some(RETRY_DELAYS_MS[0])), ..error }
 }
 
+/// Returns how long the run of a call may wait for a worker. The other half of `remaining_time` is
+/// for the run and its commit.
+pub(crate) fn compute_max_run_delay(remaining_time: Duration) -> Duration {
+    remaining_time / 2
+}
+
 /// The ingress of a request, and its number there.
 pub(crate) type DeliveryKey = (ReplicaId, RequestNumber);
 

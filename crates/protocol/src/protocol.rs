@@ -153,6 +153,7 @@ impl Protocol {
         value: LoadedValue,
     ) {
         let (components, context) = &mut self.split(environment);
+        context.node.scheduler.value_loads.finish_load(cell);
         let mut messages = Vec::new();
         components.replicas.update(context, cell, |replica, context| {
             messages = replica.finish_load(context, load_id, value)
@@ -414,6 +415,8 @@ impl Components {
                         host.handle_send_result(context, &cell, key, result);
                     }
                 });
+            } else if let Some(cell) = context.node.scheduler.value_loads.select_next_cell() {
+                self.replicas.poll_cell(context, cell);
             } else if prepared_cell_count == 0 && context.node.scheduler.has_ready_cells() {
                 prepared_cell_count = prepare_ready_cells(context, &mut self.replicas).max(1);
             } else if let Some(cell) =

@@ -141,6 +141,7 @@ impl Record {
         if matches!(self.value, ValueSlot::OnDisk) {
             let load_id = context.allocate_id();
             context.environment.request_value(self.cell, load_id);
+            context.node.scheduler.value_loads.record_load();
             context.node.statistics.value_loads_total += 1;
             let load = PendingLoad {
                 load_id,
@@ -196,6 +197,11 @@ impl Record {
     pub fn is_persisted(&self, context: &Context) -> bool {
         self.last_position <= context.node.synced_position
             && matches!(self.value, ValueSlot::OnDisk | ValueSlot::Resident(_))
+    }
+
+    /// True if [`Self::load_value`] would start a load.
+    pub fn is_on_disk(&self) -> bool {
+        matches!(self.value, ValueSlot::OnDisk)
     }
 
     pub fn is_damaged(&self) -> bool {

@@ -75,6 +75,8 @@ pub struct Invocation {
     pub random_seed: u64,
     /// True for the run of a timer, a send or a send's callback. It precedes waiting calls.
     pub is_committed_work: bool,
+    /// If set, the engine ends the run with `overloaded` instead of keeping it in a queue for longer.
+    pub max_queue_delay: Option<std::time::Duration>,
 }
 
 impl Invocation {
@@ -94,6 +96,7 @@ impl Invocation {
             calendar: CalendarTime::default(),
             random_seed: 0,
             is_committed_work: false,
+            max_queue_delay: None,
         }
     }
 

@@ -1,6 +1,7 @@
 //! Where runs execute, and what happens when code is missing or the workers are at capacity.
 
 use std::sync::mpsc::channel;
+use std::time::Duration;
 
 use cellswarm_engine::testing::{EngineDriver, assert_error};
 use cellswarm_types::memory::VALUE_CACHE_BYTES;
@@ -110,4 +111,62 @@ fn least_recently_used_types_are_evicted() {
     }
     assert_eq!(driver.registry.get_deployment("type-0"), None);
     assert_eq!(driver.registry.get_deployment("type-199"), Some(1));
+}
+
+fn create_slow_call(
+    driver: &mut EngineDriver,
+    index: usize,
+    max_queue_delay: Duration,
+) -> Invocation {
+    Invocation {
+        cell: format!("test/{index}").parse().unwrap(),
+        max_queue_delay: Some(max_queue_delay),
+        ..driver.create_invocation("spin", "")
+    }
+}
+
+#[test]
+fn calls_that_have_waited_for_too_long_are_refused_without_a_run() {
+    const CALL_COUNT: usize = 50;
+    let mut driver = create_compiled_driver();
+    for index in 0..CALL_COUNT {
+        let call = create_slow_call(&mut driver, index, Duration::from_millis(1));
+        assert!(matches!(driver.engine.run_handler(call), RunStatus::Deferred));
+    }
+    let timer = Invocation { is_committed_work: true, ..driver.create_invocation("spin", "") };
+    assert!(matches!(driver.engine.run_handler(timer.clone()), RunStatus::Deferred));
+    let mut refusal_count = 0;
+    for _ in 0..=CALL_COUNT {
+        let (run_id, outcome) = driver.wait_for_outcome();
+        match outcome.result.unwrap_err().code {
+            ErrorCode::Overloaded if run_id != timer.run_id => refusal_count += 1,
+            code => assert_eq!(code, ErrorCode::HandlerTrapped),
+        }
+    }
+    assert!(refusal_count >= CALL_COUNT - 5, "only {refusal_count} calls were refused");
+}
+
+#[test]
+fn slow_calls_to_large_cells_leave_capacity_to_other_cells_of_their_type() {
+    let mut driver = create_compiled_driver();
+    driver.state.set(b"large", Some(vec![0; 250_000].into()));
+    let calls = Vec::from_iter(
+        (0..100).map(|index| create_slow_call(&mut driver, index, Duration::from_secs(600))),
+    );
+    let deferred_calls =
+        Vec::from_iter(calls.into_iter().take_while(|call| {
+            matches!(driver.engine.run_handler(call.clone()), RunStatus::Deferred)
+        }));
+    let mut outcomes = deferred_calls.iter().map(|_| driver.wait_for_outcome());
+    let (run_id, _) = outcomes
+        .find(|(_, outcome)| {
+            outcome.result.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded)
+        })
+        .expect("the long worker refuses a part of the calls");
+    assert!(deferred_calls.iter().any(|call| call.run_id == run_id));
+    let call = Invocation {
+        cell: "test/quiet".parse().unwrap(),
+        ..driver.create_invocation("slow", r#"{"iterations":1000000}"#)
+    };
+    assert!(!matches!(driver.engine.run_handler(call), RunStatus::NotReady));
 }

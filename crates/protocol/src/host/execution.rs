@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use cellswarm_types::memory::WITHHELD_REPLY_BYTES;
 use cellswarm_types::{
-    ContentId, Invocation, Operation, RunCost, RunOutcome, RunStatus, Section, Timestamp, WorkClass,
+    ContentId, ErrorCode, Invocation, Operation, RunCost, RunOutcome, RunStatus, Section,
+    Timestamp, WorkClass,
 };
 
 use super::{Host, PendingWork};
@@ -13,7 +14,7 @@ use crate::cell::backup_snapshot::get_backup_number;
 use crate::cell::timers::Firing;
 use crate::cell::{Answer, NodeView, Step, Transaction};
 use crate::context::{Context, ENGINE_RETRY_INTERVAL, RunOwner, is_engine_failure};
-use crate::delivery::Delivery;
+use crate::delivery::{Delivery, compute_max_run_delay};
 use crate::record::Record;
 use crate::scheduler::ReplyDemand;
 
@@ -147,6 +148,9 @@ impl Host {
             if self.must_delay_first_write(context, record, queue) {
                 return Some(context.now + FIRST_WRITE_RETRY_INTERVAL);
             }
+            if record.is_on_disk() && !self.try_start_load(context, record, queue) {
+                return None;
+            }
             record.load_value(context)?;
             let prepared_count = context.environment.count_prepared_runs();
             let state_id = (prepared_count < initial_prepared_count).then(|| get_state_id(record));
@@ -180,6 +184,23 @@ impl Host {
             self.reply_waiting_since = Some(demand.waiting_since);
         }
         is_admitted
+    }
+
+    /// Returns false if other hosts must load first. The scheduler then polls this one in its turn.
+    fn try_start_load(
+        &self,
+        context: &mut Context,
+        record: &Record,
+        queue: &VecDeque<Delivery>,
+    ) -> bool {
+        let class = match queue.front() {
+            // A failover ends only with the new host's first answer.
+            Some(_) if self.message_count == 0 => WorkClass::Recovery,
+            // A timer must not wait until each value of a failed host has been examined.
+            _ if self.is_timer_due(context, record) => WorkClass::Recovery,
+            delivery => delivery.map_or(WorkClass::Committed, Delivery::get_class),
+        };
+        context.node.scheduler.value_loads.try_start_load(context.now, record.cell, class)
     }
 
     /// A first write usually holds the whole state, which admission cannot foresee. Without this limit,
@@ -332,8 +353,14 @@ impl Host {
         record: &mut Record,
         queue: &mut VecDeque<Delivery>,
         job: Job,
-        invocation: Invocation,
+        mut invocation: Invocation,
     ) -> Result<(), Blocked> {
+        if let Job::Request(delivery) = &job
+            && delivery.get_class() == WorkClass::New
+        {
+            invocation.max_queue_delay =
+                Some(compute_max_run_delay(delivery.get_deadline() - context.now));
+        }
         match context.run_handler(RunOwner::Host(record.cell), invocation) {
             (_, RunStatus::Finished(outcome)) => {
                 self.finish_job(context, record, queue, job, outcome)
@@ -372,6 +399,12 @@ impl Host {
     ) -> Result<(), Blocked> {
         if is_engine_failure(&outcome) {
             return Err(self.postpone_job(context, record, queue, job));
+        }
+        if outcome.result.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded)
+            && let Job::Request(delivery) = job
+        {
+            delivery.refuse(context, self.admission.create_refusal_feedback(context.now));
+            return Ok(());
         }
         context.node.engine_health.record_success(&record.header().name);
         if !self.pass_majority_check(context, &job, &outcome) {

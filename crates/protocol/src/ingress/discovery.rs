@@ -18,6 +18,7 @@ use super::{Caller, Ingress, Stage, Submission};
 use crate::cell::directory::Creation;
 use crate::cell::directory::LookupResult::{Absent, Present};
 use crate::context::{Context, ENGINE_RETRY_INTERVAL, RunOwner, is_engine_failure};
+use crate::delivery::compute_max_run_delay;
 use crate::message::{Message, Origin};
 use crate::replica_table::ReplicaTable;
 
@@ -251,6 +252,7 @@ impl Ingress {
         let invocation = Invocation {
             is_read_only: true,
             min_deployment,
+            max_queue_delay: Some(compute_max_run_delay(pending.submission.deadline - context.now)),
             time: context.environment.get_swarm_time(),
             calendar,
             ..Invocation::new(request.cell.clone(), method, payload)

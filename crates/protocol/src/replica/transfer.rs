@@ -71,6 +71,10 @@ impl Replica {
         {
             return;
         }
+        // A node that returns gets an offer for each cell that is written. The host repeats it.
+        if !is_urgent && self.record.is_on_disk() && context.node.scheduler.value_loads.is_busy() {
+            return;
+        }
         match self.encode_patch_base(context) {
             Some(base) => {
                 request_snapshot(context, holder, self.record.cell, epoch, &base, is_urgent)

@@ -10,6 +10,7 @@ mod load;
 mod pool;
 mod reply_memory;
 mod usage;
+mod value_loads;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,6 +21,7 @@ pub(crate) use pool::RequestMemory;
 pub use pool::SharedPool;
 pub(crate) use reply_memory::{ReplyDemand, ReplyMemory};
 pub(crate) use usage::UsageTracker;
+use value_loads::ValueLoads;
 
 /// With fewer steps per poll, the fixed cost of a turn would limit a hot cell, and add to the delay.
 const MIN_FAST_STEP_COUNT: usize = 32;
@@ -47,6 +49,7 @@ impl<const MIN: usize, const MAX: usize> WorkLimit<MIN, MAX> {
 pub(crate) struct Scheduler {
     pub load: LoadMonitor,
     pub reply_memory: ReplyMemory,
+    pub value_loads: ValueLoads,
     /// The requests that this node has admitted as a host, by cell.
     pub hosted_usage: UsageTracker,
     /// The cells to poll, by class, with the time at which each became ready.
@@ -65,7 +68,8 @@ impl Scheduler {
     pub fn start_turn(&mut self, now: Timestamp, queue_delay: Duration, message_count: u64) {
         let oldest_cells = self.ready_cells.iter().filter_map(VecDeque::front);
         let ready_delay = oldest_cells.map(|&(time, _)| now - time).max().unwrap_or_default();
-        self.load.record_delay(now, queue_delay.max(ready_delay));
+        let load_delay = self.value_loads.get_delay(now);
+        self.load.record_delay(now, queue_delay.max(ready_delay).max(load_delay));
         self.step_limit.adjust_limit(self.load.get_delay() > TARGET_DELAY / 2);
         self.turn_limit.adjust_limit(queue_delay > 2 * TARGET_DELAY);
         self.turn_end_count = message_count + self.turn_limit.0 as u64;

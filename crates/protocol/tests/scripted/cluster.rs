@@ -24,6 +24,8 @@ pub struct TestNode {
     pub environment: TestEnvironment,
     pub is_running: bool,
     pub is_syncing: bool,
+    /// If false, the test completes the node's loads.
+    pub is_loading: bool,
 }
 
 type Filter = Box<dyn FnMut(usize, usize, &Message) -> Action>;
@@ -83,6 +85,7 @@ impl ScriptedCluster {
                 environment,
                 is_running: true,
                 is_syncing: true,
+                is_loading: true,
             }
         });
         let filter = Box::new(|_, _, _: &Message| Action::Deliver);
@@ -219,7 +222,7 @@ impl ScriptedCluster {
                 _ => {}
             }
         }
-        for (index, TestNode { protocol, environment, is_running, is_syncing }) in
+        for (index, TestNode { protocol, environment, is_running, is_syncing, is_loading }) in
             self.nodes.iter_mut().enumerate()
         {
             environment.now = environment.now + Duration::from_millis(1);
@@ -231,7 +234,9 @@ impl ScriptedCluster {
                 let position = environment.synced_count as u64;
                 protocol.handle_sync(environment, position);
             }
-            for (cell, load_id, value) in std::mem::take(&mut environment.loads) {
+            for (cell, load_id, value) in
+                Vec::from_iter(environment.loads.extract_if(.., |_| *is_loading))
+            {
                 protocol.handle_loaded_value(
                     environment,
                     cell,

@@ -5,7 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use cellswarm_protocol::{Message, OfferedCall, OverloadPolicy};
-use cellswarm_types::{CellName, CellSend, ErrorCode, codec};
+use cellswarm_types::{
+    CellName, CellSend, Effects, ErrorCode, MessageId, Request, RunOutcome, SenderId, codec,
+};
 
 use crate::cluster::*;
 
@@ -106,6 +108,24 @@ fn flood_of_cells_without_a_majority_is_refused_as_unavailable() {
         let results = Vec::from_iter(results.into_values().map(get_text));
         let other_results = results.iter().filter(|&result| *result != Err(ErrorCode::Unavailable));
         assert_eq!((results.len(), other_results.count()), (6000, 0), "{policy:?}");
+    }
+}
+
+#[test]
+fn call_that_the_engine_refuses_is_overloaded_and_may_be_repeated() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let message_id = Some(MessageId::new(SenderId(7), 1));
+    for (result, expected) in [
+        (Err(ErrorCode::Overloaded.with_message("")), Err(ErrorCode::Overloaded)),
+        (Ok(Effects::default()), Ok(String::new())),
+    ] {
+        let handle = cluster
+            .submit_request(INGRESS, Request { message_id, ..create_call(CELL, "defer", "") });
+        cluster.run_for(100);
+        let TestNode { protocol, environment, .. } = &mut cluster.nodes[0];
+        let run_id = environment.deferred_run_ids.pop().expect("the call has started a run");
+        protocol.handle_run_outcome(environment, run_id, RunOutcome::new(1, result));
+        assert_eq!(get_text(cluster.wait_for_result(handle)), expected);
     }
 }
 

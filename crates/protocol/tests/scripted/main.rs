@@ -31,3 +31,4 @@ mod subscriptions;
 mod takeover;
 #[cfg(debug_assertions)]
 mod timers;
+mod value_loads;

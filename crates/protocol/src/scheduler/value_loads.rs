@@ -1,0 +1,80 @@
+//! Queues the hosts that need their value from the disk. See journal/bugs/k29-loads-outlive-requests.md.
+//!
+//! # Invariant
+//!
+//! A host starts a load only while it has work, and while few other hosts are loading. The store
+//! can neither cancel nor reorder a load, and stops syncing when its own queue is full.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cellswarm_types::{CellId, ClassSelector, Timestamp, WorkClass};
+use rustc_hash::FxHashMap;
+
+/// Keeps a board's load thread busy through a sync and a pause of the event loop.
+const MAX_RUNNING_LOADS: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct ValueLoads {
+    running_cells: Vec<CellId>,
+    /// Also counts the loads that do not wait here, such as those for transfers.
+    pending_count: usize,
+    /// By class, with the time of each entry. An entry counts only if `classes` agrees with it.
+    queues: [VecDeque<(Timestamp, CellId)>; WorkClass::COUNT],
+    classes: FxHashMap<CellId, WorkClass>,
+    selector: ClassSelector,
+    /// The cell that [`Self::select_next_cell`] has just returned.
+    selected_cell: Option<CellId>,
+}
+
+impl ValueLoads {
+    /// Returns true if `cell` must start its load now. Otherwise it waits, in `class` or a higher one.
+    pub fn try_start_load(&mut self, now: Timestamp, cell: CellId, class: WorkClass) -> bool {
+        let is_next = self.selected_cell.take() == Some(cell) || self.classes.is_empty();
+        if is_next && self.running_cells.len() < MAX_RUNNING_LOADS {
+            self.running_cells.push(cell);
+            return true;
+        }
+        if self.classes.get(&cell).is_none_or(|&other| class < other) {
+            self.classes.insert(cell, class);
+            self.queues[class as usize].push_back((now, cell));
+        }
+        false
+    }
+
+    /// Call it for every load, whether or not it has waited here.
+    pub fn record_load(&mut self) {
+        self.pending_count += 1;
+    }
+
+    /// True if a load that nothing waits for must not start.
+    pub fn is_busy(&self) -> bool {
+        self.pending_count >= MAX_RUNNING_LOADS
+    }
+
+    pub fn finish_load(&mut self, cell: CellId) {
+        self.pending_count = self.pending_count.saturating_sub(1);
+        self.running_cells.retain(|&other| other != cell);
+    }
+
+    /// Returns a cell that may load, and that the caller must poll next. It may have no work left.
+    pub fn select_next_cell(&mut self) -> Option<CellId> {
+        self.selected_cell = None;
+        while self.selected_cell.is_none() && self.running_cells.len() < MAX_RUNNING_LOADS {
+            let class =
+                self.selector.select_class(|class| !self.queues[class as usize].is_empty())?;
+            let (_, cell) = self.queues[class as usize].pop_front()?;
+            if self.classes.get(&cell) == Some(&class) {
+                self.classes.remove(&cell);
+                self.selected_cell = Some(cell);
+            }
+        }
+        self.selected_cell
+    }
+
+    /// Returns how long the oldest entry has waited.
+    pub fn get_delay(&self, now: Timestamp) -> Duration {
+        let oldest_entries = self.queues.iter().filter_map(VecDeque::front);
+        oldest_entries.map(|&(time, _)| now - time).max().unwrap_or_default()
+    }
+}
