@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed for large replies. The stall of a bulk creation was fixed in 0.4.0's successor fe338ba, as [many-cells.md](../many-cells.md#bulk-creation) describes.
+Fixed for large replies. [many-cells.md](../many-cells.md#bulk-creation) has the earlier fix of bulk creations. They passed again on 24 and 80 boards, with the default number of requests per board.
 
 ## Found by
 

@@ -15,7 +15,7 @@ No answer is wrong.
 
 ## Cause
 
-Not established. [load-shedding.md](../load-shedding.md) has the earlier attempts.
+Not established. [load-shedding.md](../load-shedding.md) has the earlier attempts. No further attempt was made, and the effect of the fix of [K29](k29-loads-outlive-requests.md) on this test was not measured.
 
 ## Fix
 

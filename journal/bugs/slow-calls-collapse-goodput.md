@@ -19,7 +19,7 @@ A host's admission looks at the cell's own queue, which was empty. The calls wai
 ## Fix
 
 A call may wait in the engine for half of its remaining time, of which the short worker gets half. It then ends as `overloaded`, without a run. Timers and sends have no such limit.
-In two runs of the tester's script on a saturated machine, no call was `unavailable`: 91 and 35 succeeded, of 95 and 37 committed runs, and the others were refused. A third run was stopped.
+In three runs of the tester's script on saturated machines, no call was `unavailable`: 91, 35 and 234 succeeded, of 95, 37 and 252 committed runs, and the others were refused.
 
 ## Cost
 

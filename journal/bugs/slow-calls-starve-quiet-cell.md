@@ -20,7 +20,7 @@ The runs that waited for the long worker filled the type's memory for pending ru
 
 Calls may use only half of that memory for the long worker. Further slow ones are refused, at once if that method of that cell is known to be slow.
 
-That is not enough. In two runs of the tester's script, 14 of 44 and 6 of 38 quiet calls succeeded, and most others were refused. The machine had a load average above 100,
+That is not enough. In five runs of the tester's script, 14 of 44, 6 of 38, 32 of 50, 77 of 78 and 41 of 56 quiet calls succeeded, and most others were refused. The machines were saturated by other tests,
 so those runs do not separate this bug from a lack of CPU time. By reading, each slow call still takes 25 ms of the short worker, where a quiet cell has no priority over a cell that has not run yet.
 
 ## Cost
