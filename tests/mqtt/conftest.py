@@ -18,9 +18,9 @@ def connect_raw(swarm):
     clients = []
 
     def create_client(client_id, node_index=0, token=None, **options):
-        clients.append(RawClient(swarm.get_port(node_index)))
-        clients[-1].open_session(token or swarm.token, client_id, **options)
-        return clients[-1]
+        clients.append(client := RawClient(swarm.get_port(node_index)))
+        client.open_session(token or swarm.token, client_id, **options)
+        return client
 
     yield create_client
     for client in clients:

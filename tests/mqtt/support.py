@@ -201,4 +201,6 @@ class Device:
 
     def close_connection(self):
         self.client.disconnect()
-        self.client.loop_stop()
+        # paho 2.1 fails if its thread ends between the check of `_thread` and the join.
+        with contextlib.suppress(AttributeError):
+            self.client.loop_stop()

@@ -239,7 +239,9 @@ def test_serves_current_values_while_session_records_have_no_majority(swarm, con
     for name in held_names:
         swarm.emit_events(name, ("dose", 6, ONE_SHOT))
         payloads = relays[name].receive_payloads_until("6")
-        assert [payload for payload in payloads if payload != "CLOSED"] == ["5", "6"]
+        # The values have passed dose 5, so it must be reported instead of arriving after them.
+        assert [payload for payload in payloads if payload != "CLOSED"] == ["6"]
+        assert swarm.count_drops(f"/{name}/")["event_gap"] > 0
         relays[name].close_socket()
 
 

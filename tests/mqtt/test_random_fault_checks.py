@@ -47,6 +47,7 @@ def build_history(connections: dict[float, list[int]], qos: int = 2) -> History:
         (2, {0: [1, 2], 10: [1, 2, 3, 4, 7]}, []),
         (2, {0: [2, 3, 4, 7, 6, 7]}, ["check_order"]),
         (1, {0: [2, 4, 7], 10: [3]}, ["check_order"]),
+        (2, {0: [2, 3, 7, 4]}, ["check_command_order"]),
         (2, {0: [1, 2], 30: [1, 2, 3, 4, 7]}, ["check_expiry"]),
         (2, {10: [2, 3, 4, 5, 7]}, ["check_expiry"]),
         (2, {10: [2, 3, 4, 6, 7]}, ["check_cancellation"]),
@@ -66,8 +67,8 @@ def test_checks_deliveries(qos, connections, expected):
 
 
 def test_rejects_an_expired_command_on_an_old_connection():
-    history = build_history({0: [2, 3, 4, 7, 5]})
-    history.relays[0].deliveries[-1].min_write_time = 6.01
+    history = build_history({0: [2, 3, 4, 5, 7]})
+    history.relays[0].deliveries[-2].min_write_time = 6.01
     assert list(find_violations(history)) == ["check_expiry"]
 
 
@@ -77,6 +78,8 @@ def test_rejects_an_expired_command_on_an_old_connection():
         (DropReport("relay", "site/bed/dose", "unconfirmed"), 0, []),
         (DropReport("other", "site/bed/dose", "unconfirmed"), 0, ["check_losses"]),
         (DropReport("relay", "site/bed/dose", "expired"), 0, ["check_losses"]),
+        (DropReport("relay", "site/bed/dose", "event_gap"), 0, []),
+        (DropReport("relay", "site/bed/valve", "event_gap"), 0, ["check_losses"]),
         (DropReport("relay", "site/bed/#", "event_gap"), 3, []),
         (DropReport("relay", "site/bed/#", "event_gap"), 2, ["check_losses"]),
         (DropReport("relay", "site/other/#", "event_gap"), 3, ["check_losses"]),

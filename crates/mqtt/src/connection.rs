@@ -46,6 +46,8 @@ pub struct Link {
     pub packets: PacketStream,
     pub record: RecordWriter,
     pub receive_maximum: Option<NonZeroU16>,
+    /// Since when every poll has left packets of the client unread.
+    pub throttled_since: Option<Instant>,
     /// The time of the current poll.
     pub now: Instant,
     /// The earliest time that was requested during the current poll.
@@ -66,6 +68,7 @@ impl Link {
             packets,
             record,
             receive_maximum,
+            throttled_since: None,
             now,
             wake_time: now,
             timer: Box::pin(sleep_until(now)),
@@ -138,7 +141,7 @@ impl Connection {
         link.session.server.metrics.connections.inc();
         let outbound = provisional_filters.map(|filters| {
             let mut outbound = Box::new(Outbound::new(&link));
-            outbound.subscriptions.load_filters(filters, true);
+            outbound.subscriptions.load_provisional_filters(filters);
             outbound
         });
         let has_unknown_filters =
@@ -175,6 +178,8 @@ impl Connection {
         }
         self.poll_record(context)?;
         self.read_state = self.read_packets(context)?;
+        self.link.throttled_since = (self.read_state == ReadState::Throttled)
+            .then(|| self.link.throttled_since.unwrap_or(self.link.now));
         // The end of the stream is behind publishes that cannot run, and the will must not wait for them.
         let is_unreadable =
             self.read_state == ReadState::Throttled && self.publishes.has_unavailable_cell();

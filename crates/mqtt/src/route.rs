@@ -4,6 +4,7 @@ use cellswarm_api::Route;
 use cellswarm_types::{CellError, CellName, ErrorCode, validate_identifier};
 
 use crate::pattern::{Captures, Pattern};
+use crate::route_history::RouteChange;
 
 /// The captures that form a message ID.
 pub const SENDER_CAPTURE: &str = "sender";
@@ -18,6 +19,8 @@ pub struct CompiledRoute {
     /// The method name or the event name.
     pub target: Pattern,
     pub definition: Route,
+    /// `None` for a method route, a built-in one, or one that release 0.4.0 has stored.
+    pub addition: Option<RouteChange>,
 }
 
 pub fn create_invalid_error(message: impl Into<String>) -> CellError {
@@ -36,6 +39,7 @@ impl CompiledRoute {
             cell: Pattern::parse("cell", &definition.cell)?,
             target: Pattern::parse("method or event", target)?,
             definition,
+            addition: None,
         };
         route.validate_definition()?;
         Ok(route)

@@ -12,6 +12,7 @@ use cellswarm_types::{CellError, ErrorCode, validate_identifier};
 use crate::pattern::{Captures, Pattern};
 use crate::route::{CompiledRoute, create_invalid_error};
 use crate::route_conflict::{RouteConflict, check_route_conflicts, find_conflict};
+use crate::route_history::{RemovedRoute, edit_routes, find_addition, list_removed_routes};
 
 pub const MAX_ROUTE_COUNT: usize = 256;
 const MAX_ROUTE_BYTES: usize = 1024;
@@ -21,6 +22,7 @@ pub const RESERVED_TOPIC_PREFIX: &str = "cells/";
 pub struct RouteTable {
     pub revision: u64,
     routes: Vec<CompiledRoute>,
+    pub removed_routes: Vec<RemovedRoute>,
     conflict: OnceLock<Option<RouteConflict>>,
 }
 
@@ -43,9 +45,23 @@ impl RouteTable {
             built_in.map(|route| (None, route)).chain(stored).filter_map(|(name, route)| {
                 let log_error =
                     |error: &CellError| tracing::error!(%error, "ignoring an invalid route");
-                CompiledRoute::new(name, route).inspect_err(log_error).ok()
+                let addition = find_addition(&catalog.entries, &route);
+                let route = CompiledRoute::new(name, route).inspect_err(log_error).ok()?;
+                Some(CompiledRoute { addition, ..route })
             });
-        Self { revision: catalog.revision, routes: routes.collect(), conflict: OnceLock::new() }
+        Self {
+            revision: catalog.revision,
+            routes: routes.collect(),
+            removed_routes: list_removed_routes(&catalog.entries),
+            conflict: OnceLock::new(),
+        }
+    }
+
+    /// Returns the revision of the last change of the event routes, or 0.
+    pub fn get_event_revision(&self) -> u64 {
+        let additions = self.routes.iter().filter_map(|route| route.addition);
+        let removal = self.removed_routes.first().map(|removed| removed.removal);
+        additions.chain(removal).map(|change| change.revision).max().unwrap_or(0)
     }
 
     pub fn get_conflict(&self) -> Option<&RouteConflict> {
@@ -195,7 +211,17 @@ async fn store_routes(
             check_route_conflicts(&current, &scan_routes(entries).collect())
         }
     };
-    control.update_catalog(deadline, insert_routes).await.map(drop)
+    update_routes(control, deadline, insert_routes).await
+}
+
+async fn update_routes<T>(
+    control: &Control,
+    deadline: Deadline,
+    edit: impl Fn(&mut CatalogEntries) -> Result<T, CellError>,
+) -> Result<T, CellError> {
+    let edit_entries =
+        |entries: &mut CatalogEntries| edit_routes(entries, &control.node().read_clock(), &edit);
+    Ok(control.update_catalog(deadline, edit_entries).await?.value)
 }
 
 /// Fails unless one of `types`, and one of its methods, matches the patterns of `route`.
@@ -236,7 +262,7 @@ pub async fn remove_route(
         entries.remove(&key);
         Ok(route)
     };
-    control.update_catalog(deadline, remove_entry).await?.value.ok_or_else(|| {
+    update_routes(control, deadline, remove_entry).await?.ok_or_else(|| {
         ErrorCode::NotFound
             .with_message(format!("no route is named \"{name:.80}\"; see `cellswarm route list`"))
     })

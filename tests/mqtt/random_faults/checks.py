@@ -65,6 +65,18 @@ def check_order(history: History) -> Iterator[str]:
         yield f"{relay.client_id}: {delivery} follows the newer {newest_delivery}"
 
 
+def check_command_order(history: History) -> Iterator[str]:
+    """On one connection, no command follows a later event of its cell, whatever their topics."""
+    newest = {}
+    for relay, delivery, event in join_deliveries(history):
+        key = (relay.client_id, event.cell, delivery.connect_time)
+        other = newest.setdefault(key, delivery)
+        if event.sequence > other.sequence:
+            newest[key] = delivery
+        elif event.is_command and event.sequence < other.sequence and event.name != other.name:
+            yield f"{relay.client_id}: {delivery} follows the newer {other}"
+
+
 def check_expiry(history: History) -> Iterator[str]:
     for relay, delivery, event in join_deliveries(history):
         if delivery.min_write_time > event.end_time + event.lifetime_seconds:
@@ -117,8 +129,19 @@ def check_losses(history: History) -> Iterator[str]:
                 if (report.client_id, report.reason) == (relay.client_id, "unconfirmed")
                 and cell in report.topic.split("/")
             )
-            if len(events) > unconfirmed_count:
+            if len(events) > unconfirmed_count + count_passed_commands(history, relay, events):
                 yield f"{relay.client_id}: lost without a report: {events}"
+
+
+def count_passed_commands(history: History, relay: RelayHistory, commands: list[Event]) -> int:
+    """Counts the `commands` of one cell whose cancellation is reported on their own topic."""
+    cell = commands[0].cell
+    report_counts = Counter()
+    for report in history.drop_reports:
+        is_gap = (report.client_id, report.reason) == (relay.client_id, "event_gap")
+        if is_gap and cell in report.topic.split("/"):
+            report_counts[report.topic.split("/")[-1]] += report.max_count
+    return (Counter(command.name for command in commands) & report_counts).total()
 
 
 def can_have_expired(history: History, event: Event) -> bool:
@@ -173,6 +196,7 @@ def check_publishes(history: History) -> Iterator[str]:
 CHECKS = [
     check_commitment,
     check_order,
+    check_command_order,
     check_expiry,
     check_cancellation,
     check_repeats,

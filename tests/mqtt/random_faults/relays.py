@@ -29,7 +29,8 @@ def record_delivery(
     relay: RelayHistory, proxy: Proxy, message: mqtt.MQTTMessage, connect_time: float
 ) -> None:
     cell, name = message.topic.replace("/events/", "/").split("/")[-2:]
-    if name in EVENT_NAMES:
+    # An empty payload only deletes a bridge's retained message.
+    if name in EVENT_NAMES and message.payload:
         min_write_time = proxy.min_write_times[message.topic, message.payload]
         delivery = Delivery(cell, name, int(message.payload), min_write_time, connect_time)
         relay.deliveries.append(delivery)

@@ -797,8 +797,9 @@ impl PublishQueue {
         let reason =
             drop_reason.filter(|reason| is_failure_code(reason.code) || !has_committed_call);
         let reason_code = reason.as_ref().map_or(PublishAckReason::Success, |reason| reason.code);
-        let reason_string =
-            reason.map(|reason| reason.message.replace(char::is_control, " ").into());
+        let reason_string = reason.map(|reason| {
+            reason.message.replace(crate::pattern::is_disallowed_character, " ").into()
+        });
         let ack = PublishAck { packet_id, reason_code, reason_string, properties: Vec::new() };
         if pending.publish.qos == QoS::AtLeastOnce {
             self.resends.record_acknowledgement(&pending.publish, link.now);

@@ -4,20 +4,22 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellswarm_types::{CellName, Event, EventBatch, FencingToken, SubscriptionId};
+use cellswarm_types::{CellName, Event, EventBatch, FencingToken, SubscriptionId, SwarmTime};
 use rmqtt_codec::types::QoS;
 
 use super::Outbound;
 use super::delivery::{Delivery, compute_expiry_time};
 use super::feed::FeedState;
-use super::filter::{TopicMatch, match_event};
-use super::queue::{create_cancellation_reason, create_unconfirmed_reason};
+use super::filter::{TopicMatch, match_event, was_routed};
+use super::queue::{
+    MIN_VALUE_WAIT, create_cancellation_reason, create_expiry_reason, create_invalid_topic_reason,
+    create_unconfirmed_reason,
+};
+use super::subscriptions::Subscriptions;
 use super::topics::{TopicKey, build_topic_key};
 use crate::connection::Link;
-use crate::drops::DropReason;
-use crate::pattern::is_valid_topic;
+use crate::pattern::is_deliverable_topic;
 use crate::payload::convert_outbound_payload;
-use crate::session_store::EntryKey;
 
 /// Every read of a connection includes the events that are this much older than the connection.
 const MAX_COMMIT_DELAY_MS: u64 = 5000;
@@ -29,6 +31,8 @@ enum Origin {
     /// The feed read it from the cell's stored events, at its start or after a gap.
     History,
     CurrentValue,
+    /// A stored command that had expired when it was read.
+    Expired,
 }
 
 pub struct Backlog {
@@ -38,6 +42,7 @@ pub struct Backlog {
     events: VecDeque<(Event, Origin)>,
     last_values: BTreeMap<TopicKey, FencingToken>,
     cursor: FencingToken,
+    read_time: SwarmTime,
     /// True if its commands have waited for the client or for the record.
     has_waited: bool,
 }
@@ -55,6 +60,11 @@ struct MatchedEvent<'a> {
     event: &'a Event,
     origin: Origin,
     matches: &'a [TopicMatch<'a>],
+}
+
+/// A batch that the record refuses must not grow, or it might never fit.
+fn can_store_command(link: &Link) -> bool {
+    link.record.is_loaded() && !link.record.is_full() && !link.record.is_over_quota()
 }
 
 impl Outbound {
@@ -78,9 +88,36 @@ impl Outbound {
         last_values
     }
 
+    /// Deletes a bridge's retained messages on the topics whose values ended before this connection.
+    fn clear_ended_values(
+        &mut self,
+        link: &mut Link,
+        batch: &EventBatch,
+        last_values: &BTreeMap<TopicKey, FencingToken>,
+    ) {
+        for value in batch.current_values.iter().flat_map(|_| &batch.ended_values) {
+            let Subscriptions { routes, filters, .. } = &self.subscriptions;
+            for TopicMatch { topic, .. } in
+                match_event(routes, &filters.decode(), &batch.cell, &value.name)
+            {
+                let (key, topics) =
+                    (build_topic_key(&batch.cell, &topic), &mut self.deliveries.topics);
+                if last_values.get(&key) == Some(&value.token)
+                    && is_deliverable_topic(&topic)
+                    && topics.get_retained_state(key).is_none()
+                {
+                    topics.clear_retained_message(link, key, &topic);
+                }
+            }
+        }
+    }
+
     pub(super) fn handle_batch(&mut self, link: &mut Link, feed_index: usize, batch: EventBatch) {
         let last_values = self.cancel_commands(&batch);
-        let EventBatch { cell, events, current_values, gap, cursor, .. } = batch;
+        if link.packets.is_bridge() && link.session.credential.covers_cell(&batch.cell) {
+            self.clear_ended_values(link, &batch, &last_values);
+        }
+        let EventBatch { cell, events, current_values, expired_commands, gap, cursor, .. } = batch;
         let feed = &mut self.subscriptions.feeds[feed_index];
         if !link.session.credential.covers_cell(&cell) {
             return;
@@ -93,24 +130,23 @@ impl Outbound {
                 || (!feed.is_catching_up && self.deliveries.topics.has_reached(cell.id(), token))
         };
         if gap.is_some_and(|token| !feed.is_pattern || !has_passed(token)) {
-            link.session.server.metrics.event_gaps.inc();
             let message = "the cell no longer stores events that the client has missed";
-            let reason = DropReason::new("event_gap", message);
-            link.session.record_skipped_delivery(&format!("cells/{cell}/events/#"), &reason);
-            link.record.put_entry(EntryKey::Gap, &true);
-            self.deliveries.has_gap = true;
+            self.deliveries.report_gap(link, &format!("cells/{cell}/events/#"), message);
         }
         let origin = if current_values.is_some() { Origin::History } else { Origin::Stream };
         let values = current_values.into_iter().flatten();
         let values = values.map(|value| (value, Origin::CurrentValue));
         let mut events =
             Vec::from_iter(values.chain(events.into_iter().map(|event| (event, origin))));
+        events.extend(expired_commands.into_iter().map(|command| (command, Origin::Expired)));
         events.sort_by_key(|(event, _)| event.token);
         events.dedup_by_key(|(event, _)| event.token);
         let has_waited = feed.is_catching_up && origin == Origin::History;
         let (subscription, events) = (feed.subscription, events.into());
-        self.backlog =
-            Some(Backlog { subscription, cell, events, last_values, cursor, has_waited }.into());
+        let read_time = link.session.server.get_swarm_time();
+        let backlog =
+            Backlog { subscription, cell, events, last_values, cursor, read_time, has_waited };
+        self.backlog = Some(backlog.into());
     }
 
     /// Converts the first event of `backlog`. Returns false if that must wait.
@@ -119,8 +155,15 @@ impl Outbound {
         let Some(feed_index) = self.subscriptions.find_feed_index(backlog.subscription) else {
             return true;
         };
+        if !self.subscriptions.feeds[feed_index].is_behind {
+            self.subscriptions.read_time = self.subscriptions.read_time.max(backlog.read_time);
+        }
         let Some(&(ref event, origin)) = backlog.events.front() else {
-            self.subscriptions.feeds[feed_index].finish_batch(backlog.cursor);
+            let feed = &mut self.subscriptions.feeds[feed_index];
+            feed.finish_batch(backlog.cursor);
+            if !feed.is_pattern && !feed.is_behind && link.record.is_loaded() {
+                self.passing_values.remove(&(backlog.cell.id(), feed.subscription.selector_id()));
+            }
             return true;
         };
         let (routes, cell) = (self.subscriptions.routes.clone(), &backlog.cell);
@@ -137,9 +180,28 @@ impl Outbound {
         is_converted
     }
 
+    /// Returns true once a value may pass unread commands. Values in quick succession share one wait.
+    fn wait_before_passing(&mut self, link: &mut Link) -> bool {
+        self.passing_time.take_if(|time| *time + MIN_VALUE_WAIT < link.now);
+        let time = self.passing_time.get_or_insert(link.now + MIN_VALUE_WAIT);
+        if link.now < *time {
+            link.request_wake(*time);
+            return false;
+        }
+        *time = link.now;
+        true
+    }
+
     fn convert_value(&mut self, link: &mut Link, input: &MatchedEvent) -> bool {
         let &MatchedEvent { feed_index, backlog, event, origin, matches } = input;
         if !self.deliveries.has_capacity(link, event) {
+            return false;
+        }
+        let (cell, start_time) = (backlog.cell.id(), self.subscriptions.start_time.swarm_time);
+        let passes_commands = !link.record.is_loaded()
+            || self.subscriptions.has_stale_routes()
+            || self.skipped_cells.contains(&(backlog.subscription, cell));
+        if passes_commands && !matches.is_empty() && !self.wait_before_passing(link) {
             return false;
         }
         for matched in matches {
@@ -151,22 +213,31 @@ impl Outbound {
             let is_current = origin == Origin::CurrentValue
                 && backlog.last_values.get(&key) == Some(&event.token);
             let is_replay = is_current && matched.replay_number >= feed.min_replay_number;
+            let is_missed = origin != Origin::Stream && event.swarm_time <= start_time;
             let is_due = match (last_token, origin) {
                 // An earlier connection may have sent a newer value.
-                _ if feed.is_catching_up && origin != Origin::Stream && !is_current => false,
-                (Some(token), _) => token < event.token || (token == event.token && is_replay),
+                _ if feed.is_catching_up && is_missed && !is_current => false,
+                (Some(token), _) => {
+                    let may_be_unrouted = self.deliveries.topics.get_event_time(key)
+                        <= self.subscriptions.route_removal_time;
+                    token < event.token || (is_replay && (token == event.token || may_be_unrouted))
+                }
                 (None, Origin::Stream) => true,
                 (None, _) => {
+                    let clock = || link.session.server.control.node().read_clock();
                     is_replay
-                        || (feed.is_after_position(event) && event.swarm_time >= matched.start_time)
+                        || (feed.is_after_position(event) && !matched.starts_after(event, &clock()))
                 }
             };
             if is_due {
                 // No feed can bring an earlier event than an old value, and a site has very many.
-                if !feed.is_pattern
-                    || event.swarm_time + MAX_COMMIT_DELAY_MS >= self.subscriptions.start_time
-                {
+                if !feed.is_pattern || event.swarm_time + MAX_COMMIT_DELAY_MS >= start_time {
                     self.deliveries.topics.raise_token(key, event);
+                }
+                if passes_commands {
+                    let key = (cell, backlog.subscription.selector_id());
+                    let token = self.passing_values.entry(key).or_default();
+                    *token = event.token.max(*token);
                 }
                 self.push_delivery(link, input, matched, Duration::ZERO);
             }
@@ -183,45 +254,73 @@ impl Outbound {
             input;
         let is_tracked = link.record.is_persistent()
             && matches.iter().any(|matched| matched.qos != QoS::AtMostOnce);
-        let is_blocked = !self.deliveries.has_capacity(link, event)
-            || (is_tracked && (link.record.is_full() || link.record.is_unavailable(link.now)));
-        let is_stalled = is_blocked && self.are_commands_stalled(link);
-        let has_pattern = self.subscriptions.feeds.iter().any(|feed| feed.is_pattern);
-        let feed = &mut self.subscriptions.feeds[feed_index];
-        feed.is_behind |= is_stalled;
-        if is_blocked || feed.is_behind {
-            return feed.is_behind;
+        let skipped_key = (input.backlog.subscription, cell.id());
+        let has_capacity = self.deliveries.has_capacity(link, event);
+        self.deliveries.is_exhausted |= !has_capacity && self.deliveries.is_stalled(link.now);
+        let is_blocked = !has_capacity
+            || self.deliveries.is_cell_stalled(cell.id(), link.now)
+            || (is_tracked && !can_store_command(link));
+        if self.subscriptions.has_stale_routes()
+            || self.skipped_cells.contains(&skipped_key)
+            || (is_blocked && !matches.is_empty())
+        {
+            let is_skipped = self.skipped_cells.contains(&skipped_key)
+                || self.are_commands_stalled(link, Some(cell.id()));
+            if is_skipped {
+                self.subscriptions.feeds[feed_index].is_behind = true;
+                self.skipped_cells.insert(skipped_key);
+            }
+            return is_skipped;
         }
-        let age_ms = link.session.server.get_swarm_time().saturating_sub(event.swarm_time);
+        let clock = link.session.server.control.node().read_clock();
+        let age_ms = clock.swarm_time.saturating_sub(event.swarm_time);
         let age =
             if input.backlog.has_waited { Duration::MAX } else { Duration::from_millis(age_ms) };
+        let passing_key = (cell.id(), input.backlog.subscription.selector_id());
+        let is_passed = self.passing_values.get(&passing_key) > Some(&event.token);
+        // A feed of one cell restarts for each new filter, so its pushes follow every start.
+        let may_be_earlier =
+            origin != Origin::Stream || self.subscriptions.feeds[feed_index].is_pattern;
         for matched in matches {
             let key = build_topic_key(cell, &matched.topic);
             let last_token = self.deliveries.topics.get_token(key);
-            if (origin == Origin::History && event.swarm_time < matched.start_time)
-                || last_token == Some(event.token)
+            let Subscriptions { routes, filters, .. } = &self.subscriptions;
+            if last_token == Some(event.token)
                 || self.cursors.contains_command(key, event)
+                || (may_be_earlier
+                    && matched.starts_after(event, &clock)
+                    && !was_routed(
+                        routes,
+                        &filters.decode(),
+                        (cell, event),
+                        &matched.topic,
+                        &clock,
+                    ))
             {
                 continue;
             }
             let is_uncertain = Some(event.swarm_time) <= self.cursors.uncertain_time;
-            if last_token > Some(event.token) {
+            if origin == Origin::Expired {
+                link.session.record_skipped_delivery(&matched.topic, &create_expiry_reason());
+            } else if last_token > Some(event.token) {
                 link.session.record_skipped_delivery(&matched.topic, &create_cancellation_reason());
             } else if is_uncertain && matched.qos == QoS::ExactlyOnce {
                 link.session.record_skipped_delivery(&matched.topic, &create_unconfirmed_reason());
+            } else if is_passed {
+                self.deliveries.report_passed_command(link, cell.id(), &matched.topic);
             } else {
                 self.deliveries.topics.raise_token(key, event);
                 self.push_delivery(link, input, matched, age);
             }
         }
-        let feed = &mut self.subscriptions.feeds[feed_index];
-        feed.advance_position(event.token);
+        self.subscriptions.feeds[feed_index].advance_position(event.token);
+        let feeds = &self.subscriptions.feeds;
         if is_tracked {
-            feed.store_position(&mut link.record);
+            self.subscriptions.store_position(&feeds[feed_index], &mut link.record);
         }
-        if has_pattern && !matches.is_empty() {
+        if feeds.iter().any(|feed| feed.is_pattern) && !matches.is_empty() {
             let record = is_tracked.then_some(&mut link.record);
-            self.cursors.advance_cursor(feed, cell.id(), event, record);
+            self.cursors.advance_cursor(&feeds[feed_index], cell.id(), event, record);
         }
         true
     }
@@ -234,8 +333,8 @@ impl Outbound {
         age: Duration,
     ) {
         let convert_payload = |payload: &Bytes| {
-            let result = if !is_valid_topic(&matched.topic) {
-                Err(DropReason::new("invalid_topic", "the name of the cell contains '+' or '#'"))
+            let result = if !is_deliverable_topic(&matched.topic) {
+                Err(create_invalid_topic_reason())
             } else if matched.route.name.is_none() {
                 Ok(payload.clone())
             } else {

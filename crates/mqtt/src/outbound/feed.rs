@@ -10,12 +10,13 @@ use cellswarm_types::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::filter::Source;
-use crate::session_store::{EntryKey, RecordWriter, Revision};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum FeedState {
     /// It starts at the present, which its first update defines.
     New,
+    /// It was new when it became unavailable, and must restart at the time of its SUBSCRIBE.
+    Unstarted,
     /// It starts at its position.
     Resuming,
     /// The same, for a SUBSCRIBE that changed a running feed.
@@ -44,8 +45,8 @@ pub struct Feed {
     pub min_replay_number: u32,
     /// True while it reads events that waited for the client or for the record.
     pub is_catching_up: bool,
-    /// True if it has skipped commands, because they were stalled and values must pass them. The
-    /// position then stays, and the feed restarts once commands can continue.
+    /// True if it has skipped commands, because they were stalled and other events must continue. The
+    /// position then stays, and the feed restarts once those commands can continue.
     pub is_behind: bool,
 }
 
@@ -133,16 +134,6 @@ impl Feed {
         self.advance_position(cursor);
         if !self.is_pattern {
             (self.min_replay_number, self.is_catching_up) = (u32::MAX, false);
-        }
-    }
-
-    /// Does nothing before the record is loaded, because that may hold an earlier position.
-    pub fn store_position(&self, record: &mut RecordWriter) -> Revision {
-        let key = EntryKey::Position(self.subscription.selector_id().0);
-        if record.is_loaded() {
-            record.put_entry(key, &self.get_position())
-        } else {
-            Revision::default()
         }
     }
 }

@@ -1,14 +1,18 @@
 //! A topic filter: which cells it selects through the routes, and which topics an event has under it.
 
+use bytes::Bytes;
 use cellswarm_control::Credential;
-use cellswarm_types::{CellName, CellPattern, CellSelector, SwarmTime};
+use cellswarm_types::{CellError, CellName, CellPattern, CellSelector, ClockReading, Event};
 use rmqtt_codec::types::QoS;
 use rmqtt_codec::v5::SubscribeAckReason;
 use serde::{Deserialize, Serialize};
 
 use crate::pattern::{Captures, is_hidden_from_filter};
 use crate::route::CompiledRoute;
+use crate::route_history::{RemovedRoute, RouteChange};
 use crate::route_table::{RouteTable, may_serve};
+use crate::session_store::{decode_value, encode_value};
+use crate::start_time::StartTime;
 
 /// This format is stored.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -19,13 +23,37 @@ pub struct FilterOptions {
     pub receives_current_values: bool,
 }
 
+/// This format is stored. An entry of release 0.4.0 ends after `options`.
+#[derive(Serialize, Deserialize)]
+pub struct StoredFilter {
+    pub options: FilterOptions,
+    pub start_time: Option<StartTime>,
+}
+
+impl StoredFilter {
+    pub fn decode_entry(entry: &[u8]) -> Result<Self, CellError> {
+        decode_value(entry)
+            .or_else(|_| decode_value(entry).map(|options| Self { options, start_time: None }))
+    }
+
+    /// Returns `change` with the start of `stored`, if the session has queued commands for that.
+    pub fn merge_entries(stored: &[u8], change: &Bytes) -> Bytes {
+        match (Self::decode_entry(stored), Self::decode_entry(change)) {
+            (Ok(stored), Ok(Self { options, .. })) if stored.options.qos != QoS::AtMostOnce => {
+                encode_value(&Self { options, ..stored })
+            }
+            _ => change.clone(),
+        }
+    }
+}
+
 pub struct Filter {
     pub text: Box<str>,
     pub options: FilterOptions,
     /// The number of the last change of filters at which it asked for current values, or 0.
     pub replay_number: u32,
-    /// It gets no earlier event from a cell's history, although its feed may have an earlier position.
-    pub start_time: SwarmTime,
+    /// It gets no earlier command, although its feed may have an earlier position.
+    pub start_time: Option<StartTime>,
     /// True if it comes from one replica of a record that is not loaded yet.
     pub is_provisional: bool,
 }
@@ -34,6 +62,7 @@ pub struct Filter {
 pub struct Source {
     pub cells: CellSelector,
     pub event_name: Option<Box<str>>,
+    pub route_addition: Option<RouteChange>,
 }
 
 /// A filter that overlaps no route is accepted, because devices subscribe to many topics of their
@@ -86,7 +115,8 @@ fn resolve_source(
             type_pattern.contains('*') || credential.covers_type(type_pattern)
         }
     };
-    let source = Source { cells, event_name: route.target.render_text(captures).map(Box::from) };
+    let event_name = route.target.render_text(captures).map(Box::from);
+    let source = Source { cells, event_name, route_addition: route.addition };
     is_authorized.then_some(source).ok_or(SubscribeAckReason::NotAuthorized)
 }
 
@@ -97,7 +127,30 @@ pub struct TopicMatch<'a> {
     pub qos: QoS,
     pub retains_as_published: bool,
     pub replay_number: u32,
-    pub start_time: SwarmTime,
+    /// From then on, a filter and a route have both existed.
+    pub start_time: Option<StartTime>,
+}
+
+impl TopicMatch<'_> {
+    pub fn starts_after(&self, event: &Event, clock: &ClockReading) -> bool {
+        self.start_time.is_some_and(|start| start.follows_event(event, clock))
+    }
+}
+
+/// True if a route that has since been removed gave `command` the topic `topic` under `filters`.
+pub fn was_routed(
+    routes: &RouteTable,
+    filters: &[Filter],
+    (cell, command): (&CellName, &Event),
+    topic: &str,
+    clock: &ClockReading,
+) -> bool {
+    routes.removed_routes.iter().any(|RemovedRoute { route, removal }| {
+        removal.time.follows_event(command, clock)
+            && match_routes([route], filters, cell, &command.name)
+                .iter()
+                .any(|matched| matched.topic == topic && !matched.starts_after(command, clock))
+    })
 }
 
 pub fn match_event<'a>(
@@ -106,8 +159,17 @@ pub fn match_event<'a>(
     cell: &CellName,
     event_name: &str,
 ) -> Vec<TopicMatch<'a>> {
+    match_routes(routes.list_event_routes(), filters, cell, event_name)
+}
+
+fn match_routes<'a>(
+    routes: impl IntoIterator<Item = &'a CompiledRoute>,
+    filters: &[Filter],
+    cell: &CellName,
+    event_name: &str,
+) -> Vec<TopicMatch<'a>> {
     let mut matches: Vec<TopicMatch> = Vec::new();
-    for route in routes.list_event_routes() {
+    for route in routes {
         let captures = route.target.match_text(event_name, Captures::default());
         let Some(captures) =
             captures.and_then(|captures| route.cell.match_text(cell.as_str(), captures))
@@ -125,6 +187,8 @@ pub fn match_event<'a>(
                 continue;
             };
             let FilterOptions { qos, retains_as_published, .. } = options;
+            let start_time =
+                StartTime::select_later(start_time, route.addition.map(|change| change.time));
             let matched =
                 TopicMatch { route, topic, qos, retains_as_published, replay_number, start_time };
             match matches.iter_mut().find(|other| other.topic == matched.topic) {
@@ -133,7 +197,7 @@ pub fn match_event<'a>(
                     other.qos = other.qos.max(qos);
                     other.retains_as_published |= retains_as_published;
                     other.replay_number = other.replay_number.max(replay_number);
-                    other.start_time = other.start_time.min(start_time);
+                    other.start_time = StartTime::select_earlier(other.start_time, start_time);
                 }
             }
         }

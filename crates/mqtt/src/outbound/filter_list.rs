@@ -16,7 +16,7 @@ fn count_equal_bytes<'a>(pairs: impl Iterator<Item = (&'a u8, &'a u8)>) -> usize
 
 impl FilterList {
     pub fn encode(filters: &[Filter]) -> Self {
-        let (mut output, mut previous) = (Vec::new(), &[][..]);
+        let (mut output, mut previous, mut previous_start) = (Vec::new(), &[][..], None);
         for filter in filters {
             let text = filter.text.as_bytes();
             let prefix_bytes = count_equal_bytes(text.iter().zip(previous));
@@ -29,12 +29,12 @@ impl FilterList {
                     difference,
                     filter.options,
                     filter.replay_number,
-                    filter.start_time,
+                    (filter.start_time != previous_start).then_some(filter.start_time),
                     filter.is_provisional,
                 ),
                 &mut output,
             );
-            previous = text;
+            (previous, previous_start) = (text, filter.start_time);
         }
         Self(output.as_slice().into())
     }
@@ -42,9 +42,10 @@ impl FilterList {
     pub fn decode(&self) -> Vec<Filter> {
         let (mut input, mut filters) = (&*self.0, Vec::<Filter>::new());
         while !input.is_empty() {
-            let (difference, options, replay_number, start_time, is_provisional) =
+            let (difference, options, replay_number, changed_start, is_provisional) =
                 codec::decode_next(&mut input).expect("`encode` has written the list");
             let (prefix_bytes, infix, suffix_bytes): (usize, &[u8], usize) = difference;
+            let start_time = Option::unwrap_or_else(changed_start, || filters.last()?.start_time);
             let previous = filters.last().map_or(&[][..], |filter| filter.text.as_bytes());
             let text =
                 [&previous[..prefix_bytes], infix, &previous[previous.len() - suffix_bytes..]]

@@ -2,7 +2,7 @@
 //!
 //! # Invariants
 //!
-//! On each topic, the fencing tokens of one cell never decrease. A *value* (a retained event) is
+//! In each feed, the fencing tokens of one cell never decrease, except in a replayed value. A *value* (a retained event) is
 //! state: it depends on no cell but its own, and is never in the session's record. A *command* (a
 //! one-shot event) is an entry of a queue, and is reported if it is not delivered.
 
@@ -18,22 +18,24 @@ mod subscriptions;
 mod topics;
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use backlog::Backlog;
 use bytes::Bytes;
 use cellswarm_node::NodeHandle;
 use cellswarm_types::{
-    CellError, CellId, CellName, CellSelector, Event, EventBatch, EventPosition, SwarmTime, Update,
-    UpdateKind,
+    CellError, CellId, CellName, CellSelector, Event, EventBatch, EventPosition, FencingToken,
+    SubscriptionId, SwarmTime, Update, UpdateKind,
 };
 use cursors::Cursors;
-use feed::{FeedState, subscribe_source};
-pub use filter::FilterOptions;
+use feed::{Feed, FeedState, subscribe_source};
+pub use filter::{FilterOptions, StoredFilter};
 use filter::{Source, match_event};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use queue::{DeliveryQueue, MAX_DELAY};
+use queue::{DeliveryQueue, STALL_TIMEOUT, is_record_stalled};
 use rmqtt_codec::v5::Unsubscribe;
 use subscriptions::Subscriptions;
 use tokio::time::Instant;
@@ -46,11 +48,20 @@ use crate::wire::CloseReason;
 const MAX_STEPS_PER_POLL: usize = 128;
 /// How far the stored position of a cross-cell feed may lag, which a resumption then reads again.
 const POSITION_WRITE_INTERVAL_MS: u64 = 60_000;
+/// A connection ends once its node has been unable to serve a pattern for this long.
+const PATTERN_TIMEOUT: Duration = Duration::from_secs(5);
+/// Events wait this long for a quorum read of the routes, unless those are known to be stale.
+const ROUTE_READ_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A quorum read that shows whether this node has missed a change of the routes.
+struct RouteRead {
+    start_time: Instant,
+    read: BoxFuture<'static, ()>,
+}
 
 /// A read that shows whether waiting commands of `cell` are cancelled.
 struct Verification {
     cell: CellName,
-    stall_time: Instant,
     read: BoxFuture<'static, Result<EventBatch, CellError>>,
 }
 
@@ -60,6 +71,15 @@ pub struct Outbound {
     cursors: Cursors,
     backlog: Option<Box<Backlog>>,
     verifications: Vec<Verification>,
+    route_read: Option<RouteRead>,
+    /// The cells whose commands a feed skips until it restarts.
+    skipped_cells: BTreeSet<(SubscriptionId, CellId)>,
+    /// The last value that has passed unread commands, by cell and hash of the feed's source.
+    passing_values: BTreeMap<(CellId, CellId), FencingToken>,
+    /// When values may pass unread commands, or when one last did.
+    passing_time: Option<Instant>,
+    /// Set while this node cannot serve patterns.
+    pattern_deadline: Option<Instant>,
 }
 
 impl Outbound {
@@ -70,6 +90,11 @@ impl Outbound {
             cursors: Cursors::default(),
             backlog: None,
             verifications: Vec::new(),
+            route_read: None,
+            skipped_cells: BTreeSet::new(),
+            passing_values: BTreeMap::new(),
+            passing_time: None,
+            pattern_deadline: None,
         }
     }
 
@@ -79,16 +104,12 @@ impl Outbound {
         entries: Vec<(EntryKey, Bytes)>,
     ) -> Result<(), CellError> {
         let (mut filters, mut deliveries) = (Vec::new(), Vec::<(_, (u64, _, _))>::new());
+        (self.subscriptions.read_time, self.subscriptions.route_revision) = (0, 0);
         for (key, value) in entries {
             match key {
-                EntryKey::Filter(text) => filters.push((text, decode_value(&value)?)),
+                EntryKey::Filter(text) => filters.push((text, StoredFilter::decode_entry(&value)?)),
                 EntryKey::Delivery(id) => deliveries.push((id, decode_value(&value)?)),
-                EntryKey::Position(id) => {
-                    _ = self
-                        .subscriptions
-                        .stored_positions
-                        .insert(CellId(id), decode_value(&value)?)
-                }
+                EntryKey::Position(id) => self.subscriptions.load_position(CellId(id), &value)?,
                 EntryKey::Cursor(cell, hash) => self.cursors.load_cursor((cell, hash), &value)?,
                 EntryKey::CursorOverflow => self.cursors.load_overflow_time(decode_value(&value)?),
                 EntryKey::CalendarStart(id) => {
@@ -97,6 +118,12 @@ impl Outbound {
                 EntryKey::AbandonedIds(page_index) => {
                     self.deliveries.abandoned_ids.load_page(page_index, decode_value(&value)?)
                 }
+                EntryKey::ResentIds(page_index) => {
+                    self.deliveries.resent_ids.load_page(page_index, decode_value(&value)?)
+                }
+                EntryKey::RouteRevision => {
+                    self.subscriptions.route_revision = decode_value(&value)?
+                }
                 EntryKey::Gap => self.deliveries.has_gap = true,
                 EntryKey::PendingValue(..) => _ = link.record.delete_entry(key),
                 EntryKey::Receipt(_) => {}
@@ -104,28 +131,35 @@ impl Outbound {
         }
         deliveries.sort_by_key(|(_, (number, ..))| Reverse(*number));
         for (packet_id, stored) in deliveries {
-            self.deliveries.load_delivery(link, packet_id, stored);
+            self.deliveries.load_delivery(link, packet_id, stored, |command| {
+                let cell = command.cell.id();
+                let mut values =
+                    self.passing_values.range((cell, CellId(0))..=(cell, CellId(u64::MAX)));
+                values.any(|(_, &token)| token > command.event.token)
+            });
         }
-        self.subscriptions.load_filters(filters, false);
-        self.store_positions(link);
+        self.subscriptions.load_filters(filters);
+        self.start_route_read(link);
         Ok(())
     }
 
     pub fn store_positions(&self, link: &mut Link) {
-        let Subscriptions { feeds, stored_positions, .. } = &self.subscriptions;
-        for feed in feeds.iter().filter(|feed| feed.state != FeedState::New) {
-            if !stored_positions.contains_key(&feed.subscription.selector_id()) {
-                feed.store_position(&mut link.record);
-            }
+        for feed in self.subscriptions.feeds.iter().filter(|feed| feed.state != FeedState::New) {
+            self.subscriptions.store_position(feed, &mut link.record);
         }
     }
 
     pub fn handle_unsubscribe(&mut self, link: &mut Link, unsubscribe: Unsubscribe) {
+        let previous_filters = self.subscriptions.filters.decode();
         self.subscriptions.handle_unsubscribe(link, unsubscribe);
         let (routes, filters) = (&self.subscriptions.routes, self.subscriptions.filters.decode());
+        // A relay whose route is removed still needs its fallback.
         self.deliveries.topics.remove_fallbacks(|fallback| {
-            let matches = match_event(routes, &filters, &fallback.cell, &fallback.event.name);
-            matches.iter().all(|matched| matched.topic != fallback.topic)
+            let is_matched = |filters| {
+                let matches = match_event(routes, filters, &fallback.cell, &fallback.event.name);
+                matches.iter().any(|matched| matched.topic == fallback.topic)
+            };
+            is_matched(&previous_filters) && !is_matched(&filters)
         });
     }
 
@@ -140,6 +174,8 @@ impl Outbound {
         events.map(Event::estimate_memory_bytes).sum::<usize>()
             + self.subscriptions.subscriber.count_received_bytes()
             + self.cursors.count_bytes()
+            + self.skipped_cells.len() * size_of::<(SubscriptionId, CellId)>()
+            + self.passing_values.len() * size_of::<(CellId, CellId, FencingToken)>()
             + self.deliveries.count_bytes()
     }
 
@@ -150,7 +186,8 @@ impl Outbound {
     ) -> Result<(), CloseReason> {
         self.poll_verifications(context, link)?;
         self.cursors.shrink_record(&mut link.record);
-        self.subscriptions.update_feeds(link, !self.are_commands_stalled(link));
+        self.poll_route_read(context, link);
+        self.update_feeds(link);
         for step_index in 0.. {
             let is_acknowledgement_next = self.subscriptions.send_acknowledgements(link);
             self.deliveries.send_packets(link);
@@ -165,23 +202,79 @@ impl Outbound {
             }
         }
         self.deliveries.send_fallbacks(link, false);
-        Ok(self.poll_verifications(context, link)?)
+        self.poll_verifications(context, link)?;
+        self.deliveries.request_stall_wakes(link);
+        Ok(())
     }
 
-    /// True while commands wait for a majority, of the record or of their own cell.
-    fn are_commands_stalled(&self, link: &Link) -> bool {
-        link.record.is_unavailable(link.now)
-            || self.verifications.iter().any(|verification| verification.stall_time <= link.now)
+    /// True while the commands of `cell` wait for a majority: of the record, the catalog or a cell.
+    fn are_commands_stalled(&self, link: &Link, cell: Option<CellId>) -> bool {
+        is_record_stalled(link)
+            || self.subscriptions.has_stale_routes()
+            || self.deliveries.is_exhausted
+            || cell.is_some_and(|cell| self.deliveries.is_cell_stalled(cell, link.now))
+    }
+
+    fn update_feeds(&mut self, link: &mut Link) {
+        let can_continue = |&id: &SubscriptionId| {
+            let mut cells = self.skipped_cells.range((id, CellId(0))..=(id, CellId(u64::MAX)));
+            !self.are_commands_stalled(link, None)
+                && (cells.clone().next().is_none()
+                    || cells.any(|&(_, cell)| !self.are_commands_stalled(link, Some(cell))))
+        };
+        let behind = self.subscriptions.feeds.iter().filter(|feed| feed.is_behind);
+        let caught_up = Vec::from_iter(behind.map(|feed| feed.subscription).filter(can_continue));
+        for topic in self.subscriptions.update_feeds(link, &caught_up) {
+            let message = "commands may be lost, because a route changed while the client was \
+                           away or its node was cut off";
+            self.deliveries.report_gap(link, &topic, message);
+        }
+        self.skipped_cells.retain(|&(id, _)| self.subscriptions.find_feed_index(id).is_some());
+    }
+
+    fn start_route_read(&mut self, link: &Link) {
+        if self.subscriptions.depends_on_routes() {
+            let server = link.session.server.clone();
+            let read = async move { drop(server.confirm_routes().await) }.boxed();
+            self.route_read = Some(RouteRead { start_time: link.now, read });
+            self.subscriptions.set_routes_confirmed(&link.session, false);
+        }
+    }
+
+    fn poll_route_read(&mut self, context: &mut Context, link: &Link) {
+        if self.route_read.take_if(|pending| pending.read.poll_unpin(context).is_ready()).is_some()
+        {
+            self.subscriptions.set_routes_confirmed(&link.session, true);
+        }
     }
 
     /// Converts one event or takes one update. Returns false if neither is possible now.
     fn poll_step(&mut self, context: &mut Context, link: &mut Link) -> Result<bool, CloseReason> {
+        let is_stale = self.subscriptions.has_stale_routes();
+        let timeout = if is_stale { STALL_TIMEOUT } else { ROUTE_READ_TIMEOUT };
+        if let Some(deadline) = self.route_read.as_ref().map(|pending| pending.start_time + timeout)
+            && link.now < deadline
+        {
+            link.request_wake(deadline);
+            return Ok(false);
+        }
         if let Some(backlog) = self.backlog.take() {
             return Ok(self.advance_backlog(link, backlog));
         }
-        let polled = self.subscriptions.subscriber.poll_update(context)?;
-        let Poll::Ready(update) = polled else { return Ok(false) };
-        self.handle_update(link, update).map(|()| true)
+        if let Poll::Ready(update) = self.subscriptions.subscriber.poll_update(context)? {
+            self.handle_update(link, update)?;
+            self.poll_route_read(context, link);
+            self.update_feeds(link);
+            return Ok(true);
+        }
+        let feeds = &self.subscriptions.feeds;
+        self.pattern_deadline.take_if(|_| feeds.iter().all(|feed| !feed.is_pattern));
+        match self.pattern_deadline {
+            Some(deadline) if deadline <= link.now => return Err(CloseReason::new_isolation()),
+            Some(deadline) => link.request_wake(deadline),
+            None => {}
+        }
+        Ok(false)
     }
 
     fn handle_update(
@@ -192,23 +285,46 @@ impl Outbound {
         let Some(feed_index) = self.subscriptions.find_feed_index(subscription) else {
             return Ok(());
         };
-        let mut state = FeedState::Running;
-        if let UpdateKind::Batch(batch) = kind {
-            self.handle_batch(link, feed_index, batch);
-            if self.subscriptions.feeds[feed_index].is_pattern {
-                return Ok(());
+        let Feed { state: previous_state, is_pattern, .. } = self.subscriptions.feeds[feed_index];
+        let state = match kind {
+            UpdateKind::Batch(batch) => {
+                // The outage of the cell may have been one of this node.
+                if previous_state == FeedState::Unavailable
+                    && !is_pattern
+                    && self.route_read.is_none()
+                {
+                    self.start_route_read(link);
+                }
+                self.handle_batch(link, feed_index, batch);
+                if is_pattern {
+                    return Ok(());
+                }
+                FeedState::Running
             }
-        } else if let UpdateKind::Checkpoint { resume_time } = kind {
-            self.handle_checkpoint(link, feed_index, resume_time);
-        } else if link.session.server.is_isolated() {
-            return Err(CloseReason::new_isolation());
-        } else {
-            state = FeedState::Unavailable;
-        }
-        let feed = &mut self.subscriptions.feeds[feed_index];
-        if std::mem::replace(&mut feed.state, state) == FeedState::New {
-            self.subscriptions.revision =
-                self.subscriptions.revision.max(feed.store_position(&mut link.record));
+            UpdateKind::Checkpoint { resume_time } => {
+                self.pattern_deadline = None;
+                self.handle_checkpoint(link, feed_index, resume_time);
+                FeedState::Running
+            }
+            UpdateKind::Unavailable { .. } if link.session.server.is_isolated() => {
+                return Err(CloseReason::new_isolation());
+            }
+            UpdateKind::Unavailable { cell } => {
+                if cell.is_none() {
+                    self.pattern_deadline.get_or_insert(link.now + PATTERN_TIMEOUT);
+                }
+                match previous_state {
+                    FeedState::New => FeedState::Unstarted,
+                    _ => FeedState::Unavailable,
+                }
+            }
+        };
+        let subscriptions = &mut self.subscriptions;
+        subscriptions.feeds[feed_index].state = state;
+        if previous_state == FeedState::New {
+            let feed = &subscriptions.feeds[feed_index];
+            subscriptions.revision =
+                subscriptions.revision.max(subscriptions.store_position(feed, &mut link.record));
         }
         Ok(())
     }
@@ -223,6 +339,8 @@ impl Outbound {
         }
         feed.set_position(EventPosition::Since(resume_time));
         feed.is_catching_up = false;
+        let source_id = feed.subscription.selector_id();
+        self.passing_values.retain(|(_, other_id), _| *other_id != source_id);
         let (mut min_time, mut kept_cells) = (resume_time, Vec::new());
         for feed in &self.subscriptions.feeds {
             match feed.get_position() {
@@ -248,15 +366,12 @@ impl Outbound {
         for cell in std::mem::take(&mut self.deliveries.unverified_cells) {
             if self.verifications.iter().all(|verification| verification.cell != cell) {
                 let read = read_values(link.session.server.control.node().clone(), cell.clone());
-                let stall_time = link.now + MAX_DELAY;
-                self.verifications.push(Verification { cell, stall_time, read: read.boxed() });
+                self.deliveries.start_verification(link, &cell);
+                self.verifications.push(Verification { cell, read: read.boxed() });
             }
         }
         for mut verification in std::mem::take(&mut self.verifications) {
             let Poll::Ready(batch) = verification.read.poll_unpin(context)? else {
-                if link.now < verification.stall_time {
-                    link.request_wake(verification.stall_time);
-                }
                 self.verifications.push(verification);
                 continue;
             };
@@ -271,7 +386,7 @@ impl Outbound {
 /// Returns the current and the ended values of `cell`. Waits while it is unavailable.
 async fn read_values(node: NodeHandle, cell: CellName) -> Result<EventBatch, CellError> {
     let mut subscriber = node.create_subscriber();
-    let source = Source { cells: CellSelector::Cell(cell), event_name: None };
+    let source = Source { cells: CellSelector::Cell(cell), event_name: None, route_addition: None };
     subscribe_source(&mut subscriber, &source, EventPosition::Now, None);
     loop {
         if let UpdateKind::Batch(batch) = subscriber.receive_update().await?.kind {

@@ -5,13 +5,15 @@
 //! A *tracked* command is in the session's record before its PUBLISH is sent, and is marked as
 //! received there before its PUBREL is sent, so any node can continue its exchange. Nothing is sent,
 //! resent or released after its expiry or cancellation, because some clients act only on the PUBREL.
-//! Deliveries of one cell keep their order, except that values pass commands after [`MAX_DELAY`].
+//! Deliveries of one cell keep their order. A stalled command that a value must pass is discarded, and
+//! reported as a gap.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU16;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellswarm_types::{CellName, Event, FencingToken};
+use cellswarm_types::{CellId, CellName, Event, FencingToken};
 use rmqtt_codec::types::QoS;
 use rmqtt_codec::v5::{Packet, PublishAck2, PublishAck2Reason};
 use tokio::time::Instant;
@@ -21,22 +23,38 @@ use super::delivery::{Delivery, StoredDelivery};
 use super::topics::{TopicKey, Topics, build_topic_key};
 use crate::connection::Link;
 use crate::drops::DropReason;
+use crate::pattern::is_deliverable_topic;
 use crate::session_store::{EntryKey, RecordWriter, Revision};
 use crate::wire::create_release;
 
 /// A command *waits* from this age on, or once the client's window is full. A retained event of its
 /// topic then cancels it, so it is sent or released only within this time after a read of its cell.
 pub const MAX_DELAY: Duration = Duration::from_secs(1);
+/// Values wait this long for a command whose record or cell does not answer. It covers most failovers.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A value waits at least this long before it passes a command. After an outage, its cell can return
+/// just before the record does.
+pub const MIN_VALUE_WAIT: Duration = Duration::from_secs(2);
+/// Values wait this long for a command that the client does not answer.
+const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Values and commands each have this capacity.
 const MAX_DELIVERY_COUNT: usize = 64;
 /// Also bounds the size of a session's record. One delivery may exceed it.
 const MAX_DELIVERY_BYTES: usize = 16 << 10;
-/// The limit on open and abandoned QoS 2 exchanges. With 20, Mosquitto discards further publishes.
+/// The commands of stalled cells can raise both limits by this factor.
+const STALLED_CAPACITY_FACTOR: usize = 4;
+/// The limit on open QoS 2 exchanges, and in MQTT 3.1.1 on open and abandoned ones.
 const MAX_EXCHANGE_COUNT: usize = 16;
+/// The assumed Receive Maximum in MQTT 3.1.1. With this many exchanges, Mosquitto discards publishes.
+const VERSION_3_RECEIVE_MAXIMUM: usize = 20;
+/// The limit on abandoned packet IDs, and on resent ones. It leaves most IDs free.
+const MAX_UNUSABLE_ID_COUNT: usize = 8192;
 /// The limit on commands whose outcome is unknown if the connection ends.
 const MAX_SINGLE_ATTEMPT_COUNT: usize = 4;
 /// Tracked commands use the packet IDs from here up, so other deliveries need not know the record.
 const MIN_TRACKED_ID: u16 = 0x8000;
+const PASSED_COMMAND_MESSAGE: &str =
+    "the command was stalled, and is cancelled so that it cannot follow a later value of its cell";
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Stage {
@@ -59,11 +77,15 @@ struct Entry {
     stage: Stage,
     /// True for a QoS 2 command that is sent at QoS 1, and never resent.
     is_single_attempt: bool,
+    /// True if an earlier connection may have sent the PUBREL.
+    may_be_released: bool,
     /// True if a retained event follows this command on its topic.
     is_superseded: bool,
     /// The next packet waits for it.
     revision: Revision,
     queue_time: Instant,
+    /// When its PUBLISH was sent, or the client last answered an earlier entry.
+    progress_time: Instant,
     /// From then on, this command waits.
     wait_time: Instant,
     /// Until then, this command needs no read of its cell.
@@ -84,12 +106,15 @@ impl Entry {
         }
     }
 
+    /// Entries of two cells share a topic only after a change of its route.
+    fn shares_order(&self, other: &Self) -> bool {
+        self.key.0 == other.key.0 || self.key.1 == other.key.1
+    }
+
     /// True if the next packet of `later` must wait for this entry.
-    fn blocks_entry(&self, later: &Self, now: Instant) -> bool {
-        if self.key.0 != later.key.0 || self.stage == Stage::Delivered {
+    fn blocks_entry(&self, later: &Self) -> bool {
+        if !self.shares_order(later) || self.stage == Stage::Delivered {
             false
-        } else if !later.delivery.is_command() {
-            !self.delivery.is_command() || now < self.queue_time + MAX_DELAY
         } else {
             later.delivery.qos != QoS::ExactlyOnce
                 || later.stage == Stage::Received
@@ -103,46 +128,105 @@ pub struct DeliveryQueue {
     entries: Vec<Entry>,
     pub topics: Topics,
     pub abandoned_ids: AbandonedIds,
+    pub resent_ids: AbandonedIds,
     /// The cells that the caller must read, and then pass to [`Self::mark_verified`].
     pub unverified_cells: Vec<CellName>,
     /// True if the next delivery must tell the client that events are lost.
     pub has_gap: bool,
+    /// The cells whose next delivery must also tell it.
+    gap_cells: BTreeSet<CellId>,
+    /// When each cell that is being read for a verification counts as stalled.
+    stall_times: BTreeMap<CellId, Instant>,
+    /// True if the commands of stalled cells leave no room for another one.
+    pub is_exhausted: bool,
+    /// When a command was last queued, the client answered, or a verification ended.
+    progress_time: Option<Instant>,
     last_number: u64,
+    /// Starts at random, because a client can keep a packet from an earlier session.
+    last_id_offset: Option<u16>,
 }
 
 fn get_receive_maximum(link: &Link) -> usize {
     link.receive_maximum.map_or(u16::MAX, NonZeroU16::get).into()
 }
 
+/// Returns how many exchanges the client can hold and still have a free slot.
+fn get_exchange_capacity(link: &Link) -> usize {
+    let slot_count = match link.packets.is_version_5() {
+        true => get_receive_maximum(link),
+        false => VERSION_3_RECEIVE_MAXIMUM,
+    };
+    (slot_count - 1).clamp(1, MAX_UNUSABLE_ID_COUNT)
+}
+
+/// Returns when the record's batch in flight has waited for [`STALL_TIMEOUT`].
+fn get_record_stall_time(link: &Link) -> Option<Instant> {
+    link.record.get_stall_time().map(|time| time + (STALL_TIMEOUT - MAX_DELAY))
+}
+
+pub fn is_record_stalled(link: &Link) -> bool {
+    let is_late = get_record_stall_time(link).is_some_and(|time| time <= link.now);
+    !link.record.is_loaded() || (link.record.is_persistent() && is_late)
+}
+
+/// True if the client's packets wait behind its publishes. Values then go out at QoS 0.
+fn has_unread_acknowledgements(link: &Link) -> bool {
+    link.throttled_since.is_some_and(|time| time + MAX_DELAY <= link.now)
+}
+
+fn record_gap(link: &mut Link, topic: &str, message: &str) {
+    link.session.server.metrics.event_gaps.inc();
+    link.session.record_skipped_delivery(topic, &DropReason::new("event_gap", message));
+    link.record.put_entry(EntryKey::Gap, &true);
+}
+
+fn count_exchanges<'a>(entries: impl Iterator<Item = &'a Entry>) -> usize {
+    entries
+        .filter(|entry| entry.is_single_attempt || entry.delivery.qos == QoS::ExactlyOnce)
+        .count()
+}
+
+fn has_room<'a>(entries: impl Iterator<Item = &'a Entry> + Clone, factor: usize) -> bool {
+    entries.clone().count() < factor * MAX_DELIVERY_COUNT
+        && entries.map(|entry| entry.payload_bytes).sum::<usize>() < factor * MAX_DELIVERY_BYTES
+}
+
 impl DeliveryQueue {
+    /// The commands of stalled cells count only toward wider limits, so that other cells continue.
     pub fn has_capacity(&self, link: &Link, event: &Event) -> bool {
-        let is_same_kind = |entry: &&Entry| entry.delivery.event.is_retained == event.is_retained;
-        let entries = self.entries.iter().filter(is_same_kind);
-        let max_exchange_count = match self.get_exchange_limit(link, event) {
-            0 => MAX_SINGLE_ATTEMPT_COUNT,
-            limit => limit,
+        let ignores_sent = event.is_retained && has_unread_acknowledgements(link);
+        let entries = self.entries.iter().filter(|entry| {
+            entry.delivery.event.is_retained == event.is_retained
+                && !(ignores_sent && entry.stage == Stage::Delivered)
+        });
+        let active = entries.clone().filter(|entry| !self.is_cell_stalled(entry.key.0, link.now));
+        let has_exchange_room = || match self.get_exchange_limit(link, event) {
+            0 => count_exchanges(active.clone()) < MAX_SINGLE_ATTEMPT_COUNT,
+            limit => {
+                count_exchanges(active.clone()) < limit
+                    && count_exchanges(entries.clone()) + self.abandoned_ids.count_ids()
+                        < get_exchange_capacity(link)
+            }
         };
-        entries.clone().count() < MAX_DELIVERY_COUNT
-            && entries.map(|entry| entry.payload_bytes).sum::<usize>() < MAX_DELIVERY_BYTES
-            && (event.is_retained || self.count_exchanges() < max_exchange_count)
+        has_room(active.clone(), 1)
+            && has_room(entries.clone(), STALLED_CAPACITY_FACTOR)
+            && (event.is_retained || has_exchange_room())
     }
 
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }
 
-    fn count_exchanges(&self) -> usize {
-        let is_exchange =
-            |entry: &&Entry| entry.is_single_attempt || entry.delivery.qos == QoS::ExactlyOnce;
-        self.entries.iter().filter(is_exchange).count()
-    }
-
     /// Returns how many QoS 2 exchanges may be open with that of `command`, so that the client's
     /// window has a free slot even if all are abandoned. Commands that expire get only half.
     fn get_exchange_limit(&self, link: &Link, command: &Event) -> usize {
-        let limit = (get_receive_maximum(link) - 1).clamp(1, MAX_EXCHANGE_COUNT);
-        let limit = if command.expiry.is_some() { limit.div_ceil(2) } else { limit };
-        limit.saturating_sub(self.abandoned_ids.count_ids())
+        let divisor = if command.expiry.is_some() { 2 } else { 1 };
+        let capacity = match link.packets.is_version_5() {
+            true => get_exchange_capacity(link),
+            false => MAX_EXCHANGE_COUNT,
+        };
+        let free_count = capacity.div_ceil(divisor).saturating_sub(self.abandoned_ids.count_ids());
+        free_count.min(MAX_EXCHANGE_COUNT / divisor)
     }
 
     /// Returns the heap memory of the queue.
@@ -150,6 +234,7 @@ impl DeliveryQueue {
         let entry_bytes = self.entries.iter().map(|entry| entry.delivery.count_heap_bytes());
         self.entries.capacity() * size_of::<Entry>()
             + entry_bytes.sum::<usize>()
+            + self.gap_cells.len() * size_of::<CellId>()
             + self.topics.count_bytes()
     }
 
@@ -162,7 +247,8 @@ impl DeliveryQueue {
         if is_single_attempt || !is_command {
             delivery.qos = delivery.qos.min(QoS::AtLeastOnce);
         }
-        delivery.follows_gap = std::mem::take(&mut self.has_gap);
+        delivery.follows_gap =
+            std::mem::take(&mut self.has_gap) | self.gap_cells.remove(&delivery.cell.id());
         let is_tracked =
             is_command && delivery.qos != QoS::AtMostOnce && link.record.is_persistent();
         let wait_time = link.now + MAX_DELAY.saturating_sub(age);
@@ -173,6 +259,7 @@ impl DeliveryQueue {
             ..self.create_entry(link, delivery, is_tracked)
         };
         entry.store_state(&mut link.record);
+        self.progress_time = self.progress_time.max(is_command.then_some(link.now));
         self.entries.push(entry);
     }
 
@@ -182,18 +269,27 @@ impl DeliveryQueue {
         link: &mut Link,
         packet_id: NonZeroU16,
         (number, is_published, stored): (u64, bool, StoredDelivery),
+        is_passed: impl Fn(&Delivery) -> bool,
     ) {
         let delivery = Delivery::from_stored(link, stored);
         let (is_command, qos) = (delivery.is_command(), delivery.qos);
         let stage = if is_published { Stage::Received } else { Stage::AwaitingResend };
         self.last_number = self.last_number.max(number);
-        let entry = Entry { number, packet_id, stage, ..self.create_entry(link, delivery, true) };
+        let entry = self.create_entry(link, delivery, true);
+        let entry = Entry { number, packet_id, stage, may_be_released: is_published, ..entry };
         self.entries.insert(0, entry);
         if !is_command {
             // Disk format 3 also stored values.
             self.remove_entry(&mut link.record, 0);
+        } else if !is_deliverable_topic(&self.entries[0].delivery.topic) {
+            // Release 0.4.0 stored topics with noncharacters.
+            self.discard_entry(link, 0, create_invalid_topic_reason());
         } else if is_published && qos != QoS::ExactlyOnce {
             self.discard_entry(link, 0, create_unconfirmed_reason());
+        } else if is_passed(&self.entries[0].delivery) {
+            let (cell, topic) = (self.entries[0].key.0, self.entries[0].delivery.topic.clone());
+            self.remove_entry(&mut link.record, 0);
+            self.report_passed_command(link, cell, &topic);
         }
     }
 
@@ -205,7 +301,49 @@ impl DeliveryQueue {
         }
     }
 
+    /// Reports that events of `topic` are lost, in the drops and with the next delivery.
+    pub fn report_gap(&mut self, link: &mut Link, topic: &str, message: &str) {
+        record_gap(link, topic, message);
+        self.has_gap = true;
+    }
+
+    /// Reports a command that is discarded, because a later value of `cell` has passed it.
+    pub fn report_passed_command(&mut self, link: &mut Link, cell: CellId, topic: &str) {
+        self.report_gap(link, topic, PASSED_COMMAND_MESSAGE);
+        self.gap_cells.insert(cell);
+    }
+
+    pub fn start_verification(&mut self, link: &Link, cell: &CellName) {
+        self.stall_times.insert(cell.id(), link.now + STALL_TIMEOUT);
+    }
+
+    /// True if a verification has waited for `cell` for [`STALL_TIMEOUT`].
+    pub fn is_cell_stalled(&self, cell: CellId, now: Instant) -> bool {
+        self.stall_times.get(&cell).is_some_and(|&time| time <= now)
+    }
+
+    /// True if the commands of stalled cells may be what keeps the queue from advancing.
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        self.progress_time.is_some_and(|time| time + STALL_TIMEOUT <= now)
+            && self.entries.iter().any(|entry| self.is_cell_stalled(entry.key.0, now))
+    }
+
+    /// Requests a poll at the next time at which the record, a cell, the queue or reading stalls.
+    pub fn request_stall_wakes(&self, link: &mut Link) {
+        let queue_time = self.progress_time.filter(|_| !self.stall_times.is_empty());
+        let times = queue_time.map(|time| time + STALL_TIMEOUT).into_iter();
+        let times = times.chain(self.stall_times.values().copied());
+        let times = times.chain(link.throttled_since.map(|time| time + MAX_DELAY));
+        for time in times.chain(get_record_stall_time(link)) {
+            if time > link.now {
+                link.request_wake(time);
+            }
+        }
+    }
+
     pub fn mark_verified(&mut self, link: &Link, cell: &CellName) {
+        self.stall_times.remove(&cell.id());
+        (self.progress_time, self.is_exhausted) = (Some(link.now), false);
         for entry in self.entries.iter_mut().filter(|entry| entry.delivery.cell == *cell) {
             entry.verified_until = link.now + MAX_DELAY;
         }
@@ -214,9 +352,27 @@ impl DeliveryQueue {
     /// Handles PUBACK, PUBCOMP, or a PUBREC that reports a failure.
     pub fn handle_completion(&mut self, record: &mut RecordWriter, packet_id: NonZeroU16) {
         if let Some(index) = self.find_sent_entry(packet_id) {
-            self.entries[index].stage = Stage::Delivered;
-            self.remove_entry(record, index);
+            self.record_progress(index);
+            self.complete_entry(record, index);
         }
+    }
+
+    /// Records that the client has answered the entry at `index`.
+    fn record_progress(&mut self, index: usize) {
+        let now = *self.progress_time.insert(Instant::now());
+        self.entries[index..].iter_mut().for_each(|entry| entry.progress_time = now);
+    }
+
+    /// Removes an entry that has arrived. Only that proves that the client knows of a gap.
+    fn complete_entry(&mut self, record: &mut RecordWriter, index: usize) {
+        self.entries[index].stage = Stage::Delivered;
+        if std::mem::take(&mut self.entries[index].delivery.follows_gap)
+            && !self.has_gap
+            && self.entries.iter().all(|entry| !entry.delivery.follows_gap)
+        {
+            record.delete_entry(EntryKey::Gap);
+        }
+        self.remove_entry(record, index);
     }
 
     /// Handles a PUBREC that reports success.
@@ -226,6 +382,7 @@ impl DeliveryQueue {
                 PublishAck2Reason::Success
             }
             Some(index) => {
+                self.record_progress(index);
                 self.entries[index].stage = Stage::Received;
                 return self.entries[index].store_state(&mut link.record);
             }
@@ -243,7 +400,7 @@ impl DeliveryQueue {
             if !is_early && link.now < due_time {
                 return link.request_wake(due_time);
             }
-            let fallback = self.topics.take_fallback(key).expect("the topic has a due time");
+            let fallback = self.topics.take_fallback(key.1).expect("the topic has a due time");
             self.topics.raise_token(key, &fallback.event);
             let mut entry = self.create_entry(link, fallback, false);
             if !self.has_free_window(link) || self.entries.len() >= 2 * MAX_DELIVERY_COUNT {
@@ -262,7 +419,7 @@ impl DeliveryQueue {
             if self.entries[index].stage != Stage::Delivered {
                 match self.check_entry(link, index) {
                     Ok(true) => self.send_packet(link, index),
-                    Ok(false) => {}
+                    Ok(false) => self.discard_stalled_command(link, index),
                     Err(reason) => self.discard_entry(link, index, reason),
                 }
             }
@@ -277,9 +434,11 @@ impl DeliveryQueue {
     fn check_entry(&mut self, link: &mut Link, index: usize) -> Result<bool, DropReason> {
         let entry = &mut self.entries[index];
         if entry.delivery.expiry_time.is_some_and(|time| time <= Instant::now()) {
-            let create_reason = || DropReason::new("expired", "the event expired before delivery");
-            entry.delivery = entry.delivery.create_fallback().ok_or_else(create_reason)?;
+            entry.delivery = entry.delivery.create_fallback().ok_or_else(create_expiry_reason)?;
             self.topics.raise_token(entry.key, &entry.delivery.event);
+        }
+        if !entry.delivery.is_command() && has_unread_acknowledgements(link) {
+            entry.delivery.qos = QoS::AtMostOnce;
         }
         let (entry, now) = (&self.entries[index], link.now);
         let lacks_window = entry.stage < Stage::AwaitingReceipt
@@ -295,17 +454,14 @@ impl DeliveryQueue {
         let is_verified = !entry.delivery.is_command() || now < entry.verified_until;
         let is_blocked = entry.stage == Stage::AwaitingReceipt
             || !link.record.is_committed(entry.revision)
-            || self.entries[..index].iter().any(|earlier| earlier.blocks_entry(entry, now));
-        // Exchanges that wait for the record or for a cell must not keep a value from the client.
-        let is_stalled =
-            |other: &Entry| other.stage == Stage::Received && other.queue_time + MAX_DELAY <= now;
+            || self.entries[..index].iter().any(|earlier| earlier.blocks_entry(entry));
         if !is_blocked && !lacks_window {
             self.unverified_cells.extend((!is_verified).then(|| entry.delivery.cell.clone()));
             if is_verified {
                 return Ok(true);
             }
-        } else if !is_blocked && !entry.delivery.is_command() && self.entries.iter().any(is_stalled)
-        {
+        } else if !is_blocked && !entry.delivery.is_command() && self.has_unreleased_exchange(now) {
+            // Exchanges that wait for the record or for a cell must not keep a value from the client.
             self.entries[index].delivery.qos = QoS::AtMostOnce;
             return Ok(true);
         }
@@ -313,6 +469,47 @@ impl DeliveryQueue {
         let times = times.into_iter().chain(entry.delivery.expiry_time);
         times.filter(|&time| time > now).for_each(|time| link.request_wake(time));
         Ok(false)
+    }
+
+    fn has_unreleased_exchange(&self, now: Instant) -> bool {
+        let is_late = |entry: &Entry| entry.queue_time + MAX_DELAY <= now;
+        self.entries.iter().any(|entry| entry.stage == Stage::Received && is_late(entry))
+    }
+
+    /// Discards the entry at `index` if it is a stalled command that a value of its cell waits for.
+    fn discard_stalled_command(&mut self, link: &mut Link, index: usize) {
+        let entry = &self.entries[index];
+        let is_waiting_value = |later: &Entry| {
+            later.shares_order(entry)
+                && later.stage == Stage::Unsent
+                && !later.delivery.is_command()
+        };
+        let offset = self.entries[index..].iter().position(is_waiting_value);
+        let Some(offset) = offset.filter(|_| entry.delivery.is_command()) else { return };
+        let min_deadline = self.entries[index + offset].queue_time + MIN_VALUE_WAIT;
+        let lacks_window = || {
+            entry.stage < Stage::AwaitingReceipt
+                && !self.has_free_window(link)
+                && self.has_unreleased_exchange(link.now)
+        };
+        let deadline = if !link.record.is_committed(entry.revision) {
+            get_record_stall_time(link)
+        } else if entry.stage == Stage::AwaitingReceipt {
+            Some(entry.progress_time + RECEIPT_TIMEOUT)
+        } else if lacks_window() {
+            Some(entry.progress_time + STALL_TIMEOUT)
+        } else {
+            self.stall_times.get(&entry.key.0).copied()
+        };
+        match deadline.map(|deadline| deadline.max(min_deadline)) {
+            Some(deadline) if deadline <= link.now => {
+                record_gap(link, &entry.delivery.topic, PASSED_COMMAND_MESSAGE);
+                self.entries[index + offset].delivery.follows_gap = true;
+                self.remove_entry(&mut link.record, index);
+            }
+            Some(deadline) => link.request_wake(deadline),
+            None => {}
+        }
     }
 
     fn has_free_window(&self, link: &Link) -> bool {
@@ -324,21 +521,27 @@ impl DeliveryQueue {
     }
 
     fn send_packet(&mut self, link: &mut Link, index: usize) {
-        let Entry { delivery, key, packet_id, stage, .. } = &mut self.entries[index];
+        let Entry { delivery, key, packet_id, stage, progress_time, .. } = &mut self.entries[index];
         if *stage == Stage::Received {
             link.packets.queue_packet(Packet::PublishRelease(create_release(*packet_id)));
         } else {
             let publish = delivery.build_publish(link, *packet_id, *stage == Stage::AwaitingResend);
+            if link.packets.is_bridge() {
+                self.topics.update_retained_message(link, *key, delivery, &publish);
+            }
             if !link.packets.queue_packet(publish) {
                 let message = "the event exceeds the client's Maximum Packet Size";
                 return self.discard_entry(link, index, DropReason::new("too_large", message));
             }
             link.session.server.metrics.deliveries.inc();
-            if std::mem::take(&mut delivery.follows_gap) && !self.has_gap {
-                link.record.delete_entry(EntryKey::Gap);
-            }
             if delivery.qos == QoS::ExactlyOnce {
-                *stage = Stage::AwaitingReceipt;
+                if *stage == Stage::AwaitingResend {
+                    if self.resent_ids.count_ids() >= MAX_UNUSABLE_ID_COUNT {
+                        self.resent_ids.remove_first_page(&mut link.record, EntryKey::ResentIds);
+                    }
+                    self.resent_ids.insert(&mut link.record, EntryKey::ResentIds, *packet_id);
+                }
+                (*stage, *progress_time) = (Stage::AwaitingReceipt, link.now);
                 return;
             }
         }
@@ -346,7 +549,7 @@ impl DeliveryQueue {
         self.topics.replace_fallback(*key, delivery);
         (delivery.event.payload, delivery.event.fallback) = (Bytes::new(), None);
         if delivery.qos == QoS::AtMostOnce {
-            self.entries.remove(index);
+            self.complete_entry(&mut link.record, index);
         }
     }
 
@@ -357,15 +560,18 @@ impl DeliveryQueue {
     }
 
     fn discard_entry(&mut self, link: &mut Link, index: usize, reason: DropReason) {
-        link.session.record_skipped_delivery(&self.entries[index].delivery.topic, &reason);
+        let entry = &self.entries[index];
+        let reason = if entry.may_be_released { create_unconfirmed_reason() } else { reason };
+        link.session.record_skipped_delivery(&entry.delivery.topic, &reason);
         self.remove_entry(&mut link.record, index);
     }
 
     fn remove_entry(&mut self, record: &mut RecordWriter, index: usize) {
         let entry = self.entries.remove(index);
+        self.is_exhausted &= !entry.delivery.is_command();
         let is_unreleased = !matches!(entry.stage, Stage::Unsent | Stage::Delivered);
         if entry.delivery.qos == QoS::ExactlyOnce && is_unreleased {
-            self.abandoned_ids.insert(record, entry.packet_id);
+            self.abandoned_ids.insert(record, EntryKey::AbandonedIds, entry.packet_id);
         }
         if entry.is_tracked() {
             record.delete_entry(EntryKey::Delivery(entry.packet_id));
@@ -377,6 +583,7 @@ impl DeliveryQueue {
     }
 
     fn create_entry(&mut self, link: &Link, delivery: Delivery, is_tracked: bool) -> Entry {
+        self.last_number += 1;
         Entry {
             key: build_topic_key(&delivery.cell, &delivery.topic),
             packet_id: self.allocate_packet_id(is_tracked),
@@ -385,9 +592,11 @@ impl DeliveryQueue {
             delivery,
             stage: Stage::Unsent,
             is_single_attempt: false,
+            may_be_released: false,
             is_superseded: false,
             revision: Revision::default(),
             queue_time: link.now,
+            progress_time: link.now,
             wait_time: link.now,
             verified_until: link.now,
         }
@@ -396,16 +605,28 @@ impl DeliveryQueue {
     fn allocate_packet_id(&mut self, is_tracked: bool) -> NonZeroU16 {
         let first_id = if is_tracked { MIN_TRACKED_ID } else { 1 };
         loop {
-            let offset = (self.last_number % u64::from(MIN_TRACKED_ID - 1)) as u16;
-            self.last_number += 1;
-            let packet_id = NonZeroU16::new(first_id + offset).expect("first_id is positive");
+            let offset = self.last_id_offset.get_or_insert_with(rand::random);
+            *offset = offset.wrapping_add(1) % (MIN_TRACKED_ID - 1);
+            let packet_id = NonZeroU16::new(first_id + *offset).expect("first_id is positive");
             if !self.abandoned_ids.contains(packet_id)
+                && !self.resent_ids.contains(packet_id)
                 && self.entries.iter().all(|entry| entry.packet_id != packet_id)
             {
                 return packet_id;
             }
         }
     }
+}
+
+pub fn create_invalid_topic_reason() -> DropReason {
+    DropReason::new(
+        "invalid_topic",
+        "the topic has '+', '#', a control character or a noncharacter",
+    )
+}
+
+pub fn create_expiry_reason() -> DropReason {
+    DropReason::new("expired", "the event expired before delivery")
 }
 
 pub fn create_cancellation_reason() -> DropReason {

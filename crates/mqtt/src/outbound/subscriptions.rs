@@ -1,11 +1,16 @@
 //! The topic filters of one connection, the feeds that serve them, and their SUBACK packets.
+//!
+//! # Invariant
+//!
+//! A feed starts at its stored position, or else when its first filter and route both existed. It starts
+//! at the present only while the SUBACK of all its filters waits for it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use cellswarm_node::{Subscriber, is_under_memory_pressure};
 use cellswarm_types::{
-    CalendarStart, CellId, CellSelector, EventPosition, SubscriptionId, SwarmTime,
+    CalendarStart, CellError, CellId, CellSelector, EventPosition, SubscriptionId, SwarmTime,
 };
 use rmqtt_codec::types::QoS;
 use rmqtt_codec::v5::{
@@ -14,19 +19,35 @@ use rmqtt_codec::v5::{
 };
 
 use super::feed::{Feed, FeedState, hash_event_name};
-use super::filter::{Filter, FilterOptions, Source, resolve_sources};
+use super::filter::{Filter, FilterOptions, Source, StoredFilter, resolve_sources};
 use super::filter_list::FilterList;
 use crate::connection::Link;
 use crate::drops::DropReason;
-use crate::pattern::is_valid_filter;
-use crate::route_table::RouteTable;
+use crate::pattern::{Captures, is_valid_filter};
+use crate::route_history::RemovedRoute;
+use crate::route_table::{RESERVED_TOPIC_PREFIX, RouteTable};
 use crate::session::Session;
-use crate::session_store::{EntryKey, Revision};
+use crate::session_store::{EntryKey, RecordWriter, Revision, decode_value};
+use crate::start_time::StartTime;
 
 const MAX_FILTER_COUNT: usize = 128;
 /// The limit for new filters while the node is short of memory.
 const MAX_FILTER_COUNT_UNDER_PRESSURE: usize = 4;
 const MAX_PENDING_ACKNOWLEDGEMENTS: usize = 2 * MAX_FILTER_COUNT;
+/// No change of routes is confirmed within this time unless a node has adopted it.
+const MIN_ANNOUNCEMENT_MS: u64 = 250;
+
+/// What all filters need from one cell or pattern.
+struct MergedSource {
+    source: Source,
+    /// True if a filter asks for the current values.
+    is_replayed: bool,
+    has_new_filter: bool,
+    /// When its first filter and route both existed.
+    start_time: StartTime,
+    /// The earliest start with a route that the positions do not take into account.
+    new_route_time: Option<SwarmTime>,
+}
 
 /// After a change of filters or routes, [`Self::update_feeds`] must precede the next event.
 pub struct Subscriptions {
@@ -34,18 +55,60 @@ pub struct Subscriptions {
     pub routes: Arc<RouteTable>,
     pub filters: FilterList,
     pub feeds: Vec<Feed>,
-    /// Of the cross-cell feeds, by hash of the source.
+    /// Of the feeds that resume from a time, by hash of the source.
     pub calendar_starts: BTreeMap<CellId, CalendarStart>,
     /// No feed of this connection started earlier.
-    pub start_time: SwarmTime,
+    pub start_time: StartTime,
+    /// The start of the first filter that was added since `update_feeds`.
+    new_filter_time: Option<SwarmTime>,
+    /// The start of the first filter whose SUBACK is pending.
+    unacknowledged_time: Option<SwarmTime>,
+    /// See [`EntryKey::RouteRevision`].
+    pub route_revision: u64,
+    /// When a filter last lost a route. An earlier event may no longer belong to its topic.
+    pub route_removal_time: Option<SwarmTime>,
+    /// False while a quorum read of the routes is pending.
+    are_routes_confirmed: bool,
+    /// When a feed of the session last got a batch. No position has passed a later event.
+    pub read_time: SwarmTime,
+    /// True until `update_feeds` has applied the loaded record.
+    is_loading: bool,
     /// Counts the calls of `update_feeds`, from 1.
     change_number: u32,
     has_changes: bool,
-    /// The positions of a resumed session, until its feeds exist.
-    pub stored_positions: BTreeMap<CellId, EventPosition>,
+    /// The positions of a resumed session, until their feeds exist or the routes are confirmed.
+    stored_positions: BTreeMap<CellId, EventPosition>,
     /// SUBACK and UNSUBACK packets, which wait for new feeds to start and for `revision`.
     acknowledgements: VecDeque<Packet>,
     pub revision: Revision,
+}
+
+pub fn format_source_topic(cells: &CellSelector) -> String {
+    match cells {
+        CellSelector::Cell(cell) => format!("{RESERVED_TOPIC_PREFIX}{cell}/events/#"),
+        CellSelector::Pattern(pattern) => format!("{RESERVED_TOPIC_PREFIX}{pattern}/events/#"),
+    }
+}
+
+/// Returns the position of a pattern that has yet to catch up on the cell `cells`. A new feed of that
+/// cell would otherwise pass the commands that the pattern has not read.
+fn find_covering_position(
+    sources: &[MergedSource],
+    feeds: &[Feed],
+    cells: &CellSelector,
+) -> Option<EventPosition> {
+    let CellSelector::Cell(cell) = cells else { return None };
+    sources.iter().find_map(|MergedSource { source, .. }| {
+        let CellSelector::Pattern(pattern) = &source.cells else { return None };
+        let id = source.cells.compute_id();
+        let feed = feeds.iter().find(|feed| feed.subscription.selector_id() == id)?;
+        ((feed.is_catching_up || feed.is_behind) && pattern.matches_cell(cell))
+            .then(|| feed.get_position())
+    })
+}
+
+fn read_start_time(session: &Session) -> StartTime {
+    StartTime::new(&session.server.control.node().read_clock())
 }
 
 impl Subscriptions {
@@ -56,7 +119,14 @@ impl Subscriptions {
             filters: FilterList::default(),
             feeds: Vec::new(),
             calendar_starts: BTreeMap::new(),
-            start_time: session.server.get_swarm_time(),
+            start_time: read_start_time(session),
+            new_filter_time: None,
+            unacknowledged_time: None,
+            route_revision: 0,
+            route_removal_time: None,
+            are_routes_confirmed: true,
+            read_time: 0,
+            is_loading: false,
             change_number: 1,
             has_changes: false,
             stored_positions: BTreeMap::new(),
@@ -83,10 +153,10 @@ impl Subscriptions {
         link: &mut Link,
         Subscribe { packet_id, topic_filters, .. }: Subscribe,
     ) {
-        let mut filters = self.filters.decode();
+        let (mut filters, now) = (self.filters.decode(), read_start_time(&link.session));
         let add_filter = |(text, options): &(_, SubscriptionOptions)| {
             let text: &str = AsRef::as_ref(text);
-            self.add_filter(link, &mut filters, text, *options).unwrap_or_else(|refusal| {
+            self.add_filter(link, &mut filters, text, *options, now).unwrap_or_else(|refusal| {
                 let reason = DropReason::new("subscription_refused", format!("{refusal:?}"));
                 link.session.record_skipped_delivery(text, &reason);
                 refusal
@@ -120,6 +190,7 @@ impl Subscriptions {
         filters: &mut Vec<Filter>,
         text: &str,
         requested: SubscriptionOptions,
+        now: StartTime,
     ) -> Result<SubscribeAckReason, SubscribeAckReason> {
         let index = filters.iter().position(|filter| &*filter.text == text);
         let max_count = if is_under_memory_pressure() {
@@ -134,7 +205,7 @@ impl Subscriptions {
         } else if index.is_none() && filters.len() >= max_count {
             return Err(SubscribeAckReason::QuotaExceeded);
         }
-        let sources = resolve_sources(&self.routes, &link.session.credential, text)?;
+        resolve_sources(&self.routes, &link.session.credential, text)?;
         let options = FilterOptions {
             qos: requested.qos,
             // Otherwise the bridged broker would keep the first value as its retained message.
@@ -148,19 +219,17 @@ impl Subscriptions {
             }
             _ => previous.as_ref().map_or(0, |filter| filter.replay_number),
         };
-        let has_position = |source: &Source| {
-            let id = source.cells.compute_id();
-            self.stored_positions.contains_key(&id)
-                || self.feeds.iter().any(|feed| feed.subscription.selector_id() == id)
-        };
-        let start_time = match &previous {
-            Some(filter) => filter.start_time,
-            None if !link.record.is_loaded() => self.get_resumed_start_time(options),
-            None if sources.iter().any(has_position) => link.session.server.get_swarm_time(),
-            None => 0,
-        };
+        let start_time = previous.as_ref().map_or(Some(now), |filter| filter.start_time);
+        if previous.is_none() {
+            self.new_filter_time.get_or_insert(now.swarm_time);
+            self.unacknowledged_time.get_or_insert(now.swarm_time);
+        }
+        // The record does not tell which commands were sent at QoS 0.
+        let is_upgrade = previous.as_ref().is_some_and(|old| old.options.qos == QoS::AtMostOnce);
         if previous.is_none_or(|filter| filter.is_provisional || filter.options != options) {
-            self.revision = link.record.put_entry(EntryKey::Filter(text.into()), &options);
+            let start_time = if is_upgrade { Some(now) } else { start_time };
+            let stored = StoredFilter { options, start_time };
+            self.revision = link.record.put_entry(EntryKey::Filter(text.into()), &stored);
         }
         let filter =
             Filter { text: text.into(), options, replay_number, start_time, is_provisional: false };
@@ -191,134 +260,293 @@ impl Subscriptions {
         }
     }
 
-    /// A session queues no commands at QoS 0.
-    fn get_resumed_start_time(&self, options: FilterOptions) -> SwarmTime {
-        if options.qos == QoS::AtMostOnce { self.start_time } else { 0 }
+    /// Adds filters from one replica of a record that is not loaded.
+    pub fn load_provisional_filters(&mut self, stored: Vec<(String, FilterOptions)>) {
+        let start_time = Some(self.start_time);
+        let add_start = |(text, options)| (text, StoredFilter { options, start_time });
+        self.replace_provisional_filters(stored.into_iter().map(add_start).collect(), true);
     }
 
-    /// Replaces the provisional filters with `stored`. A resumed session gets all current values,
-    /// because the record does not tell which of them the client has.
-    pub fn load_filters(&mut self, stored: Vec<(String, FilterOptions)>, is_provisional: bool) {
+    pub fn load_filters(&mut self, stored: Vec<(String, StoredFilter)>) {
+        self.replace_provisional_filters(stored, false);
+        self.is_loading = true;
+    }
+
+    /// A resumed session gets all current values, because the record does not tell which of them the
+    /// client has. It queues no commands at QoS 0.
+    fn replace_provisional_filters(
+        &mut self,
+        stored: Vec<(String, StoredFilter)>,
+        is_provisional: bool,
+    ) {
         let (provisional, mut filters): (Vec<_>, Vec<_>) =
             self.filters.decode().into_iter().partition(|filter| filter.is_provisional);
-        for (text, options) in stored {
+        for (text, StoredFilter { options, start_time }) in stored {
+            let start_time =
+                if options.qos == QoS::AtMostOnce { Some(self.start_time) } else { start_time };
+            if let Some(subscribed) = filters.iter_mut().find(|filter| *filter.text == text) {
+                subscribed.start_time = start_time;
+                continue;
+            }
             let previous = provisional.iter().find(|filter| *filter.text == text);
             filters.push(Filter {
                 text: text.into(),
                 options,
                 replay_number: previous.map_or(self.change_number, |filter| filter.replay_number),
-                start_time: self.get_resumed_start_time(options),
+                start_time,
                 is_provisional,
             });
         }
         (self.filters, self.has_changes) = (FilterList::encode(&filters), true);
     }
 
-    /// Adopts the current routes. A filter that a new route serves gets its current values.
+    pub fn load_position(&mut self, id: CellId, entry: &[u8]) -> Result<(), CellError> {
+        // An entry of release 0.4.0 ends after the position.
+        let (position, read_time) = decode_value(entry)
+            .or_else(|_| decode_value(entry).map(|position| (position, SwarmTime::MIN)))?;
+        self.stored_positions.insert(id, position);
+        self.read_time = self.read_time.max(read_time);
+        Ok(())
+    }
+
+    /// Does nothing before the record is applied, because that may hold an earlier position.
+    pub fn store_position(&self, feed: &Feed, record: &mut RecordWriter) -> Revision {
+        if !record.is_loaded() || self.is_loading {
+            return Revision::default();
+        }
+        let key = EntryKey::Position(feed.subscription.selector_id().0);
+        record.put_entry(key, &(feed.get_position(), self.read_time))
+    }
+
+    /// True if stored routes can serve a filter.
+    pub fn depends_on_routes(&self) -> bool {
+        self.filters.decode().iter().any(|filter| !filter.text.starts_with(RESERVED_TOPIC_PREFIX))
+    }
+
+    /// True if this node lacks routes that an earlier connection of the session has used.
+    pub fn has_stale_routes(&self) -> bool {
+        !self.are_routes_confirmed && self.routes.revision < self.route_revision
+    }
+
+    pub fn set_routes_confirmed(&mut self, session: &Session, is_confirmed: bool) {
+        self.refresh_routes(session);
+        self.are_routes_confirmed = is_confirmed;
+        self.has_changes |= is_confirmed;
+    }
+
+    /// Adopts the current routes. A filter that gains or loses a route gets its current values.
     pub fn refresh_routes(&mut self, session: &Session) {
         let previous = std::mem::replace(&mut self.routes, session.server.get_routes());
         if previous.list_event_routes().eq(self.routes.list_event_routes()) {
             return;
         }
+        let has_other_route = |first: &RouteTable, second: &RouteTable, filter: &Filter| {
+            let mut routes = first.match_filter(&filter.text);
+            routes.any(|(route, _)| second.list_event_routes().all(|other| other != route))
+        };
         let mut filters = self.filters.decode();
         for filter in &mut filters {
-            if self
-                .routes
-                .match_filter(&filter.text)
-                .any(|(route, _)| previous.list_event_routes().all(|other| other != route))
-            {
+            let has_lost_route = has_other_route(&previous, &self.routes, filter);
+            if has_lost_route {
+                self.route_removal_time = Some(session.server.get_swarm_time());
+            }
+            if has_lost_route || has_other_route(&self.routes, &previous, filter) {
                 filter.replay_number = self.change_number;
             }
         }
         (self.filters, self.has_changes) = (FilterList::encode(&filters), true);
     }
 
-    /// Starts, restarts and stops feeds to match the filters.
-    pub fn update_feeds(&mut self, link: &mut Link, accepts_commands: bool) {
-        let may_catch_up = |feed: &Feed| feed.is_behind && accepts_commands;
-        if !std::mem::take(&mut self.has_changes) && !self.feeds.iter().any(may_catch_up) {
-            return;
+    /// Starts, restarts and stops feeds to match the filters. Returns the topics on which a change of
+    /// routes may have lost commands.
+    pub fn update_feeds(&mut self, link: &mut Link, caught_up: &[SubscriptionId]) -> Vec<String> {
+        let is_due = |feed: &Feed| {
+            feed.state == FeedState::Unstarted || caught_up.contains(&feed.subscription)
+        };
+        if !std::mem::take(&mut self.has_changes) && !self.feeds.iter().any(is_due) {
+            return Vec::new();
         }
-        let sources = self.merge_sources(&link.session);
+        let (sources, mut lost_topics) = (self.merge_sources(&link.session), Vec::new());
         let previous_feeds = std::mem::replace(&mut self.feeds, Vec::with_capacity(sources.len()));
-        for (source, is_replayed) in sources {
+        for merged in &sources {
+            let MergedSource { source, is_replayed, has_new_filter, start_time, .. } = merged;
             let id = source.cells.compute_id();
-            let calendar_start = self.record_calendar_start(link, &source.cells);
-            let stored_position = self.stored_positions.remove(&id);
             let previous = previous_feeds.iter().find(|feed| feed.subscription.selector_id() == id);
+            let stored_position = self.stored_positions.remove(&id);
+            // Before the record was loaded, the feed could not know that its filter was older.
+            let is_rewound = stored_position.is_some()
+                || (self.is_loading && start_time.swarm_time < self.start_time.swarm_time);
             let is_unchanged = |feed: &&Feed| {
                 feed.event_name_hash == source.event_name.as_deref().map(hash_event_name)
-                    && !(is_replayed || may_catch_up(feed) || stored_position.is_some())
+                    && !(*is_replayed || *has_new_filter || is_due(feed) || is_rewound)
             };
+            let started = previous
+                .filter(|feed| !is_rewound && (feed.state != FeedState::New || feed.is_behind));
+            let known_position = stored_position.or(started.map(Feed::get_position));
+            let is_replacement = known_position.is_none()
+                && merged.new_route_time.is_some()
+                && self.find_removed_route(self.route_revision).is_some();
+            if (known_position.is_some() || is_replacement)
+                && merged
+                    .new_route_time
+                    .is_some_and(|time| time + MIN_ANNOUNCEMENT_MS < self.read_time)
+            {
+                lost_topics.push(format_source_topic(&source.cells));
+            }
             if let Some(feed) = previous.filter(is_unchanged) {
                 self.feeds.push(*feed);
                 continue;
             }
-            let started = previous.filter(|feed| feed.state != FeedState::New || feed.is_behind);
-            let position = stored_position.or(started.map(Feed::get_position));
-            let time = link.session.server.get_swarm_time();
+            let position = match known_position {
+                // The feed of the replaced route may have delivered the commands up to `read_time`.
+                None if is_replacement => {
+                    Some(EventPosition::Since(start_time.swarm_time.max(self.read_time + 1)))
+                }
+                None if self
+                    .unacknowledged_time
+                    .is_some_and(|time| time <= start_time.swarm_time) =>
+                {
+                    find_covering_position(&sources, &previous_feeds, &source.cells)
+                }
+                None => Some(EventPosition::Since(start_time.swarm_time)),
+                position => position,
+            };
+            let calendar_start = self.record_calendar_start(link, merged, position);
+            let time = start_time.swarm_time;
             let mut feed =
-                Feed::start(&mut self.subscriber, &source, position, time, calendar_start);
+                Feed::start(&mut self.subscriber, source, position, time, calendar_start);
             let min_replay_number = previous.map_or(u32::MAX, |feed| feed.min_replay_number);
             feed.min_replay_number = min_replay_number.min(self.change_number);
-            if let Some(started) =
-                started.filter(|feed| !feed.is_behind && stored_position.is_none())
-            {
+            feed.is_behind = self.has_stale_routes();
+            if let Some(started) = started.filter(|feed| !feed.is_behind) {
                 feed.is_catching_up = started.is_catching_up;
-                if matches!(started.state, FeedState::Running | FeedState::Restarting) {
-                    feed.state = FeedState::Restarting;
-                }
+                feed.state = match started.state {
+                    FeedState::Running | FeedState::Restarting => FeedState::Restarting,
+                    FeedState::Resuming if *has_new_filter => FeedState::Restarting,
+                    FeedState::Unstarted => FeedState::Unavailable,
+                    _ => feed.state,
+                };
             }
             self.feeds.push(feed);
         }
-        let mut unused_ids = Vec::from_iter(std::mem::take(&mut self.stored_positions).into_keys());
+        lost_topics.extend(self.remove_unused_feeds(link, previous_feeds));
+        let revision = self.routes.get_event_revision();
+        if !self.has_stale_routes() && revision != self.route_revision && self.depends_on_routes() {
+            self.route_revision = revision;
+            if link.record.is_loaded() {
+                link.record.put_entry(EntryKey::RouteRevision, &revision);
+            }
+        }
+        (self.is_loading, self.new_filter_time) = (false, None);
+        self.change_number = self.change_number.saturating_add(1);
+        lost_topics
+    }
+
+    /// Returns a route that served a filter, and was removed after `revision`.
+    fn find_removed_route(&self, revision: u64) -> Option<&RemovedRoute> {
+        let filters = self.filters.decode();
+        self.routes.removed_routes.iter().find(|RemovedRoute { route, removal }| {
+            let is_served = |filter: &Filter| {
+                route.topic.match_filter(&filter.text, Captures::default()).is_some()
+            };
+            removal.revision > revision && filters.iter().any(is_served)
+        })
+    }
+
+    /// Returns the topic of a removed route, if that ends a queue of a client that was away.
+    fn remove_unused_feeds(
+        &mut self,
+        link: &mut Link,
+        previous_feeds: Vec<Feed>,
+    ) -> Option<String> {
+        let (mut unused_ids, mut lost_topic) = (Vec::new(), None);
+        // This node may have missed the route that a stored position belongs to.
+        if self.are_routes_confirmed && !self.stored_positions.is_empty() {
+            unused_ids.extend(std::mem::take(&mut self.stored_positions).into_keys());
+            lost_topic =
+                self.find_removed_route(0).map(|removed| removed.route.definition.topic.clone());
+        }
         for Feed { subscription, .. } in previous_feeds {
             if self.find_feed_index(subscription).is_none() {
                 self.subscriber.unsubscribe(subscription);
-                unused_ids.push(subscription.selector_id());
+                // A position of a record that is not loaded may belong to an unknown filter.
+                unused_ids.extend(link.record.is_loaded().then_some(subscription.selector_id()));
             }
         }
-        unused_ids
-            .retain(|&id| self.feeds.iter().all(|feed| feed.subscription.selector_id() != id));
+        unused_ids.retain(|&id| {
+            !self.stored_positions.contains_key(&id)
+                && self.feeds.iter().all(|feed| feed.subscription.selector_id() != id)
+        });
         for id in unused_ids {
             self.calendar_starts.remove(&id);
             link.record.delete_entry(EntryKey::CalendarStart(id));
             self.revision = link.record.delete_entry(EntryKey::Position(id.0));
         }
-        self.change_number = self.change_number.saturating_add(1);
+        lost_topic
     }
 
-    /// Returns when the session first subscribed to `cells`, if they are a pattern.
+    /// Returns when the session first subscribed to the source, if its feed resumes from a time.
     fn record_calendar_start(
         &mut self,
         link: &mut Link,
-        cells: &CellSelector,
+        merged: &MergedSource,
+        position: Option<EventPosition>,
     ) -> Option<CalendarStart> {
-        let CellSelector::Pattern(_) = cells else { return None };
-        Some(*self.calendar_starts.entry(cells.compute_id()).or_insert_with_key(|&id| {
-            let start = CalendarStart::new(&link.session.server.control.node().read_clock());
-            // A record that is not loaded may hold an earlier start, which then replaces this one.
-            if link.record.is_loaded() {
-                link.record.put_entry(EntryKey::CalendarStart(id), &start);
-            }
-            start
-        }))
+        let (id, start) = (merged.source.cells.compute_id(), merged.start_time.calendar);
+        let time = match (position, &merged.source.cells) {
+            (Some(EventPosition::Since(time)), _) => time,
+            (None, CellSelector::Pattern(_)) => merged.start_time.swarm_time,
+            _ => return None,
+        };
+        if let Some(&stored) = self.calendar_starts.get(&id) {
+            return Some(stored);
+        } else if time < merged.start_time.swarm_time {
+            // The position belongs to an earlier filter or route, whose commands must not be excluded.
+            return None;
+        } else if link.record.is_loaded() {
+            link.record.put_entry(EntryKey::CalendarStart(id), &start);
+            self.calendar_starts.insert(id, start);
+        }
+        Some(start)
     }
 
-    /// Returns one source for each cell or pattern, and whether a filter wants its current values.
-    fn merge_sources(&self, session: &Session) -> Vec<(Source, bool)> {
-        let mut merged: Vec<(Source, bool)> = Vec::new();
+    /// Returns one source for each cell or pattern.
+    fn merge_sources(&self, session: &Session) -> Vec<MergedSource> {
+        let mut merged: Vec<MergedSource> = Vec::new();
         for filter in self.filters.decode() {
             let is_replayed = filter.replay_number == self.change_number;
+            let has_new_filter = self.new_filter_time.is_some_and(|time| {
+                filter.start_time.is_some_and(|start| start.swarm_time >= time)
+            });
             for source in
                 resolve_sources(&self.routes, &session.credential, &filter.text).unwrap_or_default()
             {
-                match merged.iter_mut().find(|(other, _)| other.cells == source.cells) {
-                    None => merged.push((source, is_replayed)),
-                    Some((other, is_other_replayed)) => {
-                        other.event_name.take_if(|name| Some(&*name) != source.event_name.as_ref());
-                        *is_other_replayed |= is_replayed;
-                    }
+                let route_start = source.route_addition.map(|addition| addition.time);
+                // If release 0.4.0 has stored both, only the position tells when they began.
+                let start_time = StartTime::select_later(filter.start_time, route_start)
+                    .unwrap_or(self.start_time);
+                let new_route_time = source
+                    .route_addition
+                    .filter(|addition| addition.revision > self.route_revision)
+                    .map(|_| start_time.swarm_time);
+                let Some(other) =
+                    merged.iter_mut().find(|other| other.source.cells == source.cells)
+                else {
+                    merged.push(MergedSource {
+                        source,
+                        is_replayed,
+                        has_new_filter,
+                        start_time,
+                        new_route_time,
+                    });
+                    continue;
+                };
+                other.source.event_name.take_if(|name| Some(&*name) != source.event_name.as_ref());
+                other.is_replayed |= is_replayed;
+                other.has_new_filter |= has_new_filter;
+                other.new_route_time = other.new_route_time.into_iter().chain(new_route_time).min();
+                if start_time.swarm_time < other.start_time.swarm_time {
+                    other.start_time = start_time;
                 }
             }
         }
@@ -339,6 +567,7 @@ impl Subscriptions {
         {
             return true;
         }
+        self.unacknowledged_time = None;
         for packet in std::mem::take(&mut self.acknowledgements) {
             link.packets.queue_packet(packet);
         }

@@ -4,16 +4,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use cellswarm_types::{CellId, CellName, Event, FencingToken, SwarmTime};
+use rmqtt_codec::types::{Publish, QoS};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::delivery::Delivery;
 use crate::MqttServer;
+use crate::connection::Link;
 use crate::session::Signal;
 
 /// The time that connections get to write their fallbacks.
 const EARLY_FALLBACK_DURATION: Duration = Duration::from_millis(100);
+/// Bounds the memory of a bridge that has very many topics.
+const MAX_RETAINED_STATE_COUNT: usize = 16_384;
 
 /// A cell, and the hash of a topic.
 pub type TopicKey = (CellId, u64);
@@ -34,14 +39,22 @@ impl MqttServer {
 #[derive(Default)]
 pub struct Topics {
     tokens: BTreeMap<TopicKey, (FencingToken, SwarmTime)>,
-    fallbacks: BTreeMap<TopicKey, (Instant, Box<Delivery>)>,
+    /// By hash of the topic alone, because a route can move a topic to another cell.
+    fallbacks: BTreeMap<u64, (Instant, Box<Delivery>)>,
     due_times: BTreeSet<(Instant, TopicKey)>,
     fallback_bytes: usize,
+    /// Whether a bridged broker has a retained message, by hash of the topic.
+    retained_states: BTreeMap<u64, bool>,
 }
 
 impl Topics {
     pub fn get_token(&self, key: TopicKey) -> Option<FencingToken> {
         self.tokens.get(&key).map(|(token, _)| *token)
+    }
+
+    /// Returns the time of the last event of the topic `key`.
+    pub fn get_event_time(&self, key: TopicKey) -> Option<SwarmTime> {
+        self.tokens.get(&key).map(|(_, time)| *time)
     }
 
     /// True if some topic of `cell` has got an event with `token` or a higher one.
@@ -60,13 +73,14 @@ impl Topics {
 
     /// Replaces the pending fallback of the topic `key` with that of `delivered`, if it has one.
     pub fn replace_fallback(&mut self, key: TopicKey, delivered: &Delivery) {
-        self.take_fallback(key);
+        self.take_fallback(key.1);
         if let Some(due_time) = delivered.expiry_time
-            && let Some(fallback) = delivered.create_fallback()
+            && let Some(mut fallback) = delivered.create_fallback()
         {
+            fallback.follows_gap = false;
             self.fallback_bytes += fallback.count_heap_bytes();
             self.due_times.insert((due_time, key));
-            self.fallbacks.insert(key, (due_time, fallback.into()));
+            self.fallbacks.insert(key.1, (due_time, fallback.into()));
         }
     }
 
@@ -75,23 +89,67 @@ impl Topics {
         self.due_times.first().copied()
     }
 
-    pub fn take_fallback(&mut self, key: TopicKey) -> Option<Delivery> {
-        let (due_time, fallback) = self.fallbacks.remove(&key)?;
-        self.due_times.remove(&(due_time, key));
+    pub fn take_fallback(&mut self, topic_hash: u64) -> Option<Delivery> {
+        let (due_time, fallback) = self.fallbacks.remove(&topic_hash)?;
+        self.due_times.remove(&(due_time, (fallback.cell.id(), topic_hash)));
         self.fallback_bytes -= fallback.count_heap_bytes();
         Some(*fallback)
     }
 
     pub fn remove_fallbacks(&mut self, is_obsolete: impl Fn(&Delivery) -> bool) {
         let obsolete = self.fallbacks.iter().filter(|(_, (_, fallback))| is_obsolete(fallback));
-        for key in Vec::from_iter(obsolete.map(|(key, _)| *key)) {
-            self.take_fallback(key);
+        for topic_hash in Vec::from_iter(obsolete.map(|(topic_hash, _)| *topic_hash)) {
+            self.take_fallback(topic_hash);
         }
+    }
+
+    /// Returns whether the bridged broker has a retained message on the topic `key`, if that is known.
+    pub fn get_retained_state(&self, (_, topic_hash): TopicKey) -> Option<bool> {
+        self.retained_states.get(&topic_hash).copied()
+    }
+
+    fn set_retained_state(&mut self, key @ (_, topic_hash): TopicKey, is_retained: bool) {
+        if self.retained_states.len() < MAX_RETAINED_STATE_COUNT
+            || self.get_retained_state(key).is_some()
+        {
+            self.retained_states.insert(topic_hash, is_retained);
+        }
+    }
+
+    /// Call it before `publish` of `delivery` goes to a bridge. A message without RETAIN would leave the
+    /// value that it replaces in place (MQTT-3.3.1-12). A topic that has only commands is never cleared.
+    pub fn update_retained_message(
+        &mut self,
+        link: &mut Link,
+        key: TopicKey,
+        delivery: &Delivery,
+        publish: &Publish,
+    ) {
+        if publish.retain {
+            self.set_retained_state(key, true);
+        } else if self.get_retained_state(key).unwrap_or(!delivery.is_command()) {
+            self.clear_retained_message(link, key, &delivery.topic);
+        }
+    }
+
+    /// An empty retained publish deletes the retained message (MQTT-3.3.1-10).
+    pub fn clear_retained_message(&mut self, link: &mut Link, key: TopicKey, topic: &str) {
+        link.packets.queue_packet(Publish {
+            dup: false,
+            retain: true,
+            qos: QoS::AtMostOnce,
+            topic: topic.into(),
+            packet_id: None,
+            payload: Bytes::new(),
+            properties: None,
+        });
+        self.set_retained_state(key, false);
     }
 
     pub fn count_bytes(&self) -> usize {
         self.tokens.len() * size_of::<(TopicKey, FencingToken, SwarmTime)>()
             + self.fallbacks.len() * size_of::<([(Instant, TopicKey); 2], Delivery)>()
             + self.fallback_bytes
+            + self.retained_states.len() * size_of::<(u64, bool)>()
     }
 }

@@ -152,6 +152,18 @@ pub fn is_valid_topic(topic: &str) -> bool {
     !topic.is_empty() && !topic.contains(WILDCARDS) && !topic.contains('\0')
 }
 
+/// A receiver may treat a string with such a character as malformed (MQTT 5, section 1.5.4).
+pub fn is_disallowed_character(character: char) -> bool {
+    character.is_control()
+        || ('\u{fdd0}'..='\u{fdef}').contains(&character)
+        || u32::from(character) & 0xfffe == 0xfffe
+}
+
+/// True if no client may refuse a PUBLISH because of `topic`.
+pub fn is_deliverable_topic(topic: &str) -> bool {
+    is_valid_topic(topic) && !topic.contains(is_disallowed_character)
+}
+
 /// Checks a topic filter against MQTT 5, section 4.7, and against the length limit.
 pub fn is_valid_filter(filter: &str) -> bool {
     let mut levels = filter.rsplit('/').enumerate();

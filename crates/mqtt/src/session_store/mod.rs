@@ -91,6 +91,10 @@ pub enum EntryKey {
     CursorOverflow,
     /// Present until the client has been told that events are lost.
     Gap,
+    /// The last change of the event routes that the positions take into account.
+    RouteRevision,
+    /// One page of the packet IDs with which a QoS 2 PUBLISH was sent twice.
+    ResentIds(u16),
 }
 
 /// The latest connection of a client.

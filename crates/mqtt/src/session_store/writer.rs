@@ -5,7 +5,7 @@
 //! One batch is in flight, and it is repeated until it commits. So changes commit in order, and an
 //! unavailable or full record delays only the packets that wait for a [`Revision`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -18,6 +18,7 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use super::{Claim, EntryKey, Owner, Record, encode_value};
+use crate::outbound::StoredFilter;
 use crate::retry::retry_transient;
 
 /// After a batch has been in flight for this long, current values no longer wait for the record.
@@ -33,6 +34,7 @@ pub struct Revision(u64);
 
 pub enum RecordEvent {
     /// The stored entries, without those that this connection has changed in the meantime.
+    /// A filter that it has subscribed to again is merged with the stored one.
     Loaded(Vec<(EntryKey, Bytes)>),
     Committed,
     /// See [`RecordWriter::is_over_quota`].
@@ -55,6 +57,8 @@ pub struct RecordWriter {
     is_persistent: bool,
     /// The changes of the next batch. An empty batch verifies the ownership.
     next_batch: Option<Batch>,
+    /// The keys that were deleted before the record was loaded.
+    deleted_keys: BTreeSet<EntryKey>,
     started: Revision,
     committed: Revision,
     stall_time: Option<Instant>,
@@ -75,6 +79,7 @@ impl RecordWriter {
             state,
             is_persistent,
             next_batch: None,
+            deleted_keys: BTreeSet::new(),
             started,
             committed,
             stall_time: None,
@@ -140,6 +145,9 @@ impl RecordWriter {
     }
 
     pub fn delete_entry(&mut self, key: EntryKey) -> Revision {
+        if !self.is_loaded() {
+            self.deleted_keys.insert(key.clone());
+        }
         self.change_entry(key, || None)
     }
 
@@ -189,8 +197,18 @@ impl RecordWriter {
             State::Claiming(claim) => {
                 let Claim { owner, mut entries } = ready!(claim.poll_unpin(context))?;
                 self.state = State::Idle(owner);
-                if let Some(changes) = &self.next_batch {
-                    entries.retain(|(key, _)| !changes.contains_key(key));
+                let deleted_keys = std::mem::take(&mut self.deleted_keys);
+                if let Some(changes) = &mut self.next_batch {
+                    entries.retain_mut(|(key, stored)| match (changes.get_mut(key), &*key) {
+                        (Some(Some(change)), EntryKey::Filter(_))
+                            if !deleted_keys.contains(key) =>
+                        {
+                            *stored = StoredFilter::merge_entries(stored, change);
+                            *change = stored.clone();
+                            true
+                        }
+                        (change, _) => change.is_none(),
+                    });
                 }
                 Ok(RecordEvent::Loaded(entries)).into()
             }

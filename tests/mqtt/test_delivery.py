@@ -1,0 +1,286 @@
+"""Where a filter's commands start, their order among values, and their packet IDs."""
+
+import paho.mqtt.client as mqtt
+import pytest
+from known_issues import check_known_issue, known_issue
+from paho.mqtt.packettypes import PacketTypes
+from raw_client import PUBACK, PUBCOMP, PUBREC, PUBREL, decode_publish
+from support import (
+    ONE_SHOT,
+    build_properties,
+    run_swarm,
+    wait_until,
+)
+
+BRIDGE_LEVEL = 0x84
+for_each_filter = pytest.mark.parametrize("is_pattern", [False, True], ids=["one_cell", "pattern"])
+
+
+@pytest.fixture(scope="module")
+def swarm(tmp_path_factory):
+    with run_swarm(tmp_path_factory.mktemp("cluster")) as swarm:
+        yield swarm
+
+
+def add_route(swarm, name, event, *flags):
+    """Gives the event `name`-`event` of every recorder the topic `name`/CELL/`event`."""
+    route = f"{name}-{event} --topic {name}/{{id}}/{event} --cell recorder/{{id}}"
+    swarm.run_command(f"route add {route} --event {name}-{event}", *flags)
+
+
+def emit_doses(swarm, name, *payloads):
+    swarm.emit_events(name, *[(f"{name}-dose", payload, ONE_SHOT) for payload in payloads])
+
+
+def disconnect_client(swarm, client):
+    client.close_socket()
+    wait_until(lambda: swarm.read_metric("connections") == 0)
+
+
+@for_each_filter
+@pytest.mark.parametrize("is_connected", [False, True], ids=["away", "connected"])
+@pytest.mark.parametrize("has_other_route", [False, True], ids=["first_route", "second_route"])
+def test_starts_the_commands_of_a_route_when_it_is_added(
+    swarm, connect_raw, name, is_pattern, is_connected, has_other_route
+):
+    if has_other_route:
+        add_route(swarm, name, "power")
+    client = connect_raw(name)
+    client.add_subscription(f"{name}/{'+' if is_pattern else name}/#", 2)
+    if not is_connected:
+        disconnect_client(swarm, client)
+    emit_doses(swarm, name, "before the route")
+    add_route(swarm, name, "dose")
+    emit_doses(swarm, name, 1, 2)
+    client = client if is_connected else connect_raw(name, 1)
+    emit_doses(swarm, name, 3)
+    assert client.receive_payloads_until("3") == ["1", "2", "3"]
+    assert swarm.count_drops(name) == {}
+
+
+@for_each_filter
+def test_keeps_the_commands_of_a_route_that_is_changed_or_added_again(
+    swarm, connect_raw, name, is_pattern
+):
+    add_route(swarm, name, "dose")
+    client = connect_raw(name)
+    client.add_subscription(f"{name}/{'+' if is_pattern else name}/#", 2)
+    disconnect_client(swarm, client)
+    emit_doses(swarm, name, 1)
+    add_route(swarm, name, "dose", "--map", "0=zero")
+    emit_doses(swarm, name, 2)
+    swarm.run_command(f"route remove {name}-dose")
+    emit_doses(swarm, name, "without a route")
+    add_route(swarm, name, "dose")
+    emit_doses(swarm, name, 3)
+    assert connect_raw(name, 1).receive_payloads_until("3") == ["1", "2", "3"]
+
+
+def test_follows_a_route_to_another_cell_and_reports_a_gap(swarm, connect_raw, name):
+    route = f"route add {name} --topic {name}/dose --event dose --cell recorder/{name}"
+    swarm.run_command(f"{route}-old")
+    client = connect_raw(name)
+    client.add_subscription(f"{name}/dose", 2)
+    disconnect_client(swarm, client)
+    for cell in ["old", "new"]:
+        swarm.emit_events(f"{name}-{cell}", ("dose", cell, ONE_SHOT))
+    swarm.run_command(f"{route}-new")
+    swarm.emit_events(f"{name}-new", ("dose", 1, ONE_SHOT))
+    assert connect_raw(name, 1).receive_payloads_until("1") == ["1"]
+    wait_until(lambda: swarm.count_drops(name) == {"event_gap": 1})
+
+
+def test_resumes_an_added_filter_without_earlier_commands(swarm, connect_raw, name):
+    prefix = f"cells/recorder/+/events/{name}"
+    client = connect_raw(name)
+    client.add_subscription(f"{prefix}-power", 2)
+    # The connection ends before it has read all of these cells.
+    for index in range(200):
+        swarm.emit_events(f"{name}-{index}", (f"{name}-dose", "before the SUBSCRIBE", ONE_SHOT))
+    client.add_subscription(f"{prefix}-dose", 2)
+    disconnect_client(swarm, client)
+    for index in range(200):
+        swarm.emit_events(f"{name}-{index}", (f"{name}-dose", index, ONE_SHOT))
+    expected = [str(index) for index in range(200)]
+    assert sorted(connect_raw(name, 1).receive_payloads_until(*expected)) == sorted(expected)
+
+
+@for_each_filter
+def test_reports_a_command_that_expires_while_its_client_is_away(
+    swarm, connect_raw, name, is_pattern
+):
+    client = connect_raw(name)
+    client.add_subscription(f"cells/recorder/{'+' if is_pattern else name}/events/{name}-dose", 2)
+    disconnect_client(swarm, client)
+    swarm.emit_events(name, (f"{name}-dose", 0, {**ONE_SHOT, "expiresInMs": 1}))
+    for payload in ["1", "2"]:
+        emit_doses(swarm, name, int(payload))
+        client = connect_raw(name)
+        assert client.receive_payloads_until(payload) == [payload]
+        client.exchange_ping()
+        disconnect_client(swarm, client)
+        assert swarm.count_drops(name) == {"expired": 1}
+
+
+def test_holds_a_value_behind_a_command_until_its_late_pubrec(swarm, connect_raw, name):
+    client = connect_raw(name)
+    client.add_subscription(f"cells/recorder/{name}/events/#", 2)
+    expiring = {**ONE_SHOT, "expiresInMs": 2000}
+    swarm.emit_events(name, ("dose", 1, ONE_SHOT), ("delay", 0, expiring), ("valve", 2))
+    dose, _ = client.receive_publish(), client.receive_publish()
+    wait_until(lambda: swarm.count_drops(name) == {"expired": 1})
+    client.send_acknowledgement(PUBREC, dose.packet_id)
+    client.expect_acknowledgement(PUBREL, dose.packet_id)
+    assert client.receive_publish().payload == "2"
+
+
+def test_cancels_an_unanswered_command_that_a_value_of_its_cell_waits_for(swarm, connect_raw, name):
+    client = connect_raw(name)
+    client.add_subscription(f"cells/recorder/{name}/events/#", 2)
+    swarm.emit_events(name, ("dose", 1, ONE_SHOT), ("valve", 2))
+    dose = client.receive_publish()
+    assert client.receive_publish().payload == "2"
+    client.send_acknowledgement(PUBREC, dose.packet_id)
+    swarm.emit_events(name, ("valve", 3))
+    assert client.receive_publish().payload == "3"
+    assert swarm.count_drops(name) == {"event_gap": 1}
+
+
+def test_sends_no_later_command_with_the_packet_id_of_a_resent_one(swarm, connect_raw, name):
+    client = connect_raw(name)
+    client.add_subscription(f"valve/{name}", 2)
+    swarm.emit_events(name, ("open", 0, ONE_SHOT))
+    resent_id = packet_id = client.receive_publish().packet_id
+    client = connect_raw(name)
+    assert client.receive_publish().packet_id == resent_id
+    for payload in range(1, 4):
+        client.send_acknowledgement(PUBREC, packet_id)
+        client.expect_acknowledgement(PUBREL, packet_id)
+        client.send_acknowledgement(PUBCOMP, packet_id)
+        client.exchange_ping()
+        disconnect_client(swarm, client)
+        client = connect_raw(name)
+        swarm.emit_events(name, ("open", payload, ONE_SHOT))
+        packet_id = client.receive_publish().packet_id
+        assert packet_id != resent_id
+
+
+def test_reports_a_cancelled_command_as_unconfirmed_after_its_pubrel(swarm, connect_raw, name):
+    client = connect_raw(name)
+    client.add_subscription(f"valve/{name}", 2)
+    swarm.emit_events(name, ("open", 1, ONE_SHOT))
+    packet_id = client.receive_publish().packet_id
+    client.send_acknowledgement(PUBREC, packet_id)
+    client.expect_acknowledgement(PUBREL, packet_id)
+    disconnect_client(swarm, client)
+    swarm.emit_events(name, ("close", "stop"))
+    assert connect_raw(name).receive_payloads_until("stop") == ["stop"]
+    assert swarm.count_drops(name) == {"unconfirmed": 1}
+
+
+def test_repeats_the_gap_flag_of_a_value_that_was_not_acknowledged(
+    swarm, connect_device, connect_raw, name
+):
+    properties = build_properties(PacketTypes.CONNECT, SessionExpiryInterval=60)
+    options = {"client_id": name, "clean_start": False, "properties": properties}
+    device = connect_device(**options)
+    device.add_subscription(f"valve/{name}")
+    device.close_connection()
+    wait_until(lambda: swarm.read_metric("connections") == 0)
+    swarm.emit_events(name, ("open", 0), *[("filler", "x" * 8000)] * 10)
+    client = connect_raw(name)
+    assert client.receive_publish().payload == "0"
+    disconnect_client(swarm, client)
+    for is_flagged in [True, False]:
+        device = connect_device(**options)
+        message = device.receive_message()
+        assert ("cell-event-gap" in dict(message.properties.UserProperty)) == is_flagged
+        # paho has sent its PUBACK by the time that this is acknowledged.
+        device.publish_message(f"tele/{name}/LWT", "Online")
+        device.close_connection()
+        wait_until(lambda: swarm.read_metric("connections") == 0)
+
+
+def test_sends_no_fallback_of_a_cell_after_its_topic_has_moved(swarm, connect_raw, name):
+    route = f"route add {name} --topic {name}/fan --event fan --cell recorder/{name}"
+    swarm.run_command(f"{route}-old")
+    client = connect_raw(name)
+    client.add_subscription(f"{name}/fan", 0)
+    swarm.emit_events(f"{name}-new", ("fan", 2, {"expiresInMs": 600_000}))
+    client.add_subscription(f"valve/{name}", 0)
+    swarm.emit_events(f"{name}-old", ("fan", 1, {"expiresInMs": 4000, "fallback": 0}))
+    swarm.emit_events(name, ("open", 3, {"expiresInMs": 4000, "fallback": 4}))
+    swarm.run_command(f"{route}-new")
+    assert sorted(client.receive_payloads_until("4")) == ["1", "2", "3", "4"]
+
+
+def test_sends_the_current_value_after_a_route_changes_its_event(swarm, connect_raw, name):
+    route = f"route add {name} --topic {name}/valve --cell recorder/{name} --event"
+    swarm.emit_events(name, ("valve", "OFF"), ("light", "ON"))
+    swarm.run_command(route, "light")
+    client = connect_raw(name)
+    client.add_subscription(f"{name}/valve", 0)
+    assert client.receive_publish().payload == "ON"
+    swarm.run_command(route, "valve")
+    assert client.receive_publish().payload == "OFF"
+
+
+def test_reports_a_topic_with_a_noncharacter_instead_of_sending_it(swarm, connect_raw, name):
+    client = connect_raw(name)
+    client.add_subscription(f"cells/recorder/+/events/{name}", 1)
+    swarm.emit_events("bed-%EF%BF%BF", (name, 1, ONE_SHOT))
+    wait_until(lambda: swarm.count_drops(name) == {"invalid_topic": 1})
+    swarm.emit_events(name, (name, 2, ONE_SHOT))
+    assert client.receive_payloads_until("2") == ["2"]
+
+
+def receive_qos_after_abandoned_commands(swarm, connect_device, name, protocol):
+    device = connect_device(protocol=protocol)
+    device.add_subscription(f"valve/{name}", 2)
+    device.client.loop_stop()
+    for abandoned_count in [8, 16]:
+        swarm.emit_events(name, *[("open", 0, ONE_SHOT)] * 8)
+        swarm.emit_events(name, ("close", "stop"))
+        wait_until(lambda count=abandoned_count: swarm.count_drops(name)["superseded"] == count)
+    device.client.loop_start()
+    swarm.emit_events(name, ("open", 1, ONE_SHOT))
+    while (message := device.receive_message()).payload != b"1":
+        assert message.payload == b"stop"
+    return message.qos
+
+
+def test_keeps_qos_2_after_16_abandoned_commands_in_mqtt_5(swarm, connect_device, name):
+    assert receive_qos_after_abandoned_commands(swarm, connect_device, name, mqtt.MQTTv5) == 2
+
+
+@known_issue("MQTT 3.1.1 commands get one attempt at QoS 1 after 16 abandoned ones")
+def test_known_issue_keeps_qos_2_after_16_abandoned_commands(swarm, connect_device, name):
+    qos = receive_qos_after_abandoned_commands(swarm, connect_device, name, mqtt.MQTTv311)
+    check_known_issue(qos == 2, f"the command has QoS {qos}")
+
+
+@pytest.mark.parametrize("is_connected", [False, True], ids=["away", "connected"])
+@pytest.mark.parametrize("options", [{"expiresInMs": 600_000}, ONE_SHOT], ids=["value", "command"])
+def test_deletes_a_replaced_value_at_a_bridged_broker(
+    swarm, connect_raw, name, options, is_connected
+):
+    def receive_retain_flags(*payloads):
+        packets = [bridge.receive_packet() for _ in payloads]
+        publishes = [decode_publish(*packet) for packet in packets]
+        for publish in [publish for publish in publishes if publish.qos]:
+            bridge.send_acknowledgement(PUBACK, publish.packet_id)
+        assert tuple(publish.payload for publish in publishes) == payloads
+        return [bool(first_byte & 1) for first_byte, _ in packets]
+
+    bridge = connect_raw(name, level=BRIDGE_LEVEL)
+    bridge.add_subscription(f"valve/{name}", 1)
+    swarm.emit_events(name, ("open", "PULSE", ONE_SHOT), ("close", "OFF"))
+    assert receive_retain_flags("PULSE", "OFF") == [False, True]
+    if not is_connected:
+        bridge.exchange_ping()
+        disconnect_client(swarm, bridge)
+    swarm.emit_events(name, ("close", "ON", options))
+    bridge = bridge if is_connected else connect_raw(name, level=BRIDGE_LEVEL)
+    assert receive_retain_flags("", "ON") == [True, False]
+    swarm.emit_events(name, ("close", "AGAIN", options))
+    assert receive_retain_flags("AGAIN") == [False]

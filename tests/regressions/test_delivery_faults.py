@@ -1,0 +1,179 @@
+"""A subscriber's commands and values while links, cells, session records or routes are missing."""
+
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from fault_swarm import cut_links
+from raw_client import PUBCOMP, PUBREC, PUBREL, SUBACK, decode_publish
+from support import ONE_SHOT, pause_nodes, wait_until
+
+# Two sevenths of the session records have a replica on each of three nodes.
+CLIENT_IDS = [f"device-{index}" for index in range(40)]
+
+
+def map_concurrently(function, items):
+    with ThreadPoolExecutor(len(items)) as executor:
+        return list(executor.map(function, items))
+
+
+def store_session(connect_raw, client_id, topic_filter, qos, node_index=0):
+    """Returns a client whose filter is in its record. A slow first claim can end a connection."""
+    for _ in range(5):
+        with contextlib.suppress(AssertionError, TypeError, ConnectionError):
+            client = connect_raw(client_id, node_index)
+            client.add_subscription(topic_filter, qos)
+            # A QoS 2 exchange waits for the record.
+            client.send_publish("cells/recorder/sessions/list", "null", qos=2)
+            client.expect_acknowledgement(PUBREC)
+            client.send_acknowledgement(PUBREL)
+            client.expect_acknowledgement(PUBCOMP)
+            return client
+    raise AssertionError(f"five connections of {client_id} have failed")
+
+
+def find_cell(swarm, failed_nodes, keeps_majority):
+    def accept_replicas(replicas):
+        return all(node in replicas for node in failed_nodes) != keeps_majority
+
+    return swarm.find_recorder(accept_replicas)
+
+
+def count_gaps(swarm):
+    """Reads a metric, because `route drops` lists only the last 32 clients."""
+    return sum(swarm.read_metric("event_gaps_total", index) for index in [0, 1])
+
+
+def test_a_wildcard_filter_gets_its_events_through_a_broken_link(swarm, connect_raw):
+    node = swarm.nodes[0]
+    name = swarm.find_recorder(lambda replicas: replicas[0] not in [node, swarm.nodes[-1]])
+    host = swarm.list_replicas(f"recorder/{name}")[0]
+    clients = [store_session(connect_raw, "before", "cmnd/#", 1)]
+    with cut_links([node], [host]):
+        clients.append(connect_raw("during", is_clean=True))
+        clients[1].add_subscription("cmnd/#", 1)
+        swarm.emit_events(name, ("pump", {"on": False}))
+        assert [client.receive_payloads_until("OFF") for client in clients] == [["OFF"]] * 2
+
+
+def test_a_suback_during_an_outage_precedes_every_later_command(swarm, connect_raw):
+    failed_nodes = swarm.nodes[2:5]
+    names = [find_cell(swarm, failed_nodes, keeps_majority=False) for _ in range(8)]
+    for name in names:
+        swarm.emit_events(name, ("open", "before the SUBSCRIBE", ONE_SHOT))
+    clients = [connect_raw(name, is_clean=True) for name in names]
+    with contextlib.ExitStack() as faults:
+        with pause_nodes(failed_nodes):
+            for name, client in zip(names, clients, strict=True):
+                client.send_subscribe([f"valve/{name}"], 2)
+            assert all(client.receive_packet()[0] == SUBACK for client in clients)
+            # The subscribers' node reads the cells only after the commands have committed.
+            faults.enter_context(swarm.isolate_nodes(swarm.nodes[:1]))
+            faults.enter_context(pause_nodes(swarm.nodes[:1]))
+        map_concurrently(lambda name: swarm.emit_events(name, ("open", 1, ONE_SHOT)), names)
+    for name, client in zip(names, clients, strict=True):
+        swarm.emit_events(name, ("open", 2, ONE_SHOT))
+        assert client.receive_payloads_until("2") == ["1", "2"]
+
+
+def test_a_node_that_missed_a_route_loses_no_command_unreported(swarm, connect_raw):
+    stale_node, name = swarm.nodes[0], "bed"
+    swarm.emit_events(name)
+    store_session(connect_raw, "away", f"cmnd/{name}/#", 2, node_index=1).close_socket()
+    connected = connect_raw("", is_clean=True)
+    connected.add_subscription(f"cmnd/{name}/#", 2)
+    client_ids = CLIENT_IDS[:8]
+    with pause_nodes([stale_node]), swarm.isolate_nodes([stale_node]):
+        route = "dose --topic cmnd/{id}/DOSE --cell recorder/{id} --event dose"
+        swarm.run_command(f"route add {route}")
+        for index, client_id in enumerate(client_ids):
+            topic_filter = f"cmnd/{name}/{'#' if index % 2 else 'DOSE'}"
+            store_session(connect_raw, client_id, topic_filter, 2, node_index=1).close_socket()
+        swarm.emit_events(name, ("dose", 1, ONE_SHOT))
+    clients = map_concurrently(connect_raw, [*client_ids, "away"])
+    swarm.emit_events(name, ("dose", 2, ONE_SHOT))
+    for client in clients:
+        assert client.receive_payloads_until("2") == ["1", "2"]
+    payloads = connected.receive_payloads_until("2")
+    assert payloads == ["1", "2"] or swarm.count_drops(name) == {"event_gap": 1}
+
+
+def test_filters_keep_their_starts_while_session_records_have_no_majority(swarm, connect_raw):
+    failed_nodes = swarm.nodes[2:5]
+    name = find_cell(swarm, failed_nodes, keeps_majority=True)
+    stored_filter, added_filter = [f"cells/recorder/{name}/events/{event}" for event in "ab"]
+
+    def subscribe_client(client_id, topic_filters):
+        client = connect_raw(client_id)
+        client.send_subscribe(topic_filters, 2)
+        packets = []
+        while (packet := client.receive_packet())[0] != SUBACK:
+            packets.append(packet)
+        return client, packets
+
+    for client_id in CLIENT_IDS:
+        store_session(connect_raw, client_id, stored_filter, 2).close_socket()
+    wait_until(lambda: swarm.read_metric("connections") == 0)
+    swarm.emit_events(name, ("b", "before the SUBSCRIBE", ONE_SHOT), ("a", 1, ONE_SHOT))
+    with pause_nodes(failed_nodes):
+        results = map_concurrently(
+            lambda id: subscribe_client(id, [stored_filter, added_filter]), CLIENT_IDS
+        )
+        assert swarm.read_metric("provisional_connections_total") > 0
+        swarm.emit_events(name, ("b", 2, ONE_SHOT))
+    for client, packets in results:
+        publishes = [decode_publish(*packet) for packet in packets]
+        for publish in publishes:
+            client.send_acknowledgement(PUBREC, publish.packet_id)
+        held_ids = [publish.packet_id for publish in publishes]
+        payloads = client.receive_payloads_until("2", unreleased_ids=held_ids)
+        assert [publish.payload for publish in publishes] + payloads == ["1", "2"]
+
+
+def test_a_record_outage_loses_no_value_and_reorders_no_command(swarm, connect_raw):
+    failed_nodes = swarm.nodes[2:5]
+    name = find_cell(swarm, failed_nodes, keeps_majority=True)
+    levels = [str(level) for level in range(100)]
+
+    def subscribe_client(client_id):
+        return store_session(connect_raw, client_id, f"cells/recorder/{name}/events/#", 1)
+
+    # The first group stays connected, and the second resumes during the outage.
+    clients = map_concurrently(subscribe_client, CLIENT_IDS)
+    resuming_ids = [f"resuming-{client_id}" for client_id in CLIENT_IDS]
+    for client in map_concurrently(subscribe_client, resuming_ids):
+        client.close_socket()
+    with pause_nodes(failed_nodes):
+        clients += map_concurrently(lambda client_id: connect_raw(client_id, 1), resuming_ids)
+        assert swarm.read_metric("provisional_connections_total", 1) > 0
+        swarm.emit_events(name, ("dose", -3, ONE_SHOT), ("valve", -2))
+        histories = [client.receive_payloads_until("-2") for client in clients]
+        # The last of these values are still in the node when the records return.
+        swarm.emit_events(name, *[("level", int(level)) for level in levels])
+    swarm.emit_events(name, ("dose", -1, ONE_SHOT))
+    cancelled_count = histories.count(["-2"])
+    assert cancelled_count > 0
+    assert histories.count(["-3", "-2"]) == len(clients) - cancelled_count
+    wait_until(lambda: count_gaps(swarm) >= cancelled_count)
+    for client in clients:
+        assert client.receive_payloads_until("-1") == [*levels, "-1"]
+    assert count_gaps(swarm) == cancelled_count
+
+
+def test_commands_of_a_cell_without_a_majority_delay_no_others(swarm, connect_raw):
+    failed_nodes = swarm.nodes[2:5]
+    stalled_name = find_cell(swarm, failed_nodes, keeps_majority=False)
+    healthy_name = find_cell(swarm, failed_nodes, keeps_majority=True)
+    client = connect_raw("gateway", is_clean=True)
+    client.add_subscription("valve/+", 2)
+    swarm.emit_events(stalled_name, *[("open", value, ONE_SHOT) for value in range(30)])
+    held_ids = [client.receive_publish().packet_id for _ in range(16)]
+    with pause_nodes(failed_nodes):
+        swarm.emit_events(healthy_name, *[("open", value, ONE_SHOT) for value in range(100, 110)])
+        # The commands are over 1 s old by then, so their release needs a read of their cell.
+        time.sleep(1)
+        for packet_id in held_ids:
+            client.send_acknowledgement(PUBREC, packet_id)
+        assert client.receive_payloads_until("109") == [str(value) for value in range(100, 110)]
+    payloads = client.receive_payloads_until("29", unreleased_ids=held_ids)
+    assert payloads == [str(value) for value in range(16, 30)]
