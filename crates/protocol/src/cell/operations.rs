@@ -90,6 +90,16 @@ impl Transaction<'_> {
             Operation::Transact { conditions, writes } => {
                 self.write_state(conditions, writes).map(|()| Bytes::new())
             }
+            // The cell exists only to store this outcome.
+            Operation::Delete { .. }
+            | Operation::RetryTimer { .. }
+            | Operation::CancelTimer { .. }
+                if self.is_cell_empty() =>
+            {
+                self.mark_unused_cell_deleted();
+                Err(ErrorCode::UnknownCell
+                    .with_message(format!("cell {} does not exist", self.name)))
+            }
             Operation::Delete { is_forced } => self.delete_cell(*is_forced).map(|()| Bytes::new()),
             Operation::RetryTimer { name } => self.retry_timer(name).map(|()| Bytes::new()),
             Operation::CancelTimer { name } => self.cancel_timer(name).map(|()| Bytes::new()),

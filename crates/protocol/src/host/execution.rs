@@ -319,8 +319,17 @@ impl Host {
         context: &mut Context,
         record: &mut Record,
         queue: &mut VecDeque<Delivery>,
-        delivery: Delivery,
+        mut delivery: Delivery,
     ) -> Result<(), Blocked> {
+        // An ingress that was cut off may have chosen replicas that have since been replaced.
+        if let Operation::Register { name, config } = &mut delivery.forwarded.request.operation
+            && !config.members.iter().all(|&member| context.is_alive(member))
+        {
+            let target = context.environment.select_replicas(name.id());
+            if target.len() == config.members.len() {
+                config.members = target;
+            }
+        }
         let previous_version = self.version;
         let forwarded = &delivery.forwarded;
         let step = self

@@ -10,7 +10,7 @@ use std::time::Duration;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     CellId, CellResult, Config, ErrorCode, Invocation, Operation, ReplicaSet, Request, Response,
-    RunOutcome, RunStatus, UnixTime,
+    RunOutcome, RunStatus, SenderKind, UnixTime,
 };
 
 use super::routing::charge_retries;
@@ -29,6 +29,13 @@ const BROADCAST_DELAY: Duration = Duration::from_millis(700);
 const BROADCAST_INTERVAL_PER_PEER: Duration = Duration::from_millis(3);
 /// A slow directory makes every ingress broadcast, so in a larger swarm each skips its turn at random.
 const MAX_BROADCASTING_NODES: u64 = 20;
+
+/// True if `request` creates its cell. A write with a client's message ID must store its outcome
+/// even if that is `unknown_cell`, or another of its attempts could take effect later.
+fn needs_cell(request: &Request) -> bool {
+    let has_client_id = request.message_id.is_some_and(|id| id.kind == SenderKind::Client);
+    request.operation.creates_cell() || (request.operation.needs_message_id() && has_client_id)
+}
 
 impl Ingress {
     /// Asks the target and the directory for the cell of request `counter`, and last, every member.
@@ -95,8 +102,8 @@ impl Ingress {
         target: ReplicaSet,
     ) {
         let Some(pending) = self.pending.get_mut(&counter) else { return };
-        let Request { cell: name, operation, .. } = &pending.submission.request;
-        let operation = if operation.creates_cell()
+        let name = &pending.submission.request.cell;
+        let operation = if needs_cell(&pending.submission.request)
             && target.len() == context.settings.replica_count
             && !pending.is_target_full
         {
@@ -160,6 +167,7 @@ impl Ingress {
         let Some(pending) = self.pending.get_mut(&counter) else { return };
         pending.stage = Stage::Routing;
         let Request { cell: name, operation, .. } = &pending.submission.request;
+        let creates_cell = needs_cell(&pending.submission.request);
         let has_too_few_members = || {
             let target = context.environment.select_replicas(name.id());
             (1..context.settings.replica_count).contains(&target.len())
@@ -168,13 +176,13 @@ impl Ingress {
             Ok(Present(creation)) => return self.install_first_config(context, replicas, counter, creation),
             // An error would claim that this write has no effect, so it waits for the other copies.
             _ if pending.open_copy_count > 0 && (operation.needs_message_id() || operation.creates_cell()) => return,
-            Ok(Absent(_)) if operation.creates_cell() && pending.is_target_full => ErrorCode::NodeFull.with_message(format!(
+            Ok(Absent(_)) if creates_cell && pending.is_target_full => ErrorCode::NodeFull.with_message(format!(
                 "cell {name} cannot be created: its node has no memory for another replica; run \
                  `cellswarm doctor`, and add nodes or raise --memory-mib"
             )),
             // The member table is still unknown, or has grown since the lookup was sent.
-            Ok(Absent(_)) if operation.creates_cell() && !has_too_few_members() => return,
-            Ok(Absent(_)) if operation.creates_cell() => ErrorCode::Unavailable.with_message(format!(
+            Ok(Absent(_)) if creates_cell && !has_too_few_members() => return,
+            Ok(Absent(_)) if creates_cell => ErrorCode::Unavailable.with_message(format!(
                 "cell {name} cannot be created: the swarm has fewer than {} members; add nodes",
                 context.settings.replica_count
             )),

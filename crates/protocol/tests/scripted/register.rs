@@ -190,3 +190,15 @@ fn bare_majority_with_a_slow_disk_elects_one_host() {
         }
     }
 }
+
+#[test]
+fn an_ingress_that_missed_replacements_creates_a_cell_on_current_replicas() {
+    let mut cluster = ScriptedCluster::new();
+    for index in 7..10 {
+        cluster.set_status(index, cellswarm_types::PeerStatus::Unknown);
+        cluster.nodes[index].is_running = false;
+    }
+    let cell = CELL.parse::<cellswarm_types::CellName>().unwrap().id();
+    cluster.nodes[6].environment.cell_targets.insert(cell, [0, 1, 7, 8, 9].map(get_replica).into());
+    assert_eq!(cluster.call(6, "append", "a").as_deref(), Ok("a"));
+}
