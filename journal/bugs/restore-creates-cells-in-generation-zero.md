@@ -18,7 +18,7 @@ An independent model tester of the operator's tools.
 
 ## Fix
 
-It raises the generation first, through `PUT /v1/restore/generation`. Raising it at the start would also work for
+The generation is raised before any timer or send resumes. Raising it at the start would also work for
 new cells, but an import tells subscribers to read again only if it raises the cell's generation. The floating
 addresses now come last, after the routes and tokens.
 

@@ -133,6 +133,7 @@ impl Control {
     ) -> Result<FailingCellList, CellError> {
         let now = self.node.read_clock().calendar.unix_ms;
         let query = parse_query(query, credential.grant.clone(), now)?;
+        let _slot = crate::listing::acquire_listing_slot(deadline).await?;
         let phase_timeout = FAILOVER_TIMEOUT.min(deadline.get_remaining_time() / 3);
         let collection = self.collect_failures(&query, Deadline::after(phase_timeout));
         let report = deadline.run("finding the cells that have errors", collection).await?;

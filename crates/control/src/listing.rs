@@ -12,6 +12,7 @@ use cellswarm_api::{CellList, CellListQuery};
 use cellswarm_types::{CellError, CellId, CellName, ErrorCode, Operation};
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{Control, Deadline};
 
@@ -20,6 +21,16 @@ const MAX_LIMIT: u32 = 10_000;
 /// The number of names in one read of a directory cell.
 const DIRECTORY_PAGE_LENGTH: u32 = 1_000;
 const MAX_CONCURRENT_READS: u32 = 16;
+
+/// A listing of cells or errors holds results that no budget covers.
+static LISTING_SLOTS: Semaphore = Semaphore::const_new(3);
+
+pub(crate) async fn acquire_listing_slot(
+    deadline: Deadline,
+) -> Result<SemaphorePermit<'static>, CellError> {
+    let slot = deadline.run("waiting for other listings", LISTING_SLOTS.acquire()).await?;
+    Ok(slot.expect("the semaphore is never closed"))
+}
 
 /// A position in the listing. Its text form is `DIRECTORY_INDEX` or `DIRECTORY_INDEX-CELL_ID`.
 #[derive(Clone, Copy, Default)]
@@ -93,6 +104,7 @@ impl Control {
         deadline: Deadline,
     ) -> Result<CellList, CellError> {
         let (mut cursor, limit) = parse_query(query)?;
+        let _slot = acquire_listing_slot(deadline).await?;
         let filter = NameFilter {
             type_name: query.type_name.clone(),
             lowercase_search: query.search.as_deref().map(str::to_lowercase),

@@ -118,6 +118,9 @@ impl Control {
                 format!("{text:.64}")
             ))
         })?;
+        // A node that has just started knows the verified time only after it has reached its peers.
+        self.refresh_catalog(deadline).await?;
+        deadline.run("comparing clocks", self.wait_for_clocks()).await?;
         let TimeStatus { unix_ms, local_time, is_verified, .. } = self.get_time_status().await?;
         let is_long_step = unix_ms.abs_diff(time as UnixTime) > MAX_ROUTINE_STEP_MS;
         if is_long_step && is_verified && !is_forced {

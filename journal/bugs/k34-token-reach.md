@@ -1,0 +1,33 @@
+# K34: tokens reach further than their limits suggest
+
+## Status
+
+Open.
+
+## Found by
+
+A review of the documents.
+
+## Symptom
+
+A `deploy` token for one type can cause calls to all others. A narrow token reads site totals, and the destination
+and error of its cell's failed send. `/metrics` needs no token. A partitioned node accepts a revoked token. Backups
+are not encrypted.
+
+## Cause
+
+Each is the documented design. A send carries no token. A partitioned node cannot learn of a revocation, and would
+have to refuse every client instead.
+
+## Fix
+
+Not attempted. Limits on sends, a token for metrics and encryption are new features.
+
+## Cost
+
+None.
+
+## Test
+
+`test_known_issue_deployed_code_stays_within_the_types_of_its_token` in `tests/regressions/test_client_limits.py`
+shows the first.

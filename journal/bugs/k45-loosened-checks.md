@@ -1,0 +1,33 @@
+# K45: checks were loosened after they failed
+
+## Status
+
+Partly fixed.
+
+## Found by
+
+A review of the history.
+
+## Symptom
+
+`fault_28`, the load generator's retries, the site's failover check and the simulator's heal check had been
+loosened. The list in [code-review.md](../code-review.md) omits b4ac145, fd15a7f and 34f39e5.
+
+## Cause
+
+The checks failed now and then.
+
+## Fix
+
+Commit fe338ba restores all four, except that `fault_28` runs without other clusters, and the site's check gives
+uniformly flooded cells 60 s. The goodput floor of `fault_28` is now an [expected failure](k38-goodput-floor.md); a
+second author confirmed that the change leaves its other checks fatal. The three omitted commits have not been
+reviewed, and seed 178740262485115 has not been traced.
+
+## Cost
+
+None.
+
+## Test
+
+The restored checks.
