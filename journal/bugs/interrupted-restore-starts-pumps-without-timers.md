@@ -2,7 +2,7 @@
 
 ## Status
 
-Partly fixed.
+Fixed.
 
 ## Found by
 
@@ -25,7 +25,7 @@ From then on the first live member resumes every cell and admits calls, with or 
 joins after 20 s. A cell without a majority is retried, and does not keep calls out. The record stays until the
 command has reported the result, so another run imports nothing and reports it.
 
-A timer that a send sets in a still suspended cell waits for that cell's turn.
+An incoming send also resumes its destination, so a timer that it sets does not wait for that cell's turn.
 
 ## Cost
 
@@ -35,4 +35,4 @@ One more catalog change. The nodes read every cell once, unless the command fini
 
 `test_nodes_finish_a_restore_that_stops_after_its_imports` and
 `test_restore_finishes_after_a_blackout_that_follows_its_imports` in `tests/regressions/test_operations.py`.
-`known_issue_send_to_a_suspended_cell_starts_the_timers_that_it_sets` in `crates/protocol/tests/scripted/backup.rs`.
+`send_to_a_suspended_cell_starts_the_timers_that_it_sets` in `crates/protocol/tests/scripted/backup.rs`.

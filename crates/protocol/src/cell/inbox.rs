@@ -81,6 +81,7 @@ impl Transaction<'_> {
         if !is_mutation_active("send_omits_backup_number") {
             self.take_snapshot(send.progress.backup);
         }
+        self.resume_pending_work();
         let SendContent { method, payload, catalog_revision, .. } = &send.content;
         let is_expired = self.has_send_expired(send);
         let entry = get_inbox_entry(self.value, send.source.id());

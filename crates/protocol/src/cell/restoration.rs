@@ -5,14 +5,15 @@
 //! An import replaces only an empty value, so it never overwrites an acknowledged write.
 //!
 //! A restored cell fires no timer and delivers no send before `Operation::Resume`. Otherwise a send
-//! could create a cell that is not restored yet.
+//! could create a cell that is not restored yet. An incoming send also resumes it, because its
+//! source was resumed after the last import, and its handler may set a timer that must not wait.
 
 use bytes::Bytes;
 use cellswarm_types::codec::encode;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellError, ClockInstant, DeploymentNumber, ErrorCode, ImportSettings, Section, SwarmTime,
-    Value, codec, get_generation_start,
+    CellError, ClockInstant, DeploymentNumber, ErrorCode, Event, FencingToken, ImportSettings,
+    Section, SwarmTime, Value, codec, get_generation, get_generation_start,
 };
 
 use super::backup_snapshot::is_snapshot_key;
@@ -82,6 +83,24 @@ impl Transaction<'_> {
     pub(super) fn resume_pending_work(&mut self) {
         if is_suspended(self.value) {
             self.set(Section::Metadata, &SUSPENSION_KEY, None);
+        }
+    }
+
+    /// Moves the current values of earlier generations to the start of this one, in their order. A
+    /// device may have seen tokens that a restore or recovery discarded, and would drop lower ones.
+    /// Stored events keep their tokens, so that no subscriber receives a command again.
+    pub(super) fn renumber_current_values(&mut self) {
+        let version = get_generation_start(get_generation(self.base_version));
+        if version == 0 {
+            return;
+        }
+        let mut events = self.list_current_values();
+        let moved_event = events.iter().rfind(|event| event.token.version == version);
+        let first_index = moved_event.map_or(0, |event| event.token.index.saturating_add(1));
+        events.retain(|event| event.token.version < version);
+        for (event, index) in events.into_iter().zip(first_index..u16::MAX) {
+            let event = Event { token: FencingToken { version, index }, ..event };
+            self.set(Section::LatestEvents, event.name.as_bytes(), Some(event.encode_entry()));
         }
     }
 

@@ -147,8 +147,7 @@ fn import_never_overwrites_an_acknowledged_write() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the timer waits")]
-fn known_issue_send_to_a_suspended_cell_starts_the_timers_that_it_sets() {
+fn send_to_a_suspended_cell_starts_the_timers_that_it_sets() {
     let create_timer = |name: &'static str, delay_ms| {
         let setting = TimerSetting::new("append", name.into(), TimerSchedule::Delay { delay_ms });
         Bytes::from(codec::encode(&(name, Some(setting))))
@@ -161,7 +160,7 @@ fn known_issue_send_to_a_suspended_cell_starts_the_timers_that_it_sets() {
     let send = CellSend::new(SINK.parse().unwrap(), "set_timer", create_timer("stop", 1000));
     commit_sends(cluster, &[send]);
     cluster.run_for(5000);
-    assert_eq!(read_text(cluster, SINK), "stop", "known issue: the timer waits");
+    assert_eq!(read_text(cluster, SINK), "stop");
 }
 
 #[test]
@@ -175,9 +174,7 @@ fn cell_of_a_type_that_the_backup_lacks_accepts_any_deployment() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: old token")]
-fn known_issue_restored_current_values_have_higher_tokens_than_the_source_issued_after_the_backup()
-{
+fn restored_current_values_have_higher_tokens_than_the_source_issued_after_the_backup() {
     let source = &mut ScriptedCluster::new();
     let dose = EmittedEvent {
         expires_in_ms: Some(60_000),
@@ -198,8 +195,7 @@ fn known_issue_restored_current_values_have_higher_tokens_than_the_source_issued
     let values = batch.current_values.unwrap();
     let pairs = Vec::from_iter(values.iter().map(|event| (&*event.name, &*event.payload)));
     assert_eq!(pairs, [("pump", &b"off"[..]), ("light", b"off")]);
-    assert!(values[0].token < values[1].token);
-    assert!(device_token < values[0].token, "known issue: old token");
+    assert!(device_token < values[0].token && values[0].token < values[1].token);
 
     cluster.execute_request(0, create_emit_call(CELL, [create_event("fan", "on")])).unwrap();
     let later_values = read_batch(cluster, EventPosition::Now).current_values.unwrap();

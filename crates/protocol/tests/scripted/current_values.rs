@@ -276,6 +276,10 @@ fn events_of_disk_format_2_stay_readable() {
     assert_eq!(read_history(&mut cluster), ["off", "dim"]);
     let expected =
         Event::new(FencingToken { version: 3, index: 0 }, 100, "pump".into(), "off".into());
+    let history = read_batch(&mut cluster, EventPosition::After(FencingToken::default())).events;
+    assert_eq!(history[0], expected);
+    let token = FencingToken { version: get_generation_start(1), index: 0 };
+    let expected = Event { token, ..expected };
     assert_eq!(read_batch(&mut cluster, EventPosition::Now).current_values.unwrap()[0], expected);
 }
 
