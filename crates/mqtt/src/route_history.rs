@@ -137,11 +137,11 @@ mod tests {
     #[test]
     fn forgets_the_oldest_removed_routes() {
         let mut entries = CatalogEntries::default();
-        for index in 0..100 {
-            replace_route(&mut entries, index, &create_route(&format!("{index:0900}")));
+        for index in 0..300 {
+            replace_route(&mut entries, index, &create_route(&format!("{index:0250}")));
         }
         let removed = list_removed_routes(&entries);
-        assert_eq!(removed[0].removal.time.swarm_time, 99);
-        assert!((30..MAX_REMOVED_BYTES / 900).contains(&removed.len()), "{}", removed.len());
+        assert_eq!(removed[0].removal.time.swarm_time, 299);
+        assert!((50..MAX_REMOVED_BYTES / 250).contains(&removed.len()), "{}", removed.len());
     }
 }
