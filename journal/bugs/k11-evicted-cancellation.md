@@ -2,7 +2,7 @@
 
 ## Status
 
-Open.
+Fixed.
 
 ## Found by
 
@@ -18,11 +18,11 @@ The cell keeps the cancellations of 512 names. When it evicts one, it drops its 
 
 ## Fix
 
-The cell stores the highest evicted token, and each read returns it. The MQTT queue does not use it yet.
+The cell stores the highest evicted token, and each read returns it. The MQTT queue discards the commands below it, and reports a gap.
 
 ## Cost
 
-None.
+A waiting command that was not cancelled is discarded too, if it is older than an evicted cancellation.
 
 ## Test
 

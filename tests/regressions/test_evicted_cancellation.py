@@ -1,12 +1,10 @@
 """A cancelled command in a session's record, whose cancellation the cell has evicted."""
 
-from known_issues import check_known_issue, known_issue
 from raw_client import RawClient
 from support import ONE_SHOT
 
 
-@known_issue("a cancelled command is delivered after 512 other event names have ended")
-def test_known_issue_command_stays_cancelled_after_512_names_have_ended(start_swarm):
+def test_command_stays_cancelled_after_512_names_have_ended(start_swarm):
     swarm = start_swarm()
 
     def connect_client(node_index):
@@ -31,4 +29,4 @@ def test_known_issue_command_stays_cancelled_after_512_names_have_ended(start_sw
     client = connect_client(1)
     payloads = client.receive_payloads_until("4")
     client.close_socket()
-    check_known_issue("500" not in payloads, f"the resumed session received {payloads}")
+    assert payloads == ["4"]

@@ -72,8 +72,10 @@ impl Outbound {
     /// last such value of each topic.
     pub(super) fn cancel_commands(
         &mut self,
+        link: &mut Link,
         batch: &EventBatch,
     ) -> BTreeMap<TopicKey, FencingToken> {
+        self.deliveries.discard_commands_before(link, &batch.cell, batch.cancellation_horizon);
         let current = batch.current_values.iter().flatten().map(|value| (&value.name, value.token));
         let ended = batch.ended_values.iter().map(|value| (&value.name, value.token));
         let mut last_values = BTreeMap::new();
@@ -113,7 +115,7 @@ impl Outbound {
     }
 
     pub(super) fn handle_batch(&mut self, link: &mut Link, feed_index: usize, batch: EventBatch) {
-        let last_values = self.cancel_commands(&batch);
+        let last_values = self.cancel_commands(link, &batch);
         if link.packets.is_bridge() && link.session.credential.covers_cell(&batch.cell) {
             self.clear_ended_values(link, &batch, &last_values);
         }

@@ -375,7 +375,7 @@ impl Outbound {
                 self.verifications.push(verification);
                 continue;
             };
-            self.cancel_commands(&batch);
+            self.cancel_commands(link, &batch);
             self.deliveries.mark_verified(link, &batch.cell);
             context.waker().wake_by_ref();
         }

@@ -301,6 +301,30 @@ impl DeliveryQueue {
         }
     }
 
+    /// Discards the commands of `cell` below `horizon`, which may have been cancelled, as a gap.
+    pub fn discard_commands_before(
+        &mut self,
+        link: &mut Link,
+        cell: &CellName,
+        horizon: FencingToken,
+    ) {
+        let may_be_cancelled = |Entry { delivery, stage, .. }: &Entry| {
+            delivery.event.token < horizon
+                && delivery.is_command()
+                && delivery.cell == *cell
+                && *stage != Stage::Delivered
+        };
+        while let Some(index) = self.entries.iter().position(may_be_cancelled) {
+            let topic = self.entries[index].delivery.topic.clone();
+            self.remove_entry(&mut link.record, index);
+            self.report_gap(
+                link,
+                &topic,
+                "the cell no longer knows whether it cancelled the command",
+            );
+        }
+    }
+
     /// Reports that events of `topic` are lost, in the drops and with the next delivery.
     pub fn report_gap(&mut self, link: &mut Link, topic: &str, message: &str) {
         record_gap(link, topic, message);
