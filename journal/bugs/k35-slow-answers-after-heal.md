@@ -23,7 +23,7 @@ None beyond those. These are the worst waits of all further runs, on one 32-core
 | Scenario | fe338ba | With the fix of [K29](k29-loads-outlive-requests.md) |
 | --- | --- | --- |
 | `blackout`, 100 boards with 170 devices each | 3.19 s | 3.71; 3.72; 3.16 s |
-| `three-way-partition`, 120 boards | 1.08 s | 2.18; 2.34; 1.57 s |
+| `three-way-partition`, 120 boards | 1.08; 2.28 s | 2.18; 2.34; 1.57 s |
 
 The first two runs in each row of the last column shared the VM with other tests, and failed checks of the latency under load.
 

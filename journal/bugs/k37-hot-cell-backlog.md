@@ -11,7 +11,8 @@ The site testbed's `hot-cell-site` with `ballot-fight` or `three-way-partition`.
 ## Symptom
 
 In one run of fe338ba on 120 boards, `ballot-fight` failed 3 of 31 checks. After 8 s without a majority, the cell had its rate back in 1 s, but its messages were late for 12 s,
-and 609 failed later than 5 s after the heal. The check reports 20.25 s, because the next fault followed. `three-way-partition` passed in the same session, with 2 s.
+and 609 failed later than 5 s after the heal. The check reports 20.25 s, because the next fault followed. After `three-way-partition`, the latency was back in 2.0 and 6.0 s.
+With the fix of [K29](k29-loads-outlive-requests.md) it took 5.75 s, and 7.5 and 6.5 s while other tests shared the VM.
 
 ## Cause
 
