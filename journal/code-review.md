@@ -146,8 +146,6 @@ Idle senders and connections now belong to one process ID.
 - Two tokens together, or one `admin` token, can still fill a budget.
 - The uncharged buffers of 512 stalled TLS connections can add up to about 20 MiB, by calculation.
   The event pages that an MQTT connection's feeds have fetched but not queued are not charged either.
-- If the deltas that arrived during a load do not apply, `Record::finish_load` leaves the replica
-  loading and logs nothing. No path to that state is known.
 - The API's member status is a string, which `doctor` and the maintenance commands compare with literals.
 
 ## Third review: tests that changed for 0.3.0

@@ -34,7 +34,7 @@ response could erase the evidence before the peer had seen it.
 `retires_a_rolled_back_replica_before_it_votes` commits a write on two of three real nodes, stops
 one and rolls the other back. The third answers `unavailable`, never the old value.
 
-## Limit
+## Later changes
 
-Observations reach the disk with the swarm clock, up to 60 s late. A rollback within that interval
-goes unnoticed if every witness loses power too and the write's other holders stay down.
+A restarted node now [waits for its witnesses](bugs/t1-rollback-votes-before-witnesses.md), and
+observations [reach the disk within about a second](bugs/k1-witnesses-lose-evidence.md).

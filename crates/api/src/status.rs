@@ -62,7 +62,7 @@ pub struct NodeHealth {
     pub clock_offset_ms: i64,
 }
 
-/// Counts of cells, system cells included. A cell with no live replica cannot be counted.
+/// Counts of cells, system cells included.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CellCounts {
     pub total: u64,
@@ -73,6 +73,9 @@ pub struct CellCounts {
     pub at_risk: u64,
     /// Cells that have fewer than a majority of live voters.
     pub unavailable: u64,
+    /// True if cells may be omitted: a node did not answer, or a part of the directory was not read.
+    #[serde(default)]
+    pub is_partial: bool,
     /// The names of a few of the cells at risk.
     pub at_risk_examples: Vec<String>,
     pub unavailable_examples: Vec<String>,

@@ -43,7 +43,7 @@ pub use deadline::Deadline;
 pub use deployments::estimate_deployment_bytes;
 pub use key_file::{AuthoritySeed, KeyFile, derive_authority_seed, derive_init_token};
 pub use key_ring::load_stored_keys;
-pub use members::{create_unknown_member_error, describe_member};
+pub use members::{check_remaining_count, create_unknown_member_error, describe_member};
 pub use memory_budget::{ClientMemory, MemoryBudget, Reservation};
 pub use message_id::build_message_id;
 use peer_service::PeerService;

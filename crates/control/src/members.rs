@@ -43,7 +43,7 @@ impl PeerService for QueryActivity {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct RemoveReplicas(Vec<ReplicaId>);
+pub(crate) struct RemoveReplicas(pub Vec<ReplicaId>);
 
 impl PeerService for RemoveReplicas {
     const ID: ServiceId = ServiceId::RemoveReplica;
@@ -174,12 +174,7 @@ impl Control {
             .filter(|member| member.is_in_placement() && !leaving.contains(&member.profile.replica))
             .map(|member| member.profile.to_placement_member())
             .collect();
-        if remaining.len() < replica_count {
-            return Err(ErrorCode::Conflict.with_message(format!(
-                "{} nodes would remain, but each cell needs {replica_count} replicas; add nodes first",
-                remaining.len()
-            )));
-        }
+        check_remaining_count(remaining.len(), replica_count)?;
         Ok(remaining)
     }
 
@@ -219,6 +214,20 @@ impl Control {
             MemberMode::Decommissioning => self.node.decommission().await,
         }
     }
+}
+
+/// Fails if `remaining_count` nodes cannot store a cell.
+pub fn check_remaining_count(
+    remaining_count: usize,
+    replica_count: usize,
+) -> Result<(), CellError> {
+    if remaining_count >= replica_count {
+        return Ok(());
+    }
+    Err(ErrorCode::Conflict.with_message(format!(
+        "{remaining_count} nodes would remain, but each cell needs {replica_count} replicas; add \
+         nodes first"
+    )))
 }
 
 pub fn create_unknown_member_error(name: &str) -> CellError {

@@ -4,14 +4,15 @@
 //!
 //! A cell permits the stop only if the host of its latest known epoch confirms that. A cell without
 //! a host blocks it, because nobody knows which of its voters are up to date. The exception is a
-//! dormant cell, all of whose voters are.
+//! dormant cell, all of whose voters are. A member that is down cannot say what it holds, so each
+//! cell without a live majority blocks its stop.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cellswarm_api::StopCheck;
 use cellswarm_node::{DiskHealth, ReplicaSummary};
-use cellswarm_types::{CellError, CellId, Config, Epoch, ReplicaId, ValueStatus};
+use cellswarm_types::{CellError, CellId, CellName, Config, Epoch, ReplicaId, ValueStatus};
 use serde::{Deserialize, Serialize};
 
 use crate::{Control, Deadline, PeerService, ServiceId};
@@ -92,12 +93,21 @@ impl Control {
             .into_iter()
             .filter_map(|(replica, can_vote)| can_vote.then_some(replica))
             .collect();
+        let is_live = |replica| members.iter().any(|member| member.profile.replica == replica);
+        let has_down_member = !stopping.iter().copied().all(is_live);
         let replies =
             self.call_members(&members, &CheckStop { stopping, voting }, deadline).await?;
         let mut verdicts = BTreeMap::<CellId, Verdict>::new();
         for (cell, verdict) in replies.into_iter().flat_map(|(_, verdicts)| verdicts) {
             let greatest = verdicts.entry(cell).or_default();
             *greatest = verdict.max(*greatest);
+        }
+        if has_down_member {
+            let missing = self.find_missing_cells(&members, deadline).await?;
+            for cell in missing.names.iter().map(CellName::id).chain(missing.without_majority) {
+                let verdict = verdicts.entry(cell).or_default();
+                (verdict.is_affected, verdict.is_blocking, verdict.is_lagging) = (true, true, true);
+            }
         }
         Ok(StopCheck {
             cell_count: verdicts.values().filter(|verdict| verdict.is_affected).count(),
@@ -111,7 +121,8 @@ impl Control {
         _caller: ReplicaId,
         _request: QueryVoteAbility,
     ) -> Result<bool, CellError> {
-        Ok(self.node.get_statistics().await?.runtime.disk_health == DiskHealth::Healthy)
+        let disk_health = self.node.get_statistics().await?.runtime.disk_health;
+        Ok(disk_health == DiskHealth::Healthy && self.node.is_disk_verified().await?)
     }
 
     pub(crate) async fn handle_stop_check(

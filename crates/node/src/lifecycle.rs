@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cellswarm_runtime::{Settings, StoredState, open_store};
 use cellswarm_storage::{
@@ -17,6 +18,10 @@ use crate::memory_monitor::monitor_memory;
 use crate::shared::{Receivers, Shared};
 use crate::socket::DatagramPort;
 use crate::{NodeConfig, NodeError, NodeHandle, wall_clock};
+
+/// Bytes that are unreadable in this many opens of the store count as damage.
+const MAX_OPEN_ATTEMPT_COUNT: u32 = 6;
+const OPEN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 struct Node {
     config: NodeConfig,
@@ -140,9 +145,20 @@ async fn recover_store(
     file_system: Arc<OsFileSystem>,
     mode: OpenMode,
 ) -> StorageResult<(Store, StoredState)> {
-    let hardware_id = read_hardware_id();
-    let options = StoreOptions { mode, hardware_id, ..StoreOptions::new(rand::random()) };
-    run_blocking(|| open_store(file_system, options)).await
+    let open = |treats_unreadable_as_corrupt| {
+        let (file_system, hardware_id) = (file_system.clone(), read_hardware_id());
+        let defaults = StoreOptions::new(rand::random());
+        let options = StoreOptions { mode, hardware_id, treats_unreadable_as_corrupt, ..defaults };
+        run_blocking(|| open_store(file_system, options))
+    };
+    for _ in 1..MAX_OPEN_ATTEMPT_COUNT {
+        match open(false).await {
+            Err(error) if error.is_unreadable() => tracing::warn!(%error, "retrying the start"),
+            result => return result,
+        }
+        tokio::time::sleep(OPEN_RETRY_INTERVAL).await;
+    }
+    open(true).await
 }
 
 /// Runs `operation` on a thread that may block, and propagates its panic.

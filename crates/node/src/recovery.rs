@@ -27,6 +27,11 @@ impl NodeHandle {
         .await
     }
 
+    /// False from a start until the rollback check has ended. The node does not vote meanwhile.
+    pub async fn is_disk_verified(&self) -> Result<bool, CellError> {
+        self.run_job(|event_loop| event_loop.runtime.is_disk_verified()).await
+    }
+
     /// Returns the records and tombstones of the cells for which `is_selected` holds.
     pub async fn list_stored_cells(
         &self,

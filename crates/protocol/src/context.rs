@@ -273,8 +273,14 @@ impl Context<'_> {
     }
 
     /// Like `is_down`, but false as soon as `peer` answers, which gossip reports only later.
+    /// A replica that answers but does not vote yet is unreachable, so that requests wait for it.
     pub fn is_unreachable(&self, peer: ReplicaId) -> bool {
         let peers = &self.node.peers;
+        if self.environment.is_verifying_disk(peer)
+            && (peer == self.local_replica() || peers.has_answered_recently(peer, self.now))
+        {
+            return true;
+        }
         peers.is_lost(peer) || !(self.is_alive(peer) || peers.has_answered_recently(peer, self.now))
     }
 

@@ -54,6 +54,12 @@ pub trait Environment: Engine {
     /// False while the disk is failed, full or stalled. The protocol then neither votes nor hosts.
     fn is_disk_healthy(&self) -> bool;
 
+    /// True if `replica`, which may be the local one, has started and does not vote yet. For a peer,
+    /// this is as of its last packet.
+    fn is_verifying_disk(&self, _replica: ReplicaId) -> bool {
+        false
+    }
+
     /// Also answers for the local replica.
     fn get_peer_status(&self, peer: ReplicaId) -> PeerStatus;
 

@@ -13,6 +13,7 @@ use cellswarm_types::{
 
 use crate::disk::DiskQueue;
 use crate::handshake::LocalState;
+use crate::witness::encode_watermark;
 
 use crate::{DiskHealth, Event};
 
@@ -37,6 +38,13 @@ pub(crate) struct Context<E> {
 }
 
 impl<E> Context<E> {
+    /// Makes each later packet carry the synced position, once the rollback check has ended.
+    pub fn publish_watermark(&mut self) {
+        if self.local.is_disk_verified {
+            self.transport.set_watermark(encode_watermark(self.local.synced_position));
+        }
+    }
+
     /// A message that the transport refuses counts as lost, and its sender retransmits it. A new
     /// member is reachable at once, before the member table is next published.
     pub fn send_to_peer(
@@ -156,7 +164,15 @@ impl<E: Engine> Environment for Context<E> {
     }
 
     fn is_disk_healthy(&self) -> bool {
-        self.disk.get_health(self.local.now) == DiskHealth::Healthy
+        self.local.is_disk_verified && self.disk.get_health(self.local.now) == DiskHealth::Healthy
+    }
+
+    fn is_verifying_disk(&self, replica: ReplicaId) -> bool {
+        if replica == self.replica {
+            !self.local.is_disk_verified
+        } else {
+            self.local.witnesses.is_verifying_disk(replica)
+        }
     }
 
     fn get_peer_status(&self, peer: ReplicaId) -> PeerStatus {

@@ -9,6 +9,8 @@ use cellswarm_types::memory::UNSYNCED_LOG_BYTES;
 use cellswarm_types::{CellId, LogPosition, LogRecord, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::StateFile;
+
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A node votes and hosts only while its disk is `Healthy`.
@@ -32,6 +34,14 @@ pub(crate) struct DiskQueue {
     pending_load_count: usize,
     load_progress_time: Timestamp,
     failure: Option<DiskHealth>,
+    /// The failure of each state file's last write.
+    file_failures: [Option<DiskHealth>; StateFile::ALL.len()],
+}
+
+fn classify_failure(error: &StorageError) -> DiskHealth {
+    let is_full = matches!(error, StorageError::Io { cause, .. }
+        if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded));
+    if is_full { DiskHealth::Full } else { DiskHealth::Failed }
 }
 
 impl DiskQueue {
@@ -45,6 +55,7 @@ impl DiskQueue {
             pending_load_count: 0,
             load_progress_time: Timestamp::default(),
             failure: None,
+            file_failures: Default::default(),
         }
     }
 
@@ -86,9 +97,13 @@ impl DiskQueue {
     }
 
     pub fn handle_failure(&mut self, error: &StorageError) {
-        let is_full = matches!(error, StorageError::Io { cause, .. }
-            if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded));
-        self.failure = Some(if is_full { DiskHealth::Full } else { DiskHealth::Failed });
+        self.failure = Some(classify_failure(error));
+    }
+
+    /// Records the outcome of a write of `file`. Returns true if its previous write had failed.
+    pub fn handle_file_write(&mut self, file: StateFile, error: Option<&StorageError>) -> bool {
+        let failure = error.map(classify_failure);
+        std::mem::replace(&mut self.file_failures[file as usize], failure).is_some()
     }
 
     pub fn handle_resumption(&mut self) {
@@ -107,7 +122,8 @@ impl DiskQueue {
         let is_stalled = self.unsynced_bytes > UNSYNCED_LOG_BYTES
             || (self.unsynced_bytes > 0 && now - self.sync_progress_time > STALL_TIMEOUT)
             || (self.pending_load_count > 0 && now - self.load_progress_time > STALL_TIMEOUT);
-        self.failure.unwrap_or(if is_stalled { DiskHealth::Stalled } else { DiskHealth::Healthy })
+        let failure = self.file_failures.into_iter().fold(self.failure, Option::or);
+        failure.unwrap_or(if is_stalled { DiskHealth::Stalled } else { DiskHealth::Healthy })
     }
 }
 

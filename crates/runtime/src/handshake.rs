@@ -23,8 +23,8 @@ struct HandshakePayload {
     /// A host thus knows the calendar time of a majority before it runs a handler.
     calendar: CalendarState,
     boot_id: BootId,
-    /// The sender's latest observation of the receiver.
-    observation: Option<Observation>,
+    /// The sender's latest direct and relayed observations of the receiver.
+    observations: [Option<Observation>; 2],
 }
 
 /// The state of the node that handshakes read and change.
@@ -37,6 +37,8 @@ pub(crate) struct LocalState {
     pub swarm_id: Option<u64>,
     pub is_initialized: bool,
     pub witnesses: WitnessTable,
+    /// False until the rollback check of this start has ended.
+    pub is_disk_verified: bool,
     pub stop_reason: Option<StopReason>,
 }
 
@@ -47,6 +49,17 @@ impl LocalState {
 
     pub fn raise_swarm_time(&mut self, time: SwarmTime) {
         self.clock.swarm_time.raise_time(self.now, time);
+    }
+
+    /// Returns false, and stops the node, if `observation` from `witness` proves a rollback.
+    pub fn check_observation(&mut self, witness: ReplicaId, observation: Observation) -> bool {
+        let Observation { boot_id, position } = observation;
+        let is_rolled_back = self.boots.is_rolled_back(boot_id, position, self.synced_position)
+            && !is_mutation_active("skip_rollback_check");
+        if is_rolled_back {
+            self.stop_reason = Some(StopReason::RolledBack { witness });
+        }
+        !is_rolled_back
     }
 
     /// Adopts `swarm_id` if the node has none. Returns false if it has another.
@@ -62,7 +75,7 @@ impl HandshakePolicy for LocalState {
             swarm_time: self.get_swarm_time(),
             calendar: self.clock.get_calendar_state(self.now),
             boot_id: self.boots.get_boot_id(),
-            observation: self.witnesses.get_observation(peer),
+            observations: self.witnesses.get_observations(peer),
         })
     }
 
@@ -71,11 +84,8 @@ impl HandshakePolicy for LocalState {
         if payload.swarm_id.is_some_and(|swarm_id| !self.adopt_swarm_id(swarm_id)) {
             return false;
         }
-        if let Some(Observation { boot_id, position }) = payload.observation
-            && self.boots.is_rolled_back(boot_id, position, self.synced_position)
-            && !is_mutation_active("skip_rollback_check")
-        {
-            self.stop_reason = Some(StopReason::RolledBack { witness: peer });
+        let mut observations = payload.observations.into_iter().flatten();
+        if !observations.all(|observation| self.check_observation(peer, observation)) {
             return false;
         }
         self.raise_swarm_time(payload.swarm_time);

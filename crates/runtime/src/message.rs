@@ -5,12 +5,13 @@
 
 use std::sync::Arc;
 
-use cellswarm_membership::Genesis;
-use cellswarm_types::codec;
+use cellswarm_membership::{Genesis, Liveness};
+use cellswarm_types::{ReplicaId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::CallMessage;
 use crate::clock::ClockMessage;
+use crate::witness::Observation;
 
 pub(crate) const GOSSIP_TAG: u8 = 0xff;
 pub(crate) const RUNTIME_TAG: u8 = 0xfe;
@@ -26,6 +27,10 @@ pub(crate) enum RuntimeMessage {
     Genesis(Arc<Genesis>),
     Call(CallMessage),
     Clock(ClockMessage),
+    EvidenceRequest,
+    /// The sender's latest observations of the receiver and of the receiver's witnesses.
+    /// Each comes with the replica's liveness in the sender's member table.
+    Evidence(Vec<(ReplicaId, Observation, Liveness)>),
 }
 
 impl RuntimeMessage {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use cellswarm_membership::{DEFAULT_GRACE_PERIOD, Genesis, Profile, Snapshot};
 use cellswarm_storage::{
     FileSystem, NamedFiles, OpenMode, Recovered, StorageResult, Store, StoreOptions,
+    tolerate_corruption,
 };
 use cellswarm_transport::SwarmKey;
 use cellswarm_types::{ReplicaId, SwarmTime, codec};
@@ -14,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::StoredClock;
-use crate::witness::Observation;
+use crate::witness::{Observation, StoredEvidence};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -48,21 +49,50 @@ pub enum StateFile {
     Genesis,
     Members,
     Observations,
+    /// The witness table changes too often for a rename, so two files are overwritten alternately.
+    FirstEvidence,
+    SecondEvidence,
 }
 
 impl StateFile {
-    pub(crate) const ALL: [Self; 3] = [Self::Genesis, Self::Members, Self::Observations];
+    pub(crate) const ALL: [Self; 5] = [
+        Self::Genesis,
+        Self::Members,
+        Self::Observations,
+        Self::FirstEvidence,
+        Self::SecondEvidence,
+    ];
+    /// Indexed by the parity of [`StoredEvidence::sequence`].
+    pub(crate) const EVIDENCE: [Self; 2] = [Self::FirstEvidence, Self::SecondEvidence];
 
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Genesis => "genesis",
             Self::Members => "members",
             Self::Observations => "observations",
+            Self::FirstEvidence => "evidence-0",
+            Self::SecondEvidence => "evidence-1",
         }
     }
 
-    fn read_content<T: DeserializeOwned>(self, files: &NamedFiles) -> StorageResult<Option<T>> {
-        let content = files.read_recomputable_file(self.get_name())?;
+    /// Performs a [`crate::Event::WriteFile`]. Blocks on the disk.
+    pub fn write_content(self, files: &NamedFiles, content: &[u8]) -> StorageResult<()> {
+        if Self::EVIDENCE.contains(&self) {
+            files.overwrite_file(self.get_name(), content)
+        } else {
+            files.write_file(self.get_name(), content)
+        }
+    }
+
+    fn read_content<T: DeserializeOwned>(
+        self,
+        files: &NamedFiles,
+        options: &StoreOptions,
+    ) -> StorageResult<Option<T>> {
+        let content = match files.read_file(self.get_name()) {
+            Err(error) if !options.is_data_loss(&error) => return Err(error),
+            result => tolerate_corruption(result)?.flatten(),
+        };
         Ok(content.and_then(|content| codec::decode(&content).ok()))
     }
 }
@@ -82,6 +112,7 @@ pub struct StoredState {
     pub(crate) genesis: Option<Genesis>,
     pub(crate) members: Option<Snapshot>,
     pub(crate) observations: Observations,
+    pub(crate) evidence: StoredEvidence,
     pub(crate) clock: Option<StoredClock>,
 }
 
@@ -97,15 +128,20 @@ pub fn open_store(
     if matches!(options.mode, OpenMode::Normal) && !has_genesis {
         options.mode = OpenMode::RetireCopy;
     }
-    let (store, recovered) = Store::open(file_system, options)?;
+    let (store, recovered) = Store::open(file_system, options.clone())?;
     let files = store.get_named_files();
+    let mut copies: Vec<StoredEvidence> = Vec::new();
+    for file in StateFile::EVIDENCE {
+        copies.extend(file.read_content(&files, &options)?);
+    }
     let state = StoredState {
         recovered,
-        genesis: StateFile::Genesis.read_content(&files)?,
-        members: StateFile::Members.read_content(&files)?,
-        observations: StateFile::Observations.read_content(&files)?.unwrap_or_default(),
+        genesis: StateFile::Genesis.read_content(&files, &options)?,
+        members: StateFile::Members.read_content(&files, &options)?,
+        observations: StateFile::Observations.read_content(&files, &options)?.unwrap_or_default(),
+        evidence: copies.into_iter().max_by_key(|copy| copy.sequence).unwrap_or_default(),
         clock: StateFile::Observations
-            .read_content::<(Observations, _)>(&files)?
+            .read_content::<(Observations, _)>(&files, &options)?
             .map(|(_, clock)| clock),
     };
     Ok((store, state))

@@ -5,6 +5,9 @@
 //! An observation pairs a watermark with the boot that sent it. The transport closes the sessions of
 //! a peer's other boots when it accepts a handshake, so a delayed packet is never attributed to
 //! another boot. Otherwise a healthy peer could be made to retire. See journal/rollback-witness.md.
+//!
+//! A boot is observed only once it has passed its rollback check. Otherwise the observation of a
+//! rolled-back boot could replace the one that proves the rollback.
 
 use cellswarm_storage::BootId;
 use cellswarm_types::{LogPosition, ReplicaId};
@@ -18,30 +21,59 @@ pub(crate) struct Observation {
     pub position: LogPosition,
 }
 
+/// The content of an evidence file.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct StoredEvidence {
+    /// Counts the successful writes.
+    pub sequence: u64,
+    pub direct: Vec<(ReplicaId, Observation)>,
+    pub relayed: Vec<(ReplicaId, Observation)>,
+}
+
+/// Returns the watermark of a node that has passed its rollback check. Until then it is zero.
+pub(crate) fn encode_watermark(position: LogPosition) -> u64 {
+    position + 1
+}
+
 #[derive(Default)]
 struct PeerRecord {
     /// From the last handshake since this node started.
     session_boot_id: Option<BootId>,
     swarm_id: Option<u64>,
+    is_verifying_disk: bool,
     observation: Option<Observation>,
+    /// The latest observation from other nodes. It never replaces this node's own.
+    relayed_observation: Option<Observation>,
+}
+
+/// Returns true if `observation` is later than `known`, which it then replaces.
+fn raise_observation(known: &mut Option<Observation>, observation: Observation) -> bool {
+    let is_later = *known < Some(observation);
+    *known = (*known).max(Some(observation));
+    is_later
 }
 
 pub(crate) struct WitnessTable {
     peers: FxHashMap<ReplicaId, PeerRecord>,
-    has_new_boot: bool,
+    has_new_evidence: bool,
 }
 
 impl WitnessTable {
-    pub fn new(observations: Vec<(ReplicaId, Observation)>) -> Self {
-        let records = observations.into_iter().map(|(peer, observation)| {
-            (peer, PeerRecord { observation: Some(observation), ..PeerRecord::default() })
-        });
-        Self { peers: records.collect(), has_new_boot: false }
+    pub fn new(observations: Vec<(ReplicaId, Observation)>, evidence: StoredEvidence) -> Self {
+        let mut peers = FxHashMap::<_, PeerRecord>::default();
+        for (peer, observation) in observations.into_iter().chain(evidence.direct) {
+            raise_observation(&mut peers.entry(peer).or_default().observation, observation);
+        }
+        for (peer, observation) in evidence.relayed {
+            peers.entry(peer).or_default().relayed_observation = Some(observation);
+        }
+        Self { peers, has_new_evidence: false }
     }
 
     /// Leaves the observation unchanged, because `peer` may not have checked it yet.
     pub fn record_handshake(&mut self, peer: ReplicaId, boot_id: BootId, swarm_id: Option<u64>) {
         let record = self.peers.entry(peer).or_default();
+        record.is_verifying_disk = record.observation.is_none_or(|known| known.boot_id != boot_id);
         (record.session_boot_id, record.swarm_id) = (Some(boot_id), swarm_id);
     }
 
@@ -50,22 +82,46 @@ impl WitnessTable {
     }
 
     /// Records the watermark of a packet, and returns the swarm ID of `peer` if it has stated one.
-    pub fn record_packet(&mut self, peer: ReplicaId, position: LogPosition) -> Option<u64> {
+    pub fn record_packet(&mut self, peer: ReplicaId, watermark: u64) -> Option<u64> {
         let record = self.peers.get_mut(&peer)?;
-        let observation = Observation { boot_id: record.session_boot_id?, position };
-        self.has_new_boot |=
-            record.observation.is_none_or(|known| known.boot_id < observation.boot_id);
-        record.observation = record.observation.max(Some(observation));
+        let boot_id = record.session_boot_id?;
+        if let Some(position) = watermark.checked_sub(1) {
+            let observation = Observation { boot_id, position };
+            record.is_verifying_disk = false;
+            self.has_new_evidence |= raise_observation(&mut record.observation, observation);
+        }
         record.swarm_id
     }
 
-    /// Returns true if a new boot of a peer has been observed since the previous call.
-    pub fn take_new_boot(&mut self) -> bool {
-        std::mem::take(&mut self.has_new_boot)
+    /// True if the boot of the last handshake with `peer` has sent no watermark.
+    pub fn is_verifying_disk(&self, peer: ReplicaId) -> bool {
+        self.peers.get(&peer).is_some_and(|record| record.is_verifying_disk)
     }
 
-    pub fn get_observation(&self, peer: ReplicaId) -> Option<Observation> {
-        self.peers.get(&peer)?.observation
+    pub fn record_relayed_observation(&mut self, peer: ReplicaId, observation: Observation) {
+        let record = self.peers.entry(peer).or_default();
+        if record.observation != Some(observation) {
+            self.has_new_evidence |=
+                raise_observation(&mut record.relayed_observation, observation);
+        }
+    }
+
+    /// Returns true if an observation has changed since the previous call.
+    pub fn take_new_evidence(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_evidence)
+    }
+
+    /// Returns the direct and the relayed observation of `peer`.
+    pub fn get_observations(&self, peer: ReplicaId) -> [Option<Observation>; 2] {
+        let record = self.peers.get(&peer);
+        record.map_or([None; 2], |record| [record.observation, record.relayed_observation])
+    }
+
+    pub fn create_stored_evidence(&self, sequence: u64) -> StoredEvidence {
+        let records = self.peers.iter();
+        let relayed =
+            records.filter_map(|(&peer, record)| Some((peer, record.relayed_observation?)));
+        StoredEvidence { sequence, direct: self.list_observations(), relayed: relayed.collect() }
     }
 
     pub fn list_observations(&self) -> Vec<(ReplicaId, Observation)> {

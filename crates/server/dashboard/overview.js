@@ -55,10 +55,12 @@ export async function refreshOverview(signal) {
   const { nodes, cells, time } = status;
   setMembers(nodes);
   const liveCount = nodes.filter((node) => node.health).length;
+  const formatCount = (count) => `${cells.is_partial ? "≥ " : ""}${formatNumber(count)}`;
+  const countClass = cells.is_partial ? "warning" : "good";
   renderSummary("summary", [
     ["nodes up", `${liveCount} / ${nodes.length}`, liveCount < nodes.length ? "warning" : "good"],
-    [`cells (${formatNumber(cells.system)} system)`, formatNumber(cells.total)],
-    ["unavailable", formatNumber(cells.unavailable), cells.unavailable ? "error" : "good"],
+    [`cells (${formatNumber(cells.system)} system)`, formatCount(cells.total)],
+    ["unavailable", formatCount(cells.unavailable), cells.unavailable ? "error" : countClass],
     ["at risk", formatNumber(cells.at_risk), cells.at_risk ? "warning" : "good"],
     ["messages/s", formatNumber(status.messages_per_second)],
     ["errors/s", status.errors_per_second.toFixed(1), status.errors_per_second ? "error" : "good"],

@@ -7,6 +7,7 @@ use crate::{StorageError, StorageResult};
 
 /// Covers every file in the data directory, and the encoding of the records in them.
 pub(crate) const FORMAT_VERSION: u32 = 4;
+pub(crate) const TRAILER_BYTES: usize = 8;
 pub(crate) const TEMPORARY_SUFFIX: &str = ".cellswarm-tmp";
 
 /// Durably replaces `name` with the bytes that `create_content` returns for the new file.
@@ -17,13 +18,17 @@ pub(crate) fn write_atomically(
 ) -> StorageResult<()> {
     let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
     let file = directory.create_file(&temporary_name)?;
-    let mut bytes = create_content(&file);
+    write_content(&file, create_content(&file))?;
+    directory.rename_file(&temporary_name, name)?;
+    directory.sync_entries()
+}
+
+/// Writes `bytes` and the trailer at the start of `file`, and syncs it.
+pub(crate) fn write_content(file: &DataFile, mut bytes: Vec<u8>) -> StorageResult<()> {
     bytes.extend(FORMAT_VERSION.to_le_bytes());
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     file.write_all_at(&bytes, 0)?;
-    file.sync_data()?;
-    directory.rename_file(&temporary_name, name)?;
-    directory.sync_entries()
+    file.sync_data()
 }
 
 /// Returns the verified content of `file`, and its format version.

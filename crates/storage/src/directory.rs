@@ -11,16 +11,27 @@ use serde::de::DeserializeOwned;
 
 use crate::{File, FileSystem, StorageError, StorageResult, StorageStatistics, lock_mutex};
 
+const MAX_READ_ATTEMPT_COUNT: u32 = 3;
+/// The unit in which the kernel reads from a device, and so the unit of a read error.
+const READ_PAGE_BYTES: u64 = 4096;
+
 #[derive(Clone)]
 pub(crate) struct Directory {
     file_system: Arc<dyn FileSystem>,
     statistics: Arc<Mutex<StorageStatistics>>,
     page_bytes: u64,
+    reads_unreadable_pages_as_zeros: bool,
 }
 
 impl Directory {
     pub fn new(file_system: Arc<dyn FileSystem>, page_bytes: u64) -> Self {
-        Self { file_system, statistics: Arc::default(), page_bytes }
+        let statistics = Arc::default();
+        Self { file_system, statistics, page_bytes, reads_unreadable_pages_as_zeros: false }
+    }
+
+    /// Makes an unreadable page fail the checksums of its entries instead of failing the read.
+    pub fn with_unreadable_pages_as_zeros(self) -> Self {
+        Self { reads_unreadable_pages_as_zeros: true, ..self }
     }
 
     pub fn lock_statistics(&self) -> MutexGuard<'_, StorageStatistics> {
@@ -129,7 +140,45 @@ impl DataFile {
     }
 
     pub fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> StorageResult<()> {
-        self.add_context("read", self.file.read_exact_at(buffer, offset))
+        match self.read_with_retries(buffer, offset) {
+            Err(error)
+                if error.is_unreadable() && self.directory.reads_unreadable_pages_as_zeros =>
+            {
+                self.read_readable_pages(buffer, offset)
+            }
+            result => result,
+        }
+    }
+
+    fn read_with_retries(&self, buffer: &mut [u8], offset: u64) -> StorageResult<()> {
+        let mut result = self.file.read_exact_at(buffer, offset);
+        for _ in 1..MAX_READ_ATTEMPT_COUNT {
+            result = result.or_else(|_| self.file.read_exact_at(buffer, offset));
+        }
+        result.map_err(|cause| match cause.kind() {
+            ErrorKind::UnexpectedEof | ErrorKind::OutOfMemory => {
+                self.directory.convert_error("read", &self.name, cause)
+            }
+            _ => StorageError::Unreadable {
+                path: self.directory.get_path().join(&self.name),
+                range: offset..offset + buffer.len() as u64,
+                cause: cause.into(),
+            },
+        })
+    }
+
+    fn read_readable_pages(&self, mut buffer: &mut [u8], mut offset: u64) -> StorageResult<()> {
+        while !buffer.is_empty() {
+            let length = buffer.len().min((READ_PAGE_BYTES - offset % READ_PAGE_BYTES) as usize);
+            let page;
+            (page, buffer) = buffer.split_at_mut(length);
+            match self.read_with_retries(page, offset) {
+                Err(error) if error.is_unreadable() => page.fill(0),
+                result => result?,
+            }
+            offset += length as u64;
+        }
+        Ok(())
     }
 
     pub fn write_all_at(&self, bytes: &[u8], offset: u64) -> StorageResult<()> {

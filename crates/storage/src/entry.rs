@@ -173,7 +173,11 @@ impl EntryScanner {
             let read_length = READ_AHEAD_BYTES.max(length.into()).min(self.file_length - offset);
             self.buffer.resize(read_length as usize, 0);
             self.buffer_offset = offset;
-            self.source.file.read_exact_at(&mut self.buffer, offset)?;
+            if self.source.file.read_exact_at(&mut self.buffer, offset).is_err() {
+                // An unreadable page in the read-ahead may hold no entry.
+                self.buffer.truncate(length as usize);
+                self.source.file.read_exact_at(&mut self.buffer, offset)?;
+            }
         }
         Ok(self.get_buffered_bytes(offset, length))
     }

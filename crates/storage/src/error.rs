@@ -1,6 +1,7 @@
 //! The errors of this crate.
 
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -11,6 +12,9 @@ pub enum StorageError {
     /// The store confirms nothing further until [`crate::Store::resume`] succeeds.
     #[error("cannot {operation} {path}: {cause}; check that the disk is writable and not full")]
     Io { operation: &'static str, path: PathBuf, cause: Arc<io::Error> },
+    /// As [`Self::Io`], but it counts as corruption if `range` stays unreadable.
+    #[error("cannot read bytes {range:?} of {path}: {cause}")]
+    Unreadable { path: PathBuf, range: Range<u64>, cause: Arc<io::Error> },
     /// If a store reports this, the node must stop voting. The next open retires the replica ID.
     #[error("{path} is corrupt: {detail}")]
     Corrupt { path: PathBuf, detail: String },
@@ -38,13 +42,17 @@ impl StorageError {
     pub fn is_corruption(&self) -> bool {
         matches!(self, Self::Corrupt { .. })
     }
+
+    pub fn is_unreadable(&self) -> bool {
+        matches!(self, Self::Unreadable { .. })
+    }
 }
 
-/// Converts corruption to `None`, for data that has another copy or is optional. An I/O error
-/// remains an error, because it may be transient and hide the latest copy.
+/// Converts corruption and unreadable bytes to `None`, for data that has another copy or is
+/// optional. Any other I/O error remains an error.
 pub fn tolerate_corruption<T>(result: StorageResult<T>) -> StorageResult<Option<T>> {
     match result {
-        Err(error) if error.is_corruption() => {
+        Err(error) if error.is_corruption() || error.is_unreadable() => {
             tracing::warn!(%error, "skipping damaged data");
             Ok(None)
         }

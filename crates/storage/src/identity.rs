@@ -95,7 +95,7 @@ pub(crate) fn open_replica(
 ) -> StorageResult<(Identity, Recovery, Origin)> {
     let opened = match Identity::read_file(directory, options) {
         Ok((identity, difference)) => open_existing(directory, options, identity, difference)?,
-        Err(error) if error.is_corruption() => {
+        Err(error) if options.is_data_loss(&error) => {
             create_replica(directory, options, find_replicas(directory)?, error.to_string())?
         }
         Err(error) => return Err(error),
@@ -126,7 +126,7 @@ fn open_existing(
                 }
                 return Ok((identity, recovery, Origin::Existing));
             }
-            Err(error) if error.is_corruption() => error.to_string(),
+            Err(error) if options.is_data_loss(&error) => error.to_string(),
             Err(error) => return Err(error),
         },
     };

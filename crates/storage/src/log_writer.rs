@@ -30,6 +30,8 @@ const CHECKPOINT_ENTRY_COUNT: u32 = 110_000;
 /// Bounds the index of the active segment at 6 MiB while a checkpoint runs.
 const MAX_ACTIVE_ENTRY_COUNT: u32 = 480_000;
 pub(crate) const FULL_PPM: u64 = 1_000_000;
+/// Bytes that stay unreadable for this many calls of `resume` are lost, which is corruption.
+const MAX_FAILED_READ_PROBE_COUNT: u32 = 60;
 
 pub(crate) struct LogWriter {
     shared: Arc<Shared>,
@@ -40,12 +42,21 @@ pub(crate) struct LogWriter {
     /// The bytes of the next commit, which starts at `commit_offset`.
     buffer: Vec<u8>,
     commit_offset: u64,
+    failed_read_probe_count: u32,
 }
 
 impl LogWriter {
     pub fn new(shared: Arc<Shared>, files: LogFiles, segment: Segment) -> Self {
         let commit_offset = segment.descriptor.start_offset;
-        Self { shared, files, segment, file_length: None, buffer: Vec::new(), commit_offset }
+        Self {
+            shared,
+            files,
+            segment,
+            file_length: None,
+            buffer: Vec::new(),
+            commit_offset,
+            failed_read_probe_count: 0,
+        }
     }
 
     pub fn append_record(&mut self, record: &LogRecord) -> LogPosition {
@@ -100,8 +111,29 @@ impl LogWriter {
             return Err(corruption);
         }
         self.probe_disk()?;
+        self.probe_unreadable_range()?;
         self.shared.lock_state().failure.take_if(|failure| !failure.is_corruption());
         self.sync_log()
+    }
+
+    /// Repeats the read that failed the store, if a read did. A disk that fails every operation does
+    /// not get here, so a disconnected device keeps its replica ID.
+    fn probe_unreadable_range(&mut self) -> StorageResult<()> {
+        let Some(StorageError::Unreadable { path, range, .. }) = self.shared.get_failure() else {
+            return Ok(());
+        };
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let mut buffer = vec![0; (range.end - range.start) as usize];
+        let file = self.shared.directory.open_optional_file(&name)?;
+        let Some(Err(error)) = file.map(|file| file.read_exact_at(&mut buffer, range.start)) else {
+            self.failed_read_probe_count = 0;
+            return Ok(());
+        };
+        self.failed_read_probe_count += 1;
+        if self.failed_read_probe_count < MAX_FAILED_READ_PROBE_COUNT {
+            return Err(error);
+        }
+        self.shared.record_failure(Err(self.shared.directory.create_corruption_error(&name, error)))
     }
 
     /// Tests for free space too, which an overwrite of the preallocated log would not.

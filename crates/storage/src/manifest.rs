@@ -37,17 +37,21 @@ pub(crate) struct Manifest {
 impl Manifest {
     /// Returns the newest intact copy.
     pub fn read_newest(directory: &Directory, replica: ReplicaId) -> StorageResult<Self> {
-        let mut copies = Vec::new();
+        let (mut copies, mut read_error) = (Vec::new(), None);
         for slot in 0..SLOT_COUNT {
             let name = get_manifest_name(replica, slot);
             let Some(file) = directory.open_optional_file(&name)? else { continue };
             file.sync_and_evict_cache()?;
             let mut scanner = EntryScanner::new(EntrySource::new(file, &name))?;
-            copies.extend(scanner.read_entry::<Self>(0, 0)?.map(|(_, manifest)| manifest));
+            match scanner.read_entry::<Self>(0, 0) {
+                Err(error) if error.is_unreadable() => read_error = Some(error),
+                entry => copies.extend(entry?.map(|(_, manifest)| manifest)),
+            }
         }
         copies.into_iter().max_by_key(|manifest| manifest.sequence).ok_or_else(|| {
             let name = get_manifest_name(replica, 0);
-            directory.create_corruption_error(&name, "both manifest copies are missing or damaged")
+            let detail = "both manifest copies are missing or damaged";
+            read_error.unwrap_or_else(|| directory.create_corruption_error(&name, detail))
         })
     }
 

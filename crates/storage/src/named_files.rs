@@ -2,13 +2,14 @@
 
 use std::sync::{Arc, Mutex};
 
-use crate::atomic_file::{read_content, write_atomically};
+use crate::atomic_file::{TRAILER_BYTES, read_content, write_atomically, write_content};
 use crate::directory::Directory;
 use crate::error::tolerate_corruption;
 use crate::{FileSystem, StorageError, StorageResult, lock_mutex};
 
 const SUFFIX: &str = ".dat";
 const MAX_NAME_BYTES: usize = 128;
+const PAGE_BYTES: usize = 4096;
 
 /// Every method blocks on the disk. A failure here does not fail the log.
 #[derive(Clone)]
@@ -32,6 +33,18 @@ impl NamedFiles {
     pub fn write_file(&self, name: &str, content: &[u8]) -> StorageResult<()> {
         let _guard = lock_mutex(&self.write_lock);
         write_atomically(&self.directory, &get_file_name(name)?, |_| content.to_vec())
+    }
+
+    /// Writes `content`, padded with zeros to whole pages, in place if the file has that length. That
+    /// takes one sync and no free space, but a power loss during it can damage the file.
+    pub fn overwrite_file(&self, name: &str, content: &[u8]) -> StorageResult<()> {
+        let length = (content.len() + TRAILER_BYTES).next_multiple_of(PAGE_BYTES);
+        let mut bytes = content.to_vec();
+        bytes.resize(length - TRAILER_BYTES, 0);
+        match self.directory.open_optional_file(&get_file_name(name)?)? {
+            Some(file) if file.get_length()? == length as u64 => write_content(&file, bytes),
+            _ => self.write_file(name, &bytes),
+        }
     }
 
     /// Returns `None` if the file is absent, and [`StorageError::Corrupt`] if it is damaged.

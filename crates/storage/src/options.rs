@@ -19,6 +19,8 @@ pub struct StoreOptions {
     /// The source of replica IDs and boot IDs. It must be a fresh random number at each open.
     pub seed: u64,
     pub mode: OpenMode,
+    /// If false, unreadable bytes fail the open, so that the caller can retry it.
+    pub treats_unreadable_as_corrupt: bool,
     /// The result of [`crate::read_hardware_id`].
     pub hardware_id: Option<String>,
     /// The unit that a power loss can tear. It applies when a replica ID is created.
@@ -36,12 +38,18 @@ impl StoreOptions {
         Self {
             seed,
             mode: OpenMode::Normal,
+            treats_unreadable_as_corrupt: false,
             hardware_id: None,
             page_bytes: 4096,
             log_bytes: 8 << 20,
             step_bytes: 256 << 10,
             max_snapshot_count: 16,
         }
+    }
+
+    /// True if an open takes `error` as the permanent loss of the data that it concerns.
+    pub fn is_data_loss(&self, error: &crate::StorageError) -> bool {
+        error.is_corruption() || self.treats_unreadable_as_corrupt && error.is_unreadable()
     }
 
     /// Returns sizes at which a few dozen commits reach checkpoints and merges.

@@ -35,7 +35,7 @@ impl RetiredStore {
     /// beside an open store. Fails with corruption if both manifest copies are lost.
     pub fn open(file_system: Arc<dyn FileSystem>, replica: ReplicaId) -> StorageResult<Self> {
         // The page size affects only the statistics of writes, of which there are none.
-        let directory = Directory::new(file_system, 1);
+        let directory = Directory::new(file_system, 1).with_unreadable_pages_as_zeros();
         let manifest = Manifest::read_newest(&directory, replica)?;
         let mut store = Self {
             directory,

@@ -86,7 +86,7 @@ impl DiskDriver {
         }
         self.operation_end = None;
         for (file, content) in self.file_writes.drain(..) {
-            let result = self.store.get_named_files().write_file(file.get_name(), &content);
+            let result = file.write_content(&self.store.get_named_files(), &content);
             inputs.push(Input::FileWritten(file, result));
         }
         if let Err(error) = self.write_store(now, &mut inputs) {

@@ -32,14 +32,18 @@ pub struct Arguments {
 struct Report {
     is_applied: bool,
     cells: Vec<LostCell>,
+    /// The nodes of `--destroyed`, once all of them are removed.
+    removed: Vec<String>,
 }
 
 pub async fn run(Arguments { destroyed, apply, connection, output }: Arguments) -> Result<()> {
     let client = connection.create_client()?.with_timeout(PAGE_TIMEOUT);
-    let mut report = Report { is_applied: apply, cells: Vec::new() };
-    let result =
-        request_pages(&client, RecoveryRequest { destroyed, apply, start: 0 }, &mut report.cells)
-            .await;
+    let mut report = Report { is_applied: apply, cells: Vec::new(), removed: Vec::new() };
+    let request = RecoveryRequest { destroyed: destroyed.clone(), apply, start: 0 };
+    let result = request_pages(&client, request, &mut report.cells).await;
+    if apply && result.is_ok() {
+        report.removed = destroyed;
+    }
     // A later run does not list the cells that this one has recovered.
     if result.is_ok() || (apply && !report.cells.is_empty()) {
         report.cells.sort_by(|left, right| left.cell.cmp(&right.cell));
@@ -66,7 +70,14 @@ async fn request_pages(
     }
 }
 
-fn format_report(Report { is_applied, cells }: &Report) -> String {
+fn format_report(report: &Report) -> String {
+    match report.removed.as_slice() {
+        [] => format_cells(report),
+        names => format!("{}\nRemoved {}", format_cells(report), names.join(", ")),
+    }
+}
+
+fn format_cells(Report { is_applied, cells, .. }: &Report) -> String {
     if cells.is_empty() {
         return "No cell has lost its majority".to_owned();
     }

@@ -76,10 +76,11 @@ fn format_status(status: &SwarmStatus) -> String {
 }
 
 fn format_cell_counts(
-    CellCounts { total, system, degraded, at_risk, unavailable, .. }: &CellCounts,
+    CellCounts { total, system, degraded, at_risk, unavailable, is_partial, .. }: &CellCounts,
 ) -> String {
+    let suffix = if *is_partial { "; some cells could not be counted" } else { "" };
     format!(
-        "{total} ({system} system): {unavailable} unavailable, {at_risk} at risk, {degraded} degraded"
+        "{total} ({system} system): {unavailable} unavailable, {at_risk} at risk, {degraded} degraded{suffix}"
     )
 }
 

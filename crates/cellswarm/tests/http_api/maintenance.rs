@@ -142,3 +142,60 @@ async fn a_node_that_is_down_lags_even_in_idle_cells() {
     assert_ne!(check["cell_count"], 0);
     assert_eq!(check["lagging_cell_count"], check["cell_count"]);
 }
+
+#[tokio::test]
+async fn refused_decommission_changes_no_node() {
+    let mut swarm = Swarm::start(4).await;
+    swarm.cluster.nodes[3].kill_process();
+    swarm.wait_for_status(3, "down");
+    for (selection, expected) in [
+        ("node-2 node-3", "2 nodes would remain"),
+        ("node-2 node-9", "not a member"),
+        ("node-2 node-4", "--dead"),
+    ] {
+        let error = swarm.run_command(&format!("decommission {selection} --wait-timeout 5"));
+        assert_contains(&error.unwrap_err(), expected);
+        let members = swarm.run_command("members").unwrap()["members"].take();
+        assert!((0..3).all(|index| members[index]["status"] == "alive"), "{selection}: {members}");
+    }
+}
+
+fn list_replica_names(swarm: &Swarm, cell: &str) -> Vec<String> {
+    let replicas = swarm.run_command(&format!("cell inspect {cell}")).unwrap()["replicas"].take();
+    let names = replicas.as_array().unwrap().iter().map(|replica| replica["name"].as_str());
+    names.map(|name| name.unwrap().to_owned()).collect()
+}
+
+fn count_blocking_cells(swarm: &Swarm, names: &[String]) -> u64 {
+    let request = swarm.build_request(0, "POST /v1/stop-check");
+    let check = request.with_body(&json!({"nodes": names}).to_string()).send().expect_json();
+    check["blocking_cell_count"].as_u64().unwrap()
+}
+
+#[tokio::test]
+async fn cell_without_a_live_replica_is_unavailable_and_blocks_a_removal() {
+    let mut swarm = Swarm::start_with_options(9, |options| options.directory_count = 1).await;
+    swarm.increment_counters(40);
+    let total_count = swarm.run_command("status").unwrap()["cells"]["total"].take();
+    let mut replica_sets =
+        (0..40).map(|index| list_replica_names(&swarm, &format!("kv/counter-{index}")));
+    let names = replica_sets.find(|names| !names.contains(&"node-1".into())).unwrap();
+    let indexes: Vec<_> =
+        (0..9).filter(|index| names.contains(&format!("node-{}", index + 1))).collect();
+    indexes.iter().for_each(|&index| swarm.cluster.nodes[index].kill_process());
+    indexes.iter().for_each(|&index| swarm.wait_for_status(index, "down"));
+
+    wait_until(|| {
+        let cells = swarm.run_command("status").unwrap()["cells"].take();
+        // The counts are partial if the same nodes hold the directory.
+        (cells["total"] == total_count || cells["is_partial"] == true)
+            && cells["unavailable"] != 0
+            && cells["unavailable"] == count_blocking_cells(&swarm, &names)
+    });
+    let removal = format!("decommission --dead {} --timeout 3", names.join(" "));
+    assert_contains(&swarm.run_command(&removal).unwrap_err(), "no current majority");
+
+    indexes.iter().for_each(|&index| swarm.restart_node(index, "/healthz"));
+    wait_until(|| swarm.run_command("status").unwrap()["cells"]["unavailable"] == 0);
+    swarm.assert_counters(40, 1);
+}

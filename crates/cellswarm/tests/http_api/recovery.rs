@@ -1,7 +1,12 @@
 //! `recover`.
 
+use std::sync::Arc;
+
 use cellswarm_launcher::NodeProcess;
-use cellswarm_types::get_generation;
+use cellswarm_storage::{OsFileSystem, Store, StoreOptions, read_hardware_id};
+use cellswarm_types::{
+    CellName, DeltaBuilder, LogRecord, RecordUpdate, Section, StoredCell, get_generation,
+};
 use serde_json::Value;
 
 use crate::support::{ADD_ONE, GET_COUNT, Swarm, assert_contains, wait_until};
@@ -17,15 +22,19 @@ fn corrupt_identity(node: &NodeProcess) {
     std::fs::write(node.data_directory().join("identity"), "corrupt").unwrap();
 }
 
-/// Returns five nodes that each stored every counter, after `damage` to the last `damaged_count`.
-async fn start_damaged_swarm(damaged_count: usize, damage: fn(&NodeProcess)) -> Swarm {
-    let mut swarm = Swarm::start_with_options(5, |options| options.replica_count = 5).await;
-    swarm.increment_counters(CELL_COUNT);
+fn wait_until_first_node_is_current(swarm: &Swarm) {
     wait_until(|| {
         let check =
             swarm.build_request(0, "POST /v1/stop-check").with_body(r#"{"nodes":["node-1"]}"#);
         check.send().expect_json()["lagging_cell_count"] == 0
     });
+}
+
+/// Returns five nodes that each stored every counter, after `damage` to the last `damaged_count`.
+async fn start_damaged_swarm(damaged_count: usize, damage: fn(&NodeProcess)) -> Swarm {
+    let mut swarm = Swarm::start_with_options(5, |options| options.replica_count = 5).await;
+    swarm.increment_counters(CELL_COUNT);
+    wait_until_first_node_is_current(&swarm);
     let list_members = |swarm: &Swarm| swarm.run_command("members").unwrap()["members"].take();
     let previous_members = list_members(&swarm);
     let damaged_indexes = 5 - damaged_count..5;
@@ -129,4 +138,92 @@ async fn requires_a_declaration_for_nodes_that_are_down_and_reports_total_losses
         &std::fs::read_to_string(swarm.cluster.nodes[3].log_path()).unwrap(),
         "was removed",
     );
+}
+
+/// Starts the nodes that are stopped, and waits until the first node sees all as ready to recover.
+fn start_stopped_nodes(swarm: &mut Swarm) {
+    for node in swarm.cluster.nodes.iter_mut().filter(|node| node.pid().is_none()) {
+        node.start_process().unwrap();
+    }
+    wait_until(|| swarm.run_command("recover").is_ok());
+}
+
+#[tokio::test]
+async fn removes_destroyed_nodes_although_no_cell_is_lost() {
+    let mut swarm = Swarm::start(4).await;
+    swarm.cluster.nodes[3].kill_process();
+    swarm.wait_for_status(3, "down");
+    assert_eq!(list_lost_cells(&swarm, "recover --apply --destroyed node-4"), [] as [Value; 0]);
+    swarm.cluster.nodes[3].start_process().unwrap();
+    wait_until(|| swarm.cluster.nodes[3].poll_exit().is_some_and(|exit| exit.code() == Some(3)));
+}
+
+#[tokio::test]
+async fn recovers_a_value_above_the_size_limit_of_a_peer_call() {
+    let mut swarm = Swarm::start(3).await;
+    swarm.increment_counters(1);
+    wait_until_first_node_is_current(&swarm);
+    swarm.cluster.nodes.iter_mut().for_each(NodeProcess::kill_process);
+    swarm.cluster.nodes[1..].iter().for_each(wipe_disk);
+
+    let cell = "kv/counter-0".parse::<CellName>().unwrap().id();
+    let file_system = OsFileSystem::open(&swarm.cluster.nodes[0].data_directory()).unwrap();
+    let options = StoreOptions { hardware_id: read_hardware_id(), ..StoreOptions::new(1) };
+    let (mut store, recovered) = Store::open(Arc::new(file_system), options).unwrap();
+    let StoredCell::Record(header) = recovered.cells[&cell].clone() else { panic!("no record") };
+    let (mut value, mut builder) =
+        (store.load_value(cell).unwrap().unwrap(), DeltaBuilder::default());
+    builder.set(&mut value, Section::State, b"padding", Some(vec![b'1'; 5 << 20].into()));
+    let (version, delta) = (header.accepted.version + 1, builder.take_delta(&value));
+    let update = RecordUpdate::Accept { ballot: None, version, status: header.status, delta };
+    store.append_record(&LogRecord::Update { cell, update });
+    store.sync_log().unwrap();
+    drop(store);
+
+    start_stopped_nodes(&mut swarm);
+    let cells = list_lost_cells(&swarm, "recover --apply");
+    let lost = cells.iter().find(|lost| lost["cell"] == "kv/counter-0").unwrap();
+    assert_eq!(lost["source"]["version"], version);
+    swarm.assert_counters(1, 1);
+}
+
+#[tokio::test]
+async fn writes_revocations_back_to_token_cells_that_restart_from_a_stale_replica() {
+    let mut swarm = Swarm::start(3).await;
+    let tokens = Vec::from_iter((0..4).map(|_| swarm.create_token("--scope read")));
+    wait_until_first_node_is_current(&swarm);
+    swarm.cluster.nodes[0].kill_process();
+    let url = swarm.cluster.nodes[1].url();
+    for (id, _) in &tokens {
+        swarm.run_command(&format!("token revoke {id} --url {url}")).unwrap();
+    }
+    // Only the cached catalog files of the last two nodes keep the revocations.
+    for node in &mut swarm.cluster.nodes[1..] {
+        node.kill_process();
+        let paths =
+            std::fs::read_dir(node.data_directory()).unwrap().map(|entry| entry.unwrap().path());
+        paths
+            .filter(|path| path.extension().is_none_or(|extension| extension != "dat"))
+            .for_each(|path| std::fs::remove_file(path).unwrap());
+    }
+    start_stopped_nodes(&mut swarm);
+    swarm.run_command("recover --apply").unwrap();
+
+    // Without any cached copy, the nodes read the tokens from the recovered cells.
+    swarm.cluster.nodes.iter_mut().for_each(NodeProcess::kill_process);
+    for node in &swarm.cluster.nodes {
+        let paths =
+            std::fs::read_dir(node.data_directory()).unwrap().map(|entry| entry.unwrap().path());
+        paths
+            .filter(|path| path.file_name().unwrap().to_string_lossy().starts_with("tokens-"))
+            .for_each(|path| std::fs::remove_file(path).unwrap());
+    }
+    start_stopped_nodes(&mut swarm);
+    for (_, token) in &tokens {
+        swarm
+            .build_request(0, "GET /v1/members")
+            .with_token(token)
+            .send()
+            .expect_error(401, "unauthorized");
+    }
 }

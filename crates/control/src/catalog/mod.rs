@@ -31,6 +31,7 @@ impl Control {
     pub(crate) fn start_catalog_services(self: &Arc<Self>) {
         self.register_service(Self::handle_catalog_announcement);
         self.register_service(Self::handle_catalog_fetch);
+        self.register_service(Self::handle_shard_revision_query);
         tokio::spawn(self.clone().serve_refresh_requests());
         tokio::spawn(self.clone().follow_gossiped_revision());
         tokio::spawn(self.clone().follow_listed_revisions());

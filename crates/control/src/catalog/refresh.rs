@@ -9,7 +9,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellswarm_types::{CellError, Priority, ReplicaId};
+use cellswarm_membership::Member;
+use cellswarm_types::{CellError, ErrorCode, Priority, ReplicaId};
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify, watch};
@@ -53,6 +54,15 @@ pub(super) struct FetchCatalog {
 impl PeerService for FetchCatalog {
     const ID: ServiceId = ServiceId::FetchCatalog;
     type Reply = Option<CatalogEntries>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct QueryShardRevisions;
+
+impl PeerService for QueryShardRevisions {
+    const ID: ServiceId = ServiceId::QueryShardRevisions;
+    /// The revisions of the member's copies, in the order of [`Shard::list_all`].
+    type Reply = Vec<u64>;
 }
 
 impl Control {
@@ -143,7 +153,7 @@ impl Control {
         Ok(self.get_catalog())
     }
 
-    /// Adopts a peer's copy of at least `min_revision`, or else the cell's current entries.
+    /// Adopts a copy of at least `min_revision`, from a peer or else from the cell.
     pub(super) async fn fetch_shard(
         &self,
         shard: Shard,
@@ -159,6 +169,12 @@ impl Control {
             let Some(peer) = peers.pop() else {
                 let (entries, _) =
                     self.read_catalog_cell(shard, "", Deadline::after(READ_TIMEOUT)).await?;
+                if entries.get_revision() < min_revision {
+                    return Err(ErrorCode::Unavailable.with_message(format!(
+                        "{} lacks revision {min_revision}; complete `cellswarm recover --apply`",
+                        shard.get_cell()
+                    )));
+                }
                 self.adopt_shard(shard, entries);
                 break;
             };
@@ -171,6 +187,34 @@ impl Control {
             }
         }
         Ok(())
+    }
+
+    /// Adopts the newest copy of each shard that any of `members` has. Fails unless all answer.
+    pub(crate) async fn adopt_newest_shards(
+        &self,
+        members: &[Member],
+        deadline: Deadline,
+    ) -> Result<(), CellError> {
+        for (peer, revisions) in self.call_members(members, &QueryShardRevisions, deadline).await? {
+            for (shard, min_revision) in Shard::list_all().zip(revisions) {
+                if self.get_catalog().get_shard(shard).get_revision() < min_revision {
+                    let request = FetchCatalog { shard, min_revision };
+                    let entries =
+                        self.call_service(peer, &request, Priority::Live, deadline).await?;
+                    entries.into_iter().for_each(|entries| self.adopt_shard(shard, entries));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn handle_shard_revision_query(
+        self: Arc<Self>,
+        _caller: ReplicaId,
+        _request: QueryShardRevisions,
+    ) -> Result<Vec<u64>, CellError> {
+        let catalog = self.get_catalog();
+        Ok(Shard::list_all().map(|shard| catalog.get_shard(shard).get_revision()).collect())
     }
 
     pub(super) async fn handle_catalog_fetch(

@@ -107,17 +107,28 @@ impl Control {
         let lock = self.catalog.commit_locks[shard].lock();
         let _guard = deadline.run("waiting for another catalog update", lock).await?;
         loop {
-            let catalog = self.get_catalog();
-            let cached = catalog.get_shard(shard);
+            let known_revision = match shard {
+                Shard::Main => *self.node.watch_catalog_version().borrow(),
+                Shard::Tokens(_) => self.get_catalog().get_listed_revision(shard),
+            };
+            let mut catalog = self.get_catalog();
             let (stored, version) = self.read_catalog_cell(shard, "", deadline).await?;
             // Only `recover` can leave the cell behind a copy. This write then restores the loss.
+            let is_behind = stored.get_revision() < known_revision;
+            if is_behind {
+                let mut members = Vec::clone(&self.get_members());
+                members.retain(Member::is_alive);
+                self.adopt_newest_shards(&members, deadline).await?;
+                catalog = self.get_catalog();
+            }
+            let cached = catalog.get_shard(shard);
             let base = if cached.get_revision() > stored.get_revision() { cached } else { &stored };
             let base_revision = base.get_revision();
             let mut edited = base.clone();
             let value = edit(&mut edited)?;
-            if edited != stored {
+            if edited != stored || is_behind {
                 // The version includes the generation, so no revision is reused after `recover`.
-                edited.insert(REVISION_KEY, &(version.max(base_revision) + 1));
+                edited.insert(REVISION_KEY, &(version.max(base_revision).max(known_revision) + 1));
                 match self.swap_catalog_cell(shard, &stored, &edited, deadline).await {
                     Err(error) if error.code == ErrorCode::Conflict => continue,
                     result => result?,

@@ -17,7 +17,8 @@ use super::participant::{
     FreezeCells, InstallCell, QueryGeneration, Run, SurveyShard, compute_member_digest,
 };
 use super::survey::Survey;
-use crate::members::create_unknown_member_error;
+use crate::catalog::Shard;
+use crate::members::{RemoveReplicas, create_unknown_member_error};
 use crate::{Control, Deadline};
 
 const MAX_CONCURRENT_INSTALLATIONS: usize = 16;
@@ -89,14 +90,20 @@ impl Control {
             page.next += 1;
         }
         if request.apply {
-            self.rewrite_system_cells(deadline).await?;
+            coordinator.remove_destroyed_members().await?;
+            self.rewrite_system_cells(&coordinator.survivors, deadline).await?;
         }
         Ok(())
     }
 
     /// Restores what the catalog and module cells have lost from the copies that every node keeps.
-    async fn rewrite_system_cells(&self, deadline: Deadline) -> Result<(), CellError> {
-        self.update_catalog(deadline, |_| Ok(())).await?;
+    async fn rewrite_system_cells(
+        &self,
+        survivors: &[Member],
+        deadline: Deadline,
+    ) -> Result<(), CellError> {
+        self.adopt_newest_shards(survivors, deadline).await?;
+        self.update_shards(&Vec::from_iter(Shard::list_all()), deadline, |_, _| Ok(())).await?;
         for deployment in self.get_catalog().types.values() {
             self.store_module(self.load_module(deployment).await?, deadline).await?;
         }
@@ -159,6 +166,7 @@ impl<'a> Coordinator<'a> {
             for (name, config) in list_directory_entries(&value) {
                 let cell = survey.entry(name.id()).or_default();
                 cell.name.get_or_insert(name);
+                cell.is_in_directory = true;
                 cell.add_config(config);
             }
         }
@@ -168,6 +176,15 @@ impl<'a> Coordinator<'a> {
     fn list_lost_cells(&self, survey: &Survey) -> Vec<CellName> {
         let lost_cells = survey.values().filter(|cell| cell.is_lost(&self.survivor_ids));
         lost_cells.filter_map(|cell| cell.name.clone()).collect()
+    }
+
+    async fn remove_destroyed_members(&self) -> Result<(), CellError> {
+        if self.destroyed.is_empty() {
+            return Ok(());
+        }
+        self.control.list_remaining_members(&self.destroyed)?;
+        let request = RemoveReplicas(self.destroyed.clone());
+        self.control.call_members(&self.survivors, &request, self.deadline).await.map(drop)
     }
 
     async fn start_run(&self) -> Result<(Run, Placement), CellError> {
@@ -206,6 +223,7 @@ impl<'a> Coordinator<'a> {
     ) -> Result<(), CellError> {
         let build_request = |name: &CellName| {
             let listed_cells = survey.values().take_while(|_| name.is_directory());
+            let listed_cells = listed_cells.filter(|cell| !cell.is_in_directory);
             let entries =
                 listed_cells.filter_map(|cell| cell.name.clone().zip(cell.config.clone()));
             let members = if name.is_directory() {

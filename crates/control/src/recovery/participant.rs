@@ -14,10 +14,13 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::RwLockReadGuard;
 
 use super::survey::CopyLocation;
+use crate::digest::{Digest, compute_digest};
 use crate::peer_service::convert_decode_error;
 use crate::{Control, Deadline, PeerService, ServiceId};
 
 const GENERATION_FILE_NAME: &str = "generation";
+/// A value can exceed the size limit of a peer call.
+const COPY_CHUNK_BYTES: usize = 2 << 20;
 const INSTALLATION_TIMEOUT: Duration = Duration::from_secs(25);
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,10 +68,24 @@ impl PeerService for FreezeCells {
     type Reply = ();
 }
 
-impl PeerService for CopyLocation {
+#[derive(Serialize, Deserialize)]
+pub(super) struct FetchCopy {
+    location: CopyLocation,
+    offset: usize,
+}
+
+/// A part of an encoded value.
+#[derive(Serialize, Deserialize)]
+pub(super) struct CopyChunk {
+    bytes: Bytes,
+    is_last: bool,
+    /// Of the whole value, which can change between two chunks unless its record is frozen.
+    digest: Digest,
+}
+
+impl PeerService for FetchCopy {
     const ID: ServiceId = ServiceId::FetchCopy;
-    /// The encoded value.
-    type Reply = Bytes;
+    type Reply = CopyChunk;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -77,7 +94,7 @@ pub(super) struct InstallCell {
     pub name: CellName,
     pub config: Config,
     pub source: Option<CopyLocation>,
-    /// For a directory cell: the cells that it must list.
+    /// For a directory cell: the cells that it must list, and that `source` lacks.
     pub directory_entries: Vec<(CellName, Config)>,
 }
 
@@ -116,9 +133,20 @@ impl Control {
         location: CopyLocation,
         deadline: Deadline,
     ) -> Result<Value, CellError> {
-        let encoded_value =
-            self.call_service(location.holder, &location, Priority::Live, deadline).await?;
-        Value::decode(&encoded_value).map_err(convert_decode_error)
+        let (mut encoded_value, mut first_digest) = (Vec::new(), None);
+        loop {
+            let request = FetchCopy { location, offset: encoded_value.len() };
+            let chunk =
+                self.call_service(location.holder, &request, Priority::Live, deadline).await?;
+            if *first_digest.get_or_insert(chunk.digest) != chunk.digest {
+                let message = format!("cell {} changed while it was read; retry", location.cell);
+                return Err(ErrorCode::Unavailable.with_message(message));
+            }
+            encoded_value.extend_from_slice(&chunk.bytes);
+            if chunk.is_last {
+                return Value::decode(&encoded_value).map_err(convert_decode_error);
+            }
+        }
     }
 
     /// Refuses a coordinator with another member table, which could treat a live voter as lost.
@@ -132,6 +160,10 @@ impl Control {
         {
             return Err(ErrorCode::Unavailable
                 .with_message("the member tables have not converged yet; retry"));
+        }
+        if !self.node.is_disk_verified().await? {
+            return Err(ErrorCode::Unavailable
+                .with_message("the node has not finished its rollback check yet; retry"));
         }
         let directory_count = self.get_genesis()?.directory_count;
         let directory = CellName::new_directory(request.directory_index).id();
@@ -196,8 +228,8 @@ impl Control {
     pub(super) async fn handle_copy_fetch(
         self: Arc<Self>,
         _caller: ReplicaId,
-        location: CopyLocation,
-    ) -> Result<Bytes, CellError> {
+        FetchCopy { location, offset }: FetchCopy,
+    ) -> Result<CopyChunk, CellError> {
         let value = match location.retired_store_index {
             Some(store_index) => {
                 let records = self.recovery.retired_records.load_records(&self.node).await?;
@@ -205,7 +237,10 @@ impl Control {
             }
             None => self.node.load_value(location.cell).await?,
         };
-        Ok(value.encode())
+        let encoded = value.encode();
+        let end = encoded.len().min(offset.saturating_add(COPY_CHUNK_BYTES));
+        let (is_last, digest) = (end == encoded.len(), compute_digest(&encoded));
+        Ok(CopyChunk { bytes: encoded.slice(offset.min(end)..end), is_last, digest })
     }
 
     /// Returns once the cell has a host. Its activation copies the record to the other voters.

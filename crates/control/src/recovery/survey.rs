@@ -29,6 +29,8 @@ pub(super) struct CellSurvey {
     pub name: Option<CellName>,
     /// The latest config that is known to have been committed.
     pub config: Option<Config>,
+    /// True if the latest copy of the directory cell lists it.
+    pub is_in_directory: bool,
     copies: Vec<(CopyLocation, RecordHeader)>,
 }
 

@@ -2,18 +2,47 @@
 //!
 //! Each cell is counted by the first live member of its config, so the counts of all nodes add up.
 //! The sum is approximate for the moment in which gossip spreads a failure or a cell moves.
+//! The collecting node adds the cells that have no live replica.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cellswarm_api::{CellCounts, FailureScenario};
 use cellswarm_membership::{Member, Profile, normalize_label};
 use cellswarm_types::{CellError, ErrorCode, RecordHeader, ReplicaId};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
 
 use super::is_live_member;
-use crate::{Control, PeerService, ServiceId};
+use crate::{Control, Deadline, PeerService, ServiceId};
 
 const MAX_EXAMPLES: usize = 10;
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(120);
+/// A longer search continues in the background, and the counts are partial until it has ended.
+const MAX_SEARCH_WAIT: Duration = Duration::from_millis(1500);
+/// A search that has failed or found cells is repeated after this multiple of its duration.
+const SEARCH_PAUSE_FACTOR: u32 = 4;
+
+/// The latest search for cells without a live replica.
+pub(super) struct MissingCellSearch {
+    live: Vec<ReplicaId>,
+    /// The counts, and the time from which they are outdated even if `live` is not.
+    result: watch::Receiver<Option<(CellCounts, Option<Instant>)>>,
+}
+
+/// False if too few replica IDs are absent to form a config, or placement avoids that config.
+fn may_lack_replica_set(members: &[Member], replica_count: usize) -> bool {
+    let get_domain = |member: &Member| member.profile.power.as_deref().map(normalize_label);
+    let (live, absent): (Vec<_>, Vec<_>) =
+        members.iter().partition(|member| is_live_member(member));
+    let retired =
+        members.iter().flat_map(|member| member.retired_replicas.iter().map(move |_| member));
+    let domains: Vec<_> = absent.into_iter().chain(retired).map(get_domain).collect();
+    domains.len() >= replica_count
+        && (live.len() < replica_count
+            || domains.iter().any(|domain| domain.is_none() || *domain != domains[0]))
+}
 
 impl PeerService for FailureScenario {
     const ID: ServiceId = ServiceId::CountCells;
@@ -21,6 +50,60 @@ impl PeerService for FailureScenario {
 }
 
 impl Control {
+    /// Counts the cells that have no live replica.
+    pub(super) async fn count_missing_cells(self: &Arc<Self>) -> CellCounts {
+        let mut members = Vec::clone(&self.get_members());
+        let replica_count = self.get_genesis().map_or(usize::MAX, |genesis| genesis.replica_count);
+        if !may_lack_replica_set(&members, replica_count) {
+            return CellCounts::default();
+        }
+        members.retain(is_live_member);
+        let live: Vec<_> = members.iter().map(|member| member.profile.replica).collect();
+        let mut latest_search = self.status.missing_cells.lock().await;
+        latest_search.take_if(|search| {
+            search.result.borrow().as_ref().is_some_and(|(_, expiry)| {
+                search.live != live || expiry.is_some_and(|expiry| expiry <= Instant::now())
+            })
+        });
+        let search = latest_search.get_or_insert_with(|| MissingCellSearch {
+            live: live.clone(),
+            result: self.clone().start_missing_cell_search(members),
+        });
+        let (is_current, mut result) = (search.live == live, search.result.clone());
+        drop(latest_search);
+        _ = timeout(MAX_SEARCH_WAIT, result.wait_for(Option::is_some)).await;
+        let counts = result.borrow().clone().filter(|_| is_current).map(|(counts, _)| counts);
+        counts.unwrap_or(CellCounts { is_partial: true, ..CellCounts::default() })
+    }
+
+    fn start_missing_cell_search(
+        self: Arc<Self>,
+        live_members: Vec<Member>,
+    ) -> watch::Receiver<Option<(CellCounts, Option<Instant>)>> {
+        let (sender, receiver) = watch::channel(None);
+        tokio::spawn(async move {
+            let start_time = Instant::now();
+            let result =
+                self.find_missing_cells(&live_members, Deadline::after(SEARCH_TIMEOUT)).await;
+            let mut counts = CellCounts { is_partial: result.is_err(), ..CellCounts::default() };
+            for name in result.into_iter().flat_map(|missing| missing.names) {
+                let cell = CellCounts {
+                    total: 1,
+                    system: name.is_system().into(),
+                    unavailable: 1,
+                    unavailable_examples: vec![name.to_string()],
+                    is_partial: name.is_directory(),
+                    ..CellCounts::default()
+                };
+                counts = merge_counts(counts, cell);
+            }
+            let expiry = Instant::now() + start_time.elapsed() * SEARCH_PAUSE_FACTOR;
+            let expiry = (counts != CellCounts::default()).then_some(expiry);
+            sender.send_replace(Some((counts, expiry)));
+        });
+        receiver
+    }
+
     pub(super) async fn handle_failure_scenario(
         self: Arc<Self>,
         _caller: ReplicaId,
@@ -76,6 +159,7 @@ pub(super) fn merge_counts(left: CellCounts, right: CellCounts) -> CellCounts {
         degraded: left.degraded + right.degraded,
         at_risk: left.at_risk + right.at_risk,
         unavailable: left.unavailable + right.unavailable,
+        is_partial: left.is_partial || right.is_partial,
         at_risk_examples: merge_examples(left.at_risk_examples, right.at_risk_examples),
         unavailable_examples: merge_examples(left.unavailable_examples, right.unavailable_examples),
     }

@@ -5,6 +5,7 @@
 
 mod cell_counts;
 mod diagnosis;
+mod missing_cells;
 mod report;
 
 use std::collections::BTreeMap;
@@ -32,23 +33,30 @@ pub(crate) struct StatusCache {
     /// The last status, with the time at which it expires.
     swarm: Mutex<Option<(Instant, SwarmStatus)>>,
     local: Mutex<Option<(Sample, NodeReport)>>,
+    missing_cells: Mutex<Option<cell_counts::MissingCellSearch>>,
 }
 
 impl Control {
     pub(crate) fn start_status_services(self: &Arc<Self>) {
         self.register_service(Self::handle_report_request);
         self.register_service(Self::handle_failure_scenario);
+        self.register_service(Self::handle_held_cell_query);
+        self.register_service(Self::handle_unheld_cell_search);
+        self.register_service(Self::handle_stored_cell_query);
     }
 
-    pub async fn get_swarm_status(&self) -> SwarmStatus {
+    pub async fn get_swarm_status(self: &Arc<Self>) -> SwarmStatus {
         let mut cache = self.status.swarm.lock().await;
         if let Some((_, status)) = cache.as_ref().filter(|(expiry, _)| Instant::now() < *expiry) {
             return status.clone();
         }
-        let reports = self.query_live_members(&ReportRequest).await;
+        let (reports, mut missing_cells) =
+            tokio::join!(self.query_live_members(&ReportRequest), self.count_missing_cells());
+        missing_cells.is_partial |= self.find_missing_member(&reports).is_some();
         let replica_count =
             self.node.watch_genesis().borrow().as_ref().map_or(0, |genesis| genesis.replica_count);
         let mut status = build_status(&self.get_members(), replica_count, reports);
+        status.cells = cell_counts::merge_counts(missing_cells, status.cells);
         status.floating_addresses = self.describe_floating_addresses(&status.nodes);
         status.time = self.get_time_status().await.unwrap_or_default();
         status.findings = diagnosis::diagnose_swarm(&status);
@@ -61,7 +69,7 @@ impl Control {
 
     /// Counts the cells as they would be after `scenario`, from their actual configs.
     pub async fn predict_failure(
-        &self,
+        self: &Arc<Self>,
         scenario: &FailureScenario,
     ) -> Result<CellCounts, CellError> {
         cell_counts::validate_scenario(scenario, &self.get_members())?;
@@ -70,7 +78,7 @@ impl Control {
             return Err(ErrorCode::Unavailable
                 .with_message(format!("node {name} did not report its cells; retry")));
         }
-        Ok(replies.into_values().fold(CellCounts::default(), cell_counts::merge_counts))
+        Ok(replies.into_values().fold(self.count_missing_cells().await, cell_counts::merge_counts))
     }
 
     /// Returns the name of a live member that has no reply in `replies`.

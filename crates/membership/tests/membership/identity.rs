@@ -77,6 +77,32 @@ fn replaced_node_fails_when_it_returns() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the replaced node took its name back")]
+fn known_issue_replaced_node_takes_the_name_of_its_stopped_successor() {
+    let mut network = Network::new_converged(10, 2);
+    network.kill_node(3);
+    let replacement_index = network.add_node("node-3");
+    network.wait_for_status(10 * SECOND, replacement_index, PeerStatus::Stable);
+    let successor = network.get_replica(replacement_index);
+    network.kill_node(replacement_index);
+    network.start_node(3);
+    network.run_for(10 * SECOND);
+    let holder = network.get_view(0).get_member_by_name("node-3").unwrap().profile.replica;
+    assert_eq!(holder, successor, "known issue: the replaced node took its name back");
+}
+
+#[test]
+#[should_panic(expected = "known issue: two running nodes have one name")]
+fn known_issue_duplicate_name_is_accepted_while_its_holder_is_cut_off() {
+    let mut network = Network::new_converged(10, 2);
+    network.is_link_up = |from, to| from != 3 && to != 3;
+    let duplicate_index = network.add_node("node-3");
+    network.run_for(10 * SECOND);
+    let has_failed = network.get_view(duplicate_index).get_fatal_error().is_some();
+    assert!(has_failed, "known issue: two running nodes have one name");
+}
+
+#[test]
 fn tables_stay_bounded_through_1000_restarts_with_new_addresses() {
     let mut network = Network::new_converged(7, 3);
     for restart_index in 0..1000 {

@@ -71,6 +71,16 @@ fn evicts_after_the_grace_period_and_readmits() {
 }
 
 #[test]
+fn evicts_a_lost_majority_after_six_grace_periods() {
+    let mut network = Network::new_converged(14, 4);
+    (6..14).for_each(|index| network.kill_node(index));
+    network.assert_invariant(6 * GRACE_PERIOD, has_placement_size(14));
+    network.wait_until(10 * SECOND, has_placement_size(6));
+    (6..14).for_each(|index| network.start_node(index));
+    network.wait_until(5 * SECOND, has_placement_size(14));
+}
+
+#[test]
 fn evicted_member_completes_a_target_that_would_be_short() {
     let mut network = Network::new_converged(5, 5);
     network.kill_node(3);

@@ -70,7 +70,7 @@ impl EventLoop {
     fn start_file_write(&self, file: StateFile, content: Vec<u8>) {
         let (files, sender) = (self.shared.files.clone(), self.completion_sender.clone());
         tokio::task::spawn_blocking(move || {
-            let result = files.write_file(file.get_name(), &content);
+            let result = file.write_content(&files, &content);
             // `files` holds the directory lock, which must be free once a shutdown has completed.
             drop(files);
             send_job(&sender, move |runtime| runtime.handle_file_written(file, result));

@@ -65,6 +65,24 @@ fn report_of_a_checkpoint_repairs_a_host_and_a_follower() {
     }
 }
 
+#[test]
+fn replica_is_repaired_if_a_delta_that_arrived_during_its_load_does_not_apply() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.run_for(50);
+    cluster.restart_node(3);
+    let TestNode { protocol, environment, .. } = &mut cluster.nodes[3];
+    assert!(protocol.load_value(environment, create_call(CELL, "get", "").cell.id()).is_none());
+    let (cell, load_id, value) = environment.loads.pop().unwrap();
+    cluster.call(0, "append_quietly", TEXT).unwrap();
+    cluster.run_for(50);
+
+    let mut value = value.unwrap();
+    value[Section::State].set(b"other", Some("entry".into()));
+    let TestNode { protocol, environment, .. } = &mut cluster.nodes[3];
+    protocol.handle_loaded_value(environment, cell, load_id, Ok(value));
+    assert_repaired(&mut cluster, 3);
+}
+
 /// Node 1 is the only running replica that has accepted the last write.
 #[cfg(debug_assertions)]
 #[test]

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellswarm_membership::Genesis;
-use cellswarm_protocol::Protocol;
+use cellswarm_protocol::{Environment, Protocol};
 use cellswarm_types::{
     CellError, CellId, Engine, ErrorCode, Priority, ReplicaId, StoredCell, Timestamp,
 };
@@ -36,6 +36,7 @@ pub(super) struct GenesisState {
     hot_ingress_count: u32,
     next_request_time: Timestamp,
     transfer_peers: Vec<ReplicaId>,
+    has_created_directory_cells: bool,
 }
 
 impl GenesisState {
@@ -104,16 +105,28 @@ impl<E: Engine> Runtime<E> {
         settings.value_cache_bytes = self.genesis.value_cache_bytes;
         settings.max_inbox_bytes = self.genesis.max_inbox_bytes;
         settings.hot_ingress_count = self.genesis.hot_ingress_count;
-        let mut protocol = Protocol::new(settings, std::mem::take(&mut self.genesis.stored_cells));
-        for (name, config) in genesis.derive_directory_configs() {
-            if config.contains(context.replica) {
-                protocol.create_initial_cell(context, name, config);
-            }
-        }
+        let protocol = Protocol::new(settings, std::mem::take(&mut self.genesis.stored_cells));
         context.events.push_back(Event::Initialized(genesis.clone()));
         self.protocol = Some(protocol);
         self.genesis.record = Some(genesis);
+        self.create_directory_cells();
         self.schedule_observations();
+    }
+
+    /// Acts once per start, when the protocol first accepts records.
+    pub(super) fn create_directory_cells(&mut self) {
+        let (context, state) = (&mut self.context, &mut self.genesis);
+        if let Some((protocol, genesis)) = self.protocol.as_mut().zip(state.record.as_ref())
+            && !state.has_created_directory_cells
+            && context.is_disk_healthy()
+        {
+            state.has_created_directory_cells = true;
+            for (name, config) in genesis.derive_directory_configs() {
+                if config.contains(context.replica) {
+                    protocol.create_initial_cell(context, name, config);
+                }
+            }
+        }
     }
 
     /// Does nothing before the protocol has started.

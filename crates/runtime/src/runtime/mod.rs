@@ -1,12 +1,13 @@
 //! The public interface of the state machine. `receive` dispatches datagrams, `gossip` drives
 //! membership, `genesis` starts the protocol, `time` drives the clocks, and `persistence` schedules
-//! the named files.
+//! the named files. `rollback_check` decides when a restarted node may vote.
 
 mod genesis;
 mod gossip;
 mod persistence;
 mod receive;
 mod recovery;
+mod rollback_check;
 mod subscriptions;
 mod time;
 
@@ -19,7 +20,7 @@ use cellswarm_membership::{Membership, ProfileError};
 use cellswarm_protocol::{
     Environment, OfferedCall, OverloadPolicy, Protocol, ReplicaSummary, Screening,
 };
-use cellswarm_storage::{Command, StorageEvent};
+use cellswarm_storage::{Command, Origin, StorageEvent};
 use cellswarm_transport::{SwarmKey, Transport};
 use cellswarm_types::{CellError, Engine, Request, RunOutcome, Timestamp};
 use rand::rngs::StdRng;
@@ -36,6 +37,7 @@ use crate::{CallId, Event, IncomingCall, PeerCall, Settings, Statistics, StopRea
 use genesis::GenesisState;
 use gossip::GossipState;
 use persistence::FileSchedule;
+use rollback_check::RollbackCheck;
 
 /// One boot of one node. The driver owns the socket, the store and the clock, and repeats:
 ///
@@ -51,6 +53,7 @@ pub struct Runtime<E> {
     genesis: GenesisState,
     gossip: GossipState,
     files: FileSchedule,
+    rollback_check: RollbackCheck,
     rng: StdRng,
     /// Excludes the transport, whose timers also change in `poll_transmit`.
     next_timeout: Timestamp,
@@ -65,7 +68,8 @@ impl<E: Engine> Runtime<E> {
         engine: E,
         seed: [u8; 32],
     ) -> Result<Self, ProfileError> {
-        let StoredState { recovered, genesis, members, observations, clock } = stored;
+        let StoredState { recovered, genesis, members, observations, evidence, clock } = stored;
+        let files = FileSchedule::new(evidence.sequence);
         let Settings {
             profile,
             key,
@@ -92,7 +96,9 @@ impl<E: Engine> Runtime<E> {
                 synced_position: recovered.position,
                 swarm_id: observations.swarm_id,
                 is_initialized: false,
-                witnesses: WitnessTable::new(observations.peers),
+                witnesses: WitnessTable::new(observations.peers, evidence),
+                // A new replica ID has no votes to forget.
+                is_disk_verified: recovered.origin != Origin::Existing,
                 stop_reason: None,
             },
             engine,
@@ -114,11 +120,12 @@ impl<E: Engine> Runtime<E> {
                 hot_ingress_count,
             ),
             gossip: GossipState::default(),
-            files: FileSchedule::default(),
+            files,
+            rollback_check: RollbackCheck::default(),
             rng,
             next_timeout: now,
         };
-        runtime.context.transport.set_watermark(recovered.position);
+        runtime.context.publish_watermark();
         if let Some(genesis) = genesis {
             runtime.start_protocol(genesis.into());
         }
@@ -175,7 +182,7 @@ impl<E: Engine> Runtime<E> {
                 context.disk.handle_sync(context.local.now, position);
                 context.local.synced_position = position;
                 // The packet that carries a vote also carries the position of the vote's record.
-                context.transport.set_watermark(position);
+                context.publish_watermark();
                 if let Some(protocol) = &mut self.protocol {
                     protocol.handle_sync(context, position);
                 }
@@ -222,12 +229,15 @@ impl<E: Engine> Runtime<E> {
     /// Runs the timers that are due, and sends the proposals of the batch.
     pub fn finish_batch(&mut self) {
         self.context.transport.handle_timeout(self.context.local.now);
+        let evidence_time = self.advance_rollback_check();
+        self.create_directory_cells();
         let protocol_time =
             self.protocol.as_mut().map(|protocol| protocol.advance(&mut self.context));
         let call_time = self.calls.advance(&mut self.context);
         let gossip_time = self.advance_gossip();
         let times = [protocol_time, call_time, self.advance_clock(), self.advance_files()];
-        self.next_timeout = times.into_iter().flatten().fold(gossip_time, Timestamp::min);
+        self.next_timeout =
+            times.into_iter().flatten().fold(gossip_time.min(evidence_time), Timestamp::min);
     }
 
     /// The driver removes commands from this list, and passes them to the store in order.
@@ -257,6 +267,11 @@ impl<E: Engine> Runtime<E> {
     pub fn get_next_timeout(&self) -> Timestamp {
         let transport_timeout = self.context.transport.get_next_timeout();
         transport_timeout.map_or(self.next_timeout, |timeout| timeout.min(self.next_timeout))
+    }
+
+    /// False from a start until the node's witnesses have answered or timed out.
+    pub fn is_disk_verified(&self) -> bool {
+        self.context.local.is_disk_verified
     }
 
     pub fn get_membership(&self) -> &Membership {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cellswarm_storage::StorageResult;
-use cellswarm_types::{Engine, Timestamp, codec};
+use cellswarm_types::{Engine, RateBucket, Timestamp, codec};
 use rand::RngExt;
 
 use super::Runtime;
@@ -21,6 +21,11 @@ const MIN_OBSERVATIONS_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_OBSERVATIONS_INTERVAL: Duration = Duration::from_secs(30);
 /// The calendar's lease allows this long for the write that renews it.
 const MAX_WRITE_DURATION: Duration = Duration::from_secs(3);
+/// Limits the wear of evidence writes to one page a second, after a burst.
+const EVIDENCE_INTERVAL_PER_PAGE: Duration = Duration::from_secs(1);
+const MAX_EVIDENCE_DEBT: Duration = Duration::from_secs(8);
+const MIN_EVIDENCE_INTERVAL: Duration = Duration::from_millis(100);
+const PAGE_BYTES: usize = 4096;
 /// Peers that are not members are forgotten once there are more than this many.
 const MAX_FORMER_PEER_COUNT: usize = 64;
 
@@ -34,9 +39,29 @@ struct FileState {
 pub(super) struct FileSchedule {
     files: [FileState; StateFile::ALL.len()],
     scheduled_snapshot_version: Option<u64>,
+    /// Of the latest durable evidence file.
+    evidence_sequence: u64,
+    evidence_budget: RateBucket,
+    next_evidence_time: Timestamp,
 }
 
 impl FileSchedule {
+    pub fn new(evidence_sequence: u64) -> Self {
+        Self { evidence_sequence, ..Self::default() }
+    }
+
+    /// Returns the evidence file that does not hold the latest durable content.
+    fn get_next_evidence_file(&self) -> StateFile {
+        StateFile::EVIDENCE[(self.evidence_sequence + 1) as usize % StateFile::EVIDENCE.len()]
+    }
+
+    fn charge_evidence_write(&mut self, now: Timestamp, byte_count: usize) {
+        let cost = EVIDENCE_INTERVAL_PER_PAGE * byte_count.div_ceil(PAGE_BYTES) as u32;
+        self.evidence_budget.charge_cost(now, cost);
+        let delay = self.evidence_budget.get_debt(now).saturating_sub(MAX_EVIDENCE_DEBT);
+        self.next_evidence_time = now + delay.max(MIN_EVIDENCE_INTERVAL);
+    }
+
     /// Schedules a write of `file` for `time` at the latest.
     pub fn schedule_write(&mut self, file: StateFile, time: Timestamp) {
         let due_time = self.files[file as usize].due_time.get_or_insert(time);
@@ -50,17 +75,24 @@ impl FileSchedule {
 }
 
 impl<E: Engine> Runtime<E> {
-    /// Reports the outcome of an [`Event::WriteFile`]. A failed write is repeated.
+    /// Reports the outcome of an [`Event::WriteFile`]. A failed write is repeated, and the disk is
+    /// unhealthy until it succeeds.
     pub fn handle_file_written(&mut self, file: StateFile, result: StorageResult<()>) {
         self.files.files[file as usize].is_writing = false;
+        let is_retry = self.context.disk.handle_file_write(file, result.as_ref().err());
         match (file, result) {
             (_, Err(error)) => {
-                tracing::debug!(%error, "cannot write a state file");
+                if !is_retry {
+                    tracing::error!(%error, "cannot write a state file");
+                }
                 self.files.schedule_write(file, self.context.local.now + RETRY_INTERVAL);
             }
             (StateFile::Genesis, Ok(())) => self.handle_genesis_written(),
             (StateFile::Observations, Ok(())) => self.context.local.clock.finish_write(),
             (StateFile::Members, Ok(())) => {}
+            (StateFile::FirstEvidence | StateFile::SecondEvidence, Ok(())) => {
+                self.files.evidence_sequence += 1;
+            }
         }
     }
 
@@ -105,9 +137,12 @@ impl<E: Engine> Runtime<E> {
             self.files.scheduled_snapshot_version = snapshot_version;
             self.files.schedule_write(StateFile::Members, write_time);
         }
-        // Until a peer's boot is on disk here, a rollback to before that boot could go unnoticed.
-        if self.context.local.witnesses.take_new_boot() {
-            self.files.schedule_write(StateFile::Observations, write_time);
+        // Until an observation is on disk here, a power loss could hide the rollback that it proves.
+        let evidence_file = self.files.get_next_evidence_file();
+        if !self.files.files[evidence_file as usize].is_writing
+            && self.context.local.witnesses.take_new_evidence()
+        {
+            self.files.schedule_write(evidence_file, self.files.next_evidence_time);
         }
         for file in StateFile::ALL {
             if self.files.get_due_time(file).is_some_and(|due_time| due_time <= now) {
@@ -133,6 +168,12 @@ impl<E: Engine> Runtime<E> {
                     peers: local.witnesses.list_observations(),
                 };
                 codec::encode(&(observations, local.clock.start_write(local.now, lease_duration)))
+            }
+            StateFile::FirstEvidence | StateFile::SecondEvidence => {
+                let (local, sequence) = (&self.context.local, self.files.evidence_sequence + 1);
+                let content = codec::encode(&local.witnesses.create_stored_evidence(sequence));
+                self.files.charge_evidence_write(local.now, content.len());
+                content
             }
         })
     }

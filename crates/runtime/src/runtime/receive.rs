@@ -77,6 +77,8 @@ impl<E: Engine> Runtime<E> {
                     tracing::warn!(%peer, %error, "refused a genesis record");
                 }
             }
+            RuntimeMessage::EvidenceRequest => self.send_evidence(peer),
+            RuntimeMessage::Evidence(observations) => self.handle_evidence(peer, observations),
             RuntimeMessage::Clock(message) => self.handle_clock_message(peer, message),
             RuntimeMessage::Call(message) => {
                 self.calls.handle_message(&mut self.context, peer, message);

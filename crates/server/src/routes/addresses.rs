@@ -16,7 +16,8 @@ pub fn create_router() -> ApiRouter {
 /// Lists the floating addresses, with the node that holds each and its number of connections.
 #[utoipa::path(get, path = paths::ADDRESSES, responses((status = OK, body = AddressList)))]
 async fn list_addresses(caller: Caller) -> ApiResult<Json<AddressList>> {
-    let control = caller.authorize(Scope::Read, None)?;
+    caller.authorize(Scope::Read, None)?;
+    let control = &caller.state.control;
     let status = caller.deadline.run("collecting the status", control.get_swarm_status()).await?;
     Ok(Json(AddressList { addresses: control.describe_floating_addresses(&status.nodes) }))
 }

@@ -45,6 +45,8 @@ async fn check_readiness(State(state): State<Arc<ServerState>>) -> ApiResult<Jso
         )
     } else if control.get_catalog().revision < gossiped_revision.max(1) {
         "this node has not fetched the current tokens and types yet".to_owned()
+    } else if !control.node().is_disk_verified().await? {
+        "this node does not vote until its peers have confirmed that its disk is current".to_owned()
     } else {
         return Ok(Json(json!({"status": "ready"})));
     };

@@ -14,7 +14,8 @@ pub fn create_router() -> ApiRouter {
 /// Returns the nodes, the availability of cells, the traffic, and problems with their remedies.
 #[utoipa::path(get, path = paths::STATUS, responses((status = OK, body = SwarmStatus)))]
 async fn get_status(caller: Caller) -> ApiResult<Json<SwarmStatus>> {
-    let control = caller.authorize(Scope::Read, None)?;
+    caller.authorize(Scope::Read, None)?;
+    let control = &caller.state.control;
     let mut status =
         caller.deadline.run("collecting the status", control.get_swarm_status()).await?;
     hide_other_cells(&caller, &mut status.cells);
@@ -33,7 +34,8 @@ async fn predict_failure(
     caller: Caller,
     JsonBody(scenario): JsonBody<FailureScenario>,
 ) -> ApiResult<Json<CellCounts>> {
-    let control = caller.authorize(Scope::Read, None)?;
+    caller.authorize(Scope::Read, None)?;
+    let control = &caller.state.control;
     let mut cells =
         caller.deadline.run("counting cells", control.predict_failure(&scenario)).await??;
     hide_other_cells(&caller, &mut cells);

@@ -4,6 +4,7 @@ mod inode;
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -52,6 +53,7 @@ struct Disk {
     /// The `operation_count` after which `fault` applies.
     fault_start: u64,
     operation_count: u64,
+    unreadable_range: Option<(SharedInode, Range<u64>)>,
 }
 
 impl Disk {
@@ -140,6 +142,13 @@ impl MemoryFileSystem {
         Ok(())
     }
 
+    /// Makes every read that overlaps `range` of `name` fail, in place of any earlier range.
+    pub fn set_unreadable_range(&self, name: &str, range: Range<u64>) -> io::Result<()> {
+        let mut disk = lock_mutex(&self.0);
+        disk.unreadable_range = Some((disk.get_inode(name)?, range));
+        Ok(())
+    }
+
     /// Removes `name` durably, regardless of the current fault.
     pub fn delete_file(&self, name: &str) {
         let mut disk = lock_mutex(&self.0);
@@ -220,6 +229,12 @@ impl File for MemoryFile {
     }
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        if let Some((inode, range)) = &lock_mutex(&self.disk).unreadable_range
+            && Arc::ptr_eq(inode, &self.inode)
+            && range.start.max(offset) < range.end.min(offset + buffer.len() as u64)
+        {
+            return Err(io::Error::other("injected read failure"));
+        }
         lock_mutex(&self.inode).read_bytes(buffer, offset as usize)
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cellswarm_storage::{FileSystem, MemoryFileSystem, Origin, RetiredStore};
+use cellswarm_storage::{FileSystem, MemoryFileSystem, Origin, RetiredStore, Store, StoreOptions};
 use cellswarm_types::{ReplicaId, StoredCell};
 use rand::{Rng, RngExt};
 
@@ -103,6 +103,82 @@ fn scrub_detects_damage_and_the_next_open_retires() {
     // The second flip restores the bytes, as an intermittent fault would.
     damage_snapshots(&disk);
     assert_eq!(open_store(&disk, 3).unwrap().1.retired_replicas, [replica]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: one damaged log entry retired every replica")]
+fn known_issue_one_damaged_log_entry_retires_every_replica() {
+    let (disk, mut model) = (MemoryFileSystem::default(), Model::new(1));
+    let (mut store, recovered) = Store::open(Arc::new(disk.clone()), StoreOptions::new(1)).unwrap();
+    for _ in 0..50 {
+        store.append_record(&model.generate_record());
+        store.sync_log().unwrap();
+    }
+    store.record_synced_position().unwrap();
+    drop(store);
+    disk.corrupt_file(&find_file(&disk, "log-0"), |content| content[10] ^= 1).unwrap();
+    let replica = open_store(&disk, 2).unwrap().1.replica;
+    assert_eq!(
+        replica, recovered.replica,
+        "known issue: one damaged log entry retired every replica"
+    );
+}
+
+fn find_file(disk: &MemoryFileSystem, pattern: &str) -> String {
+    disk.list_files().unwrap().into_iter().find(|name| name.contains(pattern)).unwrap()
+}
+
+#[test]
+fn unreadable_bytes_in_any_file_change_nothing_or_retire_the_replica_id() {
+    let (original, model, replica) = create_populated_disk(1);
+    for name in original.clone_disk().list_files().unwrap() {
+        let (disk, mut model) = (original.clone_disk(), model.clone());
+        disk.set_unreadable_range(&name, 0..1).unwrap();
+        let first_result = open_store(&disk, 2).map(|(_, recovered)| recovered.replica);
+        assert!(first_result.map_or_else(|error| error.is_unreadable(), |id| id == replica));
+
+        let options =
+            StoreOptions { treats_unreadable_as_corrupt: true, ..StoreOptions::new_small(3) };
+        let (store, recovered) = Store::open(Arc::new(disk.clone()), options).unwrap();
+        if recovered.replica == replica {
+            model.verify_recovery(&store, &recovered);
+        } else {
+            assert!(!name.contains("manifest"), "one manifest copy retired the replica ID");
+            verify_retired_records(&disk, replica, &model);
+        }
+    }
+}
+
+#[test]
+fn bytes_that_stay_unreadable_become_corruption() {
+    let (disk, _, replica) = create_populated_disk(1);
+    let (mut store, _) = open_store(&disk, 2).unwrap();
+    let name = find_file(&disk, "snapshot");
+    for is_permanent in [false, false, true] {
+        disk.set_unreadable_range(&name, 0..1).unwrap();
+        assert!((0..100).try_for_each(|_| store.run_scrub_step()).unwrap_err().is_unreadable());
+        (0..59).for_each(|_| assert!(store.resume().unwrap_err().is_unreadable()));
+        if !is_permanent {
+            disk.set_unreadable_range(&name, 0..0).unwrap();
+            store.resume().unwrap();
+        }
+    }
+    assert!(store.resume().unwrap_err().is_corruption());
+    drop(store);
+    assert_eq!(open_store(&disk, 3).unwrap().1.retired_replicas, [replica]);
+}
+
+#[test]
+fn unreadable_bytes_in_the_read_ahead_change_nothing() {
+    let (disk, mut model, _) = create_populated_disk(1);
+    for name in [find_file(&disk, "log-0"), find_file(&disk, "log-1")] {
+        let disk = disk.clone_disk();
+        disk.corrupt_file(&name, |content| content.resize(32 << 10, 0)).unwrap();
+        disk.set_unreadable_range(&name, 16 << 10..20 << 10).unwrap();
+        let (mut store, recovered) = open_store(&disk, 2).unwrap();
+        model.verify_recovery(&store, &recovered);
+        (0..100).try_for_each(|_| store.run_scrub_step()).unwrap();
+    }
 }
 
 #[test]

@@ -52,3 +52,15 @@ fn lists_removes_and_validates_names() {
         assert!(matches!(files.write_file(name, b""), Err(StorageError::InvalidName { .. })));
     }
 }
+
+#[test]
+fn overwrite_needs_no_free_space_and_follows_the_content_length() {
+    let disk = MemoryFileSystem::default();
+    let files = open_files(&disk);
+    for (length, fault) in [(5000, None), (10, None), (4000, Some(DiskFault::Full))] {
+        disk.set_fault(fault);
+        files.overwrite_file("evidence", &vec![7; length]).unwrap();
+        let content = open_files(&disk.clone_disk()).read_file("evidence").unwrap().unwrap();
+        assert_eq!(content.iter().position(|&byte| byte != 7), Some(length));
+    }
+}

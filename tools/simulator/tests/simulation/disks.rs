@@ -1,6 +1,9 @@
 //! Power loss, and disks that fail or lose data.
 
-use cellswarm_checker::NodeIndex;
+use std::time::Duration;
+
+use cellswarm_checker::{NodeIndex, Operation};
+use cellswarm_runtime::DiskHealth;
 use cellswarm_simulator::{Corruption, Crash, Parameters, Simulation};
 use cellswarm_storage::{DiskFault, MemoryFileSystem};
 
@@ -113,6 +116,127 @@ pub fn replica_with_a_rolled_back_disk_does_not_vote() {
     for has_later_boot in [false, true] {
         check_lost_vote(has_later_boot, Simulation::replace_disk);
     }
+}
+
+/// Seven nodes, of which `holders` and `rolled_back` have a write that `lagging` lack. Those five
+/// are down, and only `witnesses` know that the disk of `rolled_back` has lost the write.
+struct HiddenRollback {
+    simulation: Simulation,
+    holders: [NodeIndex; 2],
+    rolled_back: NodeIndex,
+    lagging: [NodeIndex; 2],
+    witnesses: Vec<NodeIndex>,
+}
+
+impl HiddenRollback {
+    fn new(seed: u64) -> Self {
+        let (mut simulation, members) =
+            start_swarm_with::<5>(Parameters { seed, node_count: 7, ..Parameters::default() });
+        let witnesses = simulation.list_other_nodes(&members);
+        members[3..].iter().for_each(|&node| simulation.crash_node(node, Crash::Kill));
+        simulation.run_for(3 * SECOND);
+        let image = simulation.clone_disk(members[2]);
+        append_element(&mut simulation, members[0], 2);
+        simulation.run_for(2 * SECOND);
+        members[..3].iter().for_each(|&node| simulation.crash_node(node, Crash::PowerLoss));
+        simulation.replace_disk(members[2], image);
+        let [first, second, rolled_back, fourth, fifth] = members;
+        Self {
+            simulation,
+            holders: [first, second],
+            rolled_back,
+            lagging: [fourth, fifth],
+            witnesses,
+        }
+    }
+
+    fn set_witnesses_paused(&mut self, is_paused: bool) {
+        self.witnesses.iter().for_each(|&node| self.simulation.set_paused(node, is_paused));
+    }
+
+    fn start_lagging_replicas(&mut self) {
+        self.lagging.iter().for_each(|&node| self.simulation.start_node(node));
+    }
+
+    /// Starts the rolled-back node, and reads the cell repeatedly for `duration`.
+    fn start_rolled_back_replica(&mut self, duration: Duration) {
+        self.simulation.start_node(self.rolled_back);
+        let end_time = self.simulation.now() + duration;
+        while self.simulation.now() < end_time {
+            send_operation(&mut self.simulation, self.lagging[0], Operation::Get);
+            self.simulation.run_for(SECOND / 4);
+        }
+    }
+
+    fn verify_write_survives(mut self) {
+        self.set_witnesses_paused(false);
+        self.holders.iter().for_each(|&node| self.simulation.start_node(node));
+        self.simulation.run_for(5 * SECOND);
+        assert_eq!(read_list(&mut self.simulation, self.lagging[0]), Some(vec![1, 2]));
+        self.simulation.verify_run();
+    }
+}
+
+#[test]
+fn rolled_back_replica_waits_for_late_witnesses() {
+    for seed in 0..2 {
+        let mut rollback = HiddenRollback::new(seed);
+        rollback.set_witnesses_paused(true);
+        rollback.start_lagging_replicas();
+        rollback.start_rolled_back_replica(2 * SECOND);
+        rollback.verify_write_survives();
+    }
+}
+
+#[test]
+fn relayed_evidence_reveals_a_rollback_while_the_witnesses_are_paused() {
+    for seed in 0..2 {
+        let mut rollback = HiddenRollback::new(seed);
+        rollback.start_lagging_replicas();
+        rollback.simulation.run_for(SECOND);
+        rollback.set_witnesses_paused(true);
+        rollback.start_rolled_back_replica(20 * SECOND);
+        rollback.verify_write_survives();
+    }
+}
+
+#[test]
+fn evidence_of_a_rollback_survives_a_power_loss_of_the_witnesses() {
+    for seed in 0..4 {
+        let mut rollback = HiddenRollback::new(seed);
+        for &node in &rollback.witnesses {
+            rollback.simulation.crash_node(node, Crash::PowerLoss);
+            rollback.simulation.start_node(node);
+        }
+        rollback.start_lagging_replicas();
+        rollback.start_rolled_back_replica(6 * SECOND);
+        rollback.verify_write_survives();
+    }
+}
+
+#[test]
+fn cell_returns_with_three_of_seven_nodes() {
+    let (mut simulation, members) =
+        start_swarm_with::<5>(Parameters { node_count: 7, ..Parameters::default() });
+    (0..7).for_each(|node| simulation.crash_node(node, Crash::PowerLoss));
+    members[..3].iter().for_each(|&node| simulation.start_node(node));
+    require_failover(&mut simulation, members[0], &[get_scripted_cell()]);
+    simulation.verify_run();
+}
+
+#[test]
+fn restart_with_a_full_disk_reports_it_until_space_is_freed() {
+    let (mut simulation, [node, ..]) = start_swarm();
+    simulation.set_message_interval(3600 * SECOND);
+    simulation.run_for(5 * SECOND);
+    simulation.crash_node(node, Crash::Kill);
+    simulation.set_disk_fault(node, Some(DiskFault::Full));
+    simulation.start_node(node);
+    simulation.run_for(3 * SECOND);
+    assert_eq!(simulation.get_statistics(node).disk_health, DiskHealth::Full);
+    simulation.set_disk_fault(node, None);
+    simulation.run_for(3 * SECOND);
+    assert_eq!(simulation.get_statistics(node).disk_health, DiskHealth::Healthy);
 }
 
 #[test]

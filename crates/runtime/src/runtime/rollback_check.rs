@@ -1,0 +1,179 @@
+//! Asks a node's witnesses whether its disk was rolled back, and spreads their evidence.
+//!
+//! The *witnesses* of a node are the members whose replica IDs are nearest to its own. They include
+//! those that probe it. Each node keeps asking its witnesses for their observations, so the evidence
+//! outlives the node that collected it.
+//!
+//! # Invariant
+//!
+//! After a start under an existing replica ID, a node neither votes nor hosts until every witness
+//! has answered or has missed many requests. Otherwise it could form a majority with replicas that
+//! lack its lost writes, before the one peer that knows of them has answered.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use cellswarm_membership::{Liveness, Member, Membership, Mode};
+use cellswarm_types::{Engine, Priority, ReplicaId, Timestamp};
+use rand::seq::IndexedRandom;
+
+use super::Runtime;
+use crate::message::RuntimeMessage;
+use crate::witness::Observation;
+
+/// The observations of this many replicas fit into one datagram.
+const MAX_WITNESS_COUNT: usize = 32;
+const CHECK_ROUND_INTERVAL: Duration = Duration::from_millis(200);
+/// The check counts rounds instead of time, so that a pause of this node does not shorten it.
+/// Their 2.4 s leave time for a takeover within the 5 s of a failover.
+const MAX_ROUND_COUNT: u32 = 12;
+const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct RollbackCheck {
+    answered: BTreeSet<ReplicaId>,
+    /// For each witness that a peer has named. A rolled-back member table can lack some of them.
+    round_limits: BTreeMap<ReplicaId, u32>,
+    round_count: u32,
+    next_round_time: Timestamp,
+}
+
+/// Returns how many rounds to wait for a witness that has `liveness` at a peer. The time for which
+/// that peer has already missed the witness is not waited again.
+fn get_round_limit(liveness: Liveness) -> u32 {
+    match liveness {
+        Liveness::Alive => MAX_ROUND_COUNT,
+        Liveness::Down => 5,
+        Liveness::Unconfirmed | Liveness::Evicted => 1,
+    }
+}
+
+/// Returns the members nearest to `replica` on the ring of replica IDs, evicted ones last.
+fn list_witnesses(membership: &Membership, replica: ReplicaId) -> Vec<&Member> {
+    let mut members: Vec<_> = membership.list_members().collect();
+    members.retain(|member| member.mode != Mode::Removed && member.profile.replica != replica);
+    if members.len() > MAX_WITNESS_COUNT {
+        members.select_nth_unstable_by_key(MAX_WITNESS_COUNT, |member| {
+            let distance = member.profile.replica.0.wrapping_sub(replica.0);
+            (member.liveness == Liveness::Evicted, distance.min(distance.wrapping_neg()))
+        });
+        members.truncate(MAX_WITNESS_COUNT);
+    }
+    members
+}
+
+impl<E: Engine> Runtime<E> {
+    /// Returns the time of the next round of requests.
+    pub(super) fn advance_rollback_check(&mut self) -> Timestamp {
+        let now = self.context.local.now;
+        if now >= self.rollback_check.next_round_time {
+            let (peers, interval) = if self.try_finish_rollback_check() {
+                (Vec::from_iter(self.choose_live_witness()), EXCHANGE_INTERVAL)
+            } else {
+                // A node that starts before its switch must keep waiting.
+                let has_live_peer = !self.context.membership.list_live_peers().is_empty();
+                self.rollback_check.round_count += u32::from(has_live_peer);
+                let witnesses = self.list_silent_witnesses();
+                (witnesses.into_iter().map(|(replica, _)| replica).collect(), CHECK_ROUND_INTERVAL)
+            };
+            self.rollback_check.next_round_time = now + interval;
+            let message = RuntimeMessage::EvidenceRequest.encode();
+            for peer in peers {
+                self.context.send_to_peer(peer, Priority::Control, 0, &message);
+            }
+        }
+        self.rollback_check.next_round_time
+    }
+
+    pub(super) fn send_evidence(&mut self, peer: ReplicaId) {
+        let table = &self.context.local.witnesses;
+        let get_latest = |member: &Member| {
+            let replica = member.profile.replica;
+            let observation = table.get_observations(replica).into_iter().flatten().max()?;
+            Some((replica, observation, member.liveness))
+        };
+        let of_peer = table
+            .get_observations(peer)
+            .into_iter()
+            .flatten()
+            .map(|own| (peer, own, Liveness::Alive));
+        let of_witnesses = list_witnesses(&self.context.membership, peer).into_iter();
+        let observations = of_peer.chain(of_witnesses.filter_map(get_latest)).collect();
+        let message = RuntimeMessage::Evidence(observations).encode();
+        self.context.send_to_peer(peer, Priority::Control, 0, &message);
+    }
+
+    pub(super) fn handle_evidence(
+        &mut self,
+        peer: ReplicaId,
+        observations: Vec<(ReplicaId, Observation, Liveness)>,
+    ) {
+        let (local, check) = (&mut self.context.local, &mut self.rollback_check);
+        for (replica, observation, liveness) in observations {
+            if replica != self.context.replica {
+                local.witnesses.record_relayed_observation(replica, observation);
+                if !local.is_disk_verified {
+                    let limit = check.round_limits.entry(replica).or_default();
+                    *limit = get_round_limit(liveness).max(*limit);
+                }
+            } else if !local.check_observation(peer, observation) {
+                return;
+            }
+        }
+        if !local.is_disk_verified {
+            check.answered.insert(peer);
+            self.try_finish_rollback_check();
+        }
+    }
+
+    /// Returns true if the check has ended, now or earlier.
+    fn try_finish_rollback_check(&mut self) -> bool {
+        if self.context.local.is_disk_verified {
+            return true;
+        }
+        let witnesses = self.list_silent_witnesses();
+        let silent_count = witnesses.iter().filter(|(_, is_evicted)| !is_evicted).count();
+        let RollbackCheck { answered, round_limits, round_count, .. } = &self.rollback_check;
+        let is_complete = self.context.has_member_table
+            && silent_count == 0
+            && (witnesses.is_empty() || !answered.is_empty());
+        let get_limit = |(replica, _): &(ReplicaId, bool)| {
+            round_limits.get(replica).copied().unwrap_or(get_round_limit(Liveness::Down))
+        };
+        // A peer that has not ended its own check may not have waited for anyone yet.
+        let has_verified_peer = self.context.has_member_table
+            && answered.iter().any(|&peer| !self.context.local.witnesses.is_verifying_disk(peer));
+        let limit = witnesses.iter().map(get_limit).max().filter(|_| has_verified_peer);
+        let max_round_count = limit.unwrap_or(MAX_ROUND_COUNT);
+        if !is_complete && *round_count < max_round_count {
+            return false;
+        }
+        if silent_count > 0 {
+            tracing::warn!(silent_count, "ended the rollback check without some witnesses");
+        }
+        self.rollback_check = RollbackCheck::default();
+        self.context.local.is_disk_verified = true;
+        self.context.publish_watermark();
+        true
+    }
+
+    /// Returns each witness that has not answered, and whether it is evicted.
+    fn list_silent_witnesses(&self) -> Vec<(ReplicaId, bool)> {
+        let (membership, check) = (&self.context.membership, &self.rollback_check);
+        let known = list_witnesses(membership, self.context.replica)
+            .into_iter()
+            .map(|member| (member.profile.replica, member.liveness == Liveness::Evicted));
+        let is_unknown = |&&replica: &&ReplicaId| {
+            membership.get_member(replica).is_none() && !membership.is_removed(replica)
+        };
+        let unknown = check.round_limits.keys().filter(is_unknown);
+        let witnesses = known.chain(unknown.map(|&replica| (replica, false)));
+        witnesses.filter(|(replica, _)| !check.answered.contains(replica)).collect()
+    }
+
+    fn choose_live_witness(&mut self) -> Option<ReplicaId> {
+        let mut witnesses = list_witnesses(&self.context.membership, self.context.replica);
+        witnesses.retain(|member| member.is_alive());
+        witnesses.choose(&mut self.rng).map(|member| member.profile.replica)
+    }
+}
