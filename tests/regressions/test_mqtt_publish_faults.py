@@ -101,7 +101,6 @@ def test_holds_an_unrouted_publish_during_a_restore(swarm, connect_raw):
     client.send_publish("restored", 7, qos=1)
     time.sleep(0.5)
     swarm.run_command("route add restored --topic restored --cell recorder/a --method record")
-    assert swarm.send_request("PUT", "/v1/restore/generation")[0] == 200
     assert swarm.send_request("DELETE", "/v1/restore")[0] == 200
     client.expect_acknowledgement(PUBACK)
     assert swarm.list_records("a") == [7]

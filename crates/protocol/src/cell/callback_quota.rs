@@ -86,7 +86,7 @@ impl Transaction<'_> {
             for method in on_reply.iter().chain(on_error) {
                 let max_bytes = match usage.match_failures(destination, method) {
                     // Its sends wait in the outbox, which has a reserve for it.
-                    _ if kind == RunKind::FinalTimer => continue,
+                    _ if matches!(kind, RunKind::FinalTimer | RunKind::Callback) => continue,
                     FailureMatch::MethodAndDestination => kind.scale_quota(FAILED_BYTES_QUOTA),
                     other => other.get_max_failed_bytes(),
                 };

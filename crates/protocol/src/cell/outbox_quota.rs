@@ -15,23 +15,31 @@ use super::outbox::OutboxKey;
 const DESTINATION_QUOTA: Usage = Usage { count: 1024, byte_count: 256 << 10 };
 const TOTAL_QUOTA: Usage = Usage { count: 4096, byte_count: 1 << 20 };
 
-/// What started a run. The discriminant is its percentage of the quotas.
+/// What started a run.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum RunKind {
     /// Is refused first, so cells that send to each other take no new work before they can deadlock.
-    Call = 100,
+    Call,
     /// Waits in the outbox of its source.
-    Send = 200,
+    Send,
     /// Fails, and is retried.
-    Timer = 300,
+    Timer,
+    /// Like `Timer`. Its success removes a stored callback, so failed callbacks must not refuse it.
+    Callback,
     /// A one-shot timer that does not set itself again, such as a pump's `stop`. Its reserve is
     /// left even if a repeating timer has filled the outbox.
-    FinalTimer = 325,
+    FinalTimer,
 }
 
 impl RunKind {
     pub fn scale_quota(self, quota: usize) -> usize {
-        quota * self as usize / 100
+        let percentage = match self {
+            Self::Call => 100,
+            Self::Send => 200,
+            Self::Timer | Self::Callback => 300,
+            Self::FinalTimer => 325,
+        };
+        quota * percentage / 100
     }
 }
 

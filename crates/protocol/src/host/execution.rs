@@ -258,6 +258,11 @@ impl Host {
     /// True if the next request reads events, and a timer became due while the cell had no host. A
     /// subscriber would otherwise get the "on" of a dose whose `stop` is overdue.
     fn must_delay_event_read(&self, context: &Context, queue: &VecDeque<Delivery>) -> bool {
+        // A timer that keeps setting itself to a past time would otherwise delay the read for ever.
+        const MAX_VERSIONS_BEFORE_READ: u64 = 256;
+        if self.version.saturating_sub(self.adopted_version) > MAX_VERSIONS_BEFORE_READ {
+            return false;
+        }
         let operation = queue.front().map(|delivery| &delivery.forwarded.request.operation);
         let hosting_duration = self.started_at.map_or(Duration::ZERO, |time| context.now - time);
         matches!(operation, Some(Operation::ReadEvents { .. }))

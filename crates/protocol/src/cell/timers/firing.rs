@@ -107,6 +107,7 @@ impl Transaction<'_> {
         });
         let kind = match timer.kind {
             TimerKind::Delay(_) | TimerKind::At(_) if !sets_itself => RunKind::FinalTimer,
+            TimerKind::Callback(_) => RunKind::Callback,
             _ => RunKind::Timer,
         };
         let Err(error) = self.apply_outcome(outcome, kind, false) else {

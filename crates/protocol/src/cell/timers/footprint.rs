@@ -25,8 +25,8 @@ impl Footprint {
         Self(resources.map(|(name, kind)| xxh3_64_with_seed(name, kind) as u32).collect())
     }
 
-    fn intersects(&self, other: &Self) -> bool {
-        self.0.iter().any(|hash| other.0.contains(hash))
+    fn is_part_of(&self, other: &Self) -> bool {
+        !self.0.is_empty() && self.0.iter().all(|hash| other.0.contains(hash))
     }
 }
 
@@ -62,8 +62,7 @@ impl RetryCondition {
     }
 
     pub fn permits_run(&self, footprint: &Footprint) -> bool {
-        self.later.0.is_empty()
-            || footprint.intersects(&self.setter) && !footprint.intersects(&self.later)
+        self.later.0.is_empty() || footprint.is_part_of(&self.setter)
     }
 
     /// Permits the next run, whatever the later timers have changed so far.
