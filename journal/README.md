@@ -92,7 +92,7 @@ today's.
 
 - [Bugs](bugs): one entry for each bug since 0.4.0, with its state, cause, cost and test.
 - [Caveats](caveats.md): the caveats and contradictions of 0.4.0, sorted into bugs, limits and features.
-- [Changed tests](changed-tests.md): a second author's verdict on each test that changed for 0.5.0.
+- [Changed tests](changed-tests.md): each test that changed for 0.5.0, read by a model that did not write the change.
 - [Simulator](simulator.md): a deterministic swarm in one thread.
 - [Testbed](testbed.md): faults on real processes, and checking long histories.
 - [Site testbed](site-testbed.md): 300 to 1,000 nodes with a board's limits.

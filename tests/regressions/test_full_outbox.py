@@ -7,13 +7,17 @@ from known_issues import check_known_issue, known_issue
 SOURCE = """export const readOnly = ["getPump"];
 export default {
   start(cell, log) { cell.state.put("log", log); cell.state.put("pump", "ON"); },
-  report(cell, count) { for (let i = 0; i < count; i++) cell.send(cell.state.get("log"), "emit", []); },
+  report(cell, count) {
+    for (let i = 0; i < count; i++) cell.send(cell.state.get("log"), "emit", []);
+  },
   stop(cell) { cell.state.put("pump", "OFF"); },
   regulate(cell, stopTime) {
     if (Date.now() >= stopTime) this.stop(cell);
     this.report(cell, 128);
   },
-  startRegulator(cell) { cell.setTimer("regulate", { periodMs: 100, payload: Date.now() + 6000 }); },
+  startRegulator(cell) {
+    cell.setTimer("regulate", { periodMs: 100, payload: Date.now() + 6000 });
+  },
   getPump: (cell) => cell.state.get("pump"),
 };"""
 
