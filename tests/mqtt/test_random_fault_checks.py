@@ -79,6 +79,8 @@ def test_rejects_an_expired_command_on_an_old_connection():
         (DropReport("other", "site/bed/dose", "unconfirmed"), 0, ["check_losses"]),
         (DropReport("relay", "site/bed/dose", "expired"), 0, ["check_losses"]),
         (DropReport("relay", "site/bed/dose", "event_gap"), 0, []),
+        (DropReport("relay", "site/bed/dose", "event_gap", max_time=3.5), 0, []),
+        (DropReport("relay", "site/bed/dose", "event_gap", max_time=2), 0, ["check_losses"]),
         (DropReport("relay", "site/bed/valve", "event_gap"), 0, ["check_losses"]),
         (DropReport("relay", "site/bed/#", "event_gap"), 3, []),
         (DropReport("relay", "site/bed/#", "event_gap"), 2, ["check_losses"]),
@@ -89,6 +91,19 @@ def test_rejects_an_expired_command_on_an_old_connection():
 def test_accepts_a_loss_only_with_its_report(report, deleted_sequence, expected):
     history = build_history({10: [2, 4, 7]})
     history.drop_reports, history.deleted_sequences = [report], {"bed": deleted_sequence}
+    assert list(find_violations(history)) == expected
+
+
+@pytest.mark.parametrize(
+    "max_times, expected",
+    [([3.5, 5], []), ([5, 5], []), ([5], ["check_losses"]), ([3.5, 3.5], ["check_losses"])],
+)
+def test_requires_a_later_gap_report_for_each_lost_command(max_times, expected):
+    history = build_history({10: [2, 7]})
+    history.drop_reports = [
+        DropReport("relay", "site/bed/dose", "event_gap", max_time=max_time)
+        for max_time in max_times
+    ]
     assert list(find_violations(history)) == expected
 
 

@@ -135,13 +135,23 @@ def check_losses(history: History) -> Iterator[str]:
 
 def count_passed_commands(history: History, relay: RelayHistory, commands: list[Event]) -> int:
     """Counts the `commands` of one cell whose cancellation is reported on their own topic."""
-    cell = commands[0].cell
-    report_counts = Counter()
-    for report in history.drop_reports:
-        is_gap = (report.client_id, report.reason) == (relay.client_id, "event_gap")
-        if is_gap and cell in report.topic.split("/"):
-            report_counts[report.topic.split("/")[-1]] += report.max_count
-    return (Counter(command.name for command in commands) & report_counts).total()
+    gap_reports = [
+        report
+        for report in history.drop_reports
+        if (report.client_id, report.reason) == (relay.client_id, "event_gap")
+        and commands[0].cell in report.topic.split("/")
+    ]
+    passed_counts = Counter()
+    # Newest first, because a report that follows a command also follows all older ones.
+    for command in sorted(commands, key=lambda command: -command.start_time):
+        reported_count = sum(
+            report.max_count
+            for report in gap_reports
+            if report.topic.split("/")[-1] == command.name and report.max_time > command.start_time
+        )
+        if reported_count > passed_counts[command.name]:
+            passed_counts[command.name] += 1
+    return passed_counts.total()
 
 
 def can_have_expired(history: History, event: Event) -> bool:

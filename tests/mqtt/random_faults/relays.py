@@ -29,8 +29,7 @@ def record_delivery(
     relay: RelayHistory, proxy: Proxy, message: mqtt.MQTTMessage, connect_time: float
 ) -> None:
     cell, name = message.topic.replace("/events/", "/").split("/")[-2:]
-    # An empty payload only deletes a bridge's retained message.
-    if name in EVENT_NAMES and message.payload:
+    if name in EVENT_NAMES:
         min_write_time = proxy.min_write_times[message.topic, message.payload]
         delivery = Delivery(cell, name, int(message.payload), min_write_time, connect_time)
         relay.deliveries.append(delivery)
@@ -118,7 +117,9 @@ def run_bridge_relay(
     def handle_message(_client, _data, message: mqtt.MQTTMessage) -> None:
         nonlocal connect_time
         if not message.topic.startswith("$SYS"):
-            record_delivery(relay, proxy, message, connect_time)
+            # An empty payload only deletes the bridge's retained message.
+            if message.payload:
+                record_delivery(relay, proxy, message, connect_time)
         elif message.payload == b"1":
             connect_time, relay.subscribe_time = proxy.accept_time, time.monotonic()
         else:
