@@ -1,8 +1,11 @@
 """The code that a node runs after it has missed a deployment."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from known_issues import check_known_issue, known_issue
+from support import pause_nodes
 
 
 def deploy_version(swarm, version):
@@ -21,7 +24,8 @@ def create_dosers(swarm):
         yield f"doser/{index}", swarm.list_replicas(f"doser/{index}")
 
 
-def test_node_that_missed_a_deployment_does_not_run_the_previous_code(start_swarm):
+@pytest.mark.parametrize("fault", ["pause", "isolation"])
+def test_node_that_missed_a_deployment_does_not_run_the_previous_code(start_swarm, fault):
     swarm = start_swarm()
     node = swarm.nodes[0]
     ingress = swarm.select_node(node)
@@ -29,11 +33,14 @@ def test_node_that_missed_a_deployment_does_not_run_the_previous_code(start_swar
     with ThreadPoolExecutor(5) as executor:
         for version in (2, 3):
             assert ingress.call_method("doser/absent", "read") == version - 1
-            with swarm.isolate_nodes([node]):
+            with pause_nodes([node]) if fault == "pause" else swarm.isolate_nodes([node]):
                 deploy_version(swarm, version)
                 # The ingress itself runs a read-only call of a cell that does not exist.
                 cells = [f"doser/absent-{index}" for index in range(5)]
                 replies = [executor.submit(ingress.call_method, cell, "read") for cell in cells]
+                if fault == "pause":
+                    # Lets the calls reach the node's socket before it resumes.
+                    time.sleep(0.2)
             assert [reply.result() for reply in replies] == [version] * len(cells)
 
 

@@ -91,6 +91,20 @@ def test_discards_a_will_whose_client_has_moved_during_an_outage_of_its_record(s
     assert sorted(swarm.list_records(name)) == sorted(expected)
 
 
+def test_discards_a_will_whose_client_has_moved_before_closing_its_connection(swarm, connect_many):
+    nodes, client_ids = swarm.nodes[2:5], list_client_ids("sensor", 32)
+    name = swarm.find_recorder(lambda replicas: any(node not in replicas for node in nodes))
+    absent_ids = list_client_ids("absent", 32)
+    clients = connect_many(client_ids + absent_ids, will_cell=name)
+    swarm.kill_nodes(nodes)
+    connect_many(client_ids, node_index=1, will_cell=name)
+    for client in clients:
+        client.close_socket()
+    wait_until(lambda: set(absent_ids) <= set(swarm.list_records(name)))
+    time.sleep(1)
+    assert sorted(swarm.list_records(name)) == sorted(absent_ids)
+
+
 @pytest.mark.parametrize("fault", ["pause", "broken_link"])
 def test_closes_every_connection_after_a_mass_takeover(swarm, connect_many, fault):
     client_ids, (old_node, new_node) = list_client_ids("relay", 200), swarm.nodes[:2]

@@ -74,7 +74,9 @@ def test_delivers_events_while_publishes_wait_for_another_cell(
     packet_ids = set()
     while len(packet_ids) < count and (packet := client.receive_packet()):
         assert packet[0] == PUBACK
-        packet_ids.add(int.from_bytes(packet[1], "big"))
+        packet_id = int.from_bytes(packet[1], "big")
+        assert packet_id not in packet_ids
+        packet_ids.add(packet_id)
     assert (len(packet_ids) == count) == is_held
     records = swarm.list_records(unavailable_name)
     assert records == list(range(1, len(records) + 1))
