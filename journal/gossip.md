@@ -78,7 +78,7 @@ Each row changes one thing in commit e7a9a91, which had three broadcast rounds.
 
 ## Limits
 
-- If half or more of the members are lost at once, they are evicted only after six grace periods.
+- If half or more of the members are lost at once, none is evicted until an operator removes some.
 - A retired replica ID takes its name back if its disk returns while its successor is unreachable.
   Only removal is permanent.
 - A duplicate name is detected only while the two nodes can reach each other.

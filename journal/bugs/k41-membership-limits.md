@@ -2,7 +2,7 @@
 
 ## Status
 
-Partly fixed: the first symptom is. The other two are open.
+Open.
 
 ## Found by
 
@@ -20,8 +20,8 @@ The grace period ran only with a majority. A name goes to any node whose probe o
 
 ## Fix
 
-A node with a live peer evicts after six grace periods even without a majority. The smaller side of a partition keeps
-sending discovery beacons after that.
+Eviction after six grace periods without a majority was built, and undone. An independent model tester showed that the
+small side of a long partition then counted as a majority: it kept its MQTT clients, and took every floating address.
 
 Refusing a replaced replica ID was rejected by reasoning: an operator who has swapped three cards by mistake must be able to
 put them back. A holder that is cut off cannot be told from a dead one, and a dead one is replaced without a command.
@@ -29,9 +29,9 @@ Votes name replica IDs and not nodes, so neither case gives a wrong answer.
 
 ## Cost
 
-In a partition of over an hour, the smaller side also moves the replicas of its cells.
+None.
 
 ## Test
 
-`evicts_a_lost_majority_after_six_grace_periods`, and the two `known_issue_` tests in
+`known_issue_lost_majority_is_never_evicted`, `tests/regressions/test_minority_eviction.py`, and the two `known_issue_` tests in
 `crates/membership/tests/membership/identity.rs`.

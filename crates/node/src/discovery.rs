@@ -13,7 +13,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use cellswarm_membership::{Member, Mode};
+use cellswarm_membership::Member;
 use cellswarm_transport::SwarmKey;
 use cellswarm_types::codec;
 use ring::hmac;
@@ -54,9 +54,7 @@ impl Discovery {
             let is_selected = || rand::random_range(0..live_count.max(1)) < ACTIVE_NODE_COUNT;
             // An evicted member sends beacons itself when it returns, because it misses the others.
             let is_missing = |member: &Member| !member.is_alive() && member.is_in_placement();
-            let member_count = members.iter().filter(|member| member.mode != Mode::Removed).count();
-            // Both sides of a long partition evict each other, so the smaller one keeps searching.
-            let is_searching = live_count <= (member_count / 2).max(1)
+            let is_searching = live_count <= 1
                 || node.shared.genesis.borrow().is_none()
                 || members.iter().any(is_missing);
             if is_searching && is_selected() {

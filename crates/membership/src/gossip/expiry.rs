@@ -4,8 +4,7 @@
 //!
 //! - The grace period runs only while the local node reaches a majority of the members in
 //!   placement. An isolated node, the small side of a partition and the first nodes to boot after
-//!   a power loss therefore keep their placement, unless a node with a live peer has lacked
-//!   that majority for several grace periods.
+//!   a power loss therefore keep their placement.
 //! - The age of a record is measured in swarm time, which travels with it. A stale table thus
 //!   cannot reintroduce a member that the other nodes have deleted.
 
@@ -24,8 +23,6 @@ pub(super) const RETENTION_MS: u64 = 7 * 24 * 3600 * 1000;
 const MIN_DELETION_DELAY: Duration = Duration::from_secs(10);
 /// After a longer suspension of the process, its records of live members count as stale.
 const MAX_SUSPENSION: Duration = Duration::from_secs(3600);
-/// Without a majority, a member is evicted after this many grace periods.
-const MINORITY_GRACE_PERIOD_COUNT: u32 = 6;
 const MAX_DELETED_ADDRESSES: usize = 32;
 
 #[derive(Default)]
@@ -34,8 +31,6 @@ pub(super) struct ExpiryState {
     /// outlasts the retention heals.
     pub deleted_addresses: VecDeque<SocketAddr>,
     last_minority_time: Timestamp,
-    /// When the local node last had no live peer.
-    last_isolation_time: Timestamp,
     /// The swarm time of the last call of `expire_members`.
     last_check_time: SwarmTime,
 }
@@ -72,20 +67,13 @@ impl Membership {
         if down_count >= self.table.get_live_replicas().len() {
             self.expiry.last_minority_time = self.now;
         }
-        if self.table.get_live_replicas().len() <= 1 {
-            self.expiry.last_isolation_time = self.now;
-        }
         if self.probes.is_isolated(self.now) {
             return;
         }
         let replicas = self.find_down_replicas(|member, down_time| {
             let grace_start = down_time.max(self.expiry.last_minority_time);
-            let minority_grace_start = down_time.max(self.expiry.last_isolation_time);
-            let grace_period = self.settings.grace_period;
             member.liveness != Liveness::Evicted
-                && (self.now - grace_start > grace_period
-                    || (self.now - minority_grace_start) / MINORITY_GRACE_PERIOD_COUNT
-                        > grace_period)
+                && self.now - grace_start > self.settings.grace_period
         });
         for replica in replicas {
             self.set_liveness(replica, Liveness::Evicted, self.swarm_time);

@@ -246,7 +246,7 @@ impl Network {
         }
     }
 
-    fn find_violation(&self, condition: &impl Fn(&Membership) -> bool) -> Option<String> {
+    pub fn find_violation(&self, condition: &impl Fn(&Membership) -> bool) -> Option<String> {
         let view = self.list_views().find(|view| !condition(view))?;
         Some(view.get_local_member().profile.name.clone())
     }

@@ -39,6 +39,10 @@ async fn joins_by_host_name_and_adopts_genesis_clock_and_catalog_version() {
     let join_addresses = vec![format!("localhost:{}", cluster.configs[1].listen_address.port())];
     let joiner = cluster.add_node(NodeConfig { join_addresses, ..cluster.create_config() }).await;
     cluster.wait_for_genesis().await;
+    // A node runs no handler until it has fetched the announced catalog, which these nodes cannot do.
+    cluster
+        .list_nodes()
+        .for_each(|node| node.get_type_registry().set_catalog(7, std::iter::empty()));
     assert_eq!(cluster.increment_counter(joiner, "a").await, 2);
     let node = cluster.get_node(joiner);
     assert!(node.get_statistics().await.unwrap().runtime.swarm_time >= earlier_time);
