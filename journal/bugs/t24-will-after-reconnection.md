@@ -2,7 +2,8 @@
 
 ## Status
 
-Fixed.
+Partly fixed. Both reported cases are fixed. In one of three recorded histories under random faults after the fix, two
+wills still ran after a reconnection. They are not traced, and no test shows them.
 
 ## Found by
 
