@@ -29,9 +29,8 @@ A model that did not write these changes read every hunk since fe338ba that remo
 | The simulator's relay (b4ac145) | It checks an expiry only for the token whose age it knows. | The old check was wrong: it applied an older event's age to a newer event. As strict wherever the age is known; the first read of an event whose reply was lost is not checked. |
 | The site testbed's `repair.pending_seconds` (fd15a7f) | The figure was removed. | No check used it. The `repair` verdict is stricter today: it also limits the time until every cell has five live voters. |
 
-These changes came after that review, and had no second reader.
+This change came after that review, and had no second reader.
 
 | Test | Change |
 | --- | --- |
 | `joins_by_host_name_and_adopts_genesis_clock_and_catalog_version` | The test announced a catalog version that its nodes cannot fetch, and handlers now wait for that. It installs the version. Its assertions are unchanged. |
-| `charges_the_unread_events_of_streams_to_their_token` | It starts eight slow readers per attempt instead of one. With one, it did not fill the budget within 60 s on a loaded machine. Its assertions are unchanged. |

@@ -153,8 +153,7 @@ async fn charges_the_unread_events_of_streams_to_their_token() {
     };
     let mut slow_readers = Vec::new();
     wait_until(|| {
-        // A reader that does not fit is closed, so the budget may be full only while several start.
-        slow_readers.extend((0..8).map(|_| start_replay(&token, "events", "0")));
+        slow_readers.push(start_replay(&token, "events", "0"));
         is_refused(&token)
     });
     assert!(!is_refused(&other_token));
