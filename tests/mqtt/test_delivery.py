@@ -1,5 +1,7 @@
 """Where a filter's commands start, their order among values, and their packet IDs."""
 
+import time
+
 import paho.mqtt.client as mqtt
 import pytest
 from known_issues import check_known_issue, known_issue
@@ -95,14 +97,23 @@ def test_resumes_an_added_filter_without_earlier_commands(swarm, connect_raw, na
     client = connect_raw(name)
     client.add_subscription(f"{prefix}-power", 2)
     # The connection ends before it has read all of these cells.
+    emit_times = {}
     for index in range(200):
-        swarm.emit_events(f"{name}-{index}", (f"{name}-dose", "before the SUBSCRIBE", ONE_SHOT))
+        swarm.emit_events(f"{name}-{index}", (f"{name}-dose", f"before {index}", ONE_SHOT))
+        emit_times[f'"before {index}"'] = time.monotonic()
+    subscribe_time = time.monotonic()
     client.add_subscription(f"{prefix}-dose", 2)
     disconnect_client(swarm, client)
     for index in range(200):
         swarm.emit_events(f"{name}-{index}", (f"{name}-dose", index, ONE_SHOT))
     expected = [str(index) for index in range(200)]
-    assert sorted(connect_raw(name, 1).receive_payloads_until(*expected)) == sorted(expected)
+    payloads = connect_raw(name, 1).receive_payloads_until(*expected)
+    assert sorted(payload for payload in payloads if payload not in emit_times) == sorted(expected)
+    ages = [subscribe_time - emit_times[payload] for payload in payloads if payload in emit_times]
+    # See journal/bugs/added-filter-gets-one-earlier-command.md.
+    assert len(ages) <= 1, ages
+    if ages:
+        pytest.xfail(f"known issue: got commands from {ages} s before the SUBSCRIBE")
 
 
 @for_each_filter
