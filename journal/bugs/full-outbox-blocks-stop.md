@@ -2,7 +2,7 @@
 
 ## Status
 
-Open.
+Fixed.
 
 ## Found by
 
@@ -20,14 +20,24 @@ The fixes of K6 and K9. Release 0.4.0 dropped the send, or the acknowledged read
 
 ## Fix
 
-Not attempted. The fixes stay, because the old behaviour lost data silently and needed the same outage. Left to try:
-drop sends that have an expiry or `onError` instead of failing their timer, and return the failure to MQTT 5
-clients.
+A bounded outbox cannot keep every send of a timer that runs through an outage of any length. So a timer or a publish
+waits only while its destination completes sends. After 5 s without one, a timer commits, and each excess send fails with
+`send_failed`, `onError` and an error record. A publish first has a reserve of 512 sends. Beyond it, it fails as a whole
+with `outbox_full`, which `route drops`, `errors` and MQTT 5 report.
+
+Two more waits had no end. Failed callbacks refused timers and publishes; their sends now wait in the outbox. A timer
+that outruns a live destination left a publish no capacity; that publish now fails after 10 s.
+
+Letting `stop` pass the waiting reading was rejected, because a client's publishes take effect in order.
 
 ## Cost
 
-None.
+When the outbox fills within the first 5 s of an outage, or its cell changes its host, the wait lasts up to 6 s. An MQTT 3.1.1
+device is not told of the failure.
 
 ## Test
 
-The two tests in `tests/regressions/test_full_outbox.py`.
+`tests/regressions/test_full_outbox.py`. In `scripted/sends.rs`:
+`stalled_destination_holds_back_no_timer_and_each_excess_send_is_reported`,
+`publish_waits_for_a_draining_outbox_and_fails_for_a_stalled_one`,
+`timer_that_outruns_its_destination_loses_no_send_and_blocks_no_publish_for_ever` and `failed_callbacks_hold_back_no_timer`.

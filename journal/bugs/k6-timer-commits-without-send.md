@@ -2,7 +2,8 @@
 
 ## Status
 
-Fixed.
+Fixed for a destination that completes sends. For a stalled one, [the timer commits and the excess send is reported as
+failed](full-outbox-blocks-stop.md): with bounded storage, the only alternative is to stop the timer.
 
 ## Found by
 
@@ -25,8 +26,7 @@ failure: otherwise a `start` could follow its `stop`.
 
 ## Cost
 
-Once that reserve is used too, a `stop` that sends to the dead destination waits for it. Its event's fallback still applies.
-A retry can come up to 60 s after the outbox has drained.
+A timer that sends faster than its destination runs is slowed to that rate.
 
 ## Test
 

@@ -29,7 +29,8 @@ and everything after it, for ever (journal/mqtt-sessions.md).
 
 ## Cost
 
-While an outbox is full, a client's later publishes to that cell wait too.
+While a full outbox drains, a client's later publishes to that cell wait too. If it [does not drain](full-outbox-blocks-stop.md),
+publishes beyond a reserve of 512 sends still fail.
 
 ## Test
 

@@ -1,8 +1,8 @@
-"""What an unavailable destination blocks in a healthy cell once that cell's outbox is full."""
+"""An unavailable destination must not block a healthy cell whose outbox it has filled."""
 
 import time
 
-from known_issues import check_known_issue, known_issue
+from support import wait_until
 
 SOURCE = """export const readOnly = ["getPump"];
 export default {
@@ -38,12 +38,11 @@ def start_outage(swarm):
 def check_pump_stops(swarm, cell):
     deadline = time.monotonic() + 13
     while swarm.call_method(cell, "getPump") != "OFF":
-        check_known_issue(time.monotonic() < deadline, "the pump is still on after 13 s")
+        assert time.monotonic() < deadline, "the pump is still on after 13 s"
         time.sleep(0.2)
 
 
-@known_issue("a reading that waits for the outbox blocks its device's later publishes to the cell")
-def test_known_issue_reading_for_a_full_outbox_does_not_block_a_stop(swarm, connect_raw):
+def test_reading_for_a_full_outbox_does_not_block_a_stop(swarm, connect_raw):
     client = connect_raw("panel", is_clean=True)
     cell = start_outage(swarm)
     for _ in range(16):
@@ -53,8 +52,19 @@ def test_known_issue_reading_for_a_full_outbox_does_not_block_a_stop(swarm, conn
     check_pump_stops(swarm, cell)
 
 
-@known_issue("an unavailable destination stops a periodic timer that reports to it")
-def test_known_issue_unavailable_log_does_not_stop_a_periodic_timer(swarm):
+def test_reading_beyond_the_reserve_is_reported_and_does_not_block_a_stop(swarm, connect_raw):
+    client = connect_raw("panel", is_clean=True)
+    cell = start_outage(swarm)
+    for packet_id in range(1, 8):
+        client.send_publish(f"cells/{cell}/report", 256, qos=1, packet_id=packet_id)
+    client.send_publish(f"cells/{cell}/stop", 0, qos=1, packet_id=8)
+    wait_until(lambda: swarm.call_method(cell, "getPump") == "OFF")
+    description = swarm.read_json(f"/v1/cells/{cell}")
+    assert description["outbox_count"] == 6 * 256
+    assert "outbox_full" in str(description["errors"])
+
+
+def test_unavailable_log_does_not_stop_a_periodic_timer(swarm):
     cell = start_outage(swarm)
     swarm.call_method(cell, "startRegulator")
     check_pump_stops(swarm, cell)

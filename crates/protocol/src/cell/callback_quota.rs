@@ -69,13 +69,16 @@ impl Transaction<'_> {
                     < usage.match_failures(destination, method).get_max_failed_bytes())
     }
 
-    /// Fails if one of `sends` has a callback that keeps failing, and would wait for capacity.
+    /// Fails if one of `sends` has a callback that keeps failing, and would wait for capacity. The
+    /// sends of a timer or a publish wait in the outbox instead.
     pub(super) fn check_failed_callbacks(
         &self,
         sends: &[CellSend],
         kind: RunKind,
     ) -> Result<(), CellError> {
-        if sends.iter().all(|send| send.on_reply.is_none() && send.on_error.is_none()) {
+        if !matches!(kind, RunKind::Call | RunKind::Send)
+            || sends.iter().all(|send| send.on_reply.is_none() && send.on_error.is_none())
+        {
             return Ok(());
         }
         let usage = self.measure_callbacks();
@@ -85,9 +88,9 @@ impl Transaction<'_> {
         for CellSend { destination, on_reply, on_error, .. } in sends {
             for method in on_reply.iter().chain(on_error) {
                 let max_bytes = match usage.match_failures(destination, method) {
-                    // Its sends wait in the outbox, which has a reserve for it.
-                    _ if matches!(kind, RunKind::FinalTimer | RunKind::Callback) => continue,
-                    FailureMatch::MethodAndDestination => kind.scale_quota(FAILED_BYTES_QUOTA),
+                    FailureMatch::MethodAndDestination => {
+                        FAILED_BYTES_QUOTA * kind.get_quota_percentage() / 100
+                    }
                     other => other.get_max_failed_bytes(),
                 };
                 if usage.failed_bytes >= max_bytes {

@@ -98,13 +98,6 @@ impl Transaction<'_> {
         result: Result<Bytes, CellError>,
     ) -> Answer {
         if let Some(id) = &request.message_id {
-            // An MQTT device cannot repeat an acknowledged publish. Without an outcome, its node
-            // repeats the message, and its successors wait for it.
-            if let (SenderKind::Connection { .. }, Err(error)) = (id.kind, &result)
-                && error.code == ErrorCode::OutboxFull
-            {
-                return self.create_answer(Err(ErrorCode::Overloaded.with_message(&error.message)));
-            }
             let payload_hash = hash_operation(&request.operation);
             for id in std::iter::once(id).chain(request.original_id.as_deref()) {
                 self.record_message(id, payload_hash, &result);

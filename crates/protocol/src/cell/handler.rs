@@ -68,7 +68,7 @@ impl Transaction<'_> {
         if is_read_only || outcome.is_read_only {
             return Ok(effects.reply);
         }
-        self.check_outbox_capacity(&effects.sends, kind)?;
+        let refusals = self.check_outbox_capacity(&effects.sends, kind)?;
         self.check_failed_callbacks(&effects.sends, kind)?;
         self.check_timer_changes(&effects.timers)?;
         self.reserve_event_capacity(&effects.events)?;
@@ -79,7 +79,8 @@ impl Transaction<'_> {
         effects.range_writes.iter().for_each(|write| self.write_range(write));
         effects.state_id.inspect(|&id| self.value[Section::State].set_content_id(id));
         effects.events.into_iter().for_each(|event| self.publish_event(event));
-        effects.sends.into_iter().for_each(|send| self.enqueue_send(send));
+        std::iter::zip(effects.sends, refusals)
+            .for_each(|(send, refusal)| self.enqueue_send(send, refusal));
         for (name, setting) in effects.timers {
             self.set_timer(&name, setting, footprint.as_ref());
         }

@@ -35,8 +35,8 @@ use backup_snapshot::SnapshotState;
 use bytes::Bytes;
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::{
-    BackupNumber, CellName, ClockReading, DeltaBuilder, ErrorSource, RangeWrite, RecordHeader,
-    Section, SwarmTime, UnixTime, Value, Version,
+    BackupNumber, CellId, CellName, ClockReading, DeltaBuilder, ErrorSource, RangeWrite,
+    RecordHeader, Section, SwarmTime, UnixTime, Value, Version,
 };
 pub(crate) use deduplication::SenderCache;
 pub(crate) use forecast::ForecastIds;
@@ -115,7 +115,7 @@ fn get_metadata<T: DeserializeOwned + Default>(value: &Value, key: MetadataKey) 
 
 /// What a transaction knows of its node.
 #[derive(Clone, Copy)]
-pub(crate) struct NodeView {
+pub(crate) struct NodeView<'a> {
     /// Has every deployment that the transaction's handler may have seen.
     pub catalog_revision: u64,
     /// The highest backup number of the cells that this node has hosted.
@@ -124,6 +124,8 @@ pub(crate) struct NodeView {
     /// Every later version is this host's.
     pub adopted_version: Version,
     pub hosting_duration: Duration,
+    /// True for a destination to which the cell has completed no send for seconds.
+    pub is_destination_stalled: &'a dyn Fn(CellId) -> bool,
 }
 
 /// One atomic step of a cell. It creates a version if it changes anything.
@@ -139,7 +141,7 @@ pub(crate) struct Transaction<'a> {
     pub clock: ClockReading,
     /// The host's own calendar time, or `None` while the cell knows a later epoch than the host.
     host_unix_ms: Option<UnixTime>,
-    node: NodeView,
+    node: NodeView<'a>,
     snapshot_state: SnapshotState,
     /// The failures of this transaction, indexed by [`ErrorSource`].
     pub error_counts: [u64; ErrorSource::ALL.len()],
@@ -156,7 +158,7 @@ impl<'a> Transaction<'a> {
         senders: &'a mut SenderCache,
         version: Version,
         clock: ClockReading,
-        node: NodeView,
+        node: NodeView<'a>,
     ) -> Self {
         let time = clock.swarm_time;
         let mut transaction = Self {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cellswarm_types::codec::encode;
 use cellswarm_types::{
     CellDescription, CellError, CellResult, ErrorCode, ErrorSource, Event, Invocation, KeyState,
-    Operation, ReplicaId, Request, Response, RunOutcome, Section, StatePage, Version,
+    Operation, ReplicaId, Request, Response, RunOutcome, Section, SenderKind, StatePage, Version,
     get_generation_start,
 };
 use serde::Serialize;
@@ -143,8 +143,18 @@ impl Transaction<'_> {
             return self.finish_incoming_send(send, outcome);
         }
         let is_read_only = matches!(request.operation, Operation::Call { is_read_only: true, .. });
-        let result = self.apply_outcome(outcome, RunKind::Call, is_read_only);
+        let kind = match request.message_id.map(|id| id.kind) {
+            Some(SenderKind::Connection { issued_at_s, .. }) => {
+                RunKind::Publish { age_s: self.get_time_s().saturating_sub(issued_at_s) }
+            }
+            _ => RunKind::Call,
+        };
+        let result = self.apply_outcome(outcome, kind, is_read_only);
         match (&request.operation, &result) {
+            // Without a stored outcome, the node repeats the publish, and its successors wait for it.
+            (_, Err(error)) if error.code == ErrorCode::Overloaded => {
+                return self.create_answer(result);
+            }
             // A read stays a read, even if it fails. An error record would list a deleted cell again.
             (_, Err(_)) if is_read_only || is_deleted(self.value) => {
                 self.count_error(ErrorSource::Call)

@@ -142,7 +142,8 @@ fn format_callback_argument(
 }
 
 impl Transaction<'_> {
-    pub(super) fn enqueue_send(&mut self, send: CellSend) {
+    /// Stores `send`, or fails it with `refusal`.
+    pub(super) fn enqueue_send(&mut self, send: CellSend, refusal: Option<CellError>) {
         let CellSend { destination, method, payload, on_reply, on_error, expires_in_ms } = send;
         let content = SendContent {
             method,
@@ -153,7 +154,13 @@ impl Transaction<'_> {
             has_client_id: false,
         };
         let send = StoredSend { content, on_reply, on_error };
-        self.enqueue_entry(destination, OutboxContent::Send(send));
+        match refusal {
+            None => self.enqueue_entry(destination, OutboxContent::Send(send)),
+            Some(error) => {
+                let sequence = self.allocate_send_sequence();
+                self.report_send_outcome(sequence, &destination, &send, &Err(error));
+            }
+        }
     }
 
     pub(super) fn enqueue_activation(&mut self, cell: &CellName) -> Result<(), CellError> {

@@ -1,9 +1,12 @@
 //! Limits a cell's undelivered sends, for each destination and in total.
 //!
-//! # Invariant
+//! # Invariants
 //!
 //! Even with the timers' reserve, one destination uses less than the calls' share of the total. So
 //! an unavailable destination delays no send to another.
+//!
+//! A timer or a publish waits only for capacity that a destination is releasing, never for a stalled
+//! destination. Either may be what stops a pump.
 
 use cellswarm_types::{CellError, CellId, CellSend, ErrorCode, Section};
 use rustc_hash::FxHashMap;
@@ -11,35 +14,39 @@ use rustc_hash::FxHashMap;
 use super::Transaction;
 use super::outbox::OutboxKey;
 
-/// The quotas of a call. [`RunKind`] gives the factor for other runs.
+/// The quotas of a call. [`RunKind`] gives the percentage for other runs.
 const DESTINATION_QUOTA: Usage = Usage { count: 1024, byte_count: 256 << 10 };
 const TOTAL_QUOTA: Usage = Usage { count: 4096, byte_count: 1 << 20 };
+/// Only sends and timers fill the outbox beyond this percentage. They can keep it there for ever,
+const CONTENDED_PERCENTAGE: usize = 175;
+/// so a publish waits for such an outbox only until it has this age.
+const CONTENDED_PUBLISH_TIMEOUT_S: u64 = 10;
 
 /// What started a run.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum RunKind {
     /// Is refused first, so cells that send to each other take no new work before they can deadlock.
     Call,
+    /// A call from an MQTT connection. The device cannot repeat it, so it has a reserve, and waits.
+    Publish { age_s: u64 },
     /// Waits in the outbox of its source.
     Send,
-    /// Fails, and is retried.
+    /// Waits, or else commits, and its excess sends fail.
     Timer,
-    /// Like `Timer`. Its success removes a stored callback, so failed callbacks must not refuse it.
-    Callback,
-    /// A one-shot timer that does not set itself again, such as a pump's `stop`. Its reserve is
-    /// left even if a repeating timer has filled the outbox.
+    /// Like `Timer`, for a callback or a one-shot timer that does not set itself again, such as a
+    /// pump's `stop`. Its reserve is left even if a repeating timer has filled the outbox.
     FinalTimer,
 }
 
 impl RunKind {
-    pub fn scale_quota(self, quota: usize) -> usize {
-        let percentage = match self {
+    pub fn get_quota_percentage(self) -> usize {
+        match self {
             Self::Call => 100,
+            Self::Publish { .. } => 150,
             Self::Send => 200,
-            Self::Timer | Self::Callback => 300,
+            Self::Timer => 300,
             Self::FinalTimer => 325,
-        };
-        quota * percentage / 100
+        }
     }
 }
 
@@ -50,8 +57,10 @@ struct Usage {
 }
 
 impl Usage {
-    fn scale_quota(self, kind: RunKind) -> Self {
-        Self { count: kind.scale_quota(self.count), byte_count: kind.scale_quota(self.byte_count) }
+    fn scale_quota(self, percentage: usize) -> Self {
+        let [count, byte_count] =
+            [self.count, self.byte_count].map(|quota| quota * percentage / 100);
+        Self { count, byte_count }
     }
 
     fn add_send(self, byte_count: usize) -> Self {
@@ -71,12 +80,12 @@ struct OutboxUsage {
 
 impl OutboxUsage {
     /// Counts `send` if it fits, and otherwise describes the quota that it exceeds.
-    fn reserve_capacity(&mut self, send: &CellSend, kind: RunKind) -> Result<(), String> {
+    fn reserve_capacity(&mut self, send: &CellSend, percentage: usize) -> Result<(), String> {
         let destination = self.by_destination.entry(send.destination.id()).or_default();
         let usages = [*destination, self.total].map(|usage| usage.add_send(send.payload.len()));
         let scopes = [(DESTINATION_QUOTA, send.destination.as_str()), (TOTAL_QUOTA, "all cells")];
         for (usage, (quota, scope)) in usages.into_iter().zip(scopes) {
-            let quota = quota.scale_quota(kind);
+            let quota = quota.scale_quota(percentage);
             if usage.exceeds(quota) {
                 return Err(format!(
                     "{} undelivered sends of {} bytes to {scope}, above the limit of {} sends or {} bytes",
@@ -87,39 +96,86 @@ impl OutboxUsage {
         [*destination, self.total] = usages;
         Ok(())
     }
+
+    /// Returns, for each of `sends`, the description of the quota that it exceeds.
+    fn list_excesses(mut self, sends: &[CellSend], percentage: usize) -> Vec<Option<String>> {
+        sends.iter().map(|send| self.reserve_capacity(send, percentage).err()).collect()
+    }
 }
 
 impl Transaction<'_> {
-    /// Fails unless all of `sends` fit.
+    /// Returns the refusal, if any, of each of `sends`, or an error if the whole run must fail. That
+    /// error is `overloaded` for a publish that must be repeated.
     pub(super) fn check_outbox_capacity(
         &self,
         sends: &[CellSend],
         kind: RunKind,
-    ) -> Result<(), CellError> {
+    ) -> Result<Vec<Option<CellError>>, CellError> {
         let outbox = &self.value[Section::Outbox];
         let total = Usage { count: outbox.len(), byte_count: outbox.byte_count() };
         let new_total = sends.iter().fold(total, |usage, send| usage.add_send(send.payload.len()));
         if sends.is_empty() || !new_total.exceeds(DESTINATION_QUOTA) {
-            return Ok(());
+            return Ok(vec![None; sends.len()]);
         }
-        let mut usage = OutboxUsage { total, ..OutboxUsage::default() };
-        for (key, entry) in outbox.iter() {
-            let destination =
-                usage.by_destination.entry(OutboxKey::decode(key).destination).or_default();
-            *destination = destination.add_send(entry.len());
-        }
-        let create_error = |code: ErrorCode, excess: String| {
-            code.with_message(format!(
-                "cell {} would have {excess}; nothing was changed",
-                self.name
-            ))
+        let percentage = kind.get_quota_percentage();
+        let excesses = self.measure_outbox(|_| true).list_excesses(sends, percentage);
+        let Some(first_excess) = excesses.iter().flatten().next() else {
+            return Ok(vec![None; sends.len()]);
         };
-        let reserve_all = |mut usage: OutboxUsage| {
-            sends.iter().try_for_each(|send| usage.reserve_capacity(send, kind))
+        let create_error = |code: ErrorCode, excess: &str, effect: &str| {
+            code.with_message(format!("cell {} would have {excess}; {effect}", self.name))
         };
         // Waiting cannot help sends that exceed an empty outbox.
-        reserve_all(OutboxUsage::default())
-            .map_err(|excess| create_error(ErrorCode::StateTooLarge, excess))?;
-        reserve_all(usage).map_err(|excess| create_error(ErrorCode::OutboxFull, excess))
+        let own_excesses = OutboxUsage::default().list_excesses(sends, percentage);
+        if let Some(excess) = own_excesses.iter().flatten().next() {
+            return Err(create_error(ErrorCode::StateTooLarge, excess, "nothing was changed"));
+        }
+        let lasting_excesses =
+            self.measure_outbox(self.node.is_destination_stalled).list_excesses(sends, percentage);
+        let is_draining = std::iter::zip(&excesses, lasting_excesses)
+            .any(|(excess, lasting_excess)| excess.is_some() && lasting_excess.is_none());
+        let is_contended = || {
+            let excesses = self.measure_outbox(|_| true).list_excesses(sends, CONTENDED_PERCENTAGE);
+            excesses.iter().any(Option::is_some)
+        };
+        let can_report_refusals = || {
+            std::iter::zip(sends, &excesses).all(|(send, excess)| {
+                let on_error = excess.as_ref().and(send.on_error.as_ref());
+                on_error.is_none_or(|method| self.has_callback_capacity(&send.destination, method))
+            })
+        };
+        let code = match kind {
+            RunKind::Timer | RunKind::FinalTimer if !is_draining && can_report_refusals() => {
+                let create_refusal =
+                    |excess| create_error(ErrorCode::OutboxFull, excess, "this send had no effect");
+                return Ok(excesses
+                    .iter()
+                    .map(|excess| excess.as_deref().map(create_refusal))
+                    .collect());
+            }
+            RunKind::Publish { age_s }
+                if is_draining && (age_s < CONTENDED_PUBLISH_TIMEOUT_S || !is_contended()) =>
+            {
+                ErrorCode::Overloaded
+            }
+            _ => ErrorCode::OutboxFull,
+        };
+        Err(create_error(code, first_excess, "nothing was changed"))
+    }
+
+    /// Returns the usage of the stored sends whose destination `is_counted`.
+    fn measure_outbox(&self, is_counted: impl Fn(CellId) -> bool) -> OutboxUsage {
+        let mut usage = OutboxUsage::default();
+        for (key, entry) in self.value[Section::Outbox].iter() {
+            let destination = OutboxKey::decode(key).destination;
+            if is_counted(destination) {
+                for usage in
+                    [usage.by_destination.entry(destination).or_default(), &mut usage.total]
+                {
+                    *usage = usage.add_send(entry.len());
+                }
+            }
+        }
+        usage
     }
 }

@@ -486,6 +486,10 @@ impl Host {
     ) -> T {
         let (header, value) = record.load_value(context).expect("`execute` has loaded the value");
         let swarm_time = context.environment.get_swarm_time();
+        let (outbox, now) = (self.outbox.as_ref(), context.now);
+        let is_destination_stalled = |destination| {
+            outbox.is_some_and(|outbox| outbox.is_destination_stalled(now, destination))
+        };
         let mut transaction = Transaction::new(
             header,
             value,
@@ -499,6 +503,7 @@ impl Host {
                 max_inbox_bytes: context.settings.max_inbox_bytes,
                 adopted_version: self.adopted_version,
                 hosting_duration: context.now - *self.started_at.get_or_insert(context.now),
+                is_destination_stalled: &is_destination_stalled,
             },
         );
         let output = body(&mut transaction);

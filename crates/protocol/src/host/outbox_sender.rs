@@ -31,6 +31,8 @@ const MAX_SENDS_IN_FLIGHT: usize = 512;
 /// Destinations whose last attempt failed have their own limit, so they cannot block the others.
 const MAX_RETRIES_IN_FLIGHT: usize = 128;
 const EXPIRY_SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// A destination is stalled if no send to it completes in this time, which covers a failover.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The host's cell during a scan of its outbox.
 #[derive(Clone, Copy)]
@@ -69,6 +71,12 @@ impl OutboxSender {
 
     pub(super) fn has_outcomes(&self) -> bool {
         !self.answered_destinations.is_empty() || !self.expired_keys.is_empty()
+    }
+
+    pub(super) fn is_destination_stalled(&self, now: Timestamp, destination: CellId) -> bool {
+        self.windows
+            .get(&destination)
+            .is_some_and(|window| now - window.advanced_at >= STALL_TIMEOUT)
     }
 
     pub(super) fn is_scan_due(&self, now: Timestamp, committed: Option<Version>) -> bool {
@@ -167,7 +175,7 @@ impl OutboxSender {
     /// Submits the committed sends that may start.
     pub(super) fn scan_outbox(&mut self, context: &mut Context, source: Source) {
         (self.scanned_version, self.next_scan_at) = (source.committed, None);
-        self.drop_removed_sends(source);
+        self.drop_removed_sends(context.now, source);
         // A later host would see the expired sends again, so no other may take their position yet.
         if self.expired_keys.is_empty()
             && self.expiry_version.is_none_or(|version| source.is_committed(version))
@@ -193,8 +201,9 @@ impl OutboxSender {
         }
     }
 
-    fn drop_removed_sends(&mut self, source: Source) {
+    fn drop_removed_sends(&mut self, now: Timestamp, source: Source) {
         self.windows.retain(|&destination, window| {
+            let send_count = window.sends.len();
             window.sends.retain_mut(|(sequence, state)| {
                 // An operator has cancelled the send.
                 let key = OutboxKey { sequence: *sequence, destination };
@@ -205,13 +214,17 @@ impl OutboxSender {
                 }
                 !matches!(*state, SendState::Removed(version) if source.is_committed(version))
             });
+            if window.sends.len() < send_count {
+                window.advanced_at = now;
+            }
             !window.sends.is_empty()
         });
     }
 
     fn fill_windows(&mut self, context: &Context, source: Source) {
         for key in list_outbox_keys(source.value) {
-            let window = self.windows.entry(key.destination).or_default();
+            let create_window = || SendWindow { advanced_at: context.now, ..SendWindow::default() };
+            let window = self.windows.entry(key.destination).or_insert_with(create_window);
             if window.sends.len() == WINDOW_LENGTH || window.contains(key.sequence) {
                 continue;
             }

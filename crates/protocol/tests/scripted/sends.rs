@@ -302,6 +302,91 @@ fn timer_commits_only_with_its_sends_and_leaves_a_reserve_for_a_final_timer() {
     assert_eq!(read_text(cluster, SINK).len(), sent_count + 1);
 }
 
+#[test]
+fn stalled_destination_holds_back_no_timer_and_each_excess_send_is_reported() {
+    let cluster = &mut create_cluster();
+    cluster.isolate_nodes(&[0, 1, 2, 3, 4]);
+    let mut sends = vec![create_send("append_quietly", "x"); 256];
+    for _ in 0..13 {
+        cluster.call(0, "send_later", codec::encode(&sends)).unwrap();
+        cluster.run_for(400);
+    }
+    sends = vec![create_send_with_callbacks("append", "y"); 2];
+    sends.push(CellSend::new(OTHER_CELL.parse().unwrap(), "append", Bytes::from("off")));
+    cluster.call(0, "send_later", codec::encode(&sends)).unwrap();
+    cluster.run_for(100);
+    assert_eq!(read_text(cluster, OTHER_CELL), "off");
+    let arguments = list_callback_arguments(cluster);
+    assert!(arguments.iter().all(|argument| argument["error"] == "outbox_full"));
+    let event_count = cluster.get_record(1).unwrap().1[Section::Events].len();
+    assert_eq!((arguments.len(), event_count), (2, 2));
+    heal_network(cluster);
+    assert_eq!(read_text(cluster, SINK), "x".repeat(13 * 256));
+}
+
+/// Commits `send_count` sends like the publish `sequence` of an MQTT connection at swarm time 0.
+fn publish_sends(
+    cluster: &mut ScriptedCluster,
+    sequence: u64,
+    send_count: usize,
+) -> Result<(), ErrorCode> {
+    let kind = SenderKind::Connection { issued_at_s: 0, predecessor: None };
+    let message_id = Some(MessageId { kind, ..MessageId::new(SenderId(1), sequence) });
+    let payload = codec::encode(&vec![create_send("defer", ""); send_count]);
+    let request = Request { message_id, ..create_call(CELL, "send", payload) };
+    get_text(cluster.execute_request(0, request)).map(drop)
+}
+
+/// Lets [`SINK`] complete one send in each second.
+fn drain_outbox_slowly(cluster: &mut ScriptedCluster, duration_s: usize) {
+    for _ in 0..duration_s {
+        finish_deferred_run(cluster);
+        cluster.run_for(1000);
+    }
+}
+
+#[test]
+fn publish_waits_for_a_draining_outbox_and_fails_for_a_stalled_one() {
+    let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
+    (0..6).for_each(|sequence| publish_sends(cluster, sequence, 256).unwrap());
+    drain_outbox_slowly(cluster, 10);
+    assert_eq!(publish_sends(cluster, 6, 11), Err(ErrorCode::Overloaded));
+    drain_outbox_slowly(cluster, 1);
+    assert_eq!(publish_sends(cluster, 6, 11), Ok(()));
+    cluster.run_for(5000);
+    assert_eq!(publish_sends(cluster, 7, 1), Err(ErrorCode::OutboxFull));
+    drain_outbox_slowly(cluster, 1);
+    assert_eq!(publish_sends(cluster, 7, 1), Err(ErrorCode::OutboxFull));
+}
+
+#[test]
+fn timer_that_outruns_its_destination_loses_no_send_and_blocks_no_publish_for_ever() {
+    let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
+    let sends = vec![create_send("defer", ""); 128];
+    cluster.call(0, "send_repeatedly", codec::encode(&sends)).unwrap();
+    cluster.run_for(500);
+    assert_eq!(publish_sends(cluster, 0, 1), Err(ErrorCode::Overloaded));
+    drain_outbox_slowly(cluster, 10);
+    assert_eq!((read_text(cluster, CELL).len(), count_pending_sends(cluster)), (3072, 3062));
+    assert_eq!(publish_sends(cluster, 0, 1), Err(ErrorCode::OutboxFull));
+}
+
+#[test]
+fn failed_callbacks_hold_back_no_timer() {
+    let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
+    let sends = vec![create_send_with_failing_callback(); 128];
+    commit_sends(cluster, &sends);
+    cluster.run_for(2500);
+    let setting = TimerSetting::new(
+        "send_repeatedly",
+        codec::encode(&sends[..1]).into(),
+        TimerSchedule::Delay { delay_ms: 0 },
+    );
+    cluster.call(0, "set_timer", codec::encode(&("repeat", Some(setting)))).unwrap();
+    cluster.run_for(100);
+    assert!(read_text(cluster, CELL).len() > 5);
+}
+
 fn create_expiring_send(method: &str) -> CellSend {
     CellSend { expires_in_ms: Some(1000), ..create_send_with_callbacks(method, "on") }
 }

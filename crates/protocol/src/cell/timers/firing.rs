@@ -12,7 +12,7 @@ use bytes::Bytes;
 use cellswarm_calendar::LocalTime;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellError, DeploymentNumber, ErrorSource, Invocation, RunOutcome, Section, Version,
+    CellError, DeploymentNumber, ErrorCode, ErrorSource, Invocation, RunOutcome, Section, Version,
 };
 use serde_json::json;
 
@@ -107,7 +107,7 @@ impl Transaction<'_> {
         });
         let kind = match timer.kind {
             TimerKind::Delay(_) | TimerKind::At(_) if !sets_itself => RunKind::FinalTimer,
-            TimerKind::Callback(_) => RunKind::Callback,
+            TimerKind::Callback(_) => RunKind::FinalTimer,
             _ => RunKind::Timer,
         };
         let Err(error) = self.apply_outcome(outcome, kind, false) else {
@@ -116,8 +116,16 @@ impl Transaction<'_> {
             return;
         };
         let attempt_count = previous_attempt_count.saturating_add(1);
+        // The outbox drains or stalls within seconds. Callbacks can be too many for this rate.
+        let retry_delay_ms = if error.code == ErrorCode::OutboxFull
+            && !matches!(timer.kind, TimerKind::Callback(_))
+        {
+            FIRST_RETRY_DELAY_MS
+        } else {
+            get_retry_delay_ms(attempt_count)
+        };
         timer.failure = Some(Box::new(FailedFiring {
-            retry_delay: Some(Delay::new(&self.clock, get_retry_delay_ms(attempt_count))),
+            retry_delay: Some(Delay::new(&self.clock, retry_delay_ms)),
             attempt_count,
             first_attempt,
             deployment,
