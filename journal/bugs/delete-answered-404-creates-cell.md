@@ -2,7 +2,7 @@
 
 ## Status
 
-Open.
+Fixed.
 
 ## Found by
 
@@ -19,11 +19,12 @@ The [stored outcome](delete-answered-404-runs-later.md) needs a cell.
 
 ## Fix
 
-Not attempted. It needs a marker for a cell that was never used.
+The value gets a marker of absence. While it is set, reads report version 0, inspection and the state answer 404, and another
+deletion stores `unknown_cell` too. The first write removes the marker and keeps the stored outcomes.
 
 ## Cost
 
-None.
+The name keeps its dormant replicas, so listings of deleted cells and backups include it, and `restore` refuses such a swarm.
 
 ## Test
 

@@ -24,7 +24,7 @@ there. The Rust client and the command line read the version first, and send not
 
 ## Cost
 
-A deleted replica of about 80 bytes for each such request. Another DELETE of that name then succeeds.
+A deleted replica of about 80 bytes for each such request.
 
 ## Test
 

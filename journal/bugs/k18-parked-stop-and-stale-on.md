@@ -2,7 +2,7 @@
 
 ## Status
 
-Partly fixed. A later timer that changes nothing, or something that `stop` also changes, still parks it. An "on" without an expiry is
+Partly fixed. A `stop` that the cell cannot tell from a `start` is still parked. An "on" without an expiry is
 still current after an outage of unknown length, or while its `stop` fails.
 
 ## Found by
@@ -20,8 +20,12 @@ Every later one-shot timer parked every failed one. Timers and requests alternat
 
 ## Fix
 
-A one-shot timer stores hashes of the keys, event names and destinations that the run that set it changed, and then of those that
-later timers change. Its retry commits if it changes one of the former and none of the latter. A new host runs the timers that
+A one-shot timer stores hashes of the keys, event names and destinations that the run that set it changed, and then the calls and
+changes of later timers. Its retry commits if it completes the former run, and dry runs show that it commutes with the later timers
+([the rule](../../docs/timers.md#failed-timers)). A first version compared only the hashes. It parked a `stop` that wrote a further
+key, shared one state object with the later timer, or followed a timer that changed nothing.
+
+A new host runs the timers that
 became due before its start ahead of any read of events.
 
 Rejected:
@@ -29,17 +33,23 @@ Rejected:
 - Retrying always by default runs a failed `start` after its `stop`.
 - Comparing only the retry with the later timer does so too, if `start` emits `open` and `stop` emits `close`.
 - Withholding a value whose run set a timer was the rule of 0.3.0. It also withheld an "off" that schedules the next cycle.
+- Holding later timers until the failed one succeeds keeps the order, but a broken `report` then holds back `stop`.
+- Repeating the later timers after the retry ends with the pump off, but repeats a dose.
 
-The remaining cases look exactly like those in which parking, or sending the value, is right.
+No complete rule exists. Let a call emit `a`, a failed timer `b`, and a later timer `c`. If these mean open, close and report, the
+retry must run. If they mean planned, open and close, it must not. The two programs differ only in names, and only their routes and
+devices give those a meaning. Such a timer is parked and reported, as in 0.4.0; `retry: "always"` supplies the missing fact. Likewise,
+"on" and "off" without an expiry differ only in their payloads.
 
 ## Cost
 
-Up to 80 bytes in a one-shot timer without `retry: "always"`, after the fields that 0.4.0 stores. A failed timer can show as retrying
-until the retry that parks it. A `start` can now run late if it changes what its scheduling run changed, and its `stop` changed only other things.
+Up to 2 KiB in a one-shot timer without `retry: "always"`, after the fields that 0.4.0 stores, and up to 17 dry runs for its retry. A failed
+timer can show as retrying until the retry that parks it. In [one case](retried-start-follows-stop.md), a `start` can run late.
 
 ## Test
 
-In `scripted/timers.rs`: `failed_stop_is_retried_after_an_unrelated_timer`, `failed_start_is_parked_if_it_could_undo_the_later_timer`,
+`tests/regressions/test_late_timer_retry.py`. In `scripted/timers.rs`: `failed_stop_is_retried_after_an_unrelated_timer`, `failed_start_is_parked_if_it_could_undo_the_later_timer`,
 `timers_that_became_due_in_an_outage_run_before_a_read_of_the_current_values`,
-`known_issue_failed_stop_is_parked_by_a_timer_that_writes_the_same_key` and
+`failed_stop_is_retried_although_it_writes_a_further_key_or_the_later_timer_changes_nothing`,
+`known_issue_failed_stop_is_parked_if_its_event_has_another_name_than_that_of_its_dose` and
 `known_issue_on_without_an_expiry_is_current_after_an_outage_of_unknown_length`.

@@ -2,7 +2,8 @@
 
 ## Status
 
-Fixed, unless `start` changes only what the run that set it has changed, and `stop` changes only other things.
+Fixed, unless `start` replaces an output or a key of the run that set it, and `stop` touches none of its outputs and keys even in a dry
+run after it. That program equals a dose, its `stop` and a report, [up to names](k18-parked-stop-and-stale-on.md).
 
 ## Found by
 
@@ -18,12 +19,15 @@ One state key in common with the run that set it made a timer count as that run'
 
 ## Fix
 
-The retry may change only what that run has changed, and no later timer has.
+The retry may use only event names and destinations of that run that no later timer has used, and must not merely repeat its
+outputs. A dry run finds a `stop` that did nothing only because `start` had not run.
 
 ## Cost
 
-A `stop` that also changes something else is parked after an unrelated timer, as in 0.4.0.
+A `stop` with a further event name or destination is parked after an unrelated timer, as in 0.4.0.
 
 ## Test
 
 `tests/regressions/test_retried_start_follows_stop.py`.
+`tests/regressions/test_late_timer_retry.py` has the conditional `stop`, and
+`known_issue_start_follows_a_stop_that_shares_nothing_with_it` in `scripted/timers.rs` the remaining case.

@@ -20,7 +20,7 @@ QuickJS throws `null` if its heap is full, so `null` and every failed conversion
 ## Fix
 
 The text is converted lossily, and a run relies on its allocator to report a full heap. Outside a run (top-level
-code and test files), QuickJS enforces the limit itself, so a thrown `null` is still read as that limit there.
+code and test files), QuickJS enforces the limit itself, so the error for a thrown `null` names both causes there.
 
 ## Cost
 
@@ -29,3 +29,4 @@ None.
 ## Test
 
 `test_only_a_full_heap_is_reported_as_the_memory_limit` in `tests/regressions/test_scripts.py`.
+`tests/regressions/test_top_level_exception.py`.

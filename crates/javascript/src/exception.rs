@@ -40,7 +40,16 @@ pub fn describe_exception(
     // QuickJS throws `null` if it cannot even allocate the error object.
     let is_null_thrown = exception.is_null() || (text.is_none() && context.catch().is_null());
     let text = text.unwrap_or_else(|| "the conversion of an exception to text failed".into());
-    if (is_null_thrown && !is_run) || text == "InternalError: out of memory" {
+    if is_null_thrown && !is_run {
+        let message = format!(
+            "the code threw null, or exceeded the memory limit of {MAX_MEMORY_BYTES} bytes"
+        );
+        return Failure {
+            error: ErrorCode::HandlerTrapped.with_message(message),
+            is_exhausted: true,
+        };
+    }
+    if text == "InternalError: out of memory" {
         return create_memory_failure();
     }
     let code = match text.as_str() {

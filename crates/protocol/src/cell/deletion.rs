@@ -9,6 +9,7 @@ use super::{MetadataKey, Transaction, decode_entry};
 
 const MAX_NAMED_OBLIGATIONS: usize = 8;
 const MARKER_KEY: [u8; 1] = [MetadataKey::StateDeployment as u8];
+const ABSENCE_KEY: [u8; 1] = [MetadataKey::Absence as u8];
 
 /// True if the cell was deleted, has delivered its sends, and has run no writing handler since.
 pub(crate) fn is_deleted(value: &Value) -> bool {
@@ -35,6 +36,24 @@ impl Transaction<'_> {
     pub(super) fn mark_unused_cell_deleted(&mut self) {
         if self.value[Section::Metadata].get(&MARKER_KEY).is_none() {
             self.put_encoded(Section::Metadata, &MARKER_KEY, &0u32);
+        }
+    }
+
+    /// True if the value only stores the outcomes of requests that found no cell.
+    pub(super) fn is_cell_absent(&self) -> bool {
+        self.value[Section::Metadata].get(&ABSENCE_KEY).is_some()
+    }
+
+    /// An absent cell also counts as deleted, so it is not listed, and becomes dormant.
+    pub(super) fn mark_cell_absent(&mut self) {
+        self.mark_unused_cell_deleted();
+        self.set_metadata(MetadataKey::Absence, 1u64);
+    }
+
+    /// Turns an absent cell into a new one that keeps the stored outcomes.
+    pub(super) fn clear_absence(&mut self) {
+        for key in [ABSENCE_KEY, MARKER_KEY] {
+            self.set(Section::Metadata, &key, None);
         }
     }
 

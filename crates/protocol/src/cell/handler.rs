@@ -4,7 +4,7 @@ use bytes::Bytes;
 use cellswarm_types::{CellError, DeploymentNumber, Invocation, RunOutcome, Section};
 
 use super::outbox_quota::RunKind;
-use super::timers::Footprint;
+use super::timers::RetryCondition;
 use super::{MetadataKey, Transaction};
 
 /// Error messages are stored in replies and events, so they are truncated to this length.
@@ -73,7 +73,7 @@ impl Transaction<'_> {
         self.check_timer_changes(&effects.timers)?;
         self.reserve_event_capacity(&effects.events)?;
 
-        let footprint = (!effects.timers.is_empty()).then(|| Footprint::from_effects(&effects));
+        let condition = (!effects.timers.is_empty()).then(|| RetryCondition::from_setter(&effects));
         self.set_metadata(MetadataKey::StateDeployment, outcome.deployment);
         effects.writes.into_iter().for_each(|(key, entry)| self.set(Section::State, &key, entry));
         effects.range_writes.iter().for_each(|write| self.write_range(write));
@@ -82,7 +82,7 @@ impl Transaction<'_> {
         std::iter::zip(effects.sends, refusals)
             .for_each(|(send, refusal)| self.enqueue_send(send, refusal));
         for (name, setting) in effects.timers {
-            self.set_timer(&name, setting, footprint.as_ref());
+            self.set_timer(&name, setting, condition.as_ref());
         }
         Ok(effects.reply)
     }

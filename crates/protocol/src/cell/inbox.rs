@@ -8,7 +8,7 @@
 //! entry's sends, so a delayed copy never runs.
 
 use bytes::Bytes;
-use cellswarm_types::codec::encode;
+use cellswarm_types::codec::{DecodeError, decode, decode_next, encode};
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     CellError, CellId, CellName, ErrorCode, ErrorSource, Invocation, MAX_EFFECT_PAYLOAD_BYTES,
@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::deletion::is_deleted;
 use super::outbox_quota::RunKind;
-use super::{Answer, MetadataKey, Step, Transaction, decode_entry, get_metadata};
+use super::{Answer, MetadataKey, Step, Transaction, get_metadata};
 
 const KEY_PREFIX: [u8; 1] = [MetadataKey::InboxEntry as u8];
 
@@ -34,10 +34,31 @@ pub(crate) struct InboxEntry {
     pub source: CellName,
     /// The outcomes that the source may still need, by sequence, except the empty replies.
     outcomes: Vec<(u64, StoredOutcome)>,
+    /// The outcomes of lower sequences are released. Stored after the other fields, and may be missing.
+    #[serde(skip)]
+    first_kept_sequence: u64,
 }
 
 impl InboxEntry {
+    pub(super) fn decode_untrusted(mut bytes: &[u8]) -> Result<Self, DecodeError> {
+        let entry = decode_next(&mut bytes)?;
+        let first_kept_sequence = if bytes.is_empty() { 0 } else { decode(bytes)? };
+        Ok(Self { first_kept_sequence, ..entry })
+    }
+
+    fn decode_stored(bytes: &[u8]) -> Self {
+        Self::decode_untrusted(bytes)
+            .expect("inbox entries are written or validated by this module")
+    }
+
     fn get_outcome(&self, sequence: u64) -> Result<Bytes, CellError> {
+        // Only a source that `recover` has set back can commit this answer.
+        if sequence < self.first_kept_sequence {
+            return Err(ErrorCode::AlreadyApplied.with_message(
+                "the send was handled before its source was recovered, and its reply or error is no \
+                 longer stored; neither onReply nor onError runs again",
+            ));
+        }
         let outcome = self.outcomes.iter().find(|outcome| outcome.0 == sequence);
         let result = outcome.map_or(Ok(Bytes::new()), |(_, result)| result.clone());
         result.map_err(|(code, message)| code.with_message(message))
@@ -53,6 +74,7 @@ impl InboxEntry {
     }
 
     fn release_outcomes(&mut self, progress: SourceProgress) {
+        self.first_kept_sequence = self.first_kept_sequence.max(progress.first_pending_sequence);
         self.outcomes.retain(|&(sequence, _)| sequence >= progress.first_pending_sequence);
     }
 }
@@ -64,11 +86,13 @@ fn get_key(source: CellId) -> [u8; 9] {
 }
 
 pub(crate) fn get_inbox_entry(value: &Value, source: CellId) -> Option<InboxEntry> {
-    value[Section::Metadata].get(&get_key(source)).map(decode_entry)
+    value[Section::Metadata].get(&get_key(source)).map(InboxEntry::decode_stored)
 }
 
 pub(crate) fn list_inbox_entries(value: &Value) -> impl Iterator<Item = InboxEntry> {
-    value[Section::Metadata].scan_prefix(&KEY_PREFIX).map(|(_, entry)| decode_entry(entry))
+    value[Section::Metadata]
+        .scan_prefix(&KEY_PREFIX)
+        .map(|(_, entry)| InboxEntry::decode_stored(entry))
 }
 
 /// True if the host should ask the sources which entries it may evict.
@@ -218,12 +242,14 @@ impl Transaction<'_> {
             self.mark_unused_cell_deleted();
         }
         let source = send.source.id();
+        let (outcomes, first_kept_sequence) = get_inbox_entry(self.value, source)
+            .map_or((Vec::new(), 0), |entry| (entry.outcomes, entry.first_kept_sequence));
         let mut entry = InboxEntry {
             highest_sequence: send.sequence,
             last_version: self.new_version,
             source: send.source.clone(),
-            outcomes: get_inbox_entry(self.value, source)
-                .map_or(Vec::new(), |entry| entry.outcomes),
+            outcomes,
+            first_kept_sequence,
         };
         entry.release_outcomes(send.progress);
         if !result.as_ref().is_ok_and(Bytes::is_empty) {
@@ -237,7 +263,7 @@ impl Transaction<'_> {
     fn store_inbox_entry(&mut self, source: CellId, entry: Option<&InboxEntry>) {
         let key = get_key(source);
         let count_bytes = |entry: Option<&[u8]>| entry.map_or(0, |entry| key.len() + entry.len());
-        let entry = entry.map(|entry| Bytes::from(encode(entry)));
+        let entry = entry.map(|entry| Bytes::from(encode(&(entry, entry.first_kept_sequence))));
         let byte_count =
             self.get_metadata::<usize>(MetadataKey::InboxBytes) + count_bytes(entry.as_deref());
         let removed_bytes = count_bytes(self.value[Section::Metadata].get(&key));

@@ -101,6 +101,8 @@ enum MetadataKey {
     InboxEntry = 44,
     /// The first byte of a key of the undo log. A section and a key of that section follow.
     UndoEntry = 45,
+    /// Present while the value only stores `unknown_cell` outcomes, so that the cell does not exist.
+    Absence = 50,
 }
 
 /// Decodes an entry of a section that only this module writes.

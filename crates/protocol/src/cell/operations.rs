@@ -57,7 +57,16 @@ impl Transaction<'_> {
                 self.create_answer(Err(create_collision_error(&request.cell, self.name))),
             );
         }
-        if let Some(step) = self.deduplicate_request(request) {
+        let step = self.deduplicate_request(request);
+        if request.operation.creates_cell() && self.is_cell_absent() {
+            // After `sequence_expired`, the client needs the true version as its `Cell-Since`.
+            let is_refused = matches!(&step, Some(Step::Answer(Answer { result: Err(error), .. }))
+                if error.code != ErrorCode::SequenceExpired);
+            if !is_refused {
+                self.clear_absence();
+            }
+        }
+        if let Some(step) = step {
             return step;
         }
         if matches!(
@@ -94,9 +103,9 @@ impl Transaction<'_> {
             Operation::Delete { .. }
             | Operation::RetryTimer { .. }
             | Operation::CancelTimer { .. }
-                if self.is_cell_empty() =>
+                if self.is_cell_empty() || self.is_cell_absent() =>
             {
-                self.mark_unused_cell_deleted();
+                self.mark_cell_absent();
                 Err(ErrorCode::UnknownCell
                     .with_message(format!("cell {} does not exist", self.name)))
             }
@@ -168,7 +177,8 @@ impl Transaction<'_> {
     }
 
     pub(super) fn create_answer(&self, result: Result<Bytes, CellError>) -> Answer {
-        Answer { version: self.version(), is_duplicate: false, result }
+        let version = if self.is_cell_absent() { 0 } else { self.version() };
+        Answer { version, is_duplicate: false, result }
     }
 
     fn describe_cell(&mut self) -> CellDescription {

@@ -207,6 +207,11 @@ impl Transaction<'_> {
         send: &StoredSend,
         result: &Result<Bytes, CellError>,
     ) {
+        // The send may have succeeded or failed, so either callback could be wrong.
+        if let Err(error @ CellError { code: ErrorCode::AlreadyApplied, .. }) = result {
+            let method = &send.content.method;
+            return self.record_error(ErrorSource::Send, method, Some(destination.as_str()), error);
+        }
         if let Some(method) = send.select_callback(result) {
             let argument = format_callback_argument(destination, &send.content, result);
             let name = format!("{CALLBACK_PREFIX}{sequence:016x}");

@@ -54,7 +54,7 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
             decode::<super::calendar::CalendarFloor>(entry).is_ok()
         }
         Section::Metadata if key.starts_with(&[InboxEntry as u8]) => {
-            decode::<super::inbox::InboxEntry>(entry).is_ok()
+            super::inbox::InboxEntry::decode_untrusted(entry).is_ok()
         }
         Section::Metadata if is_error_key(key) => decode::<ErrorRecord>(entry).is_ok(),
         Section::Metadata => decode::<u64>(entry).is_ok(),

@@ -440,9 +440,12 @@ impl Host {
                 self.withhold_answer(context, delivery, answer, self.version > previous_version);
             }
             Job::Timer(firing) => {
-                self.transact(context, record, |transaction| {
-                    transaction.finish_timer(*firing, outcome)
+                let dry_run = self.transact(context, record, |transaction| {
+                    transaction.finish_timer(firing, outcome)
                 });
+                if let Some((firing, invocation)) = dry_run {
+                    return self.start_job(context, record, queue, Job::Timer(firing), invocation);
+                }
                 self.message_count += 1;
                 context.node.statistics.timer_firings_total += 1;
             }

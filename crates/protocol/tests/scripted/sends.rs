@@ -602,3 +602,22 @@ fn forced_deletion_keeps_a_callback_that_has_not_run() {
     cluster.run_for(100);
     assert_eq!(list_callback_arguments(cluster).len(), 1);
 }
+
+#[test]
+fn source_that_was_set_back_gets_no_invented_reply() {
+    let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
+    drop_receipts(cluster);
+    commit_sends(cluster, &[create_send_with_callbacks("fail", "")]);
+    cluster.run_for(100);
+    let log_lengths = [0, 1, 2, 3, 4].map(|index| cluster.nodes[index].environment.synced_count);
+    heal_network(cluster);
+    commit_sends(cluster, &[create_send("append", "x")]);
+    cluster.run_for(100);
+    for (index, log_length) in log_lengths.into_iter().enumerate() {
+        cluster.nodes[index].environment.synced_count = log_length;
+        cluster.restart_node(index);
+    }
+    cluster.run_for(8000);
+    assert_eq!((read_text(cluster, CELL).as_str(), count_pending_sends(cluster)), ("", 0));
+    assert_eq!(inspect_cell(cluster, CELL).errors[0].code, ErrorCode::AlreadyApplied);
+}

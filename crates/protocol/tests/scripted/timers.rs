@@ -347,13 +347,91 @@ fn failed_start_is_parked_if_it_could_undo_the_later_timer() {
 }
 
 #[test]
+fn failed_stop_is_retried_although_it_writes_a_further_key_or_the_later_timer_changes_nothing() {
+    for report in [create_effects("report", &[], &[]), create_effects("report", &[], &["report"])] {
+        let cluster = &mut ScriptedCluster::with_active_host();
+        let dose = create_effects("dose", &["on"], &["pump"]);
+        let stop = create_effects("first", &["on", "stopped_at"], &["pump"]);
+        assert!(!is_parked_after(cluster, dose, stop, report));
+    }
+}
+
+#[test]
+fn failed_start_is_parked_if_it_repeats_an_output_sets_a_timer_or_overwrites_a_key_of_its_stop() {
+    let mut repetition = create_effects("first", &["phase"], &[]);
+    repetition.events.push(create_event("open", "plan"));
+    let mut pulse_start = create_effects("first", &["phase"], &[]);
+    let pulse = TimerSetting::new("emit", "".into(), TimerSchedule::Delay { delay_ms: 0 });
+    pulse_start.timers.push(("pulse".into(), Some(pulse)));
+    for start in [repetition, pulse_start, create_effects("first", &["phase", "on"], &[])] {
+        let cluster = &mut ScriptedCluster::with_active_host();
+        let setter = create_effects("plan", &["phase"], &["open"]);
+        assert!(is_parked_after(
+            cluster,
+            setter,
+            start,
+            create_effects("stop", &["on"], &["close"])
+        ));
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: the stop timer is parked")]
-fn known_issue_failed_stop_is_parked_by_a_timer_that_writes_the_same_key() {
+fn known_issue_failed_stop_is_parked_if_its_event_has_another_name_than_that_of_its_dose() {
     let cluster = &mut ScriptedCluster::with_active_host();
     let (dose, stop) =
-        (create_effects("dose", &["all"], &["pump"]), create_effects("first", &["all"], &["pump"]));
-    let is_parked = is_parked_after(cluster, dose, stop, create_effects("report", &["all"], &[]));
+        (create_effects("dose", &["on"], &["open"]), create_effects("first", &["on"], &["close"]));
+    let is_parked =
+        is_parked_after(cluster, dose, stop, create_effects("report", &[], &["report"]));
     assert!(!is_parked, "known issue: the stop timer is parked");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the start timer has run after its stop")]
+fn known_issue_start_follows_a_stop_that_shares_nothing_with_it() {
+    let cluster = &mut ScriptedCluster::with_active_host();
+    let [plan, start] = ["plan", "first"].map(|name| create_effects(name, &["phase"], &["valve"]));
+    let is_parked = is_parked_after(cluster, plan, start, create_effects("stop", &[], &["close"]));
+    assert!(is_parked, "known issue: the start timer has run after its stop");
+}
+
+#[test]
+fn timers_within_the_size_limit_can_be_set_again() {
+    let cluster = &mut ScriptedCluster::with_active_host();
+    let schedule = TimerSchedule::Delay { delay_ms: HOUR_MS };
+    let setting = Some(TimerSetting::new("append", vec![b'x'; 512].into(), schedule));
+    let timers = (0..256).map(|index| (format!("t{index}"), setting.clone())).collect();
+    let effects = Effects { timers, ..Effects::default() };
+    cluster.execute_request(0, create_effects_call(CELL, &effects)).unwrap();
+    cluster.call(0, "set_timer", encode(&("t0", &setting))).unwrap();
+    let larger = setting.map(|setting| TimerSetting { payload: vec![b'x'; 513].into(), ..setting });
+    assert_eq!(
+        cluster.call(0, "set_timer", encode(&("t0", larger))),
+        Err(ErrorCode::StateTooLarge)
+    );
+}
+
+#[test]
+fn backlog_of_delays_does_not_starve_a_repeating_timer() {
+    let cluster = &mut ScriptedCluster::with_active_host();
+    set_timer(cluster, "p", TimerSchedule::Period { delay_ms: 250, period_ms: 250 });
+    set_cron(cluster, "c", "* * * * * *");
+    let create_timer = |index: usize| {
+        let setting = TimerSetting::new("defer", "".into(), TimerSchedule::Delay { delay_ms: 0 });
+        (format!("slow-{index}"), Some(setting))
+    };
+    let effects = Effects { timers: (0..20).map(create_timer).collect(), ..Effects::default() };
+    cluster.execute_request(0, create_effects_call(CELL, &effects)).unwrap();
+    // Each run takes 100 ms and sets another timer, so the backlog stays at 2 s.
+    for index in 20..140 {
+        cluster.run_for(100);
+        let TestNode { protocol, environment, .. } = &mut cluster.nodes[0];
+        let effects = Effects { timers: vec![create_timer(index)], ..Effects::default() };
+        let run_id = environment.deferred_run_ids.pop().expect("a timer is always due");
+        protocol.handle_run_outcome(environment, run_id, RunOutcome::new(1, Ok(effects)));
+    }
+    let text = read_text_after(cluster, 100);
+    assert!(text.matches('p').count() >= 4 && text.matches('c').count() >= 3, "{text}");
 }
 
 fn start_dose(cluster: &mut ScriptedCluster) {

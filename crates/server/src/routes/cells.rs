@@ -82,6 +82,16 @@ fn convert_reply(state: &ServerState, reply: Response) -> HttpResponse {
     response
 }
 
+/// A name can have replicas and yet the version 0, if they only store `unknown_cell` outcomes.
+fn require_existing_cell(cell: &CellName, version: u64) -> ApiResult<()> {
+    if version == 0 {
+        return Err(ErrorCode::UnknownCell
+            .with_message(format!("cell {cell} does not exist"))
+            .into());
+    }
+    Ok(())
+}
+
 /// Describes a cell: its version, host, replicas, timers and latest errors.
 #[utoipa::path(get, path = paths::CELL, responses((status = OK, body = CellInfo)))]
 async fn inspect_cell(
@@ -91,6 +101,7 @@ async fn inspect_cell(
     let control = caller.authorize_cell(Scope::Read, &cell).await?;
     let response =
         control.submit_operation(cell.clone(), Operation::Inspect, caller.deadline).await?;
+    require_existing_cell(&cell, response.version)?;
     let description: CellDescription = response.decode_body()?;
     let replicas = description.config.members.iter();
     Ok(Json(CellInfo {
@@ -192,7 +203,8 @@ async fn read_state(
     let prefix = query.prefix.unwrap_or_default().into();
     let max_bytes = if query.all == Some(true) { u32::MAX } else { STATE_PAGE_BYTES };
     let scan = Operation::Scan { prefix, after, max_bytes };
-    let response = control.submit_operation(cell, scan, caller.deadline).await?;
+    let response = control.submit_operation(cell.clone(), scan, caller.deadline).await?;
+    require_existing_cell(&cell, response.version)?;
     let page: StatePage = response.decode_body()?;
     let last_entry = page.entries.last().filter(|_| page.has_more);
     Ok(Json(StateList {

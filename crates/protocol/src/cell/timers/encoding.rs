@@ -8,7 +8,7 @@ use cellswarm_types::codec::{
 use cellswarm_types::{ClockInstant, Section, SwarmTime, Value};
 use serde::{Deserialize, Serialize};
 
-use super::footprint::RetryCondition;
+use super::footprint::{RetryCondition, RetryDetails};
 use super::timer::{Delay, Timer, TimerKind};
 
 /// No entry of disk format 1 or 2 starts so: after its due time comes the tag of an `Option`.
@@ -26,6 +26,9 @@ pub(super) fn encode_timer(timer: &Timer, call: TimerCall) -> Bytes {
     if timer.retry_condition != RetryCondition::default() {
         encode_into(&timer.retry_condition, &mut entry);
     }
+    if timer.retry_condition.details != RetryDetails::default() {
+        encode_into(&timer.retry_condition.details, &mut entry);
+    }
     entry.into()
 }
 
@@ -33,7 +36,10 @@ pub(crate) fn decode_timer(entry: &[u8]) -> Result<(Timer, TimerCall<'_>), Decod
     if let Some(mut entry) = entry.strip_prefix(&FORMAT_3_PREFIX) {
         let (mut timer, call): (Timer, _) = decode_next(&mut entry)?;
         if !entry.is_empty() {
-            timer.retry_condition = decode(entry)?;
+            timer.retry_condition = decode_next(&mut entry)?;
+        }
+        if !entry.is_empty() {
+            timer.retry_condition.details = decode(entry)?;
         }
         return Ok((timer, call));
     }
@@ -53,4 +59,21 @@ pub(crate) fn list_timers(value: &Value) -> impl Iterator<Item = (&str, Timer)> 
     value[Section::Timers].iter().map(|(name, entry)| {
         (str::from_utf8(name).expect("timer names are strings"), decode_stored_timer(entry).0)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entries_without_the_optional_suffixes_keep_their_encoding() {
+        let call = TimerCall { method: "stop", payload: b"1" };
+        let entry = encode(&(FORMAT_3_PREFIX, Timer::new(TimerKind::At(5), 7, false), call));
+        for suffix in [Vec::new(), encode(&(vec![1u32, 2], vec![3u32]))] {
+            let entry = [&entry[..], &suffix].concat();
+            let (timer, call) = decode_timer(&entry).unwrap();
+            assert_eq!(timer.retry_condition.has_later_runs(), !suffix.is_empty());
+            assert_eq!(encode_timer(&timer, call), entry);
+        }
+    }
 }

@@ -17,9 +17,10 @@ use cellswarm_types::{
 use serde_json::json;
 
 use super::encoding::{TimerCall, decode_stored_timer};
-use super::footprint::Footprint;
+use super::footprint::{Footprint, LaterCall, LaterRun};
 use super::list_timers;
-use super::timer::{Delay, FailedFiring, Timer, TimerKind};
+use super::order_check::{CheckStep, OrderCheck};
+use super::timer::{Delay, DueTime, FailedFiring, Timer, TimerKind};
 use crate::cell::Transaction;
 use crate::cell::outbox_quota::RunKind;
 use crate::cell::value_migration::get_withheld_version;
@@ -37,6 +38,8 @@ pub(crate) struct Firing {
     payload: Bytes,
     order: FiringOrder,
     min_deployment: DeploymentNumber,
+    /// Present for a retry after a later timer.
+    order_check: Option<Box<OrderCheck>>,
 }
 
 /// The least runs first. A retry was due before any timer that has not run yet.
@@ -45,6 +48,9 @@ enum FiringOrder {
     Retry { first_attempt: Version },
     FirstAttempt { lateness_ms: Reverse<u64>, local_time: Option<LocalTime>, version: Version },
 }
+
+/// A timer with its order and its name.
+type DueTimer<'a> = (FiringOrder, &'a str, Timer);
 
 fn get_retry_delay_ms(attempt_count: u32) -> u64 {
     FIRST_RETRY_DELAY_MS
@@ -64,24 +70,42 @@ impl Transaction<'_> {
         let name = name.to_owned();
         let (timer, call) = decode_stored_timer(self.value[Section::Timers].get(name.as_bytes())?);
         let (method, payload) = (call.method.to_owned(), Bytes::copy_from_slice(call.payload));
-        let invocation = self.create_invocation(&method, &payload, false, deployment);
+        let invocation = Invocation {
+            is_committed_work: true,
+            ..self.create_invocation(&method, &payload, false, deployment)
+        };
         let min_deployment = invocation.min_deployment;
-        let firing = Firing { name, timer, method, payload, order, min_deployment };
-        Some((Box::new(firing), Invocation { is_committed_work: true, ..invocation }))
+        let order_check =
+            timer.retry_condition.has_later_runs().then(|| Box::new(OrderCheck::new(&invocation)));
+        let firing = Firing { name, timer, method, payload, order, min_deployment, order_check };
+        Some((Box::new(firing), invocation))
     }
 
-    pub fn finish_timer(&mut self, firing: Firing, outcome: RunOutcome) {
-        let Firing { name, mut timer, method, payload, order, min_deployment } = firing;
-        let call = TimerCall { method: &method, payload: &payload };
-        let footprint = outcome.result.as_ref().map(Footprint::from_effects).unwrap_or_default();
-        if outcome.result.is_ok()
-            && !timer.retry_condition.permits_run(&footprint)
-            && let Some(failure) = &mut timer.failure
-        {
-            failure.retry_delay = None;
-            self.store_timer(&name, &timer, call);
-            return self.report_failure("timer_parked", &json!({"timer": name}));
+    /// If `firing` needs a further run, returns it like [`Self::start_due_timer`], and changes nothing.
+    pub fn finish_timer(
+        &mut self,
+        mut firing: Box<Firing>,
+        outcome: RunOutcome,
+    ) -> Option<(Box<Firing>, Invocation)> {
+        let Some(check) = &mut firing.order_check else {
+            self.commit_firing(*firing, outcome);
+            return None;
+        };
+        match check.handle_outcome(&firing.name, &firing.timer.retry_condition, outcome) {
+            CheckStep::Run(invocation) => return Some((firing, *invocation)),
+            CheckStep::Commit(outcome) => self.commit_firing(*firing, *outcome),
+            CheckStep::Park => self.park_failures(|name, _| name == firing.name),
         }
+        None
+    }
+
+    fn commit_firing(&mut self, firing: Firing, outcome: RunOutcome) {
+        let Firing { name, mut timer, method, payload, order, min_deployment, .. } = firing;
+        let call = TimerCall { method: &method, payload: &payload };
+        let effects = outcome.result.as_ref();
+        let footprint = effects.map(Footprint::from_effects).unwrap_or_default();
+        let has_output =
+            effects.is_ok_and(|effects| !effects.events.is_empty() || !effects.sends.is_empty());
         let withheld_version = get_withheld_version(&timer);
         let previous_attempt_count =
             timer.failure.take().map_or(0, |failure| failure.attempt_count);
@@ -112,7 +136,9 @@ impl Transaction<'_> {
         };
         let Err(error) = self.apply_outcome(outcome, kind, false) else {
             withheld_version.inspect(|&version| self.release_withheld_values(version));
-            self.park_earlier_failures(&timer.kind, first_attempt, &footprint);
+            let call = LaterCall { timer_name: name, method, payload };
+            let run = LaterRun { call, footprint, has_output };
+            self.park_earlier_failures(&timer.kind, first_attempt, &run);
             return;
         };
         let attempt_count = previous_attempt_count.saturating_add(1);
@@ -179,7 +205,37 @@ impl Transaction<'_> {
                     || failure.retry_delay.and_then(get_elapsed_ms) >= Some(max_wait_ms)
             })
         };
-        candidates.filter(may_run).map(|&(order, name, _)| (order, name)).min()
+        let first = candidates.filter(may_run).min_by_key(|(order, name, _)| (order, name))?;
+        let &(order, name, _) = self.find_overtaken_timer(&due_timers, first).unwrap_or(first);
+        Some((order, name))
+    }
+
+    /// Returns a repeating timer that was already due when the delay of `first` began. It is ordered
+    /// by its last due time, which keeps advancing, so a backlog of other timers would starve it.
+    fn find_overtaken_timer<'a, 'b>(
+        &self,
+        due_timers: &'a [DueTimer<'b>],
+        (first_order, _, first): &DueTimer,
+    ) -> Option<&'a DueTimer<'b>> {
+        let delay = match (first_order, first.get_due_time()) {
+            (FiringOrder::Retry { .. }, _) => first.failure.as_ref()?.retry_delay?,
+            (_, Some(DueTime::After(delay))) => delay,
+            _ => return None,
+        };
+        let elapsed_ms = delay.get_overdue_ms(&self.clock)? + delay.duration_ms;
+        let is_overtaken = |(.., timer): &&DueTimer| {
+            let overdue_ms = timer.get_due_time().and_then(|time| time.get_overdue_ms(&self.clock));
+            !timer.is_one_shot() && overdue_ms > Some(elapsed_ms)
+        };
+        let (calendar_timers, delay_timers): (Vec<_>, Vec<_>) = due_timers
+            .iter()
+            .filter(|(order, ..)| matches!(order, FiringOrder::FirstAttempt { .. }))
+            .partition(|(.., timer)| matches!(timer.kind, TimerKind::At(_) | TimerKind::Cron(_)));
+        // After a step of calendar time, calendar timers must keep their order among themselves.
+        let calendar_timer =
+            calendar_timers.into_iter().min_by_key(|(order, name, _)| (order, name));
+        let timers = delay_timers.into_iter().chain(calendar_timer);
+        timers.filter(is_overtaken).min_by_key(|(order, name, _)| (order, name))
     }
 
     /// Returns `None` unless `timer` is due.
@@ -195,12 +251,11 @@ impl Transaction<'_> {
         is_due.then_some(FiringOrder::Retry { first_attempt: failure.first_attempt })
     }
 
-    /// `footprint` is that of the run that has succeeded.
     fn park_earlier_failures(
         &mut self,
         succeeded: &TimerKind,
         first_attempt: Version,
-        footprint: &Footprint,
+        run: &LaterRun,
     ) {
         let may_park: fn(&TimerKind) -> bool = match succeeded {
             TimerKind::Period { .. } | TimerKind::Callback(_) => return,
@@ -210,15 +265,24 @@ impl Transaction<'_> {
             }
             _ => |_| true,
         };
-        let mut parked_names = Vec::new();
-        self.update_timers(|name, timer| {
-            if let Some(failure) = &mut timer.failure
-                && may_park(&timer.kind)
-                && (failure.first_attempt < first_attempt || is_mutation_active("park_later_timer"))
+        self.park_failures(|_, timer| {
+            let is_earlier =
+                timer.failure.as_ref().is_some_and(|failure| failure.first_attempt < first_attempt);
+            may_park(&timer.kind)
+                && (is_earlier || is_mutation_active("park_later_timer"))
                 && (!timer.retries_always || is_mutation_active("park_despite_retry_always"))
                 && !is_mutation_active("skip_parking")
-                && failure.retry_delay.is_some()
-                && !timer.retry_condition.record_later_run(footprint)
+                && !timer.retry_condition.record_later_run(run)
+        });
+    }
+
+    /// Passes each timer that awaits a retry, and its name, to `must_park`, which may update it.
+    fn park_failures(&mut self, mut must_park: impl FnMut(&str, &mut Timer) -> bool) {
+        let mut parked_names = Vec::new();
+        self.update_timers(|name, timer| {
+            if timer.failure.as_ref().is_some_and(|failure| failure.retry_delay.is_some())
+                && must_park(name, timer)
+                && let Some(failure) = &mut timer.failure
             {
                 failure.retry_delay = None;
                 parked_names.push(name.to_owned());

@@ -1,72 +1,178 @@
-//! Tells whether a late retry of a timer could undo a later timer.
+//! Tells whether a late retry of a timer completes the run that set it, as `stop` completes a dose.
 //!
-//! A pump's `stop` reverses a change of the run that set it. An unrelated later timer leaves that change
-//! in place, so the retry is still needed. Any other retry after a later timer is refused.
+//! Any other retry after a later timer is refused. [`super::order_check`] has the second condition.
 
+use bytes::Bytes;
 use cellswarm_types::Effects;
+use cellswarm_types::codec::encode;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The limit on the resources that a timer stores of the run that set it,
-const MAX_SETTER_RESOURCES: usize = 16;
+const MAX_SETTER_RESOURCES: usize = 64;
 /// and of the later timers.
 const MAX_LATER_RESOURCES: usize = 64;
+const MAX_LATER_CALLS: usize = 8;
+const MAX_LATER_CALL_BYTES: usize = 1024;
 
-/// The hashes of the resources that runs have changed: event names, destinations and state keys.
+/// The discriminants seed the stored hashes.
+#[derive(Clone, Copy)]
+enum ResourceKind {
+    EventName = 0,
+    Destination = 1,
+    StateKey = 2,
+    TimerName = 3,
+    /// An event or a send, with its payload.
+    OutputContent = 4,
+}
+
+fn hash_resource(kind: ResourceKind, name: impl AsRef<[u8]>) -> u32 {
+    xxh3_64_with_seed(name.as_ref(), kind as u64) as u32
+}
+
+fn hash_outputs(effects: &Effects) -> impl Iterator<Item = u32> {
+    let (events, sends) = (effects.events.iter(), effects.sends.iter());
+    (events.map(|event| hash_resource(ResourceKind::EventName, &event.name))).chain(
+        sends.map(|send| hash_resource(ResourceKind::Destination, send.destination.as_str())),
+    )
+}
+
+fn hash_output_contents(effects: &Effects) -> impl Iterator<Item = u32> {
+    let (events, sends) = (effects.events.iter(), effects.sends.iter());
+    (events.map(|event| encode(&(&event.name, &event.payload))))
+        .chain(sends.map(|send| encode(&(&send.destination, &send.method, &send.payload))))
+        .map(|content| hash_resource(ResourceKind::OutputContent, content))
+}
+
+fn hash_outputs_and_keys(effects: &Effects) -> impl Iterator<Item = u32> {
+    hash_outputs(effects)
+        .chain(list_written_keys(effects).map(|key| hash_resource(ResourceKind::StateKey, key)))
+}
+
+pub(super) fn list_written_keys(effects: &Effects) -> impl Iterator<Item = &[u8]> {
+    (effects.writes.iter().map(|(key, _)| &key[..]))
+        .chain(effects.range_writes.iter().map(|write| &write.key[..]))
+}
+
+/// The hashes of the resources that runs have changed: event names, destinations, keys and timers.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Footprint(Vec<u32>);
+pub(super) struct Footprint(Vec<u32>);
 
 impl Footprint {
     pub fn from_effects(effects: &Effects) -> Self {
-        let resources = (effects.events.iter().map(|event| (event.name.as_bytes(), 0)))
-            .chain(effects.sends.iter().map(|send| (send.destination.as_str().as_bytes(), 1)))
-            .chain(effects.writes.iter().map(|(key, _)| (&key[..], 2)))
-            .chain(effects.range_writes.iter().map(|write| (&write.key[..], 2)));
-        Self(resources.map(|(name, kind)| xxh3_64_with_seed(name, kind) as u32).collect())
+        let timers =
+            effects.timers.iter().map(|(name, _)| hash_resource(ResourceKind::TimerName, name));
+        Self(hash_outputs_and_keys(effects).chain(timers).collect())
     }
 
-    fn is_part_of(&self, other: &Self) -> bool {
-        !self.0.is_empty() && self.0.iter().all(|hash| other.0.contains(hash))
+    pub fn is_subset_of(&self, other: &Self) -> bool {
+        self.0.iter().all(|hash| other.0.contains(hash))
     }
+
+    pub fn contains_key(&self, key: &[u8]) -> bool {
+        self.0.contains(&hash_resource(ResourceKind::StateKey, key))
+    }
+
+    pub fn add_resources(&mut self, other: &Self) {
+        self.0.extend(&other.0);
+        self.0.sort_unstable();
+        self.0.dedup();
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct LaterCall {
+    pub timer_name: String,
+    pub method: String,
+    pub payload: Bytes,
+}
+
+/// A successful run of a timer that was due after a failed one.
+pub(super) struct LaterRun {
+    pub call: LaterCall,
+    pub footprint: Footprint,
+    /// True if it has made an event or a send.
+    pub has_output: bool,
 }
 
 /// What decides whether a one-shot timer may run after a later one. The default permits no such run.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RetryCondition {
-    /// What the run that set the timer has changed, and no later timer has changed again.
+    /// The outputs and keys that the run that set the timer has changed, and no later timer has.
     setter: Footprint,
     /// What the later timers have changed since the timer's first attempt.
-    later: Footprint,
+    pub(super) later: Footprint,
+    /// Stored after the other fields, and only if it is not the default.
+    #[serde(skip)]
+    pub(super) details: RetryDetails,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct RetryDetails {
+    /// The hashes of the events and sends of the run that set the timer, with their payloads.
+    setter_contents: Vec<u32>,
+    /// The latest call of each later timer.
+    pub later_calls: Vec<LaterCall>,
+    has_later_output: bool,
 }
 
 impl RetryCondition {
-    pub fn new(setter: &Footprint) -> Self {
-        let setter = Footprint(setter.0.iter().copied().take(MAX_SETTER_RESOURCES).collect());
-        Self { setter, later: Footprint::default() }
+    /// `effects` are those of the run that sets the timer.
+    pub fn from_setter(effects: &Effects) -> Self {
+        let setter = Footprint(hash_outputs_and_keys(effects).take(MAX_SETTER_RESOURCES).collect());
+        let setter_contents = hash_output_contents(effects).take(MAX_SETTER_RESOURCES).collect();
+        let details = RetryDetails { setter_contents, ..RetryDetails::default() };
+        Self { setter, later: Footprint::default(), details }
     }
 
-    /// Records the success of a later timer. Returns false if no retry can be permitted any more.
-    pub fn record_later_run(&mut self, footprint: &Footprint) -> bool {
-        // A later `stop` may have changed nothing only because its `start` has not run.
-        if self.setter.0.is_empty()
-            || footprint.0.is_empty()
-            || footprint.0.len() > MAX_LATER_RESOURCES
-        {
-            return false;
+    /// Returns false if no retry can be permitted any more.
+    pub(super) fn record_later_run(&mut self, run: &LaterRun) -> bool {
+        self.setter.0.retain(|hash| !run.footprint.0.contains(hash));
+        self.later.add_resources(&run.footprint);
+        self.details.has_later_output |= run.has_output;
+        let calls = &mut self.details.later_calls;
+        calls.retain(|call| {
+            call.method != run.call.method
+                || (call.timer_name != run.call.timer_name && call.payload != run.call.payload)
+        });
+        calls.push(run.call.clone());
+        let may_run = !self.setter.0.is_empty()
+            && self.later.0.len() <= MAX_LATER_RESOURCES
+            && calls.len() <= MAX_LATER_CALLS
+            && encode(calls).len() <= MAX_LATER_CALL_BYTES;
+        if !may_run {
+            *self = Self::default();
         }
-        self.setter.0.retain(|hash| !footprint.0.contains(hash));
-        self.later.0.extend(&footprint.0);
-        self.later.0.sort_unstable();
-        self.later.0.dedup();
-        !self.setter.0.is_empty() && self.later.0.len() <= MAX_LATER_RESOURCES
+        may_run
     }
 
-    pub fn permits_run(&self, footprint: &Footprint) -> bool {
-        self.later.0.is_empty() || footprint.is_part_of(&self.setter)
+    pub(super) fn has_later_runs(&self) -> bool {
+        !self.later.0.is_empty() || !self.details.later_calls.is_empty()
+    }
+
+    /// True if `retry`, of the timer `timer_name`, completes the run that set that timer.
+    pub(super) fn completes_setter(&self, timer_name: &str, retry: &Effects) -> bool {
+        let is_setter_resource = |hash| self.setter.0.contains(&hash);
+        let has_output = hash_outputs(retry).next().is_some();
+        // A later output of another name may reach the same device, as `close` after `open`.
+        let repeats_output = has_output
+            && self.details.has_later_output
+            && hash_output_contents(retry).all(|hash| self.details.setter_contents.contains(&hash));
+        // A `start` without an output may leave that to the timer that it sets.
+        let may_set_timer = |name: &str| {
+            (has_output || name == timer_name)
+                && !self.later.0.contains(&hash_resource(ResourceKind::TimerName, name))
+        };
+        hash_outputs_and_keys(retry).any(is_setter_resource)
+            && hash_outputs(retry).all(is_setter_resource)
+            && !repeats_output
+            && retry.timers.iter().all(|(name, setting)| setting.is_none() || may_set_timer(name))
     }
 
     /// Permits the next run, whatever the later timers have changed so far.
     pub fn clear_later_runs(&mut self) {
         self.later = Footprint::default();
+        self.details.later_calls.clear();
+        self.details.has_later_output = false;
     }
 }

@@ -9,6 +9,7 @@ mod clock_changes;
 mod encoding;
 mod firing;
 mod footprint;
+mod order_check;
 mod queue;
 pub(super) mod timer;
 
@@ -22,8 +23,7 @@ use cellswarm_types::{
 use encoding::{TimerCall, encode_timer};
 pub(crate) use encoding::{decode_stored_timer, decode_timer, list_timers};
 pub(crate) use firing::Firing;
-pub(crate) use footprint::Footprint;
-use footprint::RetryCondition;
+pub(crate) use footprint::RetryCondition;
 pub(crate) use queue::TimerQueue;
 pub(crate) use timer::{Delay, Timer, TimerKind};
 
@@ -45,7 +45,9 @@ impl Transaction<'_> {
         let stored = self.value[Section::Timers]
             .iter()
             .filter(|(name, _)| !name.starts_with(CALLBACK_PREFIX));
-        let mut sizes: BTreeMap<_, _> = stored.map(|(name, entry)| (name, entry.len())).collect();
+        let mut sizes: BTreeMap<_, _> = stored
+            .map(|(name, entry)| (name, decode_stored_timer(entry).1.payload.len()))
+            .collect();
         let previous_byte_count: usize = sizes.values().sum();
         for (name, setting) in changes {
             let Some(setting) = setting else {
@@ -69,12 +71,12 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// `footprint` is that of the run that sets the timer.
+    /// `condition` is from the run that sets the timer.
     pub(super) fn set_timer(
         &mut self,
         name: &str,
         setting: Option<TimerSetting>,
-        footprint: Option<&Footprint>,
+        condition: Option<&RetryCondition>,
     ) {
         self.migrate_values_of_timer(name);
         let Some(TimerSetting { method, payload, schedule, retries_always }) = setting else {
@@ -82,8 +84,8 @@ impl Transaction<'_> {
         };
         let kind = TimerKind::new(schedule, &self.clock);
         let mut timer = Timer::new(kind, self.new_version, retries_always);
-        if let Some(footprint) = footprint.filter(|_| timer.is_one_shot() && !retries_always) {
-            timer.retry_condition = RetryCondition::new(footprint);
+        if let Some(condition) = condition.filter(|_| timer.is_one_shot() && !retries_always) {
+            timer.retry_condition = condition.clone();
         }
         self.store_timer(name, &timer, TimerCall { method: &method, payload: &payload });
     }

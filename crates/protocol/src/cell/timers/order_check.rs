@@ -1,0 +1,116 @@
+//! Tells whether a late retry of a timer commutes with the later timers that have succeeded.
+//!
+//! A `stop` may have done nothing only because its `start` had not run. So the later timers get
+//! *dry runs*, whose effects are discarded, on the state that the retry would leave. If they share a
+//! key with the retry, dry runs in the opposite order must give that key the same value.
+
+use cellswarm_types::{DeploymentNumber, Effects, Invocation, RunOutcome, Table};
+
+use super::footprint::{Footprint, RetryCondition, list_written_keys};
+
+pub(super) enum CheckStep {
+    /// Pass the outcome of this dry run to [`OrderCheck::handle_outcome`].
+    Run(Box<Invocation>),
+    /// The retry may commit with this outcome.
+    Commit(Box<RunOutcome>),
+    Park,
+}
+
+pub(super) struct OrderCheck {
+    retry: Invocation,
+    /// `None` until the retry has succeeded.
+    retry_outcome: Option<RunOutcome>,
+    dry_run_count: usize,
+    /// The state after the runs of the current order, and the deployment that has written it.
+    state: Table,
+    state_deployment: DeploymentNumber,
+    /// What the later timers have changed after the retry.
+    footprint: Footprint,
+    /// The keys that the retry and a later timer write.
+    shared_keys: Vec<Vec<u8>>,
+    /// The state after the retry and then the later timers.
+    expected_state: Table,
+}
+
+impl OrderCheck {
+    pub fn new(retry: &Invocation) -> Self {
+        Self {
+            retry: retry.clone(),
+            retry_outcome: None,
+            dry_run_count: 0,
+            state: retry.state.clone(),
+            state_deployment: retry.state_deployment,
+            footprint: Footprint::default(),
+            shared_keys: Vec::new(),
+            expected_state: Table::default(),
+        }
+    }
+
+    /// The first `outcome` is that of the retry of the timer `timer_name`.
+    pub fn handle_outcome(
+        &mut self,
+        timer_name: &str,
+        condition: &RetryCondition,
+        outcome: RunOutcome,
+    ) -> CheckStep {
+        let is_retry = self.dry_run_count == 0;
+        let Ok(effects) = &outcome.result else {
+            return if is_retry { CheckStep::Commit(outcome.into()) } else { CheckStep::Park };
+        };
+        if !self.check_effects(timer_name, condition, effects) {
+            return CheckStep::Park;
+        }
+        effects.apply_writes(&mut self.state);
+        if !outcome.is_read_only {
+            self.state_deployment = outcome.deployment;
+        }
+        self.retry_outcome.get_or_insert(outcome);
+        self.select_next_step(condition)
+    }
+
+    /// Returns false if `effects`, of the latest run, forbid the retry.
+    fn check_effects(
+        &mut self,
+        timer_name: &str,
+        condition: &RetryCondition,
+        effects: &Effects,
+    ) -> bool {
+        let call_count = condition.details.later_calls.len();
+        if self.dry_run_count == 0 {
+            let keys = list_written_keys(effects).filter(|key| condition.later.contains_key(key));
+            self.shared_keys = keys.map(<[u8]>::to_vec).collect();
+            return call_count > 0 && condition.completes_setter(timer_name, effects);
+        }
+        if self.dry_run_count <= call_count {
+            self.footprint.add_resources(&Footprint::from_effects(effects));
+        }
+        self.footprint.is_subset_of(&condition.later)
+    }
+
+    fn select_next_step(&mut self, condition: &RetryCondition) -> CheckStep {
+        let calls = &condition.details.later_calls;
+        if self.dry_run_count == calls.len() {
+            // The dry run of a timer that has disabled itself does not show its order.
+            if !self.shared_keys.iter().all(|key| self.footprint.contains_key(key)) {
+                return CheckStep::Park;
+            }
+            self.expected_state = std::mem::replace(&mut self.state, self.retry.state.clone());
+            self.state_deployment = self.retry.state_deployment;
+        }
+        let final_count =
+            if self.shared_keys.is_empty() { calls.len() } else { 2 * calls.len() + 1 };
+        if self.dry_run_count == final_count {
+            let is_equal = |key: &Vec<u8>| self.state.get(key) == self.expected_state.get(key);
+            let outcome =
+                self.retry_outcome.take().filter(|_| self.shared_keys.iter().all(is_equal));
+            return outcome.map_or(CheckStep::Park, |outcome| CheckStep::Commit(outcome.into()));
+        }
+        let (state, state_deployment) = (self.state.clone(), self.state_deployment);
+        let mut invocation = Invocation { state, state_deployment, ..self.retry.clone() };
+        if let Some(call) = calls.iter().chain(calls).nth(self.dry_run_count) {
+            (invocation.method, invocation.payload) = (call.method.clone(), call.payload.clone());
+        }
+        self.dry_run_count += 1;
+        CheckStep::Run(invocation.into())
+    }
+}
