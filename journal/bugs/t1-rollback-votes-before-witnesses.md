@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed, up to a limit that no protocol avoids. If every node with evidence is silent through the wait, and has relayed
+Partly fixed, up to a limit that no protocol avoids. If every node with evidence is silent through the wait, and has relayed
 none, the rolled-back node cannot be told from an intact one whose peers are gone for good.
 
 ## Found by
@@ -32,12 +32,27 @@ requests kept retrying at replicas that answered but did not vote. Such a replic
 waits only 1 s for a witness that a running peer reports down, and 0.4 s for one that this peer has never seen or has
 evicted. That test's worst time is then about 3 s.
 
+Ordinary faults still reached the 2.4 s. Two boards are down, the site loses power, one card drops its last syncs,
+and that board and the two others return first. A peer that was down lacks both the write and the evidence, so its answer
+proves nothing. A node now stores the members that are down with its evidence. If there were any, it waits up to 30 s for
+a witness that was alive at its stop, or for a peer with a later observation of such a witness.
+
+Two cases remain. Each has a twin with an intact disk, in which the three nodes have the same disks and get the same messages:
+
+- All evidence is unreachable for over 30 s. In the twin the other boards never return, and the cell must answer.
+- The disk returns to a state from before its node missed the lagging replicas (about 3 s after their failure), and they
+  have no later observation of it. The twin is a blackout after which three replicas return, and must answer within 5 s.
+
+A node that learns of its rollback after the check logs an error, which says that writes may be lost.
+
 ## Cost
 
 A node that restarts while one of those members is down, and not yet evicted, votes up to 2.4 s later, and `/readyz` waits
-too. Each node sends one request and one reply of up to 1 KB a second.
+too. Each node sends one request and one reply of up to 1 KB a second. If a cell's only current replica restarts, and
+all nodes that ran with it stay down, the cell returns after 30 s instead of 3 s.
 
 ## Test
 
 `rolled_back_replica_waits_for_late_witnesses`, `relayed_evidence_reveals_a_rollback_while_the_witnesses_are_paused`
-and `cell_returns_with_three_of_seven_nodes` in `tools/simulator/tests/simulation/disks.rs`.
+and `cell_returns_with_three_of_seven_nodes` in `tools/simulator/tests/simulation/disks.rs`. That file also has
+`rolled_back_replica_waits_for_a_witness_of_its_previous_boot`, and the two `known_issue_rollback_is_missed` tests.

@@ -57,6 +57,13 @@ impl LocalState {
         let is_rolled_back = self.boots.is_rolled_back(boot_id, position, self.synced_position)
             && !is_mutation_active("skip_rollback_check");
         if is_rolled_back {
+            if self.is_disk_verified && self.stop_reason.is_none() {
+                tracing::error!(
+                    %witness,
+                    "the disk was rolled back, and the witness answered only after the rollback \
+                     check; cells that answered meanwhile may lack acknowledged writes"
+                );
+            }
             self.stop_reason = Some(StopReason::RolledBack { witness });
         }
         !is_rolled_back

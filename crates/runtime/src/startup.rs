@@ -132,7 +132,10 @@ pub fn open_store(
     let files = store.get_named_files();
     let mut copies: Vec<StoredEvidence> = Vec::new();
     for file in StateFile::EVIDENCE {
-        copies.extend(file.read_content(&files, &options)?);
+        match file.read_content(&files, &options)? {
+            Some((copy, absent_peers)) => copies.push(StoredEvidence { absent_peers, ..copy }),
+            None => copies.extend(file.read_content(&files, &options)?),
+        }
     }
     let state = StoredState {
         recovered,

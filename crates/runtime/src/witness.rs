@@ -10,7 +10,7 @@
 //! rolled-back boot could replace the one that proves the rollback.
 
 use cellswarm_storage::BootId;
-use cellswarm_types::{LogPosition, ReplicaId};
+use cellswarm_types::{LogPosition, ReplicaId, codec};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -21,13 +21,16 @@ pub(crate) struct Observation {
     pub position: LogPosition,
 }
 
-/// The content of an evidence file.
+/// The start of an evidence file. The absent peers follow it, except in files of earlier builds.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct StoredEvidence {
     /// Counts the successful writes.
     pub sequence: u64,
     pub direct: Vec<(ReplicaId, Observation)>,
     pub relayed: Vec<(ReplicaId, Observation)>,
+    /// The members that were not alive at the write.
+    #[serde(skip)]
+    pub absent_peers: Vec<ReplicaId>,
 }
 
 /// Returns the watermark of a node that has passed its rollback check. Until then it is zero.
@@ -55,6 +58,7 @@ fn raise_observation(known: &mut Option<Observation>, observation: Observation) 
 
 pub(crate) struct WitnessTable {
     peers: FxHashMap<ReplicaId, PeerRecord>,
+    absent_peers: Vec<ReplicaId>,
     has_new_evidence: bool,
 }
 
@@ -67,7 +71,7 @@ impl WitnessTable {
         for (peer, observation) in evidence.relayed {
             peers.entry(peer).or_default().relayed_observation = Some(observation);
         }
-        Self { peers, has_new_evidence: false }
+        Self { peers, absent_peers: evidence.absent_peers, has_new_evidence: false }
     }
 
     /// Leaves the observation unchanged, because `peer` may not have checked it yet.
@@ -106,7 +110,12 @@ impl WitnessTable {
         }
     }
 
-    /// Returns true if an observation has changed since the previous call.
+    pub fn set_absent_peers(&mut self, absent_peers: Vec<ReplicaId>) {
+        self.has_new_evidence |= absent_peers != self.absent_peers;
+        self.absent_peers = absent_peers;
+    }
+
+    /// Returns true if the content of the evidence file has changed since the previous call.
     pub fn take_new_evidence(&mut self) -> bool {
         std::mem::take(&mut self.has_new_evidence)
     }
@@ -117,11 +126,13 @@ impl WitnessTable {
         record.map_or([None; 2], |record| [record.observation, record.relayed_observation])
     }
 
-    pub fn create_stored_evidence(&self, sequence: u64) -> StoredEvidence {
+    pub fn encode_evidence(&self, sequence: u64) -> Vec<u8> {
         let records = self.peers.iter();
         let relayed =
             records.filter_map(|(&peer, record)| Some((peer, record.relayed_observation?)));
-        StoredEvidence { sequence, direct: self.list_observations(), relayed: relayed.collect() }
+        let (direct, relayed) = (self.list_observations(), relayed.collect());
+        let evidence = StoredEvidence { sequence, direct, relayed, absent_peers: Vec::new() };
+        codec::encode(&(evidence, &self.absent_peers))
     }
 
     pub fn list_observations(&self) -> Vec<(ReplicaId, Observation)> {

@@ -136,6 +136,7 @@ impl<E: Engine> Runtime<E> {
         state.next_publication_time =
             local.now + PUBLICATION_INTERVAL_PER_MEMBER * state.member_count;
         events.push_back(Event::MembersChanged);
+        self.record_absent_peers();
         None
     }
 }

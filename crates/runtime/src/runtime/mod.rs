@@ -70,6 +70,7 @@ impl<E: Engine> Runtime<E> {
     ) -> Result<Self, ProfileError> {
         let StoredState { recovered, genesis, members, observations, evidence, clock } = stored;
         let files = FileSchedule::new(evidence.sequence);
+        let absent_peers = evidence.absent_peers.clone();
         let Settings {
             profile,
             key,
@@ -109,6 +110,7 @@ impl<E: Engine> Runtime<E> {
             input_delay: Duration::ZERO,
             events: VecDeque::new(),
         };
+        let rollback_check = RollbackCheck::new(&context.membership, &absent_peers);
         let mut runtime = Self {
             context,
             protocol: None,
@@ -121,7 +123,7 @@ impl<E: Engine> Runtime<E> {
             ),
             gossip: GossipState::default(),
             files,
-            rollback_check: RollbackCheck::default(),
+            rollback_check,
             rng,
             next_timeout: now,
         };

@@ -171,7 +171,7 @@ impl<E: Engine> Runtime<E> {
             }
             StateFile::FirstEvidence | StateFile::SecondEvidence => {
                 let (local, sequence) = (&self.context.local, self.files.evidence_sequence + 1);
-                let content = codec::encode(&local.witnesses.create_stored_evidence(sequence));
+                let content = local.witnesses.encode_evidence(sequence);
                 self.files.charge_evidence_write(local.now, content.len());
                 content
             }

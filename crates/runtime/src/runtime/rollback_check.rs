@@ -9,6 +9,9 @@
 //! After a start under an existing replica ID, a node neither votes nor hosts until every witness
 //! has answered or has missed many requests. Otherwise it could form a majority with replicas that
 //! lack its lost writes, before the one peer that knows of them has answered.
+//!
+//! The peers that were absent at the end of its previous boot lack both those writes and the
+//! evidence. While only such peers answer, the node therefore waits much longer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,6 +30,8 @@ const CHECK_ROUND_INTERVAL: Duration = Duration::from_millis(200);
 /// The check counts rounds instead of time, so that a pause of this node does not shorten it.
 /// Their 2.4 s leave time for a takeover within the 5 s of a failover.
 const MAX_ROUND_COUNT: u32 = 12;
+/// 30 s. It delays no failover, because it applies only if every recent witness is silent.
+const MAX_EXTENDED_ROUND_COUNT: u32 = 150;
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -34,8 +39,23 @@ pub(super) struct RollbackCheck {
     answered: BTreeSet<ReplicaId>,
     /// For each witness that a peer has named. A rolled-back member table can lack some of them.
     round_limits: BTreeMap<ReplicaId, u32>,
+    /// The witnesses that were alive at the end of the previous boot, if any member was not.
+    /// Cleared when one of them answers, or when a peer proves a later contact with one.
+    recent_witnesses: BTreeSet<ReplicaId>,
     round_count: u32,
     next_round_time: Timestamp,
+}
+
+impl RollbackCheck {
+    pub fn new(membership: &Membership, absent_peers: &[ReplicaId]) -> Self {
+        if absent_peers.is_empty() {
+            return Self::default();
+        }
+        let witnesses = list_witnesses(membership, membership.get_local_member().profile.replica);
+        let replicas = witnesses.into_iter().map(|member| member.profile.replica);
+        let recent_witnesses = replicas.filter(|replica| !absent_peers.contains(replica)).collect();
+        Self { recent_witnesses, ..Self::default() }
+    }
 }
 
 /// Returns how many rounds to wait for a witness that has `liveness` at a peer. The time for which
@@ -85,6 +105,17 @@ impl<E: Engine> Runtime<E> {
         self.rollback_check.next_round_time
     }
 
+    /// Until the check ends, the list of the previous boot stays stored, for a further restart.
+    pub(super) fn record_absent_peers(&mut self) {
+        if self.context.local.is_disk_verified {
+            let members = self.context.membership.list_members();
+            let absent =
+                members.filter(|member| !member.is_alive() && member.mode != Mode::Removed);
+            let replicas = absent.map(|member| member.profile.replica).collect();
+            self.context.local.witnesses.set_absent_peers(replicas);
+        }
+    }
+
     pub(super) fn send_evidence(&mut self, peer: ReplicaId) {
         let table = &self.context.local.witnesses;
         let get_latest = |member: &Member| {
@@ -111,6 +142,12 @@ impl<E: Engine> Runtime<E> {
         let (local, check) = (&mut self.context.local, &mut self.rollback_check);
         for (replica, observation, liveness) in observations {
             if replica != self.context.replica {
+                let known = local.witnesses.get_observations(replica).into_iter().flatten().max();
+                if check.recent_witnesses.contains(&replica)
+                    && known.is_some_and(|known| known < observation)
+                {
+                    check.recent_witnesses.clear();
+                }
                 local.witnesses.record_relayed_observation(replica, observation);
                 if !local.is_disk_verified {
                     let limit = check.round_limits.entry(replica).or_default();
@@ -122,6 +159,9 @@ impl<E: Engine> Runtime<E> {
         }
         if !local.is_disk_verified {
             check.answered.insert(peer);
+            if check.recent_witnesses.contains(&peer) {
+                check.recent_witnesses.clear();
+            }
             self.try_finish_rollback_check();
         }
     }
@@ -133,7 +173,8 @@ impl<E: Engine> Runtime<E> {
         }
         let witnesses = self.list_silent_witnesses();
         let silent_count = witnesses.iter().filter(|(_, is_evicted)| !is_evicted).count();
-        let RollbackCheck { answered, round_limits, round_count, .. } = &self.rollback_check;
+        let RollbackCheck { answered, round_limits, recent_witnesses, round_count, .. } =
+            &self.rollback_check;
         let is_complete = self.context.has_member_table
             && silent_count == 0
             && (witnesses.is_empty() || !answered.is_empty());
@@ -144,7 +185,12 @@ impl<E: Engine> Runtime<E> {
         let has_verified_peer = self.context.has_member_table
             && answered.iter().any(|&peer| !self.context.local.witnesses.is_verifying_disk(peer));
         let limit = witnesses.iter().map(get_limit).max().filter(|_| has_verified_peer);
-        let max_round_count = limit.unwrap_or(MAX_ROUND_COUNT);
+        let lacks_recent_witness =
+            witnesses.iter().any(|(replica, _)| recent_witnesses.contains(replica));
+        let max_round_count = match lacks_recent_witness {
+            true => MAX_EXTENDED_ROUND_COUNT,
+            false => limit.unwrap_or(MAX_ROUND_COUNT),
+        };
         if !is_complete && *round_count < max_round_count {
             return false;
         }
@@ -154,6 +200,7 @@ impl<E: Engine> Runtime<E> {
         self.rollback_check = RollbackCheck::default();
         self.context.local.is_disk_verified = true;
         self.context.publish_watermark();
+        self.record_absent_peers();
         true
     }
 

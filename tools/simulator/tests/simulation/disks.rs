@@ -130,11 +130,16 @@ struct HiddenRollback {
 
 impl HiddenRollback {
     fn new(seed: u64) -> Self {
+        Self::with_image_delay(seed, 3 * SECOND)
+    }
+
+    /// The disk returns to its state of `image_delay` after the failure of the lagging replicas.
+    fn with_image_delay(seed: u64, image_delay: Duration) -> Self {
         let (mut simulation, members) =
             start_swarm_with::<5>(Parameters { seed, node_count: 7, ..Parameters::default() });
         let witnesses = simulation.list_other_nodes(&members);
         members[3..].iter().for_each(|&node| simulation.crash_node(node, Crash::Kill));
-        simulation.run_for(3 * SECOND);
+        simulation.run_for(image_delay);
         let image = simulation.clone_disk(members[2]);
         append_element(&mut simulation, members[0], 2);
         simulation.run_for(2 * SECOND);
@@ -211,6 +216,59 @@ fn evidence_of_a_rollback_survives_a_power_loss_of_the_witnesses() {
         rollback.start_lagging_replicas();
         rollback.start_rolled_back_replica(6 * SECOND);
         rollback.verify_write_survives();
+    }
+}
+
+#[test]
+fn rolled_back_replica_waits_for_a_witness_of_its_previous_boot() {
+    for seed in 0..4 {
+        let mut rollback = HiddenRollback::with_image_delay(seed, 5 * SECOND);
+        rollback.set_witnesses_paused(true);
+        rollback.start_lagging_replicas();
+        rollback.start_rolled_back_replica(25 * SECOND);
+        rollback.verify_write_survives();
+    }
+}
+
+/// Keeps every node with evidence silent for `duration` after the start of the rolled-back node.
+fn check_rollback_without_evidence(image_delay: Duration, duration: Duration) {
+    let mut rollback = HiddenRollback::with_image_delay(0, image_delay);
+    rollback.set_witnesses_paused(true);
+    rollback.start_lagging_replicas();
+    rollback.start_rolled_back_replica(duration);
+    let list = read_list(&mut rollback.simulation, rollback.lagging[0]);
+    assert_ne!(list, Some(vec![1]), "known issue: the rolled-back replica voted");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the rolled-back replica voted")]
+fn known_issue_rollback_is_missed_if_all_evidence_is_unreachable_for_30_seconds() {
+    check_rollback_without_evidence(5 * SECOND, 35 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the rolled-back replica voted")]
+fn known_issue_rollback_is_missed_if_it_equals_a_simultaneous_power_loss() {
+    check_rollback_without_evidence(Duration::ZERO, 5 * SECOND);
+}
+
+#[test]
+fn cell_returns_with_two_lagging_replicas_and_one_restarted_holder() {
+    // Without a relay, the lagging replicas cannot know of a rollback.
+    for (has_relay, delay) in [(true, Duration::ZERO), (false, 30 * SECOND)] {
+        let (mut simulation, members) = start_swarm();
+        members[3..].iter().for_each(|&node| simulation.crash_node(node, Crash::PowerLoss));
+        simulation.run_for(5 * SECOND);
+        append_element(&mut simulation, members[0], 2);
+        simulation.crash_node(members[2], Crash::PowerLoss);
+        members[..2].iter().for_each(|&node| simulation.set_paused(node, !has_relay));
+        members[3..].iter().for_each(|&node| simulation.start_node(node));
+        simulation.run_for(5 * SECOND);
+        members[..2].iter().for_each(|&node| simulation.crash_node(node, Crash::PowerLoss));
+        simulation.start_node(members[2]);
+        simulation.run_for(delay);
+        assert_eq!(read_list(&mut simulation, members[3]), Some(vec![1, 2]));
+        simulation.verify_run();
     }
 }
 
