@@ -1,5 +1,6 @@
 """Publishes on a node with stale routes, and behind publishes that cannot run."""
 
+import itertools
 import json
 import os
 import threading
@@ -162,15 +163,45 @@ def test_repeats_a_publish_while_the_outbox_of_its_cell_is_full(swarm, connect_r
     assert swarm.call_method(cell, "list") == [0, *[64] * 16, 1, 0]
 
 
-@known_issue("a node that is cut off follows the previous route of a topic")
-def test_known_issue_follows_a_route_that_was_replaced_during_a_partition(swarm, connect_raw):
+@pytest.mark.parametrize("fault", ["pause", "isolation", "partition"])
+def test_follows_a_route_that_was_replaced_while_its_node_was_unreachable(
+    swarm, connect_raw, fault
+):
+    for name in ["old", "new"]:
+        swarm.emit_events(name)
     swarm.run_command("route add dose --topic dose --cell recorder/old --method record")
     client = connect_raw("sensor", is_clean=True)
-    with swarm.isolate_nodes(swarm.nodes[:1]):
-        swarm.run_command("route add dose --topic dose --cell recorder/new --method record")
-        client.send_publish("dose", 7, qos=1)
-        client.exchange_ping()
-    client.expect_acknowledgement(PUBACK)
-    records = [swarm.list_records(name) for name in ["old", "new"]]
-    assert records in ([[7], []], [[], [7]])
-    check_known_issue(records == [[], [7]], "the publish has called the previous cell")
+    nodes = swarm.nodes[: 2 if fault == "partition" else 1]
+    with support.pause_nodes(nodes) if fault == "pause" else swarm.isolate_nodes(nodes):
+        replace_route(swarm, "new")
+        for packet_id, topic in enumerate(["dose", "new/sensor/ph/state", "dose"], start=1):
+            client.send_publish(topic, packet_id, qos=1, packet_id=packet_id)
+        if fault != "pause":
+            client.exchange_ping()
+    assert sorted(client.receive_packet() for _ in range(3)) == [
+        (PUBACK, bytes([0, packet_id])) for packet_id in range(1, 4)
+    ]
+    assert [swarm.list_records(name) for name in ["old", "new"]] == [[], [1, 2, 3]]
+
+
+def replace_route(swarm, name):
+    swarm.run_command(f"route add dose --topic dose --cell recorder/{name} --method record")
+
+
+@known_issue("the side of a partition that has missed a route still calls its own cells")
+def test_known_issue_follows_a_route_that_was_replaced_during_a_partition(swarm, connect_raw):
+    for side in itertools.combinations(swarm.nodes[:-1], 3):
+        name = swarm.find_recorder(lambda nodes, side=side: all(node in nodes for node in side))
+        replace_route(swarm, name)
+        client = connect_raw(name, swarm.nodes.index(side[0]), is_clean=True)
+        with swarm.isolate_nodes(side):
+            # This reads the catalog, whose majority must be on the other side.
+            if swarm.send_request("GET", "/v1/types/recorder/deployments")[0] != 200:
+                continue
+            replace_route(swarm, "new")
+            client.send_publish("dose", 7, qos=1)
+            client.expect_acknowledgement(PUBACK)
+        records = [swarm.list_records(name), swarm.list_records("new")]
+        assert records in ([[7], []], [[], [7]])
+        check_known_issue(records == [[], [7]], "the publish has called the previous cell")
+        return

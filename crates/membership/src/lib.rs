@@ -11,8 +11,8 @@ mod table;
 
 pub use genesis::{Genesis, GenesisError};
 pub use gossip::{
-    DEFAULT_GRACE_PERIOD, Destination, MAX_GOSSIP_BYTES, Membership, MembershipError, Settings,
-    Snapshot, Statistics, Transmit,
+    CatalogKnowledge, DEFAULT_GRACE_PERIOD, Destination, MAX_GOSSIP_BYTES, Membership,
+    MembershipError, Settings, Snapshot, Statistics, Transmit,
 };
 pub use member::{
     DEFAULT_WEIGHT, Incarnation, Liveness, MAX_WEIGHT, Member, Mode, Profile, ProfileError,

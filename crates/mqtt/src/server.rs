@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cellswarm_control::{Control, Deadline, MemoryBudget};
 use cellswarm_membership::Incarnation;
 use cellswarm_types::memory::STALLED_PUBLISH_BYTES;
-use cellswarm_types::{CellError, SwarmTime};
+use cellswarm_types::{CellError, CellName, CellResult, ErrorCode, Operation, SwarmTime};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
@@ -15,7 +15,7 @@ use crate::epoch::ConnectionEpoch;
 use crate::handshake::{Refusal, accept_client};
 use crate::metrics::MqttMetrics;
 use crate::peers::{Notifications, SuccessorQueries};
-use crate::retry::{OPERATION_TIMEOUT, compute_retry_delay};
+use crate::retry::{OPERATION_TIMEOUT, compute_retry_delay, is_temporary_failure};
 use crate::route_table::RouteTable;
 use crate::session::{Registry, Signal};
 use crate::session_store::{LocalWills, Sweeper, persist_local_wills, start_sweeps};
@@ -123,6 +123,33 @@ impl MqttServer {
         self.get_routes()
     }
 
+    fn has_required_catalog(&self) -> bool {
+        let version = self.control.node().get_required_catalog_version();
+        version.is_some_and(|version| version <= self.control.get_catalog().revision)
+    }
+
+    /// True if a change of the catalog may have been confirmed to its operator without this node.
+    pub(crate) fn may_have_stale_catalog(&self) -> bool {
+        !self.has_required_catalog() || self.control.node().may_be_isolated()
+    }
+
+    /// Returns a read of `cell`, once this node has each change of the catalog that the answering
+    /// nodes knew. It needs no majority of the catalog, so a cell stays available in a partition.
+    pub(crate) async fn confirm_catalog_at_cell(
+        &self,
+        cell: CellName,
+        deadline: Deadline,
+    ) -> CellResult {
+        let result = self.control.submit_operation(cell, Operation::GetVersion, deadline).await;
+        while !result.as_ref().is_err_and(is_temporary_failure) && !self.has_required_catalog() {
+            if deadline.get_remaining_time().is_zero() {
+                return Err(ErrorCode::Unavailable.with_message("this node's catalog is outdated"));
+            }
+            tokio::time::sleep(compute_retry_delay(0)).await;
+        }
+        result
+    }
+
     pub(crate) fn get_swarm_time(&self) -> SwarmTime {
         self.control.node().read_clock().swarm_time
     }
@@ -142,10 +169,7 @@ impl MqttServer {
 
     /// True if this node sees no majority of the members, so its clients may do better elsewhere.
     pub(crate) fn is_isolated(&self) -> bool {
-        let members = self.control.get_members();
-        let placed_members = members.iter().filter(|member| member.is_in_placement());
-        2 * placed_members.clone().filter(|member| member.is_alive()).count()
-            <= placed_members.count()
+        self.control.node().is_isolated()
     }
 
     pub(crate) fn record_dropped_publish(

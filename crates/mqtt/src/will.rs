@@ -162,6 +162,15 @@ impl Will {
             resolve_publish(server, &credential, &publish, &mut MissCache::default(), None).await
         };
         let mut calls = deadline.run("resolving a will", resolve_will()).await?;
+        if server.may_have_stale_catalog() {
+            for call in calls.into_iter().flatten() {
+                match server.confirm_catalog_at_cell(call.request.cell, deadline).await {
+                    Err(error) if is_temporary_failure(&error) => return handle_error(error),
+                    _ => {}
+                }
+            }
+            calls = deadline.run("resolving a will", resolve_will()).await?;
+        }
         if calls.iter().all(Result::is_err) {
             deadline.run("confirming the routes of a will", server.confirm_routes()).await?;
             calls = deadline.run("resolving a will", resolve_will()).await?;

@@ -154,6 +154,25 @@ impl NodeHandle {
         self.shared.catalog_version.subscribe()
     }
 
+    /// Returns the version that this node's catalog must have, or `None` if no peer has recently
+    /// confirmed that.
+    pub fn get_required_catalog_version(&self) -> Option<u64> {
+        let state = self.shared.lock_state();
+        let (batch_time, knowledge) = state.catalog_knowledge;
+        knowledge.get_required_version(batch_time + state.clock.0.elapsed())
+    }
+
+    /// True if this node sees no majority of the members.
+    pub fn is_isolated(&self) -> bool {
+        self.shared.lock_state().majority_margin == 0
+    }
+
+    /// Like [`Self::is_isolated`], but a member counts as missing from its first missed ping.
+    pub fn may_be_isolated(&self) -> bool {
+        let state = self.shared.lock_state();
+        state.majority_margin <= state.catalog_knowledge.1.silent_peer_count
+    }
+
     pub fn raise_catalog_version(&self, version: u64) {
         if self.shared.raise_catalog_version(version) {
             self.queue_job(move |event_loop| {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cellswarm_engine::TypeRegistry;
-use cellswarm_membership::{Genesis, Member};
+use cellswarm_membership::{CatalogKnowledge, Genesis, Member};
 use cellswarm_protocol::OverloadPolicy;
 use cellswarm_storage::{FileSystem, NamedFiles};
 use cellswarm_transport::SwarmKey;
@@ -46,6 +46,10 @@ pub struct MutableState {
     pub services: BTreeMap<u8, Service>,
     /// The clocks at the start of the latest batch.
     pub clock: (Instant, ClockReading),
+    /// As of the same batch, with its time.
+    pub catalog_knowledge: (Timestamp, CatalogKnowledge),
+    /// The number of further members without which this node would see no majority.
+    pub majority_margin: usize,
 }
 
 pub struct Receivers {
@@ -79,6 +83,8 @@ impl Shared {
                 other_keys,
                 services: BTreeMap::new(),
                 clock: (Instant::now(), ClockReading::from_timestamp(Timestamp(0))),
+                catalog_knowledge: Default::default(),
+                majority_margin: 0,
             }),
         };
         (Arc::new(shared), Receivers { submissions, jobs })

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cellswarm_membership::{Liveness, Member, Membership, Mode, normalize_label};
 use cellswarm_protocol::{Environment, RequestId};
-use cellswarm_transport::{SendError, Transport};
+use cellswarm_transport::{MAX_UNFRAGMENTED_BYTES, SendError, Transport};
 use cellswarm_types::{
     CellId, CellResult, ClockReading, DeploymentNumber, Engine, Invocation, LogPosition, LogRecord,
     PeerStatus, Priority, ReplicaId, ReplicaSet, RunCost, RunStatus, SwarmTime, Timestamp,
@@ -13,6 +13,7 @@ use cellswarm_types::{
 
 use crate::disk::DiskQueue;
 use crate::handshake::LocalState;
+use crate::message::CATALOG_VERSION_TAG;
 use crate::witness::encode_watermark;
 
 use crate::{DiskHealth, Event};
@@ -125,9 +126,21 @@ impl<E: Engine> Environment for Context<E> {
         transfer_key: u64,
         message: &[u8],
     ) {
-        if !self.membership.is_removed(peer) {
-            self.send_to_peer(peer, priority, transfer_key, message);
+        if self.membership.is_removed(peer) {
+            return;
         }
+        // After a partition, the peer would otherwise act on `message` with its previous code and
+        // routes until gossip reaches it.
+        let version = self.membership.get_catalog_version();
+        if version > 0 && !self.membership.get_member(peer).is_some_and(Member::is_alive) {
+            let prefix = [&[CATALOG_VERSION_TAG][..], &version.to_le_bytes()].concat();
+            if prefix.len() + message.len() <= MAX_UNFRAGMENTED_BYTES {
+                let message = [&prefix, message].concat();
+                return self.send_to_peer(peer, priority, transfer_key, &message);
+            }
+            self.send_to_peer(peer, priority, 0, &prefix);
+        }
+        self.send_to_peer(peer, priority, transfer_key, message);
     }
 
     fn is_transfer_pending(&self, peer: ReplicaId, transfer_key: u64) -> bool {

@@ -15,6 +15,8 @@ use crate::witness::Observation;
 
 pub(crate) const GOSSIP_TAG: u8 = 0xff;
 pub(crate) const RUNTIME_TAG: u8 = 0xfe;
+/// The sender's catalog version follows in 8 bytes, and then a protocol message or nothing.
+pub(crate) const CATALOG_VERSION_TAG: u8 = 0xfd;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum RuntimeMessage {

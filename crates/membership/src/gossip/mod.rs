@@ -32,6 +32,7 @@ use crate::table::MemberTable;
 use crate::{
     Genesis, Incarnation, Liveness, Member, Mode, Placement, PlacementMember, Profile, ProfileError,
 };
+pub use catalog_version::CatalogKnowledge;
 pub use identity::MembershipError;
 use merge::Source;
 use message::{Body, Message};

@@ -71,6 +71,10 @@ impl ProbeState {
         self.pending.remove(&target);
     }
 
+    pub fn count_silent_peers(&self) -> usize {
+        self.pending.values().filter(|probe| probe.attempt_count > 1).count()
+    }
+
     pub fn is_isolated(&self, now: Timestamp) -> bool {
         self.last_ack_time.is_none_or(|time| now - time > ISOLATION_TIMEOUT)
     }

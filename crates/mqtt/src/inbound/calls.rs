@@ -4,11 +4,15 @@
 //!
 //! Calls to one cell take effect once each, in the order of their sequences: each names the previous
 //! unanswered call to its cell as its predecessor, and keeps its message ID on every attempt.
+//!
+//! A submitted call cannot be withdrawn. So while the node may have missed a change of the routes, a
+//! call is first submitted after a *probe*: a read of its cell, whose answer reveals such a change.
 
 use std::collections::VecDeque;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use cellswarm_control::Deadline;
 use cellswarm_node::TaggedResult;
 use cellswarm_types::{CellError, CellId, CellResult, ErrorCode, MessageId, SenderKind, SwarmTime};
 use rmqtt_codec::v5::{DisconnectReasonCode, PublishAckReason};
@@ -40,8 +44,18 @@ pub enum CallState {
     AwaitingReceipt,
     /// It may start when the revision is committed.
     Ready(Revision),
+    /// Its next result is that of a probe.
+    Probing,
     InFlight,
     Delayed(Instant),
+}
+
+/// The progress of the probes of a call's cell that began after the call was queued.
+#[derive(Clone, Copy, PartialEq)]
+enum ProbeState {
+    Absent,
+    Started,
+    Answered,
 }
 
 struct PendingCall {
@@ -55,6 +69,7 @@ struct PendingCall {
     state: CallState,
     retry_count: u32,
     was_submitted: bool,
+    probe_state: ProbeState,
 }
 
 #[derive(Default)]
@@ -98,7 +113,15 @@ impl CallQueue {
         sequences.filter_map(cancel_call).collect()
     }
 
-    /// Removes the calls in `sequences`, which must await their receipt.
+    /// Returns the number of calls in `sequences` that were never submitted.
+    pub fn count_unsubmitted_calls(&self, sequences: &std::ops::Range<u64>) -> usize {
+        let start_index = self.calls.partition_point(|pending| pending.sequence < sequences.start);
+        let calls = self.calls.range(start_index..);
+        let calls = calls.take_while(|pending| pending.sequence < sequences.end);
+        calls.filter(|pending| !pending.was_submitted).count()
+    }
+
+    /// Removes the calls in `sequences`, which must never have been submitted.
     pub fn remove_calls(&mut self, sequences: &std::ops::Range<u64>) {
         self.calls.retain(|pending| !sequences.contains(&pending.sequence));
     }
@@ -135,6 +158,7 @@ impl CallQueue {
             state,
             retry_count: 0,
             was_submitted: false,
+            probe_state: ProbeState::Absent,
         });
         Ok(())
     }
@@ -213,6 +237,13 @@ impl CallQueue {
             predecessor: predecessor.map(|other| other.sequence),
             issue_time,
         };
+        let PendingCall { was_submitted, probe_state, .. } = self.calls[index];
+        if !was_submitted
+            && probe_state != ProbeState::Answered
+            && session.server.may_have_stale_catalog()
+        {
+            return self.start_probe(session, index);
+        }
         let request = call.build_request(session.client_key, position);
         let (results, _) = self.results.get_or_insert_with(unbounded_channel);
         session.server.control.node().submit_tagged_waiting(
@@ -223,6 +254,34 @@ impl CallQueue {
         );
         self.calls[index].state = CallState::InFlight;
         self.calls[index].was_submitted = true;
+    }
+
+    fn start_probe(&mut self, session: &Session, index: usize) {
+        self.replace_probe_states(index, ProbeState::Absent, ProbeState::Started);
+        let pending = &mut self.calls[index];
+        pending.state = CallState::Probing;
+        let (sequence, cell) = (pending.sequence, pending.call.request.cell.clone());
+        let (results, _) = self.results.get_or_insert_with(unbounded_channel);
+        let (server, results) = (session.server.clone(), results.clone());
+        tokio::spawn(async move {
+            tokio::select! {
+                () = results.closed() => {}
+                result = server.confirm_catalog_at_cell(cell, Deadline::after(CALL_TIMEOUT)) => {
+                    _ = results.send((sequence, result));
+                }
+            }
+        });
+    }
+
+    /// Replaces `previous` with `next` in the call at `index` and in its successors.
+    fn replace_probe_states(&mut self, index: usize, previous: ProbeState, next: ProbeState) {
+        let ordered_cell = self.calls[index].ordered_cell;
+        let end_index = if ordered_cell.is_some() { self.calls.len() } else { index + 1 };
+        for pending in self.calls.range_mut(index..end_index) {
+            if (pending.ordered_cell, pending.probe_state) == (ordered_cell, previous) {
+                pending.probe_state = next;
+            }
+        }
     }
 
     /// Processes one result. After an error, the failed call stays in the queue and blocks its
@@ -247,6 +306,12 @@ impl CallQueue {
             }
             Err(error) if is_temporary_failure(&error) => {
                 Ok(self.handle_transient_error(index, error, now))
+            }
+            _ if self.calls[index].state == CallState::Probing => {
+                self.replace_probe_states(index, ProbeState::Started, ProbeState::Answered);
+                let pending = &mut self.calls[index];
+                (pending.state, pending.retry_count) = (CallState::Ready(Revision::default()), 0);
+                Ok(Outcomes::new())
             }
             Err(CellError {
                 code: ErrorCode::SequenceExpired | ErrorCode::SequenceReused,

@@ -37,7 +37,7 @@ pub use resolution::{CallPosition, MissCache, resolve_publish};
 use resolution::{ResolvedCall, RouteResults, is_empty_retained};
 use rmqtt_codec::types::{Publish, QoS};
 use rmqtt_codec::v5::{DisconnectReasonCode, Packet, PublishAck, PublishAckReason};
-use route_check::{RouteCheck, has_gained_route};
+use route_check::{RouteCheck, has_changed_route, has_gained_route};
 use tokio::time::Instant;
 use window::{MIN_WINDOW_BYTES, PublishWindow};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -73,7 +73,8 @@ type Resolution = (Box<Publish>, Progress, RouteResults<ResolvedCall>, MissCache
 struct Progress {
     has_calls: bool,
     has_committed_call: bool,
-    has_receipt: bool,
+    /// Set once its receipt is in a batch of the record.
+    receipt_revision: Option<Revision>,
     /// The most severe reason among its routes.
     drop_reason: Option<Box<DropReason>>,
     /// How often a QoS 2 publish was repeated on this connection.
@@ -99,8 +100,12 @@ struct PendingPublish {
     is_stalled: bool,
     sequences: Range<u64>,
     open_call_count: usize,
+    /// The number of all its calls, unless an earlier resolution has made some.
+    total_call_count: Option<usize>,
     progress: Progress,
     routes: Arc<RouteTable>,
+    /// True if `routes` may have been replaced before the publish arrived.
+    may_have_stale_routes: bool,
     route_state: RouteState,
     needs_receipt: bool,
     /// Set once the failure of a QoS 2 publish is in the record's next batch.
@@ -417,6 +422,7 @@ impl PublishQueue {
         }
         // The last poll for results must follow the last submission, to register the waker.
         loop {
+            self.mark_outdated_publishes(&link.session);
             if let Some(time) = self.calls.submit_calls(&link.session, &link.record, link.now) {
                 link.request_wake(time);
             }
@@ -494,7 +500,8 @@ impl PublishQueue {
         (self.pending[index].open_call_count == 0).then_some(index)
     }
 
-    /// A publish that has calls only gains routes. After any other change it could take effect twice.
+    /// Once a call of a publish is submitted, the publish only gains routes. After any other change it
+    /// could take effect twice.
     fn mark_outdated_publishes(&mut self, session: &Session) {
         if self.pending.is_empty() {
             return;
@@ -503,10 +510,30 @@ impl PublishQueue {
         if std::mem::replace(&mut self.route_revision, routes.revision) == routes.revision {
             return;
         }
+        // The publishes after a withdrawn one resolve again too, so that none overtakes it.
+        let mut is_withdrawing = false;
         for pending in
             self.pending.iter_mut().filter(|other| other.routes.revision < routes.revision)
         {
             let topic = &pending.publish.topic;
+            let unsubmitted_count = self.calls.count_unsubmitted_calls(&pending.sequences);
+            let needs_resolution = match has_changed_route(&pending.routes, &routes, topic) {
+                // A removal may have followed the publish, so it must not drop it.
+                true => pending.may_have_stale_routes && routes.match_topic(topic).next().is_some(),
+                false => is_withdrawing,
+            };
+            if unsubmitted_count > 0
+                && pending.total_call_count == Some(unsubmitted_count)
+                && needs_resolution
+            {
+                is_withdrawing = true;
+                self.calls.remove_calls(&pending.sequences);
+                pending.open_call_count = 0;
+                (pending.progress.has_calls, pending.progress.drop_reason) = (false, None);
+                let state = std::mem::replace(&mut pending.route_state, RouteState::Outdated);
+                self.outdated_count += usize::from(!matches!(state, RouteState::Outdated));
+                continue;
+            }
             let is_outdated = match pending.route_state {
                 RouteState::Outdated => false,
                 RouteState::Unconfirmed(_) => routes.match_topic(topic).next().is_some(),
@@ -517,6 +544,7 @@ impl PublishQueue {
                 }
             };
             if is_outdated {
+                is_withdrawing = true;
                 pending.route_state = RouteState::Outdated;
                 self.outdated_count += 1;
             }
@@ -591,6 +619,7 @@ impl PublishQueue {
             .filter_map(|call| self.calls.get_oldest_start_time(call.request.cell.id()));
         let (mut start_time, mut route_state) = (start_times.min(), RouteState::Accepted);
         let byte_count = count_publish_bytes(&publish) * calls.len();
+        let total_call_count = (!progress.has_calls).then(|| calls.iter().flatten().count());
         progress.has_calls |= calls.iter().any(Result::is_ok);
         if !progress.has_calls && !is_final {
             route_state =
@@ -606,8 +635,10 @@ impl PublishQueue {
             arrival_time: link.now,
             sequences: sequences.clone(),
             open_call_count: 0,
+            total_call_count,
             progress,
             routes: link.session.server.get_routes(),
+            may_have_stale_routes: link.session.server.may_have_stale_catalog(),
             route_state,
             needs_receipt,
             failure_revision: None,
@@ -670,10 +701,12 @@ impl PublishQueue {
             let receipt =
                 Receipt::new(publish, sequences.start, link.session.server.get_swarm_time());
             // A client that was told of no session may have discarded its packet IDs.
-            let may_be_resent = publish.dup || self.is_session_present || progress.has_receipt;
-            progress.has_receipt = true;
+            let may_be_resent =
+                publish.dup || self.is_session_present || progress.receipt_revision.is_some();
             let (receipt, revision) =
                 self.receipts.store_receipt(&mut link.record, packet_id, receipt, may_be_resent);
+            let revision = revision.max(progress.receipt_revision.unwrap_or_default());
+            progress.receipt_revision = Some(revision);
             self.calls.assign_message_ids(sequences, revision, |route_hash| {
                 self.receipts.build_message_id(receipt, link.session.client_key, route_hash)
             });

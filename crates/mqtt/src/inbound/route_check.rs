@@ -53,6 +53,13 @@ impl RouteCheck {
     }
 }
 
+/// True if the routes that match `topic` differ between `previous` and `current`.
+pub fn has_changed_route(previous: &RouteTable, current: &RouteTable, topic: &str) -> bool {
+    let [previous, current] =
+        [previous, current].map(|table| table.match_topic(topic).map(|(route, _)| route));
+    previous.ne(current)
+}
+
 /// True if `current` has every route of `previous` that matches `topic`, and at least one more.
 pub fn has_gained_route(previous: &RouteTable, current: &RouteTable, topic: &str) -> bool {
     let [previous, current]: [Vec<&CompiledRoute>; 2] =

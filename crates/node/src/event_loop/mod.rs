@@ -293,7 +293,10 @@ impl EventLoop {
     }
 
     fn publish_clock(&self, batch_time: Instant) {
-        self.shared.lock_state().clock = (batch_time, self.runtime.read_clock());
+        let mut state = self.shared.lock_state();
+        state.clock = (batch_time, self.runtime.read_clock());
+        state.catalog_knowledge =
+            (self.to_timestamp(batch_time), self.runtime.get_membership().get_catalog_knowledge());
     }
 
     fn is_stopped(&self) -> bool {

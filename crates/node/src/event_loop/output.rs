@@ -48,7 +48,11 @@ impl EventLoop {
     }
 
     pub(super) fn publish_members(&self) {
-        let members = self.runtime.get_membership().list_members().cloned().collect();
+        let members: Vec<_> = self.runtime.get_membership().list_members().cloned().collect();
+        let placed_members = members.iter().filter(|member| member.is_in_placement());
+        let live_count = placed_members.clone().filter(|member| member.is_alive()).count();
+        self.shared.lock_state().majority_margin =
+            live_count.saturating_sub(placed_members.count() / 2);
         self.shared.members.send_replace(Arc::new(members));
     }
 

@@ -12,7 +12,7 @@ use cellswarm_types::{Engine, ReplicaId};
 
 use super::Runtime;
 use crate::context::Context;
-use crate::message::{GOSSIP_TAG, RUNTIME_TAG, RuntimeMessage};
+use crate::message::{CATALOG_VERSION_TAG, GOSSIP_TAG, RUNTIME_TAG, RuntimeMessage};
 
 impl<E: Engine> Runtime<E> {
     /// Decrypts `datagram` in place and processes it. Invalid input is counted and dropped.
@@ -47,6 +47,14 @@ impl<E: Engine> Runtime<E> {
                 local.raise_swarm_time(membership.get_swarm_time());
             }
             _ if membership.is_removed(peer) => return Ok(()),
+            [CATALOG_VERSION_TAG, body @ ..] => {
+                if let Some((version, message)) = body.split_first_chunk() {
+                    membership.raise_catalog_version(u64::from_le_bytes(*version));
+                    if message.first().is_some_and(|&tag| tag != CATALOG_VERSION_TAG) {
+                        return self.dispatch_message(peer, is_peer_initialized, message);
+                    }
+                }
+            }
             [RUNTIME_TAG, body @ ..] => {
                 return codec::decode(body).map(|body| self.handle_runtime_message(peer, body));
             }
