@@ -54,6 +54,9 @@ def test_nodes_that_were_cut_off_together_do_not_run_the_previous_code(start_swa
             wait_until(lambda old=version - 1: ingress.call_method(cells[0], "read") == old)
             with swarm.isolate_nodes(swarm.nodes[:2]):
                 deploy_version(swarm, version)
+                wait_until(
+                    lambda: swarm.send_request("GET", "/readyz", node=swarm.nodes[0])[0] != 200
+                )
                 replies = [executor.submit(ingress.call_method, cell, "read") for cell in cells]
             assert [reply.result() for reply in replies] == [version] * len(cells)
 

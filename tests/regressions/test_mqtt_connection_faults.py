@@ -8,7 +8,7 @@ from fault_swarm import cut_links
 from known_issues import check_known_issue, known_issue
 from overload_retries import retry_overloaded_requests
 from raw_client import CONNACK, DISCONNECT, PUBACK, RawClient, encode_connect, encode_packet
-from support import pause_nodes, wait_until
+from support import ONE_SHOT, pause_nodes, wait_until
 
 __all__ = ["retry_overloaded_requests"]
 
@@ -163,13 +163,80 @@ def test_ends_the_session_at_a_clean_start_during_a_long_outage(start_swarm):
     assert not connect_relay(is_clean=False)
 
 
-@known_issue("without its record, CONNACK reports a session that a clean start has ended")
-def test_known_issue_reports_no_session_after_a_clean_start_during_an_outage(swarm, connect_raw):
-    connect_raw("relay").close_socket()
+def queue_dose(swarm, connect_raw):
+    """Leaves the client `relay` with a session in which a command waits."""
+    swarm.emit_events("relay")
+    client = connect_raw("relay")
+    client.add_subscription("valve/relay", 1)
+    client.close_socket()
+    wait_until(lambda: swarm.read_metric("connections") == 0)
+    swarm.emit_events("relay", ("open", "DOSE", ONE_SHOT))
+
+
+@pytest.mark.parametrize("node_index", [0, 1])
+def test_reports_no_session_after_a_clean_start_during_an_outage(swarm, connect_raw, node_index):
+    queue_dose(swarm, connect_raw)
     with pause_nodes(swarm.nodes[2:]):
         connect_raw("relay", is_clean=True).close_socket()
-        client = connect_raw("relay")
+        client = connect_raw("relay", node_index)
+        assert not client.is_session_present
+        swarm.kill_nodes([swarm.nodes[1 - node_index]])
+    client.add_subscription("cells/recorder/relay/events/marker", 1)
+    swarm.emit_events("relay", ("marker", 7, ONE_SHOT))
+    assert client.receive_payloads_until("7") == ["7"]
+
+
+def test_ends_the_session_at_a_clean_start_whose_node_restarts(swarm, connect_raw):
+    queue_dose(swarm, connect_raw)
+    with swarm.isolate_nodes(swarm.nodes[:1]):
+        connect_raw("relay", is_clean=True)
+        swarm.kill_nodes(swarm.nodes[:1])
+    swarm.restart_nodes(swarm.nodes[:1])
+    wait_until(lambda: swarm.send_request("GET", "/readyz", node=swarm.nodes[0])[0] == 200)
+    assert not connect_raw("relay").is_session_present
+
+
+@pytest.mark.parametrize("has_reconnected", [False, True])
+def test_discards_a_will_whose_node_fails_during_an_outage_of_its_record(
+    swarm, connect_many, has_reconnected
+):
+    swarm.emit_events("wills")
+    client_ids = list_client_ids("sensor", 8)
+    *clients, _ = connect_many([*client_ids, "absent"], will_cell="wills")
+    with swarm.isolate_nodes(swarm.nodes[:2]), pause_nodes(swarm.nodes[2:]):
+        if has_reconnected:
+            swarm.kill_nodes(swarm.nodes[:1])
+            clients = connect_many(client_ids, node_index=1)
+        for client in clients:
+            client.send_bytes(encode_packet(DISCONNECT))
+        # This connection ends once its node has stopped waiting for the record.
+        connect_many(["marker"], node_index=1)[0].close_socket()
+        wait_until(lambda: swarm.read_metric("connections", node_index=1) == 0)
+        swarm.kill_nodes(swarm.nodes[:1])
+    wait_until(lambda: "absent" in swarm.list_records("wills"))
+    time.sleep(SWEEP_SECONDS)
+    assert swarm.list_records("wills") == ["absent"]
+
+
+@known_issue("the other side of a partition resumes a session that a clean start has ended")
+def test_known_issue_reports_no_session_after_a_clean_start_at_a_cut_off_node(swarm, connect_raw):
+    queue_dose(swarm, connect_raw)
+    with swarm.isolate_nodes(swarm.nodes[:1]):
+        connect_raw("relay", is_clean=True).close_socket()
+        client = connect_raw("relay", node_index=1)
     check_known_issue(not client.is_session_present, "CONNACK reports the ended session")
+
+
+@known_issue("a will runs while its client is connected to a node that is cut off")
+def test_known_issue_discards_the_will_at_a_reconnection_to_a_cut_off_node(swarm, connect_many):
+    swarm.emit_events("wills")
+    (client,) = connect_many(["sensor"], node_index=1, will_cell="wills")
+    with swarm.isolate_nodes(swarm.nodes[:1]):
+        connect_many(["sensor"])
+        client.close_socket()
+        deadline = time.monotonic() + 20
+        wait_until(lambda: swarm.list_records("wills") or time.monotonic() > deadline)
+        check_known_issue(swarm.list_records("wills") == [], "the discarded will ran")
 
 
 @known_issue("a will runs after a DISCONNECT that its failed node has not stored")

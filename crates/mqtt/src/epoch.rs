@@ -17,7 +17,9 @@ const RESOLUTION_MS: u64 = 10;
 const COUNTER_BITS: u32 = 26;
 
 /// The age of the swarm when a connection began, raised above the epoch of the previous connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct ConnectionEpoch(u64);
 
 impl ConnectionEpoch {

@@ -31,6 +31,9 @@ const CLAIM_TIMEOUT: Duration = ClaimRequest::MIN_PROVISIONAL_DELAY;
 /// replicas are then asked for the session's filters.
 const RESUMING_CLAIM_TIMEOUT: Duration = Duration::from_millis(2000);
 
+/// How long the CONNACK of a clean start without its record waits for this node's disk.
+const STORE_TIMEOUT: Duration = Duration::from_millis(1500);
+
 /// Why the listener does not admit a connection.
 #[derive(Clone, Copy, Debug)]
 pub enum Refusal {
@@ -220,9 +223,9 @@ async fn open_session(
     };
     let claim_timeout = if connect.clean_start { CLAIM_TIMEOUT } else { RESUMING_CLAIM_TIMEOUT };
     let may_resume = !connect.clean_start && !connect.client_id.is_empty();
-    let find_filters = || async {
+    let find_copy = || async {
         sleep(claim_timeout).await;
-        if may_resume { server.find_stored_filters(session.client_key).await } else { None }
+        if may_resume { server.find_newest_copy(session.client_key).await } else { None }
     };
     let mut is_provisional = false;
     let (epoch, is_session_present, claim, provisional_filters) =
@@ -232,7 +235,7 @@ async fn open_session(
             let outcome = tokio::select! {
                 biased;
                 claim = request.claim_record() => Ok(claim?),
-                filters = find_filters() => Err(filters),
+                copy = find_copy() => Err(copy),
             };
             match outcome {
                 Ok(claim) => (
@@ -241,7 +244,10 @@ async fn open_session(
                     Some(std::future::ready(Ok(claim)).boxed()),
                     None,
                 ),
-                Err(filters) => {
+                Err(copy) => {
+                    let has_copy = copy.is_some();
+                    let filters =
+                        copy.and_then(|copy| copy.into_filters(&server, session.client_key));
                     tracing::info!(
                         client = &*session.client_label,
                         "accepting an MQTT client whose session record is unavailable"
@@ -249,8 +255,12 @@ async fn open_session(
                     server.metrics.provisional_connections.inc();
                     is_provisional = true;
                     // A client that is told of no session discards its half of each QoS 2 exchange,
-                    // so only the record may say that.
-                    let is_present = may_resume && (expiry_seconds > 0 || filters.is_some());
+                    // so only the record or a known end of the session may say that.
+                    let known = server.get_announcement(session.client_key);
+                    let has_ended = known.min_session_epoch > known.persistent_epoch
+                        && (has_copy || server.local_wills.contains_client(session.client_key));
+                    let is_present =
+                        may_resume && ((expiry_seconds > 0 && !has_ended) || filters.is_some());
                     session.relies_on_stored_session.store(is_present, Ordering::Relaxed);
                     (
                         request.assign_provisional_epoch()?,
@@ -272,10 +282,15 @@ async fn open_session(
         expiry_seconds,
     };
     if is_provisional {
+        let store = termination.store_local_will(&session);
         if termination.has_declared_will {
-            termination.store_local_will(&session).await?;
+            store.await?;
+        } else {
+            // The write continues after the timeout.
+            _ = timeout(if connect.clean_start { STORE_TIMEOUT } else { Duration::ZERO }, store)
+                .await;
         }
-        server.announce_connection(session.client_key, epoch);
+        termination.announce_state(&session, false);
     }
     Ok(Admission {
         record: RecordWriter::new(session.get_record(), claim, is_persistent),
@@ -291,8 +306,8 @@ async fn complete_claim(request: ClaimRequest) -> Result<Claim, CellError> {
     let claim = request.claim_record().await?;
     let Session { server, client_key, .. } = &*request.session;
     // The record now has the will, also if a DISCONNECT has discarded it.
-    server
-        .local_wills
-        .remove_entry_if(*client_key, request.connection_id, |entry| entry.will.is_some());
+    server.local_wills.remove_entry_if(*client_key, request.connection_id, |entry| {
+        entry.will.is_some() || request.will.is_none()
+    });
     Ok(claim)
 }

@@ -7,6 +7,7 @@
 //! `inbound` runs its publishes and `outbound` sends it events. What must outlive the node is in
 //! the client's replicated `record`.
 
+mod announcements;
 mod connection;
 mod drops;
 mod epoch;

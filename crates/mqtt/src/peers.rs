@@ -8,6 +8,7 @@ use bytes::Bytes;
 use cellswarm_api::{DropList, DroppedMessages};
 use cellswarm_control::ServiceId;
 use cellswarm_types::{CellError, Priority, ReplicaId};
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
@@ -17,6 +18,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep;
 
 use crate::MqttServer;
+use crate::announcements::Announcement;
 use crate::epoch::ConnectionEpoch;
 use crate::retry::compute_retry_delay;
 use crate::session::Signal;
@@ -28,6 +30,8 @@ const MAX_LISTED_DROPS: usize = 1000;
 const MAX_CLIENTS_PER_REQUEST: usize = 1024;
 /// For a call to one of all live peers, or a call that is repeated.
 const SHORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// For a call that delays a CONNACK.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_CONCURRENT_SUCCESSOR_QUERIES: usize = 64;
 const MAX_WAITING_ANNOUNCEMENTS: usize = 8 * MAX_CLIENTS_PER_REQUEST;
 /// Limits a node to 200 calls a second for successor queries.
@@ -55,6 +59,7 @@ pub enum Successor {
 }
 
 type ConnectionKey = (ClientKey, ConnectionEpoch);
+type AnnouncedConnections = Vec<(ConnectionKey, Announcement)>;
 
 /// The queries of the next round. Each belongs to a waiting connection or sweep, or is an announcement.
 #[derive(Default)]
@@ -70,11 +75,13 @@ enum PeerRequest {
     RelayVerification(ReplicaId, ClientSelection),
     /// Returns those of the clients that are connected or connecting, or have a local will.
     SelectConnected(Vec<ClientKey>),
-    /// Returns those of the connections whose client has a later one, and closes the earlier ones.
-    SelectSuperseded(Vec<ConnectionKey>),
+    /// Returns those of the connections whose client has a later one or whose will is discarded, and
+    /// closes the earlier ones. Each side adds what it knows about the client.
+    SelectSuperseded(AnnouncedConnections),
     ListDrops,
     /// Returns what this node's replica stores of the client's record.
     ReadReplicaCopy(ClientKey),
+    ReadAnnouncement(ClientKey),
 }
 
 impl MqttServer {
@@ -114,14 +121,20 @@ impl MqttServer {
                 encode_value(&clients)
             }
             PeerRequest::SelectSuperseded(mut connections) => {
-                for &(client_key, epoch) in &connections {
-                    self.registry.signal_earlier_connections(client_key, epoch);
-                }
-                connections.retain(|&(key, epoch)| self.registry.has_later_connection(key, epoch));
+                connections.retain_mut(|((client_key, epoch), announcement)| {
+                    self.announcements.insert_announcement(*client_key, *announcement);
+                    self.registry.signal_earlier_connections(*client_key, *epoch);
+                    *announcement = self.get_announcement(*client_key);
+                    announcement.min_will_epoch > *epoch
+                        || self.registry.has_later_connection(*client_key, *epoch)
+                });
                 encode_value(&connections)
             }
             PeerRequest::ReadReplicaCopy(client_key) => {
                 encode_value(&read_local_copy(self, client_key).await)
+            }
+            PeerRequest::ReadAnnouncement(client_key) => {
+                encode_value(&self.get_announcement(client_key))
             }
             PeerRequest::ListDrops => encode_value(&self.drops.lock().list_drops()),
         }
@@ -208,9 +221,26 @@ impl MqttServer {
         receiver.await.unwrap_or(Successor::Unknown)
     }
 
-    /// Makes the live nodes close the client's earlier connections, while its record cannot. The
-    /// claim later notifies a node that misses this.
-    pub(crate) fn announce_connection(&self, client_key: ClientKey, epoch: ConnectionEpoch) {
+    /// Learns what the live ones of `nodes` know about the client.
+    pub(crate) async fn fetch_announcements(&self, client_key: ClientKey, nodes: &[ReplicaId]) {
+        let live_nodes = self.list_live_nodes().into_iter().filter(|node| nodes.contains(node));
+        let calls = live_nodes.map(|node| {
+            self.call_peer(node, PeerRequest::ReadAnnouncement(client_key), HANDSHAKE_TIMEOUT)
+        });
+        for announcement in join_all(calls.collect::<Vec<_>>()).await.into_iter().flatten() {
+            self.announcements.insert_announcement(client_key, announcement);
+        }
+    }
+
+    /// Makes the live nodes remember `announcement` and close the client's earlier connections, while
+    /// its record cannot. The claim later notifies a node that misses this.
+    pub(crate) fn announce_connection(
+        &self,
+        client_key: ClientKey,
+        epoch: ConnectionEpoch,
+        announcement: Announcement,
+    ) {
+        self.announcements.insert_announcement(client_key, announcement);
         let mut queries = self.successor_queries.queries.lock();
         if queries.len() < MAX_WAITING_ANNOUNCEMENTS {
             queries.push(((client_key, epoch), oneshot::channel().0));
@@ -230,12 +260,15 @@ impl MqttServer {
                 self.successor_queries.requests.notified().await;
                 continue;
             }
-            let connections: Vec<_> = queries.iter().map(|(connection, _)| *connection).collect();
+            let connections: Vec<_> = queries
+                .iter()
+                .map(|&(connection, _)| (connection, self.get_announcement(connection.0)))
+                .collect();
             let nodes = self.list_live_nodes();
             let interval = sleep(SUCCESSOR_QUERY_INTERVAL_PER_MEMBER * nodes.len() as u32);
             let query_node = |node| {
                 let request = PeerRequest::SelectSuperseded(connections.clone());
-                self.call_peer::<Vec<ConnectionKey>>(node, request, SHORT_TIMEOUT)
+                self.call_peer::<AnnouncedConnections>(node, request, SHORT_TIMEOUT)
             };
             let mut replies = stream::iter(nodes)
                 .map(query_node)
@@ -243,7 +276,12 @@ impl MqttServer {
             let (mut superseded, mut default) = (HashSet::new(), Successor::Absent);
             while let Some(reply) = replies.next().await {
                 match reply {
-                    Ok(connections) => superseded.extend(connections),
+                    Ok(connections) => {
+                        for (connection, announcement) in connections {
+                            self.announcements.insert_announcement(connection.0, announcement);
+                            superseded.insert(connection);
+                        }
+                    }
                     Err(_) => default = Successor::Unknown,
                 }
             }

@@ -1,6 +1,7 @@
 //! The state that all MQTT connections of a node share.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use cellswarm_control::{Control, Deadline, MemoryBudget};
 use cellswarm_membership::Incarnation;
@@ -10,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
+use crate::announcements::AnnouncementCache;
 use crate::drops::{DropReason, DropTable};
 use crate::epoch::ConnectionEpoch;
 use crate::handshake::{Refusal, accept_client};
@@ -23,6 +25,8 @@ use crate::wire::{ByteStream, PacketStream};
 
 /// The connections that may still be finishing publishes or wills after their sockets have closed.
 const MAX_CLOSED_CONNECTIONS: usize = 512;
+/// After an outage, the nodes bring the records up to date within this time.
+const RECORD_UPDATE_DURATION: Duration = Duration::from_secs(15);
 
 pub struct MqttServer {
     pub metrics: MqttMetrics,
@@ -32,11 +36,14 @@ pub struct MqttServer {
     pub(crate) sweeper: Sweeper,
     pub(crate) drops: Mutex<DropTable>,
     pub(crate) local_wills: LocalWills,
+    pub(crate) announcements: AnnouncementCache,
     pub(crate) notifications: Notifications,
     pub(crate) successor_queries: SuccessorQueries,
     pub(crate) termination_permits: Semaphore,
     pub(crate) stalled_publish_budget: MemoryBudget,
     routes: Mutex<Arc<RouteTable>>,
+    /// When this node or another member last became alive.
+    last_return_time: Mutex<Instant>,
 }
 
 impl MqttServer {
@@ -54,6 +61,8 @@ impl MqttServer {
             stalled_publish_budget: MemoryBudget::new(STALLED_PUBLISH_BYTES),
             termination_permits: Semaphore::new(MAX_CLOSED_CONNECTIONS),
             local_wills: LocalWills::default(),
+            announcements: AnnouncementCache::default(),
+            last_return_time: Mutex::new(Instant::now()),
             notifications: Notifications::default(),
             successor_queries: SuccessorQueries::default(),
         });
@@ -85,6 +94,9 @@ impl MqttServer {
         let mut catalog = self.control.watch_catalog();
         let mut members = self.control.node().watch_members();
         let mut incarnation = self.get_incarnation();
+        let count_live_members =
+            || self.control.get_members().iter().filter(|member| member.is_alive()).count();
+        let mut live_count = count_live_members();
         while !self.shutdown.is_cancelled() {
             tokio::select! {
                 () = self.shutdown.cancelled() => {}
@@ -93,6 +105,10 @@ impl MqttServer {
                 Ok(()) = members.changed() => {
                     if std::mem::replace(&mut incarnation, self.get_incarnation()) != incarnation {
                         self.registry.signal_all_clients(Signal::VerifyOwnership);
+                        live_count = 0;
+                    }
+                    if std::mem::replace(&mut live_count, count_live_members()) < live_count {
+                        *self.last_return_time.lock() = Instant::now();
                     }
                     if self.is_isolated() {
                         self.registry.signal_all_clients(Signal::Isolated);
@@ -101,6 +117,11 @@ impl MqttServer {
             }
         }
         self.registry.signal_all_clients(Signal::Shutdown);
+    }
+
+    /// True if a record may just have regained its majority, and still lack connections.
+    pub(crate) fn has_member_recently_returned(&self) -> bool {
+        self.last_return_time.lock().elapsed() < RECORD_UPDATE_DURATION
     }
 
     /// Returns the routes of this node's current catalog.

@@ -60,15 +60,30 @@ impl Termination {
         session: &Session,
         will: Option<&Will>,
     ) -> Result<(), CellError> {
-        let entry = LocalWill {
+        session
+            .server
+            .local_wills
+            .store_entry(self.build_local_entry(session, will), self.has_declared_will)
+            .await
+    }
+
+    /// Tells the live nodes what the record may lack about this connection.
+    pub fn announce_state(&self, session: &Session, has_ended: bool) {
+        let entry = self.build_local_entry(session, self.will.as_deref());
+        let announcement = entry.build_announcement(has_ended);
+        session.server.announce_connection(session.client_key, self.epoch, announcement);
+    }
+
+    fn build_local_entry(&self, session: &Session, will: Option<&Will>) -> LocalWill {
+        LocalWill {
             client_key: session.client_key,
             connection_id: self.connection_id,
             epoch: self.epoch,
             is_clean_start: self.is_clean_start,
             expiry_seconds: self.expiry_seconds,
             will: will.map(|will| (will.delay_seconds, encode_value(will))),
-        };
-        session.server.local_wills.store_entry(entry).await
+            is_abandoned: false,
+        }
     }
 
     /// `reason` is `None` if the client has closed the connection.
@@ -84,6 +99,7 @@ impl Termination {
                 if is_claimed {
                     sleep(LOCAL_DISCARD_DELAY).await;
                 }
+                self.announce_state(&session, true);
                 _ = self.store_local_will(&session).await;
             }
             std::future::pending().await
@@ -93,10 +109,12 @@ impl Termination {
             () = store_discard => {}
             () = self.finish_connection(link, publishes, reason) => {}
         }
-        session
-            .server
-            .local_wills
-            .remove_entry_if(session.client_key, self.connection_id, |_| true);
+        let Session { server, client_key, .. } = &*session;
+        if !link.record.is_unanswered() {
+            server.local_wills.remove_entry_if(*client_key, self.connection_id, |_| true);
+        } else if server.local_wills.abandon_entry(*client_key, self.connection_id) {
+            server.sweeper.schedule_client_sweep(*client_key, Duration::ZERO);
+        }
     }
 
     async fn finish_connection(
@@ -178,21 +196,13 @@ impl Termination {
             (self.has_declared_will || link.record.is_persistent()).then_some(OPERATION_TIMEOUT);
         // A successor may end before its claim, which would leave the discarded will in the record.
         let must_discard_will = self.will.is_none() && link.record.is_claimed();
-        let needs_clean_claim = self.is_clean_start && !link.record.is_claimed();
         let mut disconnection = pin!(self.record_disconnection(link));
-        let (mut has_run_will, mut must_end_session) = (false, false);
+        let mut has_run_will = false;
         let result = loop {
             if let Ok(result) = timeout(OPERATION_TIMEOUT, &mut disconnection).await {
                 break result;
             }
-            // Only the claim of a clean start ends the stored session.
-            if needs_clean_claim && !must_end_session {
-                let filters = session.server.find_stored_filters(session.client_key).await;
-                must_end_session = filters.is_some();
-            }
-            if !(self.has_declared_will || must_end_session)
-                || (session.has_successor() && !must_discard_will)
-            {
+            if !self.has_declared_will || (session.has_successor() && !must_discard_will) {
                 return sweep_delay;
             } else if let Some(will) = self.will.as_ref().filter(|_| delay_seconds == 0)
                 && !has_run_will

@@ -43,6 +43,11 @@ pub struct EndedConnection {
 }
 
 impl EndedConnection {
+    /// True if the client has sent DISCONNECT or connected again, although its record may lack that.
+    fn is_will_discarded(&self, server: &MqttServer) -> bool {
+        server.get_announcement(self.client_key).min_will_epoch > self.epoch
+    }
+
     /// Fails with `conflict` if the record has changed, and with a transient error if the client has
     /// a later connection that the record lacks, or may have one.
     async fn verify_last_connection(&self, server: &MqttServer) -> Result<(), CellError> {
@@ -60,7 +65,10 @@ impl EndedConnection {
             // The client of an isolated node has probably moved, which only its record can tell.
             None => successor == Successor::Absent && !server.is_isolated(),
         };
-        if is_last && !server.registry.has_later_connection(client_key, epoch) {
+        if is_last
+            && !self.is_will_discarded(server)
+            && !server.registry.has_later_connection(client_key, epoch)
+        {
             return Ok(());
         }
         Err(ErrorCode::Unavailable.with_message("the client may have connected again"))
@@ -143,6 +151,9 @@ impl Will {
         connection: &EndedConnection,
         issue_time: SwarmTime,
     ) -> Result<(), CellError> {
+        if connection.is_will_discarded(server) {
+            return Ok(());
+        }
         let deadline = Deadline::after(OPERATION_TIMEOUT);
         let record_drop =
             |reason| server.record_dropped_publish(&self.client_label, &self.topic, &reason);

@@ -389,9 +389,7 @@ impl CallQueue {
                     ..DropReason::new("duplicate", message)
                 })
             }
-            Ok(_) | Err(CellError { code: ErrorCode::AlreadyApplied, sequence: Some(_), .. }) => {
-                Ok(())
-            }
+            Ok(_) => Ok(()),
             Err(error) => Err(error.into()),
         }
     }

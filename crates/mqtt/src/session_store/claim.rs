@@ -13,7 +13,11 @@ use bytes::Bytes;
 use cellswarm_types::{CellError, ErrorCode, ReplicaId, SwarmTime};
 use parking_lot::Mutex;
 
-use super::{EntryKey, KeyKind, Owner, Record, create_takeover_error, encode_value};
+use super::{
+    ClientKey, EntryKey, KeyKind, Owner, Record, create_takeover_error, encode_value,
+    get_shard_cell,
+};
+use crate::MqttServer;
 use crate::epoch::ConnectionEpoch;
 use crate::retry::retry_transient;
 use crate::session::Session;
@@ -49,6 +53,14 @@ pub struct Claim {
 impl Claim {
     pub fn is_resumed(&self) -> bool {
         self.owner.session_id != self.owner.connection_id
+    }
+}
+
+impl MqttServer {
+    /// False if the session of `owner` has expired, or a connection that its record lacks has ended it.
+    pub(super) fn is_session_resumable(&self, client_key: ClientKey, owner: &Owner) -> bool {
+        owner.is_resumable(&self.control.node().read_clock())
+            && owner.epoch >= self.get_announcement(client_key).min_session_epoch
     }
 }
 
@@ -107,6 +119,16 @@ impl ClaimRequest {
     async fn write_owner(&self) -> Result<Option<Owner>, CellError> {
         let (server, record) = (&self.session.server, &self.record);
         let previous: Option<Owner> = record.read_owner().await?;
+        // This node may have missed the announcement of a clean start.
+        if let Some(other) =
+            previous.filter(|other| !self.is_clean_start && other.expiry_seconds > 0)
+            && (server.has_member_recently_returned() || server.may_have_stale_catalog())
+        {
+            let cell = get_shard_cell(record.client_key.get_shard_index());
+            let mut nodes = server.control.node().select_replicas(cell.id()).await?;
+            nodes.push(other.node);
+            Box::pin(server.fetch_announcements(record.client_key, &nodes)).await;
+        }
         let mut owner = self.build_owner(previous)?;
         // Only another CONNACK can tell the client that it must subscribe again. The write is still
         // needed, because an earlier attempt may have started a session.
@@ -145,7 +167,8 @@ impl ClaimRequest {
             // An earlier attempt with an unknown outcome has succeeded.
             Some(own) if own.connection_id == *connection_id => (Some(own.epoch), own.session_id),
             Some(other) => {
-                let is_resumed = !self.is_clean_start && other.is_resumable(&clock);
+                let is_resumed = !self.is_clean_start
+                    && server.is_session_resumable(self.record.client_key, &other);
                 (
                     Some(other.epoch.get_successor()),
                     if is_resumed { other.session_id } else { *connection_id },

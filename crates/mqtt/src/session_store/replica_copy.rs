@@ -43,16 +43,21 @@ pub async fn read_local_copy(server: &MqttServer, client_key: ClientKey) -> Opti
     })
 }
 
+impl ReplicaCopy {
+    /// Returns `None` if it has no session to resume.
+    pub fn into_filters(self, server: &MqttServer, client_key: ClientKey) -> Option<StoredFilters> {
+        server.is_session_resumable(client_key, &self.owner).then_some(self.filters)
+    }
+}
+
 impl MqttServer {
-    /// Returns the filters of the newest copy, if that has a session to resume.
-    pub(crate) async fn find_stored_filters(&self, client_key: ClientKey) -> Option<StoredFilters> {
+    pub(crate) async fn find_newest_copy(&self, client_key: ClientKey) -> Option<ReplicaCopy> {
         let (node, cell) = (self.control.node(), get_shard_cell(client_key.get_shard_index()));
         let replicas = node.select_replicas(cell.id()).await.ok()?;
         let reads = replicas
             .into_iter()
             .map(|replica| self.query_replica_copy(replica, client_key, READ_TIMEOUT));
         let copies = join_all(reads).await.into_iter().flatten();
-        let newest = copies.max_by_key(|copy| (copy.owner.epoch, copy.filters.len()))?;
-        newest.owner.is_resumable(&node.read_clock()).then_some(newest.filters)
+        copies.max_by_key(|copy| (copy.owner.epoch, copy.filters.len()))
     }
 }

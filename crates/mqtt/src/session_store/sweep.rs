@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::local_wills::store_abandoned_entries;
 use super::{
     ClientKey, KeyKind, Owner, Record, SHARD_COUNT, decode_value, encode_value, scan_shard,
 };
@@ -176,6 +177,7 @@ impl Shard {
         let server = &self.server;
         let (is_assigned, local_node) =
             (is_assigned(server, self.index), server.control.node().get_replica_id());
+        let clients = &[clients, &store_abandoned_entries(server, self.index).await?].concat();
         let (mut ended, mut connected) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for (client_key, owner) in self.read_owners(clients, is_assigned).await? {
             if !is_assigned && owner.node != local_node {

@@ -99,6 +99,11 @@ impl RecordWriter {
         matches!(self.state, State::Idle(_) | State::Writing(..))
     }
 
+    /// True if the record has neither accepted nor refused this connection.
+    pub fn is_unanswered(&self) -> bool {
+        matches!(self.state, State::Anonymous | State::Claiming(_))
+    }
+
     pub fn is_persistent(&self) -> bool {
         self.is_persistent
     }
