@@ -2,7 +2,7 @@
 
 ## Status
 
-Partly fixed.
+Fixed.
 
 ## Found by
 
@@ -18,15 +18,18 @@ The runs that waited for the long worker filled the type's memory for pending ru
 
 ## Fix
 
-Calls may use only half of that memory for the long worker. Further slow ones are refused, at once if that method of that cell is known to be slow.
+The engine remembers the methods of cells that keep needing the long worker. Their runs count toward that worker's limit from the start, and wait in their own flows,
+so they take neither the memory nor the turns of a quiet cell. A first version counted them only after the short worker had tried them, and 1 to 84% of the quiet calls still failed.
 
-That is not enough. In five runs of the tester's script, 14 of 44, 6 of 38, 32 of 50, 77 of 78 and 41 of 56 quiet calls succeeded, and most others were refused. The machines were saturated by other tests,
-so those runs do not separate this bug from a lack of CPU time. By reading, each slow call still takes 25 ms of the short worker, where a quiet cell has no priority over a cell that has not run yet.
+Two types with slow timers could also fill the whole memory. Each limit of a type is now a share of the free memory.
+
+In one run of the tester's script on a saturated machine, 130 of 130 quiet calls succeeded.
 
 ## Cost
 
-A type has at most 384 KiB of slow calls waiting, which is about 24 cells of 60 KiB.
+A type has about 400 KiB of repeated slow calls waiting, which is 25 cells of 60 KiB, and less while other types are busy. A cell's first slow call still takes 25 ms of the short worker.
 
 ## Test
 
-`slow_calls_to_large_cells_leave_capacity_to_other_cells_of_their_type` (engine) covers the memory. The remaining refusals have no test.
+In the engine: `slow_calls_to_large_cells_leave_capacity_to_other_cells_of_their_type`, `repeated_slow_calls_leave_the_short_worker_to_a_quiet_cell` and
+`slow_timers_of_two_types_leave_capacity_to_a_third`.

@@ -20,12 +20,13 @@ Two limits were shared without any reserve: the source's size of callbacks, and 
 
 ## Fix
 
-Failed callbacks count apart from new ones. From 256 KiB, the run that makes another send with the same destination and callback
+Failed callbacks count apart from new ones. From 256 KiB, a call or send that makes another send with the same destination and callback
 fails with `outbox_full`. Outcomes of sends that are already committed get further capacity, with reserves for other destinations
 and other methods. The inbox admits a source by the size of its own outcomes, so the first ones cannot take the rest.
 
 The remaining case needs unbounded storage or a dropped callback: 1,024 committed sends can have 8 MiB of replies. Reserving that
-size when a send is made would cut the outbox to about 100 sends with `onReply`.
+size when a send is made would cut the outbox to about 100 sends with `onReply`. Letting the later send pass would break the order, and
+failing the waiting ones would turn a delay, which a deployment ends, into a loss.
 
 ## Cost
 

@@ -149,9 +149,15 @@ impl Engine for CellEngine {
             limits: self.limits,
             started_run: None,
             queue_time: None,
+            is_expected_slow: false,
         };
-        if self.workers.must_refuse_slow_call(&run) {
-            return RunStatus::Finished(run.create_refusal());
+        run.is_expected_slow = self.workers.renew_slow_method(&run);
+        if run.is_expected_slow {
+            return match self.workers.is_long_worker_full_for(&run) {
+                false => self.defer_run(run),
+                true if run.invocation.max_queue_delay.is_none() => RunStatus::NotReady,
+                true => RunStatus::Finished(run.create_refusal()),
+            };
         }
         match self.try_run_inline(&mut run) {
             Some(mut outcome) => {

@@ -88,6 +88,9 @@ pub(crate) struct Run {
     pub started_run: Option<Box<StartedRun>>,
     /// When the run was queued for the short worker.
     pub queue_time: Option<Instant>,
+    /// True if this method of this cell keeps needing the long worker. The run is then charged to that
+    /// worker from the start, and queued apart from the runs of quiet cells.
+    pub is_expected_slow: bool,
 }
 
 impl Run {

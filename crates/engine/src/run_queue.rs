@@ -3,11 +3,12 @@
 //! Each cell type has one flow for committed work and one for calls, and the flows take turns. So a
 //! timer waits for at most one run of each other flow, however many cells are busy. Within a flow,
 //! cells share the worker's time by start-time fair queueing, so a quiet cell precedes busy ones.
+//! Runs that are expected to be slow have their own flows.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use cellswarm_types::{CellId, Invocation};
+use cellswarm_types::CellId;
 use rustc_hash::FxHashMap;
 
 use crate::run::Run;
@@ -18,6 +19,7 @@ const MAX_TRACKED_CELLS: usize = 1024;
 struct Flow {
     type_name: String,
     is_committed_work: bool,
+    is_expected_slow: bool,
     /// By virtual start time, and then by arrival.
     runs: BTreeMap<(Duration, u64), Run>,
     /// The virtual start time of a new cell. It never decreases.
@@ -27,9 +29,10 @@ struct Flow {
 }
 
 impl Flow {
-    fn matches_invocation(&self, invocation: &Invocation) -> bool {
-        self.is_committed_work == invocation.is_committed_work
-            && self.type_name == invocation.cell.type_name()
+    fn matches_run(&self, run: &Run) -> bool {
+        self.is_committed_work == run.invocation.is_committed_work
+            && self.is_expected_slow == run.is_expected_slow
+            && self.type_name == run.invocation.cell.type_name()
     }
 }
 
@@ -44,11 +47,12 @@ pub(crate) struct RunQueue {
 impl RunQueue {
     pub fn push_run(&mut self, run: Run) {
         let invocation = &run.invocation;
-        let index = self.flows.iter().position(|flow| flow.matches_invocation(invocation));
+        let index = self.flows.iter().position(|flow| flow.matches_run(&run));
         let index = index.unwrap_or_else(|| {
             self.flows.push_back(Flow {
                 type_name: invocation.cell.type_name().to_owned(),
                 is_committed_work: invocation.is_committed_work,
+                is_expected_slow: run.is_expected_slow,
                 runs: BTreeMap::new(),
                 virtual_time: Duration::ZERO,
                 finish_times: FxHashMap::default(),

@@ -6,8 +6,9 @@
 //! # Invariant
 //!
 //! The runs that are queued or executing exceed [`MAX_PENDING_BYTES`] by at most one run, which bounds
-//! every channel. Neither calls nor one type can use the whole capacity. A call that has waited for
-//! too long is refused, so a worker spends no time on callers that have gone.
+//! every channel. A type may use only a share of the free capacity, so busy types leave some to a
+//! further one, calls to timers, and slow runs to fast ones. A call that has waited for too long is
+//! refused, so a worker spends no time on callers that have gone.
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use std::time::{Duration, Instant};
 use cellswarm_types::memory::VALUE_CACHE_BYTES;
 use cellswarm_types::{CellId, RunOutcome};
 use parking_lot::{Mutex, MutexGuard};
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::read_log::divert_read_only_lines;
 use crate::registry::TypeRegistry;
@@ -37,8 +38,15 @@ const STATE_DIVISOR: usize = VALUE_CACHE_BYTES / MAX_PENDING_BYTES;
 /// After this many fast scripts in a row, the worker takes no more until it is idle. Otherwise one late
 /// run would keep a busy node from ever running scripts inline or in batches again.
 const MAX_FAST_RUN_STREAK: usize = 16;
-/// Half of a type's limit for calls, so that its slow calls leave the rest to its fast ones.
-const MAX_LONG_CALL_BYTES: usize = MAX_PENDING_BYTES / 16 * 3;
+/// The limits on the pending runs of a type, as percentages of the free capacity.
+const COMMITTED_WORK_PERCENTAGE: usize = 100;
+const CALL_PERCENTAGE: usize = 60;
+/// The limits on those that need the long worker. A cell that keeps making slow calls gets less.
+const LONG_COMMITTED_WORK_PERCENTAGE: usize = 50;
+const LONG_CALL_PERCENTAGE: usize = 35;
+const REPEATED_LONG_CALL_PERCENTAGE: usize = 25;
+/// A method is no longer expected to be slow after this time without an attempt.
+const SLOW_METHOD_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_SLOW_METHODS: usize = 4096;
 const EXPIRY_SCAN_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -77,8 +85,8 @@ struct Shared {
     short_script_count: AtomicUsize,
     /// Consecutive runs within the inline budget, since `short_script_count` was last zero.
     fast_run_streak: AtomicUsize,
-    /// The methods that have needed the long worker since it was last idle.
-    slow_methods: Mutex<FxHashSet<(CellId, u64)>>,
+    /// The methods that have needed the long worker since it was last idle, with their latest attempts.
+    slow_methods: Mutex<FxHashMap<(CellId, u64), Instant>>,
     handle_outcome: OutcomeHandler,
 }
 
@@ -110,6 +118,9 @@ impl Shared {
             Stage::Short => run.execute_attempt(&mut ScriptProcess::default(), Budget::SHORT),
             Stage::Long => run.execute_attempt(&mut ScriptProcess::default(), Budget::FULL),
         };
+        if run.is_expected_slow && stage == Stage::Short && !attempt.is_exhausted {
+            self.slow_methods.lock().remove(&get_method_key(run));
+        }
         (stage == Stage::Long || !attempt.is_exhausted).then_some(attempt.outcome)
     }
 
@@ -119,12 +130,30 @@ impl Shared {
         if slow_methods.len() == MAX_SLOW_METHODS {
             slow_methods.clear();
         }
-        slow_methods.insert(get_method_key(run));
-        if is_long_worker_full_for(run) {
+        slow_methods.insert(get_method_key(run), Instant::now());
+        if run.is_expected_slow {
+            return None;
+        }
+        if run.invocation.max_queue_delay.is_some() && self.is_long_worker_full_for(run) {
             return Some(run.create_refusal());
         }
         run.deployment.long_run_bytes.fetch_add(count_pending_bytes(run), Relaxed);
         None
+    }
+
+    fn is_long_worker_full_for(&self, run: &Run) -> bool {
+        let percentage = match (run.invocation.is_committed_work, run.is_expected_slow) {
+            (true, _) => LONG_COMMITTED_WORK_PERCENTAGE,
+            (false, false) => LONG_CALL_PERCENTAGE,
+            (false, true) => REPEATED_LONG_CALL_PERCENTAGE,
+        };
+        self.has_used_share(&run.deployment.long_run_bytes, percentage)
+    }
+
+    /// True if `used_bytes` is at least `percentage` of the free capacity.
+    fn has_used_share(&self, used_bytes: &AtomicUsize, percentage: usize) -> bool {
+        let free_bytes = MAX_PENDING_BYTES.saturating_sub(self.pending_bytes.load(Relaxed));
+        used_bytes.load(Relaxed) >= free_bytes / 100 * percentage
     }
 
     fn refuse_expired_runs(&self, stage: Stage, queue: &mut RunQueue, now: Instant) {
@@ -141,7 +170,7 @@ impl Shared {
         let byte_count = count_pending_bytes(&run);
         self.pending_bytes.fetch_sub(byte_count, Relaxed);
         run.deployment.pending_bytes.fetch_sub(byte_count, Relaxed);
-        if stage == Stage::Long {
+        if stage == Stage::Long || run.is_expected_slow {
             run.deployment.long_run_bytes.fetch_sub(byte_count, Relaxed);
         }
         let run_id = run.invocation.run_id;
@@ -193,22 +222,40 @@ impl Workers {
             && self.shared.fast_run_streak.load(Relaxed) >= MAX_FAST_RUN_STREAK
     }
 
-    /// True if the short worker would only find again that `run` is slow, and then refuse it.
-    pub fn must_refuse_slow_call(&self, run: &Run) -> bool {
-        is_long_worker_full_for(run)
-            && self.shared.slow_methods.lock().contains(&get_method_key(run))
+    /// True if the method of `run` has recently needed the long worker. Records `run` as an attempt.
+    pub fn renew_slow_method(&self, run: &Run) -> bool {
+        if run.deployment.long_run_bytes.load(Relaxed) == 0 {
+            return false;
+        }
+        let mut slow_methods = self.shared.slow_methods.lock();
+        let time = slow_methods.get_mut(&get_method_key(run));
+        let Some(time) = time.filter(|time| time.elapsed() < SLOW_METHOD_TIMEOUT) else {
+            return false;
+        };
+        *time = Instant::now();
+        true
+    }
+
+    pub fn is_long_worker_full_for(&self, run: &Run) -> bool {
+        self.shared.is_long_worker_full_for(run)
     }
 
     /// Queues `run`, or returns false if the workers are at capacity.
     pub fn try_submit_run(&self, mut run: Run) -> bool {
-        let limit = MAX_PENDING_BYTES / 4 * if run.invocation.is_committed_work { 4 } else { 3 };
+        let percentage = if run.invocation.is_committed_work {
+            COMMITTED_WORK_PERCENTAGE
+        } else {
+            CALL_PERCENTAGE
+        };
         let (total_bytes, type_bytes) = (&self.shared.pending_bytes, &run.deployment.pending_bytes);
-        let is_full = total_bytes.load(Relaxed) >= limit || type_bytes.load(Relaxed) >= limit / 2;
-        if is_full && run.started_run.is_none() {
+        if self.shared.has_used_share(type_bytes, percentage) && run.started_run.is_none() {
             return false;
         }
         total_bytes.fetch_add(count_pending_bytes(&run), Relaxed);
         type_bytes.fetch_add(count_pending_bytes(&run), Relaxed);
+        if run.is_expected_slow {
+            run.deployment.long_run_bytes.fetch_add(count_pending_bytes(&run), Relaxed);
+        }
         let is_compiled = run.deployment.compiled.get().is_some();
         self.shared.short_script_count.fetch_add((is_compiled && run.is_script()).into(), Relaxed);
         run.queue_time = is_compiled.then(Instant::now);
@@ -216,11 +263,6 @@ impl Workers {
         queue.send(run).expect("a worker outlives its queue's sender");
         true
     }
-}
-
-fn is_long_worker_full_for(run: &Run) -> bool {
-    run.invocation.max_queue_delay.is_some()
-        && run.deployment.long_run_bytes.load(Relaxed) >= MAX_LONG_CALL_BYTES
 }
 
 fn get_method_key(run: &Run) -> (CellId, u64) {
@@ -245,7 +287,7 @@ fn spawn_worker(
         receiver.try_iter().for_each(|run| queue.push_run(run));
         let Some(mut run) = queue.pop_run() else {
             if stage == Stage::Long {
-                *shared.slow_methods.lock() = FxHashSet::default();
+                *shared.slow_methods.lock() = FxHashMap::default();
             }
             match receiver.recv_timeout(stage.get_idle_timeout()) {
                 Ok(run) => queue.push_run(run),

@@ -170,3 +170,44 @@ fn slow_calls_to_large_cells_leave_capacity_to_other_cells_of_their_type() {
     };
     assert!(!matches!(driver.engine.run_handler(call), RunStatus::NotReady));
 }
+
+/// Returns a call that needs the short worker.
+fn create_short_call(driver: &mut EngineDriver) -> Invocation {
+    Invocation {
+        cell: "test/quiet".parse().unwrap(),
+        ..driver.create_invocation("slow", r#"{"iterations":1000000}"#)
+    }
+}
+
+#[test]
+fn slow_timers_of_two_types_leave_capacity_to_a_third() {
+    let mut driver = create_compiled_driver();
+    for type_name in ["first", "second"] {
+        driver.registry.install(type_name, 1, load_example("faulty").into());
+        for index in 0..8 {
+            let timer = Invocation {
+                cell: format!("{type_name}/{index}").parse().unwrap(),
+                payload: vec![b' '; 256 << 10].into(),
+                is_committed_work: true,
+                ..driver.create_invocation("spin", "")
+            };
+            driver.engine.run_handler(timer);
+        }
+    }
+    let call = create_short_call(&mut driver);
+    assert!(matches!(driver.engine.run_handler(call), RunStatus::Deferred));
+}
+
+#[test]
+fn repeated_slow_calls_leave_the_short_worker_to_a_quiet_cell() {
+    let mut driver = create_compiled_driver();
+    let call = create_slow_call(&mut driver, 0, Duration::from_secs(600));
+    (0..4).for_each(|_| drop(driver.engine.run_handler(call.clone())));
+    let quiet_call = create_short_call(&mut driver);
+    driver.engine.run_handler(quiet_call.clone());
+    while driver.wait_for_outcome().0 != quiet_call.run_id {}
+
+    let call = Invocation { payload: vec![b' '; 128 << 10].into(), ..call };
+    (0..20).for_each(|_| drop(driver.engine.run_handler(call.clone())));
+    assert!(matches!(driver.engine.run_handler(quiet_call), RunStatus::Deferred));
+}

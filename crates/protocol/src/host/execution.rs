@@ -64,7 +64,7 @@ impl Host {
         }
         let has_room = self.replication.count_uncommitted_bytes() <= MAX_UNCOMMITTED_BYTES;
         let continue_at = if has_room { self.run_steps(context, record, queue) } else { None };
-        if !self.is_awaiting_majority(context) {
+        if !self.is_awaiting_majority() {
             self.discard_blocked_outcome(queue);
         }
         if !self.senders.is_empty() {
@@ -233,7 +233,7 @@ impl Host {
         queue: &VecDeque<Delivery>,
     ) -> bool {
         match &self.deferred_job {
-            Some(deferred) => deferred.outcome.is_some() && !self.is_awaiting_majority(context),
+            Some(deferred) => deferred.outcome.is_some() && !self.is_awaiting_majority(),
             None if self.is_paused(context.now) => false,
             None => {
                 !queue.is_empty()

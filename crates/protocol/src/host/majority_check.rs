@@ -1,13 +1,13 @@
 //! Keeps a host without a majority from proposing the effect of a send that has an expiry.
 //!
 //! A proposal cannot be withdrawn: it may commit whenever the majority returns. So the outcome of the
-//! send's run waits for a confirmation round that started after the send arrived, and is discarded if
-//! the send has expired by then. Only a majority that is lost between that round and the commit can
-//! still delay the effect.
+//! send's run waits for the commit of a version that was proposed after the send arrived, and is
+//! discarded if the send has expired by then. A confirmation round would not detect stalled disks. Only
+//! a majority that is lost between the two commits can still delay the effect.
 
 use std::time::Duration;
 
-use cellswarm_types::{Operation, RunOutcome, Timestamp};
+use cellswarm_types::{Operation, RunOutcome, Timestamp, Version};
 
 use super::Host;
 use super::execution::Job;
@@ -15,12 +15,10 @@ use crate::context::Context;
 
 /// For this long, a passed check also covers the other sends that had arrived before it.
 const REUSE_DURATION: Duration = Duration::from_millis(100);
-/// Followers confirm without their disks, so a check also waits while a commit is this late.
-const MAX_COMMIT_DELAY: Duration = Duration::from_millis(250);
 
 pub(super) struct MajorityCheck {
     started_at: Timestamp,
-    pub read_round: u64,
+    version: Version,
     /// `None` while the host's deferred job holds the outcome that started the check.
     passed_at: Option<Timestamp>,
 }
@@ -44,19 +42,19 @@ impl Host {
         {
             return true;
         }
-        let (started_at, read_round) = (context.now, self.gate.get_next_round());
-        self.majority_check =
-            Some(Box::new(MajorityCheck { started_at, read_round, passed_at: None }));
+        if !self.has_unproposed_changes() {
+            self.version += 1;
+        }
+        let check =
+            MajorityCheck { started_at: context.now, version: self.version, passed_at: None };
+        self.majority_check = Some(Box::new(check));
         false
     }
 
     /// True while the outcome of the deferred job must wait.
-    pub(super) fn is_awaiting_majority(&self, context: &Context) -> bool {
-        let is_late = |since| context.now - since >= context.scale_timeout(MAX_COMMIT_DELAY);
+    pub(super) fn is_awaiting_majority(&self) -> bool {
         self.majority_check.as_ref().is_some_and(|check| {
-            check.passed_at.is_none()
-                && (!self.gate.is_round_confirmed(check.read_round)
-                    || self.replication.commit_waiting_since().is_some_and(is_late))
+            check.passed_at.is_none() && self.replication.committed() < Some(check.version)
         })
     }
 }

@@ -166,11 +166,10 @@ impl Host {
         let is_open = record.get_next_config().is_none() || is_mutation_active("serve_after_seal");
         let execution_time = if is_open { self.execute(context, record, queue) } else { None };
         self.gate.release_answers(context, self.replication.committed(), &mut self.fan_in);
-        let required_round = self.majority_check.as_ref().map(|check| check.read_round);
         let poll_times = [
             execution_time,
             self.propose_when_due(context, record),
-            self.gate.confirm_reads(context, record, &self.replication, required_round),
+            self.gate.confirm_reads(context, record, &self.replication),
             self.replication.retransmit(context, record),
             self.submit_sends(context, record),
             self.query_sources(context, record),

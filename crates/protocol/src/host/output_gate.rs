@@ -96,11 +96,11 @@ impl OutputGate {
     }
 
     /// Returns the first round that has not started yet.
-    pub fn get_next_round(&self) -> u64 {
+    fn get_next_round(&self) -> u64 {
         self.started_round + 1
     }
 
-    pub fn is_round_confirmed(&self, read_round: u64) -> bool {
+    fn is_round_confirmed(&self, read_round: u64) -> bool {
         read_round <= self.confirmed_round
     }
 
@@ -134,8 +134,7 @@ impl OutputGate {
         }
     }
 
-    /// Starts a confirmation round if reads wait for one or `required_round` is unconfirmed, and
-    /// returns the time to try again.
+    /// Starts a confirmation round if reads wait for one, and returns the time to try again.
     ///
     /// A round first goes to the smallest majority, of the members that answered most recently.
     /// If it times out, the next one goes to all.
@@ -144,9 +143,8 @@ impl OutputGate {
         context: &mut Context,
         record: &Record,
         replication: &Replication,
-        required_round: Option<u64>,
     ) -> Option<Timestamp> {
-        let last_round = self.reads.back().map(|read| read.read_round).max(required_round);
+        let last_round = self.reads.back().map(|read| read.read_round);
         last_round.filter(|&round| !self.is_round_confirmed(round))?;
         // Until the write-back commits no answer can leave, and a majority may have no record.
         replication.committed()?;

@@ -55,7 +55,7 @@ impl TestEnvironment {
     }
 
     /// Skips the updates of the cells for which `is_selected` is false.
-    fn replay_cells(
+    pub fn replay_cells(
         &self,
         is_selected: impl Fn(CellId) -> bool,
     ) -> BTreeMap<CellId, (StoredCell, Option<Value>)> {

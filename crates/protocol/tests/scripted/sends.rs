@@ -451,11 +451,29 @@ fn send_with_an_expiry_is_not_proposed_without_a_majority() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the send took effect after its expiry")]
-fn known_issue_send_commits_late_if_the_majority_is_lost_during_its_commit() {
+fn send_with_an_expiry_is_not_proposed_while_the_disks_of_a_majority_stall() {
     let cluster = &mut create_cluster();
     (7..10).for_each(|index| cluster.nodes[index].is_syncing = false);
     commit_sends(cluster, &[create_expiring_send("append")]);
+    cluster.run_for(4000);
+    (7..10).for_each(|index| cluster.nodes[index].is_syncing = true);
+    assert_send_expired(cluster);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the send took effect after its expiry")]
+fn known_issue_send_commits_late_if_the_majority_is_lost_during_its_commit() {
+    let cluster = &mut create_cluster();
+    let send = codec::encode(&vec![create_expiring_send("append")]);
+    cluster.submit_request(0, create_call(CELL, "send", send));
+    let sink = SINK.parse::<CellName>().unwrap().id();
+    let is_proposed = (0..1000).any(|_| {
+        cluster.run_for(1);
+        let (_, value) = &cluster.nodes[5].environment.replay_cells(|cell| cell == sink)[&sink];
+        value.as_ref().unwrap()[Section::State].get(b"text") == Some(b"on")
+    });
+    assert!(is_proposed, "the host has not proposed the send");
+    (7..10).for_each(|index| cluster.nodes[index].is_syncing = false);
     cluster.run_for(4000);
     assert!(list_callback_arguments(cluster).is_empty());
     (7..10).for_each(|index| cluster.nodes[index].is_syncing = true);
