@@ -19,10 +19,15 @@ paho moves the message from "resend PUBREL" back to "publish", and sends it with
 
 ## Fix
 
-None. The node receives the same bytes as from a conforming client that got the PUBCOMP and sends the same payload
-with the same packet ID, which must run. Remembering released packet IDs would drop that publish. A PUBREC would
-correct paho's state, but paho sends its PUBLISH before it reads anything after CONNACK. A message ID in the topic
-or the user properties avoids the bug.
+None. Two histories of the real paho client were recorded, and their bytes were equal:
+
+1. It publishes `7`, sends PUBREL, loses the PUBCOMP, fails to connect once, and connects. One message must run.
+2. It publishes `7`, and gets the PUBCOMP. Its process restarts, publishes a new `7`, fails to connect once, and
+   connects. Two messages must run.
+
+Both end with a PUBLISH of the same packet ID and payload, without DUP, directly after CONNACK. paho holds that message
+in the same state in both, so no packet from the node can separate them. Any rule that drops the first drops the second.
+A message ID in the topic or the user properties avoids the bug.
 
 ## Cost
 

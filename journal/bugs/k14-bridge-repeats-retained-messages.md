@@ -14,16 +14,27 @@ After a bridge reconnects, each retained message of its broker calls its method 
 
 ## Cause
 
-A trace of Mosquitto 2.0.11 shows two copies of each QoS 1 message after every CONNACK. They have new packet IDs and
-no DUP, and nothing marks their start or end. A live or queued message has the same flags.
+`bridge__on_connect` queues a copy of each retained message, with a new packet ID and no DUP. The bridge subscribes with
+Retain As Published, so a live or queued message has the same flags. Mosquitto 2.0.11 queues another copy before it connects.
 
 ## Fix
 
-None. Two designs were worked out and not built: the last payload of each topic in the session's record, and the
-same in the cell. Both would acknowledge and drop a real message that repeats its topic's payload while the bridge
-is away, so they trade a repetition that QoS 1 permits for a loss. `bridge_outgoing_retain false` was tried: it
-clears the flag, and still sends the copies. A message ID in the topic, or publishing without retain, avoids the
-bug.
+None. These are the packet IDs that Mosquitto 2.0.11 sent after a reconnection. Each publish has the retain flag, and the
+payload that the node has already acknowledged.
+
+| While the bridge was away | Its own packets | Publishes |
+| --- | --- | --- |
+| Nothing happened | 5, 6 | 7 (copy), 4 (copy) |
+| The device published again | 6, 7 | 4 (new), 8 (copy), 5 (copy) |
+| It cleared the topic, and published during the handshake | 5, 6 | 4 (new), 7 (copy) |
+
+Comparing payloads drops the new messages of the last two rows. Comparing packet IDs fails too: 4 is a copy in the first
+row and new in the last. ID 7 is a new message if the topic was cleared and the device publishes just after CONNACK. Only
+the reversed order in the first row marks its copies. It comes from that release's second copy, and shows only after the
+node has had to decide on ID 7.
+
+`bridge_outgoing_retain false` clears the flag, and still sends the copies. A message ID in the topic, or publishing
+without retain, avoids the bug.
 
 ## Cost
 

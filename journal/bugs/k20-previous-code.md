@@ -22,6 +22,9 @@ A node runs a handler only within 1.2 s of a ping that a peer has acknowledged. 
 and the acknowledgement carries the peer's catalog version. For 10 s after that version rises, runs wait for its code. The wait is limited
 because after `recover` no node may have that version.
 
+A protocol message to a member that counts as down carries the catalog version too. After a heal, a cell's answer therefore cannot
+precede that version, as it could when gossip was at its rate limit. Five nodes never reached that limit, so no test fails without it.
+
 The rest cannot be fixed without a loss of availability. The smaller side of a partition cannot learn of a deployment. Its cells would have
 to stop in every partition, or a deployment would have to fail whenever three boards are down.
 

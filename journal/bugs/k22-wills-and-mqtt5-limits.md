@@ -2,8 +2,8 @@
 
 ## Status
 
-Partly fixed. A will still runs after a DISCONNECT that reaches a node which is cut off, or which fails and does not
-return in time.
+Partly fixed. A will still runs after a DISCONNECT that reaches a node which is cut off, or which fails within 250 ms.
+No fix exists for the first.
 
 ## Found by
 
@@ -23,7 +23,8 @@ fixed header.
 ## Fix
 
 Such a DISCONNECT goes to the node's disk after 250 ms, and is kept beside a later connection until the record has
-it. While the node is unreachable, the others cannot know of it, and must run the will as for any failed node.
+it. The node also announces it to all live nodes, so it survives the node's failure. A node that reaches no other looks
+like one that failed before the DISCONNECT, whose wills must run.
 
 A publish above Receive Maximum disconnects with 0x93. A PUBLISH that is too large loses its user properties before
 it is dropped.
@@ -36,7 +37,8 @@ A client that ignores Receive Maximum is disconnected, where it was slowed down.
 
 ## Test
 
-`test_settles_wills_whose_node_restarts_during_an_outage` and
+`test_settles_wills_whose_node_restarts_during_an_outage`,
+`test_discards_a_will_whose_node_fails_during_an_outage_of_its_record` and
 `test_known_issue_discards_the_will_at_a_disconnect_to_a_cut_off_node` in
 `tests/regressions/test_mqtt_connection_faults.py`; `test_disconnects_a_client_that_exceeds_receive_maximum` in
 `tests/mqtt/test_resends.py`; `test_delivers_an_event_that_fits_only_without_its_id` in

@@ -24,8 +24,11 @@ A cell records no `outbox_full` outcome for an MQTT message, and answers `overlo
 and later publishes wait for it. A retry under a new message ID would have run after them. The node also repeats a
 publish or a will after `node_full`.
 
-For a permanent failure, the only alternative in MQTT 3.1.1 is to disconnect. The client then resends the publish,
-and everything after it, for ever (journal/mqtt-sessions.md).
+For a permanent failure, the only alternative in MQTT 3.1.1 is to disconnect (MQTT-3.3.5-2). The client then resends the
+publish, and everything after it, for ever (journal/mqtt-sessions.md). Disconnecting only once tells it nothing, because a
+network fault looks the same, and makes its later QoS 1 publishes run twice. Withholding the PUBACK takes a slot of its
+window for ever, so 20 failures silence a gateway. Each also breaks the promise that such a publish is acknowledged
+without a disconnection.
 
 ## Cost
 

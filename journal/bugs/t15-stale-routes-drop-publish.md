@@ -1,8 +1,9 @@
-# A node that missed a route acknowledged and dropped publishes
+# A node that missed a route dropped publishes, or sent them to the previous cell
 
 ## Status
 
-Fixed for a publish that calls nothing. Partly fixed for a publish that matches another route.
+Partly fixed. Nodes that are cut off together, and hold a majority of the previous cell, still call it. No fix exists
+for that.
 
 ## Found by
 
@@ -10,30 +11,38 @@ An independent model tester of MQTT.
 
 ## Symptom
 
-A node was cut off during `route add`. It acknowledged readings on the new topic, and dropped them as `unrouted`.
+A node was cut off during `route add`. It acknowledged readings on the new topic, and dropped them as `unrouted`. If
+the route had been replaced, the readings reached the previous cell after the heal.
 
 ## Cause
 
-The decision came from the node's own copy of the catalog.
+The decision came from the node's own copy of the catalog, and a submitted call cannot be withdrawn.
 
 ## Fix
 
 A publish that calls nothing waits for a quorum read of the catalog that began after its arrival, and resolves again
 if its routes have changed. It does not block later publishes, because devices send unrouted topics all the time. A
-will does the same. A cache of confirmed misses would have reopened the window for its lifetime.
+cache of confirmed misses, or a time limit on the wait, would drop readings again whenever the catalog's majority is
+on the other side of a partition.
 
-A publish that has calls also gains a route that its node learns before the acknowledgement. If those calls stalled,
-it waits up to 2 s for the read. Otherwise it relies on the node's copy: a read for each publish would make every
-cell depend on the catalog. So in the moments between a heal and the arrival of the catalog, a publish can still
-follow the previous routes of its topic.
+A read of the catalog for every publish would make every cell depend on it. Instead, a node that no peer has answered
+for 1.2 s, or that misses half of the members, reads the cell before it submits a call. A protocol message to a member
+that counts as down carries the sender's catalog version, so the answer reveals a missed change. The node fetches it,
+and resolves the publish again. A will does the same. Waiting for any peer's acknowledgement is not enough: two nodes
+that are cut off together confirm each other.
+
+If the cell answers within the cut-off side, that side sees the same messages whether or not a route has changed. It
+would have to refuse routed publishes in every partition, although their cells have a majority. A route that was only
+removed still applies to a waiting publish, which may be older than the removal.
 
 ## Cost
 
-An unrouted publish takes one catalog read, which a node starts at most every 2 ms per member. While the catalog has
-no majority, such publishes fill the client's window.
+An unrouted publish takes one catalog read. While the catalog has no majority, such publishes fill the client's
+window. On the smaller side of a partition, publishes take one more quorum read of their cell.
 
 ## Test
 
-Open: a node that is cut off still calls the previous cell of a replaced route, which
-`test_known_issue_follows_a_route_that_was_replaced_during_a_partition` shows. Fixed:
-`test_runs_publishes_on_routes_that_their_node_has_missed` in `tests/regressions/test_mqtt_publish_faults.py`.
+Open: `test_known_issue_follows_a_route_that_was_replaced_during_a_partition`. Fixed:
+`test_runs_publishes_on_routes_that_their_node_has_missed` and
+`test_follows_a_route_that_was_replaced_while_its_node_was_unreachable` in
+`tests/regressions/test_mqtt_publish_faults.py`.

@@ -2,8 +2,7 @@
 
 ## Status
 
-Partly fixed. Both reported cases are fixed. In one of three recorded histories under random faults after the fix, two
-wills still ran after a reconnection. They are not traced, and no test shows them.
+Partly fixed. A will still runs if its client has reconnected to a node that is cut off. No fix exists for that.
 
 ## Found by
 
@@ -12,20 +11,28 @@ An independent model tester of MQTT.
 ## Symptom
 
 A connected device was marked offline: when the will's cell returned from an outage, or when the device had moved to
-another node while its record had no majority.
+another node while its record had no majority. After the first fix, a recorded history had two more such wills.
 
 ## Cause
 
-The will's request waited up to 10 s for its cell, and nothing could withdraw it. Without the record, the node
-looked only at its own connections.
+The will's request waited up to 10 s for its cell, and nothing could withdraw it. Without the record, the node looked
+only at its own connections.
+
+In the history, one client had reconnected on the same side of a partition as its previous node. Its will ran 1.9 s
+after the heal. Only the new node knew of the connection, and only while it lasted. A will ignores a node that counts
+as down or does not answer, as is common after a heal; the logs do not show which applied. The other client had
+reconnected to one of two cut-off nodes, and the five others ran its will during the partition.
 
 ## Fix
 
-A will is submitted only after its cell has answered a read, and the record has then confirmed the owner. A will
-that has waited, or that a sweep runs, also asks every live node for a later connection, which the record may still
-lack. Without the record, all of them must answer. One call to each node serves all waiting wills.
+A will is submitted only after its cell has answered a read, and the record has then confirmed the owner. A will that
+has waited, or that a sweep runs, also asks every live node for a later connection.
 
-A will can still commit just after a CONNACK, if it was submitted before it.
+All live nodes now remember a connection that was accepted without its record, and its own node stores it until the
+record has it. Any one of them can therefore discard the will, also after that connection has ended.
+
+To the larger side of a partition, a reconnection on the other side looks like a failed node whose clients are gone.
+It must run their wills. A will can also commit just after a CONNACK, if it was submitted before it.
 
 ## Cost
 
@@ -33,4 +40,5 @@ Two more quorum reads for each will, and in an outage or after a node failure a 
 
 ## Test
 
-The two `test_discards_a_will_*` tests in `tests/regressions/test_mqtt_connection_faults.py`.
+Open: `test_known_issue_discards_the_will_at_a_reconnection_to_a_cut_off_node`. Fixed: the `test_discards_a_will_*`
+tests in `tests/regressions/test_mqtt_connection_faults.py`.

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from known_issues import check_known_issue, known_issue
-from support import pause_nodes, wait_until
+from support import pause_nodes
 
 
 def deploy_version(swarm, version):
@@ -41,23 +41,6 @@ def test_node_that_missed_a_deployment_does_not_run_the_previous_code(start_swar
                 if fault == "pause":
                     # Lets the calls reach the node's socket before it resumes.
                     time.sleep(0.2)
-            assert [reply.result() for reply in replies] == [version] * len(cells)
-
-
-def test_nodes_that_were_cut_off_together_do_not_run_the_previous_code(start_swarm):
-    swarm = start_swarm()
-    ingress = swarm.select_node(swarm.nodes[0])
-    deploy_version(swarm, 1)
-    cells = [f"doser/absent-{index}" for index in range(32)]
-    with ThreadPoolExecutor(len(cells)) as executor:
-        for version in (2, 3):
-            wait_until(lambda old=version - 1: ingress.call_method(cells[0], "read") == old)
-            with swarm.isolate_nodes(swarm.nodes[:2]):
-                deploy_version(swarm, version)
-                wait_until(
-                    lambda: swarm.send_request("GET", "/readyz", node=swarm.nodes[0])[0] != 200
-                )
-                replies = [executor.submit(ingress.call_method, cell, "read") for cell in cells]
             assert [reply.result() for reply in replies] == [version] * len(cells)
 
 

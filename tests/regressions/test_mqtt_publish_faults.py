@@ -1,5 +1,6 @@
 """Publishes on a node with stale routes, and behind publishes that cannot run."""
 
+import contextlib
 import itertools
 import json
 import os
@@ -188,20 +189,104 @@ def replace_route(swarm, name):
     swarm.run_command(f"route add dose --topic dose --cell recorder/{name} --method record")
 
 
-@known_issue("the side of a partition that has missed a route still calls its own cells")
-def test_known_issue_follows_a_route_that_was_replaced_during_a_partition(swarm, connect_raw):
+def has_catalog_majority(swarm):
+    return swarm.send_request("GET", "/v1/types/recorder/deployments")[0] == 200
+
+
+@contextlib.contextmanager
+def isolate_cell(swarm, connect_raw):
+    """Cuts off the cell of the route `dose` and a client, but not the catalog. Yields both."""
     for side in itertools.combinations(swarm.nodes[:-1], 3):
         name = swarm.find_recorder(lambda nodes, side=side: all(node in nodes for node in side))
         replace_route(swarm, name)
         client = connect_raw(name, swarm.nodes.index(side[0]), is_clean=True)
         with swarm.isolate_nodes(side):
-            # This reads the catalog, whose majority must be on the other side.
-            if swarm.send_request("GET", "/v1/types/recorder/deployments")[0] != 200:
-                continue
-            replace_route(swarm, "new")
-            client.send_publish("dose", 7, qos=1)
-            client.expect_acknowledgement(PUBACK)
-        records = [swarm.list_records(name), swarm.list_records("new")]
-        assert records in ([[7], []], [[], [7]])
-        check_known_issue(records == [[], [7]], "the publish has called the previous cell")
-        return
+            if has_catalog_majority(swarm):
+                yield name, client
+                return
+
+
+def test_does_not_run_a_publish_of_a_missed_route_after_a_later_one(swarm, connect_raw):
+    with isolate_cell(swarm, connect_raw) as (name, client):
+        swarm.run_command(f"route add start --topic start --cell recorder/{name} --method record")
+        client.send_publish("start", "ON", qos=1)
+        client.send_publish("dose", "OFF", qos=1, packet_id=2)
+        client.expect_acknowledgement(PUBACK, 2)
+    client.expect_acknowledgement(PUBACK)
+    assert swarm.list_records(name) == ["OFF"]
+    wait_until(lambda: swarm.count_drops("start") == {"superseded": 1})
+
+
+@contextlib.contextmanager
+def pause_majority(swarm, includes_catalog):
+    """Pauses three nodes. Yields a cell that has no majority without them, and one that has."""
+    cells = {}
+
+    def list_replicas(index):
+        if index not in cells:
+            swarm.emit_events(f"bed-{index}")
+            cells[index] = swarm.list_replicas(f"recorder/bed-{index}")
+        return cells[index]
+
+    def find_cell(nodes, has_majority):
+        for index in range(500):
+            if any(node not in list_replicas(index) for node in nodes) == has_majority:
+                return f"bed-{index}"
+
+    for nodes in itertools.combinations(swarm.nodes[:-1], 3):
+        names = find_cell(nodes, has_majority=False), find_cell(nodes, has_majority=True)
+        with support.pause_nodes(nodes):
+            if has_catalog_majority(swarm) != includes_catalog:
+                yield names
+                return
+
+
+def test_runs_publishes_after_one_that_gains_a_route_while_it_waits(swarm, connect_raw):
+    client = connect_raw("gateway", -1, is_clean=True)
+    with pause_majority(swarm, includes_catalog=False) as (unavailable_name, healthy_name):
+        topic = f"{unavailable_name}/sensor/ph/state"
+        client.send_publish(topic, 7, qos=1)
+        client.send_publish(f"stat/{healthy_name}/POWER", "ON", qos=1, packet_id=2)
+        client.expect_acknowledgement(PUBACK, 2)
+        swarm.run_command(f"route add log --topic {topic} --cell recorder/log --method record")
+        client.send_publish(f"stat/{healthy_name}/POWER", "OFF", qos=1, packet_id=3)
+        client.expect_acknowledgement(PUBACK, 3)
+    client.expect_acknowledgement(PUBACK)
+    records = [swarm.list_records(name) for name in [healthy_name, unavailable_name, "log"]]
+    assert records == [["ON", "OFF"], [7], [7]]
+
+
+def test_runs_publishes_after_an_unknown_method_while_the_catalog_is_unavailable(
+    swarm, connect_raw
+):
+    client = connect_raw("gateway", -1, is_clean=True)
+    with pause_majority(swarm, includes_catalog=True) as (_, name):
+        client.send_publish(f"cells/recorder/{name}/missing", 7, qos=1)
+        client.send_publish(f"stat/{name}/POWER", "OFF", qos=1, packet_id=2)
+        client.expect_acknowledgement(PUBACK, 2)
+    client.expect_acknowledgement(PUBACK)
+    assert swarm.list_records(name) == ["OFF"]
+    assert swarm.count_drops("missing") == {"unknown_method": 1}
+
+
+def test_runs_a_will_in_each_cell_that_is_available(swarm, connect_raw):
+    client = connect_raw("sensor", -1, is_clean=True, will=("offline", "7"))
+    with pause_majority(swarm, includes_catalog=False) as names:
+        for route, name in zip("ab", names, strict=True):
+            options = f"--topic offline --cell recorder/{name} --method record"
+            swarm.run_command(f"route add {route} {options}")
+        client.close_socket()
+        wait_until(lambda: swarm.list_records(names[1]))
+    wait_until(lambda: swarm.list_records(names[0]))
+    assert [swarm.list_records(name) for name in names] == [[7], [7]]
+
+
+@known_issue("the side of a partition that has missed a route still calls its own cells")
+def test_known_issue_follows_a_route_that_was_replaced_during_a_partition(swarm, connect_raw):
+    with isolate_cell(swarm, connect_raw) as (name, client):
+        replace_route(swarm, "new")
+        client.send_publish("dose", 7, qos=1)
+        client.expect_acknowledgement(PUBACK)
+    records = [swarm.list_records(name), swarm.list_records("new")]
+    assert records in ([[7], []], [[], [7]])
+    check_known_issue(records == [[], [7]], "the publish has called the previous cell")

@@ -34,7 +34,7 @@ impl Catalog {
     }
 
     /// Returns the type's current deployment number, and whether `method` is read-only.
-    fn resolve_method(
+    pub fn resolve_method(
         &self,
         type_name: &str,
         method: &str,

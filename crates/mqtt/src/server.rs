@@ -21,6 +21,7 @@ use crate::retry::{OPERATION_TIMEOUT, compute_retry_delay, is_temporary_failure}
 use crate::route_table::RouteTable;
 use crate::session::{Registry, Signal};
 use crate::session_store::{LocalWills, Sweeper, persist_local_wills, start_sweeps};
+use crate::will::FinishedWillCalls;
 use crate::wire::{ByteStream, PacketStream};
 
 /// The connections that may still be finishing publishes or wills after their sockets have closed.
@@ -37,6 +38,7 @@ pub struct MqttServer {
     pub(crate) drops: Mutex<DropTable>,
     pub(crate) local_wills: LocalWills,
     pub(crate) announcements: AnnouncementCache,
+    pub(crate) finished_will_calls: FinishedWillCalls,
     pub(crate) notifications: Notifications,
     pub(crate) successor_queries: SuccessorQueries,
     pub(crate) termination_permits: Semaphore,
@@ -63,6 +65,7 @@ impl MqttServer {
             local_wills: LocalWills::default(),
             announcements: AnnouncementCache::default(),
             last_return_time: Mutex::new(Instant::now()),
+            finished_will_calls: FinishedWillCalls::default(),
             notifications: Notifications::default(),
             successor_queries: SuccessorQueries::default(),
         });

@@ -8,11 +8,14 @@
 //! A request cannot be withdrawn. So a will is submitted only once its cell has answered a read, and
 //! no later connection was found after that answer.
 
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_control::Deadline;
-use cellswarm_types::{CellError, ErrorCode, Operation, Request, SwarmTime};
+use cellswarm_types::{CellError, CellId, ErrorCode, Operation, Request, SwarmTime};
+use futures_util::future::join_all;
+use parking_lot::Mutex;
 use rmqtt_codec::types::{Publish, QoS};
 use rmqtt_codec::v5::LastWill;
 use serde::{Deserialize, Serialize};
@@ -20,7 +23,7 @@ use tokio::time::Instant;
 
 use crate::MqttServer;
 use crate::epoch::ConnectionEpoch;
-use crate::inbound::{CallPosition, MissCache, resolve_publish};
+use crate::inbound::{CallPosition, has_catalog_miss, resolve_publish};
 use crate::peers::Successor;
 use crate::retry::{OPERATION_TIMEOUT, is_temporary_failure};
 use crate::session::Session;
@@ -31,6 +34,12 @@ const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 /// If a will has waited for longer, its record may be returning from an outage, and may lack a
 /// connection that was accepted during it.
 const MAX_UNCHECKED_DELAY: Duration = Duration::from_millis(500);
+
+const MAX_PARTLY_FINISHED_WILLS: usize = 3584;
+
+/// The cells that have run a will which still waits for others. They may forget its message ID.
+#[derive(Default)]
+pub struct FinishedWillCalls(Mutex<HashMap<(ClientKey, ConnectionEpoch), Vec<CellId>>>);
 
 /// The connection that a will belongs to.
 pub struct EndedConnection {
@@ -169,38 +178,66 @@ impl Will {
             Err(error) => return handle_error(error),
         };
         let publish = self.to_publish();
-        let resolve_will = || async {
-            resolve_publish(server, &credential, &publish, &mut MissCache::default(), None).await
+        let resolve_will = || {
+            let resolution = resolve_publish(server, &credential, &publish, &[]);
+            Deadline::after(OPERATION_TIMEOUT).run("resolving a will", resolution)
         };
-        let mut calls = deadline.run("resolving a will", resolve_will()).await?;
-        if server.may_have_stale_catalog() {
-            for call in calls.into_iter().flatten() {
-                match server.confirm_catalog_at_cell(call.request.cell, deadline).await {
-                    Err(error) if is_temporary_failure(&error) => return handle_error(error),
-                    _ => {}
-                }
-            }
-            calls = deadline.run("resolving a will", resolve_will()).await?;
+        let (mut calls, mut result) = (resolve_will().await?, Ok(()));
+        if calls.iter().all(Result::is_err) || has_catalog_miss(&calls) {
+            let confirmation =
+                deadline.run("confirming the routes of a will", server.confirm_routes());
+            result = confirmation.await.map(drop);
+            calls = resolve_will().await?;
         }
-        if calls.iter().all(Result::is_err) {
-            deadline.run("confirming the routes of a will", server.confirm_routes()).await?;
-            calls = deadline.run("resolving a will", resolve_will()).await?;
-        }
+        let (key, routes) = ((connection.client_key, connection.epoch), server.get_routes());
+        let mut requests = BTreeMap::<CellId, Vec<Request>>::new();
+        let mut drop_reasons = Vec::new();
         for (call, sequence) in calls.into_iter().zip(connection.epoch.get_will_sequences()) {
             let position =
                 CallPosition { sequence, oldest_sequence: sequence, predecessor: None, issue_time };
-            let request = match call {
-                Ok(call) => call.build_request(connection.client_key, position),
-                Err(reason) => {
-                    record_drop(reason);
-                    continue;
-                }
-            };
-            match connection.submit_request(server, request).await? {
-                Ok(()) => _ = server.metrics.committed_publishes.inc(),
-                Err(error) => handle_error(error)?,
+            match call.map(|call| call.build_request(connection.client_key, position)) {
+                Ok(request) => requests.entry(request.cell.id()).or_default().push(request),
+                Err(reason) => drop_reasons.push(reason),
             }
         }
-        Ok(())
+        let mut finished_cells =
+            server.finished_will_calls.0.lock().remove(&key).unwrap_or_default();
+        requests.retain(|cell, _| !finished_cells.contains(cell));
+        let may_have_stale_routes = server.may_have_stale_catalog();
+        let call_cell = |requests: Vec<Request>| async {
+            if may_have_stale_routes {
+                let (cell, deadline) =
+                    (requests[0].cell.clone(), Deadline::after(OPERATION_TIMEOUT));
+                let read = server.confirm_catalog_at_cell(cell, deadline).await;
+                if read.is_err_and(|error| is_temporary_failure(&error))
+                    || server.get_routes().revision != routes.revision
+                {
+                    return Err(ErrorCode::Unavailable.with_message("the routes may have changed"));
+                }
+            }
+            for request in requests {
+                match connection.submit_request(server, request).await? {
+                    Ok(()) => _ = server.metrics.committed_publishes.inc(),
+                    Err(error) => handle_error(error)?,
+                }
+            }
+            Ok(())
+        };
+        let cells: Vec<_> = requests.keys().copied().collect();
+        let outcomes = join_all(requests.into_values().map(call_cell)).await;
+        for (cell, outcome) in cells.into_iter().zip(outcomes) {
+            finished_cells.extend(outcome.is_ok().then_some(cell));
+            result = result.and(outcome);
+        }
+        if result.is_ok() {
+            drop_reasons.into_iter().for_each(record_drop);
+        } else if !finished_cells.is_empty() {
+            let mut wills = server.finished_will_calls.0.lock();
+            if wills.len() == MAX_PARTLY_FINISHED_WILLS {
+                wills.clear();
+            }
+            wills.insert(key, finished_cells);
+        }
+        result
     }
 }

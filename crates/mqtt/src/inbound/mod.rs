@@ -8,6 +8,7 @@
 //!
 //! A publish that calls nothing is acknowledged only after a quorum read has confirmed the catalog.
 
+mod call_order;
 mod calls;
 mod read_ahead;
 mod receipts;
@@ -23,21 +24,23 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use call_order::CallOrder;
 pub use calls::CALL_TIMEOUT;
 use calls::{CallQueue, CallState};
 use cellswarm_control::Reservation;
-use cellswarm_types::ErrorCode;
+use cellswarm_types::{CellId, ErrorCode};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 pub use read_ahead::Intake;
 use read_ahead::ReadAhead;
 use receipts::{Receipt, Receipts};
 use resends::ResendFilter;
-pub use resolution::{CallPosition, MissCache, resolve_publish};
+pub use resolution::{CallPosition, has_catalog_miss, resolve_publish};
 use resolution::{ResolvedCall, RouteResults, is_empty_retained};
 use rmqtt_codec::types::{Publish, QoS};
 use rmqtt_codec::v5::{DisconnectReasonCode, Packet, PublishAck, PublishAckReason};
 use route_check::{RouteCheck, has_changed_route, has_gained_route};
+use smallvec::SmallVec;
 use tokio::time::Instant;
 use window::{MIN_WINDOW_BYTES, PublishWindow};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -66,12 +69,17 @@ const MAX_BLOCKING_TIME: Duration = Duration::from_secs(1);
 /// How long a stalled publish whose calls have ended waits for the confirmation of its routes.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
-type Resolution = (Box<Publish>, Progress, RouteResults<ResolvedCall>, MissCache);
+type Resolution = (Box<Publish>, Progress, RouteResults<ResolvedCall>);
 
 /// What a publish keeps if a change of the routes makes it resolve again.
 #[derive(Default)]
 struct Progress {
-    has_calls: bool,
+    /// Numbers the publishes of a connection.
+    arrival_index: u64,
+    /// The hashes of the names of the routes that have a call.
+    called_routes: SmallVec<[u64; 1]>,
+    /// The cells that those calls may change.
+    called_cells: SmallVec<[CellId; 1]>,
     has_committed_call: bool,
     /// Set once its receipt is in a batch of the record.
     receipt_revision: Option<Revision>,
@@ -84,7 +92,7 @@ struct Progress {
 /// Whether the routes that resolved a publish permit its acknowledgement.
 enum RouteState {
     Accepted,
-    /// It calls nothing. These reasons apply once the catalog is confirmed.
+    /// It calls nothing, or names an unknown method. These reasons apply once the catalog is confirmed.
     Unconfirmed(Vec<DropReason>),
     /// Its calls stalled, so this node may have been cut off. The deadline is set when they end.
     Suspect(Option<Instant>),
@@ -100,8 +108,6 @@ struct PendingPublish {
     is_stalled: bool,
     sequences: Range<u64>,
     open_call_count: usize,
-    /// The number of all its calls, unless an earlier resolution has made some.
-    total_call_count: Option<usize>,
     progress: Progress,
     routes: Arc<RouteTable>,
     /// True if `routes` may have been replaced before the publish arrived.
@@ -136,6 +142,25 @@ impl PendingPublish {
             && matches!(self.route_state, RouteState::Unconfirmed(_))
     }
 
+    /// Removes its calls, unless it has none or one was submitted. Returns true on success.
+    fn withdraw_calls(&mut self, calls: &mut CallQueue) -> bool {
+        let call_count = self.progress.called_routes.len();
+        if call_count == 0 || calls.count_unsubmitted_calls(&self.sequences) < call_count {
+            return false;
+        }
+        calls.remove_calls(&self.sequences);
+        self.progress.called_routes.clear();
+        self.progress.called_cells.clear();
+        (self.open_call_count, self.progress.drop_reason) = (0, None);
+        true
+    }
+
+    /// Returns false if it was outdated already.
+    fn mark_outdated(&mut self) -> bool {
+        let state = std::mem::replace(&mut self.route_state, RouteState::Outdated);
+        !matches!(state, RouteState::Outdated)
+    }
+
     /// Returns the reason, if its PUBREC ends the exchange.
     fn get_final_failure(&self, link: &Link) -> Option<&DropReason> {
         self.progress.drop_reason.as_deref().filter(|reason| {
@@ -150,13 +175,15 @@ pub struct PublishQueue {
     pub receipts: Receipts,
     /// The newest publish, until its calls are known. Nothing may overtake it.
     resolution: Option<BoxFuture<'static, Resolution>>,
-    misses: MissCache,
+    arrival_count: u64,
+    /// Present since a publish has passed another, until none is pending.
+    call_order: Option<Box<CallOrder>>,
     resends: ResendFilter,
     read_ahead: ReadAhead,
     route_check: RouteCheck,
     /// The catalog revision with which the pending publishes were last compared.
     route_revision: u64,
-    /// The pending publishes in [`RouteState::Outdated`]. No new publish may overtake them.
+    /// The pending publishes in [`RouteState::Outdated`]. Those without open calls precede new ones.
     outdated_count: usize,
     pending: VecDeque<PendingPublish>,
     calls: CallQueue,
@@ -180,7 +207,8 @@ impl PublishQueue {
         Self {
             receipts: Receipts::default(),
             resolution: None,
-            misses: MissCache::default(),
+            arrival_count: 0,
+            call_order: None,
             resends: ResendFilter::default(),
             read_ahead: ReadAhead::new(session.server.stalled_publish_budget.create_reservation(0)),
             route_check: RouteCheck::default(),
@@ -212,7 +240,7 @@ impl PublishQueue {
 
     pub fn is_full(&self) -> bool {
         self.resolution.is_some()
-            || self.outdated_count > 0
+            || self.find_next_outdated_index().is_some()
             || self.active_bytes >= self.window.get_limit()
             || self.is_exhausted()
     }
@@ -315,6 +343,8 @@ impl PublishQueue {
         publish: Box<Publish>,
         header: FixedHeader,
     ) -> Result<(), CloseReason> {
+        self.arrival_count += 1;
+        let progress = Progress { arrival_index: self.arrival_count, ..Progress::default() };
         if self.is_answered_resend(&publish) {
             // A second answer could acknowledge a new publish that reuses the packet ID.
         } else if let (QoS::ExactlyOnce, Some(packet_id)) = (publish.qos, publish.packet_id)
@@ -344,27 +374,20 @@ impl PublishQueue {
                 Some(_) => error.into(),
                 None => DropReason::new("unrouted", "no route matches the topic"),
             };
-            self.add_calls(link, publish, Progress::default(), [Err(reason)].into(), true);
+            self.add_calls(link, publish, progress, [Err(reason)].into(), true);
         } else {
-            self.start_resolution(link, publish, Progress::default(), None);
+            self.start_resolution(link, publish, progress);
         }
         Ok(())
     }
 
-    fn start_resolution(
-        &mut self,
-        link: &Link,
-        publish: Box<Publish>,
-        progress: Progress,
-        called_routes: Option<Arc<RouteTable>>,
-    ) {
-        let (session, mut misses) = (Arc::clone(&link.session), std::mem::take(&mut self.misses));
+    fn start_resolution(&mut self, link: &Link, publish: Box<Publish>, progress: Progress) {
+        let session = Arc::clone(&link.session);
         self.resolution = Some(Box::pin(async move {
             let Session { server, credential, .. } = &*session;
-            let called_routes = called_routes.as_deref();
             let calls =
-                resolve_publish(server, credential, &publish, &mut misses, called_routes).await;
-            (publish, progress, calls, misses)
+                resolve_publish(server, credential, &publish, &progress.called_routes).await;
+            (publish, progress, calls)
         }));
     }
 
@@ -398,10 +421,10 @@ impl PublishQueue {
 
     /// Queues the calls of the newest publish, if they are known now.
     pub fn poll_resolution(&mut self, context: &mut Context, link: &mut Link) {
-        if let Some(Poll::Ready((publish, progress, calls, misses))) =
+        if let Some(Poll::Ready((publish, progress, calls))) =
             self.resolution.as_mut().map(|resolution| resolution.poll_unpin(context))
         {
-            (self.resolution, self.misses, self.incoming_bytes) = (None, misses, 0);
+            (self.resolution, self.incoming_bytes) = (None, 0);
             let is_final = is_empty_retained(&publish);
             self.add_calls(link, publish, progress, calls, is_final);
         }
@@ -474,9 +497,10 @@ impl PublishQueue {
         self.mark_outdated_publishes(&link.session);
         while let Some(index) = self.find_next_outdated_index() {
             self.outdated_count -= 1;
-            let PendingPublish { publish, progress, routes, .. } = self.remove_publish(index);
-            let called_routes = progress.has_calls.then_some(routes);
-            self.start_resolution(link, publish, progress, called_routes);
+            let PendingPublish { publish, progress, .. } = self.remove_publish(index);
+            self.call_order.get_or_insert_default();
+            self.withdraw_later_publishes(&link.session, progress.arrival_index);
+            self.start_resolution(link, publish, progress);
             self.poll_resolution(context, link);
         }
         while !self.is_full()
@@ -490,14 +514,41 @@ impl PublishQueue {
         Ok(())
     }
 
-    /// Returns the oldest outdated publish, if it can resolve again now.
+    /// Makes the unsubmitted publishes after `arrival_index` resolve again, so that they follow it.
+    fn withdraw_later_publishes(&mut self, session: &Session, arrival_index: u64) {
+        let routes = session.server.get_routes();
+        for pending in &mut self.pending {
+            if pending.progress.arrival_index > arrival_index
+                && pending.open_call_count > 0
+                && !has_changed_route(&pending.routes, &routes, &pending.publish.topic)
+                && pending.withdraw_calls(&mut self.calls)
+            {
+                self.outdated_count += usize::from(pending.mark_outdated());
+            }
+        }
+    }
+
+    /// True if a publish after `arrival_index` has a call of `cell`, or may have had one.
+    fn has_later_call(&self, cell: CellId, arrival_index: u64) -> bool {
+        let Some(order) = self.call_order.as_ref().filter(|_| arrival_index < self.arrival_count)
+        else {
+            return false;
+        };
+        order.has_later_call(cell, arrival_index)
+            || self.pending.iter().any(|PendingPublish { progress, .. }| {
+                progress.arrival_index > arrival_index && progress.called_cells.contains(&cell)
+            })
+    }
+
+    /// Returns the oldest outdated publish that can resolve again now.
     fn find_next_outdated_index(&self) -> Option<usize> {
         if self.outdated_count == 0 || self.resolution.is_some() {
             return None;
         }
-        let mut states = self.pending.iter().map(|pending| &pending.route_state);
-        let index = states.position(|state| matches!(state, RouteState::Outdated))?;
-        (self.pending[index].open_call_count == 0).then_some(index)
+        let outdated = self.pending.iter().enumerate().filter(|(_, pending)| {
+            matches!(pending.route_state, RouteState::Outdated) && pending.open_call_count == 0
+        });
+        outdated.min_by_key(|(_, pending)| pending.progress.arrival_index).map(|(index, _)| index)
     }
 
     /// Once a call of a publish is submitted, the publish only gains routes. After any other change it
@@ -510,43 +561,26 @@ impl PublishQueue {
         if std::mem::replace(&mut self.route_revision, routes.revision) == routes.revision {
             return;
         }
-        // The publishes after a withdrawn one resolve again too, so that none overtakes it.
-        let mut is_withdrawing = false;
         for pending in
             self.pending.iter_mut().filter(|other| other.routes.revision < routes.revision)
         {
             let topic = &pending.publish.topic;
-            let unsubmitted_count = self.calls.count_unsubmitted_calls(&pending.sequences);
-            let needs_resolution = match has_changed_route(&pending.routes, &routes, topic) {
-                // A removal may have followed the publish, so it must not drop it.
-                true => pending.may_have_stale_routes && routes.match_topic(topic).next().is_some(),
-                false => is_withdrawing,
-            };
-            if unsubmitted_count > 0
-                && pending.total_call_count == Some(unsubmitted_count)
-                && needs_resolution
-            {
-                is_withdrawing = true;
-                self.calls.remove_calls(&pending.sequences);
-                pending.open_call_count = 0;
-                (pending.progress.has_calls, pending.progress.drop_reason) = (false, None);
-                let state = std::mem::replace(&mut pending.route_state, RouteState::Outdated);
-                self.outdated_count += usize::from(!matches!(state, RouteState::Outdated));
-                continue;
-            }
+            let has_route = routes.match_topic(topic).next().is_some();
+            let has_changed = has_changed_route(&pending.routes, &routes, topic);
+            let has_calls = !pending.progress.called_routes.is_empty();
             let is_outdated = match pending.route_state {
-                RouteState::Outdated => false,
-                RouteState::Unconfirmed(_) => routes.match_topic(topic).next().is_some(),
+                RouteState::Unconfirmed(_) if !(has_calls && has_changed) => has_route,
+                RouteState::Accepted if !pending.may_have_stale_routes => false,
                 _ => {
-                    pending.progress.has_calls
+                    has_calls
                         && pending.failure_revision.is_none()
                         && has_gained_route(&pending.routes, &routes, topic)
                 }
             };
-            if is_outdated {
-                is_withdrawing = true;
-                pending.route_state = RouteState::Outdated;
-                self.outdated_count += 1;
+            // A removal may have followed the publish, so it must not drop it.
+            let is_replaced = pending.may_have_stale_routes && has_changed && has_route;
+            if (is_replaced && pending.withdraw_calls(&mut self.calls)) || is_outdated {
+                self.outdated_count += usize::from(pending.mark_outdated());
             }
         }
     }
@@ -619,11 +653,23 @@ impl PublishQueue {
             .filter_map(|call| self.calls.get_oldest_start_time(call.request.cell.id()));
         let (mut start_time, mut route_state) = (start_times.min(), RouteState::Accepted);
         let byte_count = count_publish_bytes(&publish) * calls.len();
-        let total_call_count = (!progress.has_calls).then(|| calls.iter().flatten().count());
-        progress.has_calls |= calls.iter().any(Result::is_ok);
-        if !progress.has_calls && !is_final {
-            route_state =
-                RouteState::Unconfirmed(calls.drain(..).filter_map(Result::err).collect());
+        let had_calls = !progress.called_routes.is_empty();
+        for result in &mut calls {
+            let Ok(ResolvedCall { request, route_hash }) = result else { continue };
+            let cell = request.operation.needs_message_id().then(|| request.cell.id());
+            progress.called_routes.push(route_hash.by_name);
+            if cell.is_some_and(|cell| self.has_later_call(cell, progress.arrival_index)) {
+                *result = Err(create_superseded_reason(had_calls));
+            } else {
+                progress.called_cells.extend(cell);
+            }
+        }
+        let is_unconfirmed =
+            !is_final && (progress.called_routes.is_empty() || has_catalog_miss(&calls));
+        if is_unconfirmed {
+            let reasons = calls.iter().filter_map(|result| result.as_ref().err());
+            route_state = RouteState::Unconfirmed(reasons.cloned().collect());
+            calls.retain(|result| result.is_ok());
             start_time = self.route_check.get_read_start_time();
             self.route_check.request_confirmation(link.now);
         }
@@ -635,7 +681,6 @@ impl PublishQueue {
             arrival_time: link.now,
             sequences: sequences.clone(),
             open_call_count: 0,
-            total_call_count,
             progress,
             routes: link.session.server.get_routes(),
             may_have_stale_routes: link.session.server.may_have_stale_catalog(),
@@ -691,7 +736,11 @@ impl PublishQueue {
             let PendingPublish { publish, sequences, progress, .. } = pending;
             if let Some(reason) = self.receipts.get_failure_reason(publish) {
                 self.calls.remove_calls(sequences);
-                *progress = Progress { drop_reason: Some(reason.into()), ..Progress::default() };
+                *progress = Progress {
+                    arrival_index: progress.arrival_index,
+                    drop_reason: Some(reason.into()),
+                    ..Progress::default()
+                };
                 let state = std::mem::replace(&mut pending.route_state, RouteState::Accepted);
                 self.outdated_count -= usize::from(matches!(state, RouteState::Outdated));
                 pending.open_call_count = 0;
@@ -766,6 +815,12 @@ impl PublishQueue {
             let unblock_time = pending.arrival_time + MAX_BLOCKING_TIME;
             if self.settle_publish(link, index) {
                 let pending = self.remove_publish(index);
+                if index > 0 || self.call_order.is_some() {
+                    let order = self.call_order.get_or_insert_default();
+                    for &cell in &pending.progress.called_cells {
+                        order.record_call(cell, pending.progress.arrival_index);
+                    }
+                }
                 self.acknowledge_publish(link, pending);
             } else if index > 0 || unblock_time <= link.now {
                 index += 1;
@@ -776,6 +831,7 @@ impl PublishQueue {
         if self.pending.is_empty() {
             self.pending.shrink_to(4);
             self.next_stall_time = None;
+            self.call_order.take_if(|_| self.resolution.is_none());
         }
     }
 
@@ -846,6 +902,16 @@ impl PublishQueue {
         for ack in std::iter::repeat_n(ack, copy_count) {
             link.packets.queue_packet(Packet::PublishReceived(ack));
         }
+    }
+}
+
+/// It is no failure of a publish that `has_other_calls`, because the route may be newer than that.
+fn create_superseded_reason(has_other_calls: bool) -> DropReason {
+    let message = "a later publish had called the cell before this node learned the route";
+    let reason = DropReason::new("superseded", message);
+    match has_other_calls {
+        true => reason,
+        false => DropReason { code: PublishAckReason::ImplementationSpecificError, ..reason },
     }
 }
 

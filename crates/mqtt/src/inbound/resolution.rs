@@ -1,12 +1,11 @@
 //! Turns a publish into one authorized call for each route that matches it.
 
-use std::time::{Duration, Instant};
-
 use cellswarm_api::headers;
 use cellswarm_control::{Call, Catalog, Credential, Deadline, build_message_id};
 use cellswarm_types::{
     CellError, CellName, ErrorCode, MessageId, Request, SenderId, SenderKind, SwarmTime,
 };
+use futures_util::FutureExt;
 use rmqtt_codec::types::Publish;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -17,11 +16,8 @@ use crate::pattern::Captures;
 use crate::payload::convert_inbound_payload;
 use crate::retry::{OPERATION_TIMEOUT, retry_transient};
 use crate::route::{CompiledRoute, SENDER_CAPTURE, SEQUENCE_CAPTURE, create_invalid_error};
-use crate::route_table::{RESERVED_TOPIC_PREFIX, RouteTable};
+use crate::route_table::RESERVED_TOPIC_PREFIX;
 use crate::session_store::ClientKey;
-
-const MAX_CACHED_MISSES: usize = 16;
-const MISS_LIFETIME: Duration = Duration::from_secs(5);
 
 pub type RouteResults<T> = SmallVec<[Result<T, DropReason>; 1]>;
 
@@ -69,27 +65,13 @@ impl ResolvedCall {
     }
 }
 
-/// The unknown types and methods that a quorum read of the catalog has recently confirmed. Without
-/// it, each repetition of a misspelt topic would delay the connection's other publishes by a read.
-#[derive(Default)]
-pub struct MissCache(Vec<Miss>);
-
-struct Miss {
-    type_name: String,
-    method: String,
-    catalog_revision: u64,
-    time: Instant,
-    error: CellError,
-}
-
-/// Waits while the token's rate limit is reached, or the catalog must be read and is unavailable.
-/// Omits the routes that `called_routes` has. A [`DropReason`] may come from a stale catalog.
+/// Waits while the token's rate limit is reached, and during a restore. Omits the routes whose
+/// [`RouteHash::by_name`] is in `called_routes`. A [`DropReason`] may come from a stale catalog.
 pub async fn resolve_publish(
     server: &MqttServer,
     credential: &Credential,
     publish: &Publish,
-    misses: &mut MissCache,
-    called_routes: Option<&RouteTable>,
+    called_routes: &[u64],
 ) -> RouteResults<ResolvedCall> {
     loop {
         let catalog = server.control.get_catalog();
@@ -97,12 +79,10 @@ pub async fn resolve_publish(
         for result in match_routes(server, &catalog, publish, called_routes) {
             results.push(match result {
                 Err(reason) => Err(reason),
-                Ok((call, route_hash)) => {
-                    match authorize_call(server, credential, call, misses).await {
-                        Ok(request) => Ok(ResolvedCall { request, route_hash }),
-                        Err(error) => Err(error.into()),
-                    }
-                }
+                Ok((call, route_hash)) => match authorize_call(server, credential, call).await {
+                    Ok(request) => Ok(ResolvedCall { request, route_hash }),
+                    Err(error) => Err(error.into()),
+                },
             });
         }
         // A newer catalog may declare another payload format.
@@ -116,37 +96,32 @@ async fn authorize_call(
     server: &MqttServer,
     credential: &Credential,
     call: Call,
-    MissCache(misses): &mut MissCache,
 ) -> Result<Request, CellError> {
-    let get_revision = || server.control.get_catalog().revision;
-    misses.retain(|miss| {
-        miss.catalog_revision == get_revision() && miss.time.elapsed() < MISS_LIFETIME
-    });
-    let is_same_method =
-        |miss: &&Miss| miss.type_name == call.cell.type_name() && miss.method == call.method;
-    if let Some(miss) = misses.iter().find(is_same_method) {
-        return Err(miss.error.clone());
-    }
-    let build_call =
-        || server.control.build_call(credential, call.clone(), Deadline::after(OPERATION_TIMEOUT));
+    let build_call = || async {
+        let deadline = Deadline::after(OPERATION_TIMEOUT);
+        let request = server.control.build_call(credential, call.clone(), deadline);
+        let method =
+            server.control.get_catalog().resolve_method(call.cell.type_name(), &call.method);
+        match method {
+            // The caller confirms it, because a read here would block the later publishes.
+            Err(error) if !error.code.is_transient() => {
+                request.now_or_never().unwrap_or(Err(error))
+            }
+            _ => request.await,
+        }
+    };
     let result = retry_transient(build_call).await;
-    if let Err(error) = &result
-        && matches!(error.code, ErrorCode::UnknownType | ErrorCode::UnknownMethod)
-        && misses.len() < MAX_CACHED_MISSES
-    {
-        misses.push(Miss {
-            type_name: call.cell.type_name().into(),
-            method: call.method,
-            catalog_revision: get_revision(),
-            time: Instant::now(),
-            error: error.clone(),
-        });
-    }
     result.map(|request| Request {
         message_id: None,
         original_id: request.message_id.map(Box::new),
         ..request
     })
+}
+
+/// True if `results` lack a call because this node knows no such type or method.
+pub fn has_catalog_miss(results: &RouteResults<ResolvedCall>) -> bool {
+    let names = [ErrorCode::UnknownType, ErrorCode::UnknownMethod].map(ErrorCode::as_str);
+    results.iter().any(|result| result.as_ref().is_err_and(|reason| names.contains(&reason.name)))
 }
 
 pub fn is_empty_retained(publish: &Publish) -> bool {
@@ -158,7 +133,7 @@ fn match_routes(
     server: &MqttServer,
     catalog: &Catalog,
     publish: &Publish,
-    called_routes: Option<&RouteTable>,
+    called_routes: &[u64],
 ) -> RouteResults<(Call, RouteHash)> {
     if is_empty_retained(publish) {
         let message = "an empty retained publish only clears a retained message";
@@ -177,13 +152,11 @@ fn match_routes(
         let by_name = xxh3_64(route.name.as_deref().unwrap_or_default().as_bytes());
         Ok((call, RouteHash { by_effect, by_name }))
     };
-    let is_uncalled = |(route, _): &(&CompiledRoute, Captures)| {
-        called_routes.is_none_or(|table| {
-            table.match_topic(&publish.topic).all(|(called, _)| called.name != route.name)
-        })
+    let is_uncalled = |result: &Result<(Call, RouteHash), DropReason>| {
+        !result.as_ref().is_ok_and(|(_, hash)| called_routes.contains(&hash.by_name))
     };
     let mut results: RouteResults<_> =
-        routes.match_topic(&publish.topic).filter(is_uncalled).map(build_result).collect();
+        routes.match_topic(&publish.topic).map(build_result).filter(is_uncalled).collect();
     if results.is_empty() {
         results.push(Err(match publish.topic.starts_with(RESERVED_TOPIC_PREFIX) {
             true => create_invalid_error(
