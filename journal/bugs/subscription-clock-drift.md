@@ -1,8 +1,8 @@
-# A slewed clock makes a client treat fresh events as expired
+# A slewed clock made a client treat fresh events as expired
 
 ## Status
 
-Open.
+Fixed.
 
 ## Found by
 
@@ -15,18 +15,25 @@ fallback after 8 s.
 
 ## Cause
 
-The [fix of T25](t25-expired-event-in-client-buffer.md) counts all drift above 0.05% as time in buffers, until the
-stream reconnects.
+The [fix of T25](t25-expired-event-in-client-buffer.md) counted all drift above 0.05% as time in buffers, until the
+stream reconnected.
 
 ## Fix
 
-Not attempted. That fix stays, because this error leaves a relay off, and the old one switched it on. Left to try:
-reconnect when the delay stays high over several heartbeats for which the client had to wait.
+One-way timestamps cannot tell drift from a growing queue; a round trip can. When the measured delay exceeds 50 ms,
+each of the three clients reads the node's time from `/healthz`, at most twice a second. That time was read after
+the request was sent, so the correction never hides a real delay. A failed probe corrects nothing.
+
+Rejected on paper: a higher allowance for drift hides a slow link's queue; `CLOCK_MONOTONIC_RAW` is not available to
+JavaScript; and a reconnection makes a pattern replay 20 s.
 
 ## Cost
 
-None.
+A late subscriber makes up to two requests a second. If its node has failed, each holds back the buffered events for
+0.5 s. During a slew of 8%, an event can still expire about 50 ms early.
 
 ## Test
 
-`tests/regressions/test_subscription_clock_drift.py`.
+`tests/regressions/test_subscription_clock_drift.py`, `a fast local clock does not count toward the expiry` in
+`clients/typescript/tests/client.test.js`, and `probe_removes_drift_but_no_time_in_buffers` in
+`crates/client/src/event_source.rs`.

@@ -6,8 +6,6 @@ import subprocess
 import sys
 from pathlib import Path
 
-from known_issues import check_known_issue, known_issue
-
 SOURCE = """export default {
   begin(cell) { cell.setTimer("dose", { periodMs: 1500 }); },
   dose(cell) { cell.emit("pump", "ON", { expiresInMs: 600, fallback: "OFF" }); },
@@ -21,8 +19,7 @@ CLIENT_PATH = Path(__file__).parents[2] / "clients/python/src"
 
 
 # 1.08 is within the default `maxslewrate` of chrony, which also slews CLOCK_MONOTONIC.
-@known_issue("clock slew counts as buffer time")
-def test_known_issue_subscriber_with_a_slewed_clock_gets_fresh_events(start_swarm):
+def test_subscriber_with_a_slewed_clock_gets_fresh_events(start_swarm):
     swarm = start_swarm()
     swarm.deploy_source("doser", SOURCE)
     swarm.call_method("doser/a", "begin")
@@ -34,4 +31,4 @@ def test_known_issue_subscriber_with_a_slewed_clock_gets_fresh_events(start_swar
         timeout=60,
     )
     payloads = json.loads(output)
-    check_known_issue(payloads == ['"ON"'] * 8, f"the subscriber got {payloads}")
+    assert payloads == ['"ON"'] * 8

@@ -52,6 +52,11 @@ export function sleep(durationMs: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, durationMs));
 }
 
+/** Returns NaN if the response has no time. */
+export function getNodeTimeMs(response: Response): number {
+  return Number(response.headers.get("Cell-Node-Time-Ms") ?? NaN);
+}
+
 function parseOrigin(text: string, allowPlainHttp: boolean): string {
   const { protocol, hostname, origin } = new URL(text);
   if (protocol !== "https:" && protocol !== "http:") {
@@ -81,6 +86,15 @@ export class Dispatcher {
     if (this.#origins[this.#originIndex] === new URL(url).origin) {
       this.#originIndex = (this.#originIndex + 1) % this.#origins.length;
     }
+  }
+
+  /** Makes one attempt at the node of `url`, and returns NaN if it fails. */
+  fetchNodeTimeMs(url: string, timeoutMs: number): Promise<number> {
+    const request = { method: "GET", path: "/healthz", deadline: performance.now() + timeoutMs };
+    return this.#sendAttempt(new URL(url).origin, request, timeoutMs, async (response) => {
+      await response.arrayBuffer();
+      return getNodeTimeMs(response);
+    }).catch(() => NaN);
   }
 
   /** Returns the result of `readResponse`, or throws the last error. */

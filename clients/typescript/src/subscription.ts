@@ -1,14 +1,18 @@
 // Fenced subscriptions: each cell's delivered tokens strictly increase, across reconnections.
 
-import { type Dispatcher, sleep } from "./dispatcher.js";
+import { type Dispatcher, getNodeTimeMs, sleep } from "./dispatcher.js";
 import { createError, type ErrorBody, isTransient } from "./errors.js";
 
 const BASE64_SUFFIX = ";base64";
 /** The server sends a heartbeat every 2 s. */
 const HEARTBEAT_TIMEOUT_MS = 3000;
 const RECONNECT_DELAY_MS = 50;
-/** The assumed limit on the relative difference in rate between a node's clock and the client's. */
+/** The relative difference in rate between a node's clock and the client's that needs no probe. */
 const MAX_CLOCK_DRIFT = 0.0005;
+/** A longer delay is checked with a probe of the node's time, since a slewed clock also causes one. */
+const MAX_UNPROBED_DELAY_MS = 50;
+const PROBE_INTERVAL_MS = 500;
+const PROBE_TIMEOUT_MS = 400;
 
 export class CellEvent {
   readonly kind = "event";
@@ -156,11 +160,20 @@ class StreamClock {
   #streamTimeMs = 0;
   /** The local time at which the latest stream time would have arrived without a delay. */
   #sendTime?: number;
+  #nextProbeTime = this.#startTime;
 
-  recordStreamTime(streamTimeMs: number): void {
+  /** `fetchStreamTimeMs` returns the current stream time, or NaN. */
+  constructor(private readonly fetchStreamTimeMs: () => Promise<number>) {}
+
+  async recordStreamTime(streamTimeMs: number): Promise<void> {
     const intervalMs = (streamTimeMs - this.#streamTimeMs) * (1 + MAX_CLOCK_DRIFT);
     this.#sendTime = Math.min((this.#sendTime ?? this.#startTime) + intervalMs, performance.now());
     this.#streamTimeMs = streamTimeMs;
+    const requestTime = performance.now();
+    if (this.getDelayMs() <= MAX_UNPROBED_DELAY_MS || requestTime < this.#nextProbeTime) return;
+    const ageMs = (await this.fetchStreamTimeMs()) - streamTimeMs;
+    if (ageMs >= 0) this.#sendTime = Math.max(this.#sendTime, requestTime - ageMs);
+    this.#nextProbeTime = performance.now() + PROBE_INTERVAL_MS;
   }
 
   getDelayMs(): number {
@@ -171,13 +184,17 @@ class StreamClock {
 /** The server-sent messages of one response. */
 class MessageStream {
   readonly url: string;
-  readonly clock = new StreamClock();
+  readonly clock: StreamClock;
   readonly #reader?: ReadableStreamDefaultReader<string>;
   /** Complete messages, followed by the start of the next. */
   #parts = [""];
 
-  constructor(response: Response) {
+  constructor(dispatcher: Dispatcher, response: Response) {
     this.url = response.url;
+    this.clock = new StreamClock(
+      async () =>
+        (await dispatcher.fetchNodeTimeMs(this.url, PROBE_TIMEOUT_MS)) - getNodeTimeMs(response),
+    );
     this.#reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
   }
 
@@ -196,7 +213,7 @@ class MessageStream {
       const value = line.slice(name.length + 2);
       fields[name] = fields[name] === undefined ? value : `${fields[name]}\n${value}`;
     }
-    if (/^\d+$/.test(fields[""] ?? "")) this.clock.recordStreamTime(Number(fields[""]));
+    if (/^\d+$/.test(fields[""] ?? "")) await this.clock.recordStreamTime(Number(fields[""]));
     return fields;
   }
 
@@ -269,7 +286,8 @@ export class Subscription<T = CellEvent | Gap> {
       deadline: performance.now() + this.timeoutMs,
       headers,
     };
-    return this.dispatcher.sendRequest(request, (response) => new MessageStream(response));
+    const { dispatcher } = this;
+    return dispatcher.sendRequest(request, (response) => new MessageStream(dispatcher, response));
   }
 
   async #receiveMessage(): Promise<T | undefined> {

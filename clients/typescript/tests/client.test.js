@@ -179,6 +179,16 @@ test("a subscription drops stale events and reports unavailability", async (cont
   await assert.rejects(takeNotifications(subscription, 1), cellswarm.UnavailableError);
 });
 
+test("a fast local clock does not count toward the expiry", async (context) => {
+  const cell = "counter/slewed";
+  const subscription = await client.subscribeToEvents(cell);
+  const readClock = performance.now.bind(performance);
+  context.mock.method(performance, "now", () => readClock() + 120_000);
+  await client.call(cell, "switchOn", { expiresInMs: 60_000, fallback: "OFF" });
+  const [event] = await takeNotifications(subscription, 1);
+  assert.equal(event.isFallback, false);
+});
+
 test("time in buffers counts toward the expiry", async () => {
   const cell = "counter/busy";
   const subscriptions = [

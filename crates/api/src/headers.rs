@@ -16,6 +16,8 @@ pub const VERSION: &str = "cell-version";
 pub const HOST: &str = "cell-host";
 /// Response: `true` on the stored outcome of an earlier attempt.
 pub const DUPLICATE: &str = "cell-duplicate";
+/// Response of a stream or of `/healthz`: the node's monotonic time in milliseconds.
+pub const NODE_TIME_MS: &str = "cell-node-time-ms";
 
 pub const DEFAULT_TIMEOUT_MS: u64 = 5_000;
 pub const MAX_TIMEOUT_MS: u64 = 600_000;

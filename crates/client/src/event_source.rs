@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use cellswarm_api::{ERROR_EVENT, EVENT_HEARTBEAT_MS, ErrorBody, EventExpiry};
+use cellswarm_api::{ERROR_EVENT, EVENT_HEARTBEAT_MS, ErrorBody, EventExpiry, headers, paths};
 use futures_util::StreamExt;
 use futures_util::stream::BoxStream;
 use http_body_util::BodyExt;
-use hyper::Method;
-use tokio::time::{Instant, timeout_at};
+use hyper::{HeaderMap, Method};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::attempts::{AttemptHistory, RetryPolicy};
 use crate::message::parse_json;
@@ -18,8 +18,12 @@ use crate::{Client, ClientError};
 
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(EVENT_HEARTBEAT_MS as u64 + 1000);
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
-/// The assumed limit on the relative difference in rate between a node's clock and the client's.
+/// The relative difference in rate between a node's clock and the client's that needs no probe.
 const MAX_CLOCK_DRIFT: f64 = 0.0005;
+/// A longer delay is checked with a probe of the node's time, since a slewed clock also causes one.
+const MAX_UNPROBED_DELAY: Duration = Duration::from_millis(50);
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A node ends lines with a line feed alone.
 const MESSAGE_TERMINATOR: &[u8] = b"\n\n";
 
@@ -53,6 +57,18 @@ impl StreamClock {
         }
         self.stream_time.map_or(Duration::ZERO, |_| now - self.send_time)
     }
+
+    /// The node's clock showed `stream_time` after the local `request_time`.
+    fn record_probe(&mut self, request_time: Instant, stream_time: Duration) {
+        let age = stream_time.checked_sub(self.stream_time.unwrap_or_default());
+        if let Some(send_time) = age.and_then(|age| request_time.checked_sub(age)) {
+            self.send_time = self.send_time.max(send_time);
+        }
+    }
+}
+
+fn parse_node_time(headers: &HeaderMap) -> Option<Duration> {
+    headers.get(headers::NODE_TIME_MS)?.to_str().ok()?.parse().ok().map(Duration::from_millis)
 }
 
 pub(crate) fn parse_message(text: &str) -> ServerMessage {
@@ -79,22 +95,47 @@ struct Connection {
     chunks: BoxStream<'static, Result<Bytes, hyper::Error>>,
     buffer: BytesMut,
     clock: StreamClock,
+    /// The node's time at a stream time of zero.
+    start_node_time: Option<Duration>,
+    next_probe_time: Instant,
     /// Set while waiting for a chunk, so that a cancellation does not restart the timeout.
     heartbeat_deadline: Option<Instant>,
 }
 
 impl Connection {
+    async fn measure_delay(&mut self, stream_time: Option<Duration>) -> Duration {
+        let now = Instant::now();
+        if self.clock.measure_delay(stream_time, now) > MAX_UNPROBED_DELAY
+            && now >= self.next_probe_time
+        {
+            self.next_probe_time = now + PROBE_INTERVAL;
+            if let Ok(Some(stream_time)) = timeout(PROBE_TIMEOUT, self.fetch_stream_time()).await {
+                self.clock.record_probe(now, stream_time);
+            }
+            self.next_probe_time = Instant::now() + PROBE_INTERVAL;
+        }
+        self.clock.measure_delay(None, Instant::now())
+    }
+
+    async fn fetch_stream_time(&mut self) -> Option<Duration> {
+        let (endpoint, start_node_time) = (&self.node.endpoint, self.start_node_time?);
+        let request = endpoint.build_request(Method::GET, paths::HEALTH, PROBE_TIMEOUT);
+        let (headers, _) = endpoint.fetch_response(request, Bytes::new()).await.ok()?;
+        parse_node_time(&headers)?.checked_sub(start_node_time)
+    }
+
     async fn read_message(&mut self) -> Result<ServerMessage, ClientError> {
         loop {
             let mut windows = self.buffer.windows(MESSAGE_TERMINATOR.len());
             if let Some(length) = windows.position(|window| window == MESSAGE_TERMINATOR) {
                 let message = parse_message(&String::from_utf8_lossy(&self.buffer[..length]));
-                self.buffer.advance(length + MESSAGE_TERMINATOR.len());
                 if message.event.as_deref() == Some(ERROR_EVENT) {
                     let body: ErrorBody = parse_json(message.data.as_bytes())?;
                     return Err(body.into_cell_error(false).into());
                 }
-                let delay = self.clock.measure_delay(message.stream_time, Instant::now());
+                let delay = self.measure_delay(message.stream_time).await;
+                // A cancellation during the probe leaves the message in the buffer.
+                self.buffer.advance(length + MESSAGE_TERMINATOR.len());
                 return Ok(ServerMessage { delay, ..message });
             }
             let deadline =
@@ -159,10 +200,19 @@ async fn open_connection(
         if let Some(id) = last_id {
             request = request.header("last-event-id", id);
         }
-        let body = node.endpoint.open_response(request, Bytes::new()).await?.into_body();
-        let chunks = Box::pin(body.into_data_stream());
+        let response = node.endpoint.open_response(request, Bytes::new()).await?;
+        let start_node_time = parse_node_time(response.headers());
+        let chunks = Box::pin(response.into_body().into_data_stream());
         let clock = StreamClock { stream_time: None, send_time: Instant::now() };
-        Ok(Connection { node, chunks, buffer: BytesMut::new(), clock, heartbeat_deadline: None })
+        Ok(Connection {
+            node,
+            chunks,
+            buffer: BytesMut::new(),
+            clock,
+            start_node_time,
+            next_probe_time: Instant::now(),
+            heartbeat_deadline: None,
+        })
     };
     let mut history = AttemptHistory::default();
     client
@@ -187,6 +237,20 @@ mod tests {
             };
             assert!((0..86_400).step_by(2).all(|time_s| measure_delay_ms(time_s, 0) == 0));
             assert!((4990..=5000).contains(&measure_delay_ms(86_400, 5)));
+        }
+    }
+
+    #[test]
+    fn probe_removes_drift_but_no_time_in_buffers() {
+        let (start_time, seconds) = (Instant::now(), Duration::from_secs);
+        // The last two are the times of other processes.
+        for (probe_time_s, expected_delay_s) in [(10, 0), (12, 2), (15, 5), (9, 5), (1 << 40, 5)] {
+            let mut clock = StreamClock { stream_time: None, send_time: start_time };
+            let now = start_time + seconds(15);
+            clock.measure_delay(Some(seconds(10)), now);
+            clock.record_probe(now, seconds(probe_time_s));
+            let delay_s = clock.measure_delay(None, now).as_secs_f64().round();
+            assert_eq!(delay_s, f64::from(expected_delay_s));
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::http::HeaderValue;
 use cellswarm_control::Control;
@@ -30,6 +31,9 @@ pub struct ServerState {
     /// Cancelled when the node starts to stop. Connections then finish their requests and close.
     pub shutdown: CancellationToken,
     host_names: Mutex<BTreeMap<ReplicaId, HeaderValue>>,
+    start_time: Instant,
+    /// Random, so that the time of another process at the same address is far from this one's.
+    start_node_time_ms: u64,
 }
 
 impl ServerState {
@@ -47,7 +51,14 @@ impl ServerState {
             connection_tasks: TaskTracker::new(),
             shutdown,
             host_names: Mutex::default(),
+            start_time: Instant::now(),
+            // JavaScript's integers are exact below 2^53.
+            start_node_time_ms: rand::random_range(0..1 << 52),
         }
+    }
+
+    pub fn read_node_time_ms(&self) -> u64 {
+        self.start_node_time_ms + self.start_time.elapsed().as_millis() as u64
     }
 
     pub fn find_profile(&self, replica: ReplicaId) -> Option<Profile> {

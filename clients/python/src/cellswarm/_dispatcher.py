@@ -54,6 +54,10 @@ class Response:
     body: bytes
     """Empty for a stream, whose caller uses `reader` and then `close_stream`."""
 
+    def get_node_time_ms(self) -> int | None:
+        text = self.reader.headers.get("Cell-Node-Time-Ms", "")
+        return int(text) if text.isdecimal() else None
+
     def close_stream(self) -> None:
         """Another thread may call it, which ends a read in progress."""
         with suppress(OSError):
@@ -92,6 +96,15 @@ class Dispatcher:
         """Makes the next request start at another node than that of `url`."""
         if self._pools[self._url_index].url == url:
             self._url_index = (self._url_index + 1) % len(self._pools)
+
+    def fetch_node_time_ms(self, url: str, timeout: float) -> int | None:
+        """Makes one attempt at the node of `url`, and returns `None` if it fails."""
+        pool = next(pool for pool in self._pools if pool.url == url)
+        request = Request("GET", "/healthz", time.monotonic() + timeout)
+        try:
+            return self._send_attempt(pool, request, timeout).get_node_time_ms()
+        except CellswarmError:
+            return None
 
     def send_request(self, request: Request) -> Response:
         """Returns a successful response, or raises the last error."""

@@ -2,6 +2,7 @@
 
 import base64
 import json
+import math
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Generator, Mapping
@@ -16,8 +17,12 @@ from .errors import OverloadedError, UnavailableError, create_error
 
 _BASE64_SUFFIX = ";base64"
 _RECONNECT_DELAY = 0.05
-# The assumed limit on the relative difference in rate between a node's clock and the client's.
+# The relative difference in rate between a node's clock and the client's that needs no probe.
 _MAX_CLOCK_DRIFT = 0.0005
+# A longer delay is checked with a probe of the node's time, since a slewed clock also causes one.
+_MAX_UNPROBED_DELAY = 0.05
+_PROBE_INTERVAL = 0.5
+_PROBE_TIMEOUT = 0.4
 
 _Notification = TypeVar("_Notification")
 _Stream = TypeVar("_Stream", bound="_EventStream[Any]")
@@ -97,17 +102,34 @@ def _apply_delay(event: Event, delay: float) -> Event | None:
 class _StreamClock:
     """Measures the time that messages spend in buffers, from the stream times in their comments."""
 
-    def __init__(self) -> None:
+    def __init__(self, dispatcher: Dispatcher, response: Response) -> None:
+        self._dispatcher = dispatcher
+        self._node_url = response.node_url
+        self._start_node_time_ms = response.get_node_time_ms()
         self._stream_time = 0.0
         # The local time at which the latest stream time would have arrived without a delay.
         self._send_time: float | None = None
-        self._start_time = time.monotonic()
+        self._start_time = self._next_probe_time = time.monotonic()
 
     def record_stream_time(self, stream_time: float) -> None:
         previous_time = self._start_time if self._send_time is None else self._send_time
         interval = (stream_time - self._stream_time) * (1 + _MAX_CLOCK_DRIFT)
         self._send_time = min(previous_time + interval, time.monotonic())
         self._stream_time = stream_time
+        if self.get_delay() > _MAX_UNPROBED_DELAY and time.monotonic() >= self._next_probe_time:
+            self._send_time = max(self._send_time, self._probe_send_time())
+            self._next_probe_time = time.monotonic() + _PROBE_INTERVAL
+
+    def _probe_send_time(self) -> float:
+        """Returns a lower bound of the local time at which the node sent the latest stream time."""
+        if self._start_node_time_ms is None:
+            return -math.inf
+        request_time = time.monotonic()
+        node_time_ms = self._dispatcher.fetch_node_time_ms(self._node_url, _PROBE_TIMEOUT)
+        if node_time_ms is None:
+            return -math.inf
+        age = (node_time_ms - self._start_node_time_ms) / 1000 - self._stream_time
+        return request_time - age if age >= 0 else -math.inf
 
     def get_delay(self) -> float:
         return 0 if self._send_time is None else time.monotonic() - self._send_time
@@ -172,7 +194,7 @@ class _EventStream(ABC, Generic[_Notification]):
         request = Request("GET", self._path, deadline, headers, is_stream=True)
         self._response = self._dispatcher.send_request(request)
         self._messages = _read_messages(self._response)
-        self._clock = _StreamClock()
+        self._clock = _StreamClock(self._dispatcher, self._response)
 
     def _receive_message(self) -> _Notification | None:
         fields = next(self._messages, None)

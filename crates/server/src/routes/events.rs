@@ -14,6 +14,7 @@ use axum::body::Body;
 use axum::http::HeaderMap;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
+use cellswarm_api::headers::NODE_TIME_MS;
 use cellswarm_api::{EVENT_HEARTBEAT_MS, EventQuery, Scope, paths};
 use cellswarm_control::{Control, Reservation, Resource};
 use cellswarm_membership::Mode;
@@ -237,13 +238,14 @@ impl Subscription {
         };
         let result = tokio::time::timeout(timeout, subscription.wait_until_started(start)).await;
         result.map_err(|_| create_unavailable_error(None))??;
+        let node_time = [(NODE_TIME_MS, subscription.caller.state.read_node_time_ms())];
         let start_time = Instant::now();
         // An error closes the connection, and the client resumes after the last ID that it received.
         let chunks = stream::unfold(Some(subscription), |next| async { next?.read_chunk().await })
             .map(move |chunk| format_stream_time(start_time.elapsed()) + &chunk)
             .map(move |chunk| reserve_bytes(&budget, chunk.into()));
         let response_headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
-        Ok((response_headers, Body::from_stream(chunks)).into_response())
+        Ok((response_headers, node_time, Body::from_stream(chunks)).into_response())
     }
 
     fn format_checkpoint(&self, resume_time: SwarmTime) -> String {

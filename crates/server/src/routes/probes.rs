@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use cellswarm_api::paths;
+use cellswarm_api::{headers, paths};
 use cellswarm_types::ErrorCode;
 use serde_json::{Value, json};
 use utoipa_axum::routes;
@@ -27,8 +27,8 @@ pub fn create_router() -> ApiRouter {
 
 /// Succeeds while the node's event loop runs.
 #[utoipa::path(get, path = paths::HEALTH, responses((status = OK)))]
-async fn check_health() -> Json<Value> {
-    Json(json!({"status": "ok"}))
+async fn check_health(State(state): State<Arc<ServerState>>) -> impl IntoResponse {
+    ([(headers::NODE_TIME_MS, state.read_node_time_ms())], Json(json!({"status": "ok"})))
 }
 
 /// Succeeds while the node can serve requests. Otherwise the error names the cause.
