@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::timelines::Timeline;
 use super::votes::Vote;
-use super::{CalendarState, NodeClock, draw_timeline_id};
+use super::{CalendarState, NodeClock, TimeSettings, draw_timeline_id};
 
 /// A later reply is too imprecise to use.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
@@ -27,6 +27,7 @@ struct Request {
     send_time: Timestamp,
     /// `None` asks for all timelines.
     digest: Option<u32>,
+    settings_revision: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -35,6 +36,9 @@ struct Reply {
     timelines: Vec<Timeline>,
     calendar: CalendarState,
     vote: Option<Vote>,
+    /// Set if they are newer than the requester's.
+    settings: Option<TimeSettings>,
+    has_current_settings: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -68,6 +72,9 @@ impl NodeClock {
             timelines: self.timelines.list_shared_timelines(is_full, self.get_anchor_timeline()),
             calendar: self.calendar.get_state(now),
             vote: self.wall_clock.create_vote(now, &self.timelines),
+            settings: (self.settings.revision > request.settings_revision)
+                .then(|| self.settings.clone()),
+            has_current_settings: self.settings_check.is_current(),
         };
         let request = is_first_message.then(|| self.create_request(now, is_full));
         Some(ClockMessage { request, reply: Some(reply.into()) })
@@ -75,7 +82,12 @@ impl NodeClock {
 
     fn create_request(&self, now: Timestamp, is_full: bool) -> Request {
         let digest = (!is_full).then(|| self.timelines.compute_digest());
-        Request { nonce: self.nonce, send_time: now, digest }
+        Request {
+            nonce: self.nonce,
+            send_time: now,
+            digest,
+            settings_revision: self.settings.revision,
+        }
     }
 
     fn merge_reply(&mut self, now: Timestamp, peer: ReplicaId, reply: Reply) {
@@ -84,6 +96,10 @@ impl NodeClock {
         if round_trip > MAX_ROUND_TRIP {
             return;
         }
+        if let Some(settings) = reply.settings {
+            self.set_settings(settings);
+        }
+        self.settings_check.record_reply(peer, reply.has_current_settings);
         let round_trip_us = round_trip.as_micros() as i64;
         let mut has_stepped = false;
         for mut timeline in reply.timelines {

@@ -5,6 +5,7 @@
 
 mod calendar;
 mod exchange;
+mod settings_check;
 mod swarm_time;
 mod timelines;
 mod votes;
@@ -27,6 +28,7 @@ pub use calendar::CalendarSource;
 pub(crate) use calendar::CalendarState;
 use calendar::{Anchor, Calendar};
 pub(crate) use exchange::ClockMessage;
+use settings_check::SettingsCheck;
 use swarm_time::SwarmClock;
 use timelines::{Timeline, TimelineTable};
 use votes::VoteTable;
@@ -107,6 +109,7 @@ pub(crate) struct NodeClock {
     wall_clock: WallClock,
     votes: VoteTable,
     settings: TimeSettings,
+    settings_check: SettingsCheck,
     rng: StdRng,
     nonce: u32,
     /// Set by each reading from which an instant may have been stored.
@@ -150,6 +153,7 @@ impl NodeClock {
             wall_clock,
             votes: VoteTable::default(),
             settings,
+            settings_check: SettingsCheck::default(),
             nonce: rng.random(),
             rng,
             is_timeline_used: Cell::new(false),
@@ -268,12 +272,21 @@ impl NodeClock {
         &mut self,
         now: Timestamp,
         local_replica: ReplicaId,
-        voters: Voters,
+        mut voters: Voters,
     ) -> Vec<ReplicaId> {
         if self.is_ready {
             self.retain_timeline();
         }
         self.advance_state(now);
+        let was_paused = now - self.next_round_time > ROUND_INTERVAL;
+        self.settings_check.update_members(&voters, was_paused);
+        // Without time sources, the votes of a majority bring the settings with them.
+        let mut unchecked_peers = Vec::new();
+        if !self.settings.sources.is_empty() && !self.settings_check.is_current() {
+            unchecked_peers = std::mem::take(&mut voters.live_peers);
+            unchecked_peers.retain(|&peer| !self.settings_check.has_reply(peer));
+            voters = Voters::default();
+        }
         self.fast_round_count = self.fast_round_count.saturating_sub(1);
         let is_starting = !self.is_ready && self.first_reply_time.is_some();
         let is_fast = self.fast_round_count > 0 || is_starting;
@@ -301,7 +314,11 @@ impl NodeClock {
         self.calendar.update_anchor(&self.timelines, wall_time, self.settings.sources_revision);
         self.publish_state(now, has_stepped);
         let is_polling = self.timelines.is_reference();
-        self.votes.list_stale_voters(now).take_while(|_| is_polling).collect()
+        self.votes
+            .list_stale_voters(now)
+            .chain(unchecked_peers)
+            .take_while(|_| is_polling)
+            .collect()
     }
 
     pub fn start_fast_rounds(&mut self, now: Timestamp) {

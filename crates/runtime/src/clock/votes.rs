@@ -34,6 +34,9 @@ pub(crate) struct Voters {
     pub replicas: Vec<ReplicaId>,
     /// Includes the voters that the member table lacks.
     pub total_count: usize,
+    /// Includes the members that are no voters. It is 0 while the member table is partial.
+    pub member_count: usize,
+    pub live_peers: Vec<ReplicaId>,
 }
 
 struct ReceivedVote {

@@ -28,7 +28,7 @@ impl<E: Engine> Runtime<E> {
         self.context.local.clock.record_wall_clock(time, sample, node_name);
     }
 
-    /// Applies to this node only. Ignores `settings` unless their revision is new.
+    /// Ignores `settings` unless their revision is new.
     pub fn set_time_settings(&mut self, settings: TimeSettings) {
         self.context.local.clock.set_settings(settings);
     }
@@ -89,13 +89,20 @@ impl<E: Engine> Runtime<E> {
     /// A partial member table gives no voters, because its majority could be a minority.
     fn list_voters(&self) -> Voters {
         let sources = &self.context.local.clock.get_settings().sources;
-        let members = self.context.membership.list_members().filter(|member| {
-            self.context.has_member_table
-                && member.mode != Mode::Removed
-                && (sources.is_empty() || sources.contains(&member.profile.name))
-        });
-        let replicas: Vec<_> = members.map(|member| member.profile.replica).collect();
-        Voters { total_count: replicas.len().max(sources.len()), replicas }
+        let mut members: Vec<_> = self.context.membership.list_members().collect();
+        members.retain(|member| self.context.has_member_table && member.mode != Mode::Removed);
+        let member_count = members.len();
+        let live_members = members.iter().filter(|member| member.is_alive());
+        let live_replicas = live_members.map(|member| member.profile.replica);
+        let live_peers = live_replicas.filter(|&peer| peer != self.context.replica).collect();
+        members.retain(|member| sources.is_empty() || sources.contains(&member.profile.name));
+        let replicas: Vec<_> = members.iter().map(|member| member.profile.replica).collect();
+        Voters {
+            total_count: replicas.len().max(sources.len()),
+            replicas,
+            member_count,
+            live_peers,
+        }
     }
 
     fn send_clock_message(&mut self, peer: ReplicaId, message: ClockMessage) {
