@@ -8,7 +8,7 @@ use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
 use cellswarm_api::{
     CellInfo, CellList, CellListQuery, CellVersion, DeploymentInfo, FailingCellList,
-    FailingCellQuery, MemberList, StateList, StateQuery, TypeList,
+    FailingCellQuery, MemberList, StateList, StateQuery, TypeList, headers,
 };
 use cellswarm_types::{CellName, ErrorCode};
 use hyper::Method;
@@ -16,6 +16,7 @@ use hyper::header::CONTENT_TYPE;
 use hyper::http::request::Builder;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::attempts::{AttemptHistory, RetryPolicy};
 use crate::http::{add_id_headers, format_cell_path};
@@ -23,9 +24,9 @@ use crate::message::{Identity, encode_json, parse_json};
 use crate::node::Node;
 use crate::{Client, ClientError};
 
-/// The deadline of a write's attempts until a node answers. An unreachable node may still commit its
-/// attempt, so the next one waits for that deadline; otherwise it could be undone by the earlier one.
-const FIRST_WRITE_TIMEOUT: Duration = Duration::from_secs(15);
+/// A write's attempt gets half of the timeout, within these bounds, until a node needs longer.
+const MIN_FIRST_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_FIRST_WRITE_TIMEOUT: Duration = Duration::from_secs(15);
 /// A node gets this long after its own deadline to deliver its error.
 const RESPONSE_MARGIN: Duration = Duration::from_secs(1);
 const FORCE_QUERY: &str = "?force=true";
@@ -207,26 +208,35 @@ impl Client {
             Method::POST => RetryPolicy::Write,
             _ => RetryPolicy::IdempotentWrite,
         };
-        let (is_limited, has_answer) =
+        let first_timeout =
+            (self.timeout / 2).clamp(MIN_FIRST_WRITE_TIMEOUT, MAX_FIRST_WRITE_TIMEOUT);
+        let (is_limited, is_slow) =
             (policy == RetryPolicy::IdempotentWrite, &AtomicBool::new(false));
         let send_attempt = |node: Arc<Node>, mut timeout: Duration| {
-            if is_limited && !has_answer.load(Ordering::Relaxed) {
-                timeout = timeout.min(FIRST_WRITE_TIMEOUT);
+            if is_limited && !is_slow.load(Ordering::Relaxed) {
+                timeout = timeout.min(first_timeout);
             }
             let request = add_headers(node.endpoint.build_request(method.clone(), path, timeout));
-            let body = body.clone();
+            let has_id = request.headers_ref().is_some_and(|map| map.contains_key(headers::SENDER));
+            let (body, start_time) = (body.clone(), Instant::now());
             async move {
-                tokio::select! {
-                    response = node.endpoint.fetch_response(request, body) => {
-                        let is_answer = matches!(response, Err(ClientError::Rejected(_)));
-                        has_answer.fetch_or(is_answer, Ordering::Relaxed);
-                        response
-                    }
-                    error = node.wait_for_silence(), if is_limited => Err(error),
-                    () = tokio::time::sleep(timeout + RESPONSE_MARGIN), if is_limited => {
-                        Err(node.endpoint.describe_invalid_response("the request has timed out"))
-                    }
+                let response = node.endpoint.fetch_response(request, body);
+                if !is_limited {
+                    return response.await;
                 }
+                let deadline = start_time + timeout + RESPONSE_MARGIN;
+                let result = timeout_at(deadline, response).await.unwrap_or_else(|_| {
+                    Err(node.endpoint.describe_invalid_response("the request has timed out"))
+                });
+                match result {
+                    Err(ClientError::Rejected(_)) if start_time.elapsed() > timeout / 2 => {
+                        is_slow.store(true, Ordering::Relaxed);
+                    }
+                    // Until its deadline, the node can commit this attempt over a later write.
+                    Err(ClientError::Interrupted { .. }) if !has_id => sleep_until(deadline).await,
+                    _ => {}
+                }
+                result
             }
         };
         let mut history = AttemptHistory::default();

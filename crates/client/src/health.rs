@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// Above TCP's retransmission timeout, so a single lost packet does not cause a new connection.
-pub(crate) const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
-pub(crate) const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(4);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// An overloaded node queues the calls that it accepts for about this long, which is no silence.
 const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(600);
 /// A node that only refuses for this long may be cut off from its peers.

@@ -8,9 +8,8 @@ use cellswarm_api::paths;
 use hyper::Method;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tokio::time::error::Elapsed;
 
-use crate::health::{Health, MAX_PROBE_INTERVAL, MIN_PROBE_INTERVAL};
+use crate::health::Health;
 use crate::hedging::NodeDelays;
 use crate::http::{CONNECT_TIMEOUT, Endpoint};
 use crate::message::CellRequest;
@@ -89,24 +88,12 @@ impl Node {
         Arc::new(Pipeline::open(self.endpoint.clone(), self.health.clone()))
     }
 
-    /// Returns when the node stops answering probes. A write is not hedged, so it would otherwise
-    /// spend its whole timeout on a node that has lost power.
-    pub async fn wait_for_silence(self: &Arc<Self>) -> ClientError {
-        loop {
-            tokio::time::sleep(MIN_PROBE_INTERVAL).await;
-            if self.clone().probe_readiness(MAX_PROBE_INTERVAL).await.is_err() {
-                return self.endpoint.describe_invalid_response("the node has stopped answering");
-            }
-        }
-    }
-
-    /// Marks the node as responsive if it is ready. Fails only if `timeout` elapses.
-    async fn probe_readiness(self: Arc<Self>, timeout: Duration) -> Result<(), Elapsed> {
+    /// Marks the node as responsive if it is ready.
+    async fn probe_readiness(self: Arc<Self>, timeout: Duration) {
         let request = self.endpoint.build_request(Method::GET, paths::READINESS, timeout);
         let response = self.endpoint.fetch_response(request, Bytes::new());
-        if tokio::time::timeout(timeout, response).await?.is_ok() {
+        if tokio::time::timeout(timeout, response).await.is_ok_and(|result| result.is_ok()) {
             self.health.mark_responsive();
         }
-        Ok(())
     }
 }

@@ -265,3 +265,46 @@ async fn moves_an_idempotent_write_from_an_unreachable_node_after_its_deadline()
         () = answer_second_attempt => {}
     }
 }
+
+#[tokio::test]
+async fn repeats_a_write_within_its_timeout_but_after_the_deadline_of_its_first_attempt() {
+    use futures_util::StreamExt;
+    use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+
+    let check_retry = async |timeout_s, closes_connection| {
+        let (mut urls, mut connections) =
+            (Vec::new(), futures_util::stream::FuturesUnordered::new());
+        for _ in 0..2 {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            urls.push(format!("http://{}", listener.local_addr().unwrap()));
+            connections.push(async move { (listener.accept().await.unwrap().0, listener) });
+        }
+        let client = Client::new(ClientConfig::new(urls, "token")).unwrap();
+        let client = client.with_timeout(Duration::from_secs(timeout_s));
+        let start_time = tokio::time::Instant::now();
+        let answer_second_attempt = async {
+            let (stream, _listener) = connections.next().await.unwrap();
+            let mut lines = BufReader::new(stream).lines();
+            let timeout_ms: u128 = loop {
+                let line = lines.next_line().await.unwrap().unwrap();
+                if let Some(value) = line.strip_prefix("cell-timeout-ms: ") {
+                    break value.parse().unwrap();
+                }
+            };
+            if closes_connection {
+                drop(lines);
+            }
+            let (mut stream, _) = connections.next().await.unwrap();
+            assert!(start_time.elapsed().as_millis() >= timeout_ms);
+            stream.read_u8().await.unwrap();
+            stream.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\n7").await.unwrap();
+            std::future::pending::<()>().await;
+        };
+        let reply = client.send_bytes::<u8>(cellswarm_client::Method::PUT, "/", Default::default());
+        tokio::select! {
+            reply = reply => assert_eq!(reply.unwrap(), 7),
+            () = answer_second_attempt => {}
+        }
+    };
+    tokio::join!(check_retry(10, false), check_retry(10, true), check_retry(14, false));
+}
