@@ -91,3 +91,21 @@ def test_forced_apply_keeps_a_method_that_a_route_needs(swarm, tmp_path):
     with pytest.raises(RuntimeError, match="routes do not fit"):
         swarm.run_command("apply --force", tmp_path / "site.toml")
     swarm.call_method("recorder/a", "record", 1)
+
+
+def test_apply_never_leaves_a_route_without_its_method(swarm, tmp_path):
+    def apply_site(methods, routed_method):
+        source = ",".join(f"{method}() {{}}" for method in methods)
+        (tmp_path / "sensor.ts").write_text(f"export default {{ {source} }};")
+        route = f'topic = "ph"\ncell = "sensor/a"\nmethod = "{routed_method}"'
+        (tmp_path / "site.toml").write_text(f'[types]\nsensor = "sensor.ts"\n[routes.ph]\n{route}')
+        return str(swarm.run_command("apply --force", tmp_path / "site.toml"))
+
+    apply_site(["record"], "record")
+    deployments = swarm.run_command("deployment list")
+    with pytest.raises(RuntimeError, match='route "ph" would drop publishes'):
+        apply_site(["recordPh"], "recordPh")
+    assert swarm.run_command("deployment list") == deployments
+    apply_site(["record", "recordPh"], "record")
+    report = apply_site(["recordPh"], "recordPh")
+    assert report.index("route ph") < report.index("type sensor")

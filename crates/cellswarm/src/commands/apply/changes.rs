@@ -11,7 +11,7 @@ use std::fmt;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
-use cellswarm_api::{DeploymentInfo, MethodInfo, RouteList, TimeStatus};
+use cellswarm_api::{DeploymentInfo, MethodInfo, Route, RouteList, TimeStatus};
 use cellswarm_client::{Client, Method};
 use cellswarm_control::estimate_deployment_bytes;
 use cellswarm_mqtt::check_route_replacement;
@@ -69,12 +69,13 @@ impl Change {
 
 #[derive(Default)]
 pub struct Plan {
-    /// In an order in which no route names a missing type.
+    /// In an order in which no route names a missing type or method.
     pub changes: Vec<Change>,
     /// The types that the file lacks, but that have cells.
     pub kept_types: Vec<String>,
     /// The methods of each type that exists after the changes.
     methods_by_type: BTreeMap<String, Vec<MethodInfo>>,
+    old_methods_by_type: BTreeMap<String, Vec<MethodInfo>>,
     /// True if a forced deployment removes a method, which a route may need.
     removes_method: bool,
 }
@@ -140,6 +141,7 @@ impl Plan {
         let deployed = client.list_types().await?.types;
         let get_methods = |info: &DeploymentInfo| (info.type_name.clone(), info.methods.clone());
         self.methods_by_type = deployed.iter().map(get_methods).collect();
+        self.old_methods_by_type.clone_from(&self.methods_by_type);
         let Some(types) = &file.types else { return Ok(Vec::new()) };
         let build_removal = |name: &str| Change {
             subject: format!("type {name}"),
@@ -196,15 +198,42 @@ impl Plan {
         let routes = file.routes.as_ref().unwrap_or(&old_routes);
         check_route_replacement(&old_routes, routes, &self.methods_by_type)
             .context("the routes do not fit the swarm that the file describes")?;
+        let index = self.find_route_change_index(&old_routes, routes)?;
         let body = Some(Bytes::from(json!({"routes": routes}).to_string()));
         let removed_names = old_routes.keys().filter(|&name| !routes.contains_key(name));
-        self.changes.extend(removed_names.chain(routes.keys()).map(|name| Change {
-            subject: format!("route {name}"),
-            old: json!(old_routes.get(name)),
-            new: json!(routes.get(name)),
-            path: paths::ROUTES.to_owned(),
-            body: body.clone(),
-        }));
+        self.changes.splice(
+            index..index,
+            removed_names.chain(routes.keys()).map(|name| Change {
+                subject: format!("route {name}"),
+                old: json!(old_routes.get(name)),
+                new: json!(routes.get(name)),
+                path: paths::ROUTES.to_owned(),
+                body: body.clone(),
+            }),
+        );
         Ok(())
+    }
+
+    /// The routes change after the deployments, unless one removes a method that a route is using.
+    fn find_route_change_index(
+        &self,
+        old_routes: &BTreeMap<String, Route>,
+        routes: &BTreeMap<String, Route>,
+    ) -> Result<usize> {
+        let mut deployed_methods = self.old_methods_by_type.clone();
+        deployed_methods.extend(self.methods_by_type.clone());
+        let broken_route = old_routes.iter().find(|&(name, route)| {
+            let route = BTreeMap::from([(name.clone(), route.clone())]);
+            let fits = |methods| check_route_replacement(&route, &route, methods).is_ok();
+            fits(&self.old_methods_by_type) && !fits(&deployed_methods)
+        });
+        let Some((name, _)) = broken_route else { return Ok(self.changes.len()) };
+        check_route_replacement(old_routes, routes, &self.old_methods_by_type).with_context(|| {
+            format!(
+                "route \"{name}\" would drop publishes between the removal of its method and the change \
+                 of routes; apply the file with that method kept, and then remove the method"
+            )
+        })?;
+        Ok(0)
     }
 }
