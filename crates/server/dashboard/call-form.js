@@ -14,6 +14,8 @@ const DUPLICATE_NOTE =
 const CONCLUSIVE_CODES = ["already_applied", "handler_error", "handler_trapped", "state_too_large"];
 /** By cell: the promise of the text and note of the message in progress. It outlives its page. */
 const pendingReplies = new Map();
+/** By cell: the note on the last Send that was refused during the message in progress. */
+const refusalNotes = new Map();
 const { signal: neverAbortedSignal } = new AbortController();
 
 /** Oldest first. A message without `headers` has not been sent. */
@@ -97,7 +99,7 @@ function describeUnansweredMessages(cell) {
 
 function renderReply(cell, text, note, isSending) {
   setChildren("reply", truncateText(text));
-  setChildren("reply-note", isSending ? "" : `${note} ${describeUnansweredMessages(cell)}`.trim());
+  setChildren("reply-note", `${note} ${isSending ? "" : describeUnansweredMessages(cell)}`.trim());
   getElement("retry").hidden = isSending || !getRetryableMessage(cell);
   getElement("call").ariaBusy = isSending;
 }
@@ -107,14 +109,20 @@ export function openCallForm(cell, signal) {
   const form = getElement("call");
   let lastPressTime = -Infinity;
   async function showPendingReply() {
-    renderReply(cell, "Sending…", "", true);
+    renderReply(cell, "Sending…", refusalNotes.get(cell) ?? "", true);
     const [text, note] = await pendingReplies.get(cell);
     if (signal.aborted) return;
     pendingReplies.delete(cell);
-    renderReply(cell, text, note, false);
+    renderReply(cell, text, `${note} ${refusalNotes.get(cell) ?? ""}`, false);
+    refusalNotes.delete(cell);
   }
   function submitMessage(sendMessage) {
-    if (pendingReplies.has(cell)) return;
+    if (pendingReplies.has(cell)) {
+      const name = formatMessage({ method: form.methodName.value, body: form.payload.value });
+      const note = `Not sent: ${name}. An earlier message was in progress, and this is its result.`;
+      refusalNotes.set(cell, note);
+      return renderReply(cell, "Sending…", note, true);
+    }
     pendingReplies.set(cell, sendMessage());
     showPendingReply();
   }

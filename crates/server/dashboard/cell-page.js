@@ -114,6 +114,8 @@ function createStreamFollower(cell, stream, signal) {
     );
   async function followStream() {
     for await (const event of streamEvents(formatCellPath(cell, stream), after, signal)) {
+      // A browser has six connections per node for all its tabs. A heartbeat arrives every 2 s.
+      if (document.hidden) return;
       after = event.token || after;
       if (!event.time && event.name !== GAP_EVENT) continue;
       const previous = events.find(({ name }) => name === event.name);
@@ -168,7 +170,13 @@ export function openCellPage(cell, signal) {
       replicas = shownStateKey = undefined;
       clearValue("This cell does not exist. A call creates it.");
     });
-    renderMethods((await requestJson(typePath, { signal })).deployments.at(-1).methods);
+    await requestJson(typePath, { signal }).then(
+      ({ deployments }) => renderMethods(deployments.at(-1).methods),
+      (error) => {
+        if (error.code !== "forbidden") throw error;
+        renderTable("methods", [], [], "This token may not list the type's methods.");
+      },
+    );
     return REFRESH_INTERVAL_MS;
   };
 }

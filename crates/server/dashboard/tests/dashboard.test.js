@@ -198,6 +198,45 @@ test("two presses of Enter dose once", async () => {
   assert.equal(paths.filter((path) => path.endsWith("/dose")).length, 2);
 });
 
+test("a Send during another message is reported as not sent", async () => {
+  await openDoser("doser/pending");
+  let routing;
+  const heldRoute = new Promise((resolve) => {
+    routing = page.route("**/dose", resolve, { times: 1 });
+  });
+  await routing;
+  await getButton("Send").click();
+  const route = await heldRoute;
+  await submitField("Method", "count");
+  await waitForText("#reply-note", "Not sent: count");
+  await route.continue();
+  await waitForText("#reply", "dose 1");
+  await waitForText("#reply-note", "Not sent: count");
+});
+
+test("a tab closes its streams when it is hidden, and resumes them", async () => {
+  const response = page.waitForResponse("**/doser/hidden/logs");
+  await client.call("doser/hidden", "dose", { milliliters: 1 });
+  await openDoser("doser/hidden");
+  const request = (await response).request();
+  const closing = page.waitForEvent("requestfailed", (failedRequest) => failedRequest === request);
+  await page.evaluate(
+    'void Object.defineProperty(document, "hidden", { value: true, configurable: true })',
+  );
+  await closing;
+  await page.evaluate("delete document.hidden");
+  await client.call("doser/hidden", "dose", { milliliters: 77 });
+  await waitForText("#logs", "dosed 77");
+});
+
+test("the cell page is current although its token may not list the methods", async () => {
+  const json = { error: "forbidden", message: "the token covers one cell" };
+  await page.route("**/deployments", (route) => route.fulfill({ status: 403, json }), { times: 1 });
+  await openDoser("doser/narrow");
+  await waitForText("#methods", "may not list");
+  await page.locator("body:not(.stale)").waitFor();
+});
+
 test("an unknown outcome outlasts a failed Send and a refused Retry", async () => {
   await openDoser("doser/unknown");
   await page.route("**/dose", dropReply, { times: 1 });
