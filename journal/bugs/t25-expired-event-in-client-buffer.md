@@ -23,13 +23,13 @@ their own clock, subtract the difference from the lifetime, and turn an expired 
 reference is the fastest delivery so far, which may move later by 0.05% of the elapsed time, so that clock drift
 does not add up.
 
-Two other designs were rejected on paper. Reconnecting whenever an event has waited makes a pattern stream replay 20
-s each time, which can livelock. Taking the request's send time as the reference would count one slow TLS handshake
-against every later event.
+Reconnecting whenever an event has waited was rejected on paper: a pattern stream replays 20 s each time, which can
+livelock. Later fixes cover a [slewed clock](subscription-clock-drift.md) and a
+[stall before the first chunk](stall-at-stream-start.md).
 
 ## Cost
 
-About 10 bytes per chunk. The delay of the fastest delivery, normally one network trip, is not counted. The
+About 10 bytes per chunk. The
 dashboard reads continuously, and does not use the comment.
 
 ## Test

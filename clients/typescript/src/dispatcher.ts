@@ -33,7 +33,7 @@ export interface ApiRequest {
 }
 
 /** Consumes a successful response. It runs within the attempt, so its failure is retried. */
-type ResponseReader<T> = (response: Response) => T | Promise<T>;
+type ResponseReader<T> = (response: Response, requestTime: number) => T | Promise<T>;
 
 export function formatCellPath(cell: string, ...suffixes: string[]): string {
   const segments = [...cell.split("/"), ...suffixes];
@@ -151,6 +151,7 @@ export class Dispatcher {
       Authorization: `Bearer ${this.#token}`,
       "Cell-Timeout-Ms": String(timeoutMs),
     });
+    const requestTime = performance.now();
     const controller = new AbortController();
     const timer = setTimeout(() => controller.abort(), timeoutMs + RESPONSE_MARGIN_MS);
     try {
@@ -162,7 +163,7 @@ export class Dispatcher {
       });
       request.hasStoredOutcome = response.headers.get("Cell-Duplicate") === "true";
       if (!response.ok) throw createError((await response.json()) as ErrorBody);
-      return await readResponse(response);
+      return await readResponse(response, requestTime);
     } catch (cause) {
       if (cause instanceof CellswarmError) throw cause;
       request.hasStoredOutcome = false;

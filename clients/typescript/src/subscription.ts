@@ -156,18 +156,20 @@ export class PatternFence implements Fence<CellEvent | Gap | UnavailableCell> {
 
 /** Measures the time that messages spend in buffers, from the stream times in their comments. */
 class StreamClock {
-  readonly #startTime = performance.now();
   #streamTimeMs = 0;
   /** The local time at which the latest stream time would have arrived without a delay. */
   #sendTime?: number;
-  #nextProbeTime = this.#startTime;
+  #nextProbeTime = 0;
 
   /** `fetchStreamTimeMs` returns the current stream time, or NaN. */
-  constructor(private readonly fetchStreamTimeMs: () => Promise<number>) {}
+  constructor(
+    private readonly startTime: number,
+    private readonly fetchStreamTimeMs: () => Promise<number>,
+  ) {}
 
   async recordStreamTime(streamTimeMs: number): Promise<void> {
     const intervalMs = (streamTimeMs - this.#streamTimeMs) * (1 + MAX_CLOCK_DRIFT);
-    this.#sendTime = Math.min((this.#sendTime ?? this.#startTime) + intervalMs, performance.now());
+    this.#sendTime = Math.min((this.#sendTime ?? this.startTime) + intervalMs, performance.now());
     this.#streamTimeMs = streamTimeMs;
     const requestTime = performance.now();
     if (this.getDelayMs() <= MAX_UNPROBED_DELAY_MS || requestTime < this.#nextProbeTime) return;
@@ -189,9 +191,10 @@ class MessageStream {
   /** Complete messages, followed by the start of the next. */
   #parts = [""];
 
-  constructor(dispatcher: Dispatcher, response: Response) {
+  constructor(dispatcher: Dispatcher, response: Response, requestTime: number) {
     this.url = response.url;
     this.clock = new StreamClock(
+      requestTime,
       async () =>
         (await dispatcher.fetchNodeTimeMs(this.url, PROBE_TIMEOUT_MS)) - getNodeTimeMs(response),
     );
@@ -287,7 +290,10 @@ export class Subscription<T = CellEvent | Gap> {
       headers,
     };
     const { dispatcher } = this;
-    return dispatcher.sendRequest(request, (response) => new MessageStream(dispatcher, response));
+    return dispatcher.sendRequest(
+      request,
+      (response, requestTime) => new MessageStream(dispatcher, response, requestTime),
+    );
   }
 
   async #receiveMessage(): Promise<T | undefined> {

@@ -189,6 +189,17 @@ test("a fast local clock does not count toward the expiry", async (context) => {
   assert.equal(event.isFallback, false);
 });
 
+test("a stall before the response counts toward the expiry", async (context) => {
+  const url = await serveMock(context, async (request, response) => {
+    if (request.url === "/healthz") return response.end();
+    await setTimeout(300);
+    response.end(": 0\nid: 0-1-0\nevent: pump\nexpires_in_ms: 200\nfallback: OFF\ndata: ON\n\n");
+  });
+  const subscription = await new Client(url, "token").subscribeToEvents("a/b", "0-0-0");
+  const [event] = await takeNotifications(subscription, 1);
+  assert.equal(event.isFallback, true);
+});
+
 test("time in buffers counts toward the expiry", async () => {
   const cell = "counter/busy";
   const subscriptions = [

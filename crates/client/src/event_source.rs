@@ -200,10 +200,10 @@ async fn open_connection(
         if let Some(id) = last_id {
             request = request.header("last-event-id", id);
         }
+        let clock = StreamClock { stream_time: None, send_time: Instant::now() };
         let response = node.endpoint.open_response(request, Bytes::new()).await?;
         let start_node_time = parse_node_time(response.headers());
         let chunks = Box::pin(response.into_body().into_data_stream());
-        let clock = StreamClock { stream_time: None, send_time: Instant::now() };
         Ok(Connection {
             node,
             chunks,

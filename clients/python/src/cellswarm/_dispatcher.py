@@ -53,6 +53,8 @@ class Response:
     reader: HTTPResponse
     body: bytes
     """Empty for a stream, whose caller uses `reader` and then `close_stream`."""
+    request_time: float
+    """In seconds of `time.monotonic`."""
 
     def get_node_time_ms(self) -> int | None:
         text = self.reader.headers.get("Cell-Node-Time-Ms", "")
@@ -140,6 +142,7 @@ class Dispatcher:
             message = f"cannot connect to {pool.url}: {cause}"
             raise UnavailableError("unavailable", message) from cause
         error: CellswarmError
+        request_time = time.monotonic()
         try:
             transport = connection.sock
             transport.settimeout(timeout + _RESPONSE_MARGIN)
@@ -160,7 +163,7 @@ class Dispatcher:
         else:
             request.has_stored_outcome = reader.headers.get("Cell-Duplicate") == "true"
             if is_success:
-                return Response(pool.url, connection, transport, reader, body)
+                return Response(pool.url, connection, transport, reader, body, request_time)
             error = _parse_error(pool, body)
         request.has_unknown_outcome |= isinstance(error, UnavailableError)
         raise error

@@ -109,7 +109,7 @@ class _StreamClock:
         self._stream_time = 0.0
         # The local time at which the latest stream time would have arrived without a delay.
         self._send_time: float | None = None
-        self._start_time = self._next_probe_time = time.monotonic()
+        self._start_time = self._next_probe_time = response.request_time
 
     def record_stream_time(self, stream_time: float) -> None:
         previous_time = self._start_time if self._send_time is None else self._send_time

@@ -236,10 +236,10 @@ impl Subscription {
             message_bytes: 0,
             reservation,
         };
-        let result = tokio::time::timeout(timeout, subscription.wait_until_started(start)).await;
-        result.map_err(|_| create_unavailable_error(None))??;
         let node_time = [(NODE_TIME_MS, subscription.caller.state.read_node_time_ms())];
         let start_time = Instant::now();
+        let result = tokio::time::timeout(timeout, subscription.wait_until_started(start)).await;
+        result.map_err(|_| create_unavailable_error(None))??;
         // An error closes the connection, and the client resumes after the last ID that it received.
         let chunks = stream::unfold(Some(subscription), |next| async { next?.read_chunk().await })
             .map(move |chunk| format_stream_time(start_time.elapsed()) + &chunk)
