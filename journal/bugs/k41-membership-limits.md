@@ -2,7 +2,7 @@
 
 ## Status
 
-Open.
+Partly fixed: the second.
 
 ## Found by
 
@@ -23,15 +23,22 @@ The grace period ran only with a majority. A name goes to any node whose probe o
 Eviction after six grace periods without a majority was built, and undone. An independent model tester showed that the
 small side of a long partition then counted as a majority: it kept its MQTT clients, and took every floating address.
 
-Refusing a replaced replica ID was rejected by reasoning: an operator who has swapped three cards by mistake must be able to
-put them back. A holder that is cut off cannot be told from a dead one, and a dead one is replaced without a command.
-Votes name replica IDs and not nodes, so neither case gives a wrong answer.
+No timeout avoids that. The survivors of a loss and the small side of a partition get the same messages, so either both evict or
+neither does. Evicting only from the placement would let one cut-off power strip move all five replicas of its cells onto itself.
+Only an operator knows the difference, and states it with `decommission --dead` or `recover --destroyed`.
+
+A node that starts after it was replaced now exits, unless its successor is evicted or had the same address. It also yields to a
+successor that starts later. Cards that were swapped by mistake can still return at once, in the successor's board or under another name.
+
+A holder that is cut off cannot be told from a dead one, and a dead one must be replaceable without a command. So the duplicate
+must be accepted. Votes name replica IDs and not nodes, so no answer is wrong.
 
 ## Cost
 
-None.
+A replaced board at another address gets its name back only after the grace period.
 
 ## Test
 
-`known_issue_lost_majority_is_never_evicted`, `tests/regressions/test_minority_eviction.py`, and the two `known_issue_` tests in
+`known_issue_lost_majority_is_never_evicted`, `tests/regressions/test_minority_eviction.py`, `replaced_node_leaves_the_name_to_its_stopped_successor`
+and the `known_issue_` test in
 `crates/membership/tests/membership/identity.rs`.

@@ -62,9 +62,13 @@ impl Membership {
         self.delete_expired_members();
     }
 
-    fn evict_members(&mut self) {
+    pub(super) fn has_live_majority(&self) -> bool {
         let down_count = self.find_down_replicas(|member, _| member.is_in_placement()).len();
-        if down_count >= self.table.get_live_replicas().len() {
+        down_count < self.table.get_live_replicas().len()
+    }
+
+    fn evict_members(&mut self) {
+        if !self.has_live_majority() {
             self.expiry.last_minority_time = self.now;
         }
         if self.probes.is_isolated(self.now) {

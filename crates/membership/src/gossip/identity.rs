@@ -5,6 +5,9 @@
 //! A node takes its name from another replica ID only if that replica had the same address, does
 //! not answer a probe, or started later. A misconfigured duplicate thus never displaces a
 //! reachable member.
+//!
+//! A node that starts after it was replaced also needs its successor to be evicted. Otherwise each
+//! reboot of the successor could cost the swarm the replicas that have moved there.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -27,6 +30,11 @@ pub enum MembershipError {
          name, or stop that node first"
     )]
     DuplicateName { name: String, address: SocketAddr },
+    #[error(
+        "node {name:?} was replaced by the node at {address}, which is down but not yet evicted; \
+         to use this data directory before the grace period ends, start it under another name"
+    )]
+    Replaced { name: String, address: SocketAddr },
     #[error(
         "node {name:?} (replica ID {replica}) was removed from the swarm; to add it again, start \
          it with an empty data directory"
@@ -131,7 +139,12 @@ impl Membership {
             }
             Some(ProbeStep::Failure) => {
                 let holder = self.name_conflict.take()?.holder;
-                self.supersede_record(&holder);
+                if self.is_replaced_by(&holder) && holder.liveness != Liveness::Evicted {
+                    let name = holder.profile.name;
+                    self.fatal_error = Some(MembershipError::Replaced { name, address });
+                } else {
+                    self.supersede_record(&holder);
+                }
             }
         }
         Some(deadline)
@@ -146,12 +159,19 @@ impl Membership {
         let is_tie = uptime.abs_diff(peer_uptime) < UPTIME_TOLERANCE;
         let is_original =
             if is_tie { self.get_local_replica() > peer } else { uptime > peer_uptime };
-        if is_original {
+        if is_original && !self.is_replaced_by(&holder) {
             self.supersede_record(&holder);
         } else {
             let (name, address) = (holder.profile.name, holder.profile.node_address);
             self.fatal_error = Some(MembershipError::DuplicateName { name, address });
         }
+    }
+
+    /// True if `holder` took the local name before the swarm confirmed it in this boot.
+    fn is_replaced_by(&self, holder: &Member) -> bool {
+        !self.sync.is_name_confirmed
+            && holder.name_generation > self.get_local_member().name_generation
+            && holder.retired_replicas.contains(&self.get_local_replica())
     }
 
     /// Applies `change` in a new incarnation, and broadcasts the result.

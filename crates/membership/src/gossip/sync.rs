@@ -32,6 +32,8 @@ pub(super) struct SyncState {
     /// The time at which all responses so far conform to the rate limit.
     response_limit_time: Timestamp,
     has_synchronized: bool,
+    /// True once the table has equalled a peer's while most members in placement were alive.
+    pub is_name_confirmed: bool,
 }
 
 impl SyncState {
@@ -52,6 +54,7 @@ impl Membership {
     pub(super) fn compare_table_digest(&mut self, peer: ReplicaId, digest: u32) {
         if digest == self.table.compute_digest() {
             self.sync.has_synchronized = true;
+            self.sync.is_name_confirmed = self.sync.is_name_confirmed || self.has_live_majority();
         } else if self.table.is_alive(peer) {
             self.sync.mismatched_peer = Some(peer);
         }

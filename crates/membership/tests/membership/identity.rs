@@ -76,19 +76,62 @@ fn replaced_node_fails_when_it_returns() {
     assert_eq!(network.list_placement_versions(), versions);
 }
 
-#[test]
-#[should_panic(expected = "known issue: the replaced node took its name back")]
-fn known_issue_replaced_node_takes_the_name_of_its_stopped_successor() {
-    let mut network = Network::new_converged(10, 2);
+/// Returns a network in which node 3 and its successor are down, and the successor's index.
+fn create_network_with_stopped_successor(seed: u64) -> (Network, usize) {
+    let mut network = Network::new_converged(10, seed);
     network.kill_node(3);
-    let replacement_index = network.add_node("node-3");
-    network.wait_for_status(10 * SECOND, replacement_index, PeerStatus::Stable);
-    let successor = network.get_replica(replacement_index);
-    network.kill_node(replacement_index);
+    let successor_index = network.add_node("node-3");
+    network.wait_for_status(10 * SECOND, successor_index, PeerStatus::Stable);
+    network.kill_node(successor_index);
+    (network, successor_index)
+}
+
+#[test]
+fn replaced_node_leaves_the_name_to_its_stopped_successor() {
+    for (seed, delay) in (0..).zip([SECOND / 4, SECOND / 2, SECOND, 10 * SECOND]) {
+        let (mut network, successor_index) = create_network_with_stopped_successor(seed);
+        network.start_node(3);
+        network.run_for(delay);
+        let holder = network.get_view(0).get_member_by_name("node-3").unwrap().profile.replica;
+        assert_eq!(holder, network.get_replica(successor_index));
+        network.start_node(successor_index);
+        network.run_for(5 * SECOND);
+        assert!(network.get_view(3).get_fatal_error().is_some(), "delay {delay:?}");
+        network.wait_for_status(20 * SECOND, successor_index, PeerStatus::Stable);
+    }
+}
+
+#[test]
+fn replaced_node_returns_under_another_name_or_at_the_address_of_its_successor() {
+    for is_renamed in [false, true] {
+        let (mut network, successor_index) = create_network_with_stopped_successor(1);
+        let profile = &mut network.nodes[3].settings.profile;
+        match is_renamed {
+            true => profile.name = "renamed".into(),
+            false => profile.node_address = create_address(successor_index),
+        }
+        network.start_node(3);
+        network.wait_for_status(10 * SECOND, 3, PeerStatus::Stable);
+    }
+}
+
+#[test]
+fn replaced_node_returns_after_the_eviction_of_its_successor() {
+    let (mut network, _) = create_network_with_stopped_successor(1);
+    network.run_for(network.nodes[3].settings.grace_period + 5 * SECOND);
     network.start_node(3);
+    network.wait_for_status(10 * SECOND, 3, PeerStatus::Stable);
+}
+
+#[test]
+fn holder_that_was_cut_off_takes_its_name_back_from_a_duplicate() {
+    let mut network = Network::new_converged(10, 2);
+    network.is_link_up = |from, to| from != 3 && to != 3;
+    let duplicate_index = network.add_node("node-3");
     network.run_for(10 * SECOND);
-    let holder = network.get_view(0).get_member_by_name("node-3").unwrap().profile.replica;
-    assert_eq!(holder, successor, "known issue: the replaced node took its name back");
+    network.is_link_up = |_, _| true;
+    network.wait_for_status(20 * SECOND, 3, PeerStatus::Stable);
+    assert!(network.get_view(duplicate_index).get_fatal_error().is_some());
 }
 
 #[test]
