@@ -21,7 +21,9 @@ have to refuse every client instead.
 
 ## Fix
 
-Not attempted. Limits on sends, a token for metrics and encryption are new features.
+None. Each part was compared with the manual of 0.4.0, which states it, and programs can depend on it: a type that a narrow
+token deploys sends to other types, scrapers have no token, `send_failed` names its destination, and a partition keeps serving.
+Closing one needs a new feature: a list of permitted destinations, a token for metrics, or a key for backups.
 
 ## Cost
 

@@ -78,6 +78,9 @@ pub struct NodeNetwork {
     pub floating_addresses: std::collections::BTreeMap<Ipv4Addr, u32>,
     /// Why the node can hold no floating address; null if it can.
     pub floating_address_fault: Option<String>,
+    /// True if the node runs without MQTT, because its default port was in use at its start.
+    #[serde(default)]
+    pub is_mqtt_disabled: bool,
     /// The MQTT connections from other machines to an address that does not float.
     pub direct_device_count: u32,
     /// The size of the kernel's IPv4 neighbor table; null if it is unknown or not in use.

@@ -100,6 +100,7 @@ async fn serve_clients(
     _ = state.control.refresh_all_shards(Deadline::after(STARTUP_REFRESH_TIMEOUT)).await;
     let http_listener = http_socket.listen(LISTEN_BACKLOG).context("cannot listen on --http")?;
     tracing::info!(address = %http_listener.local_addr()?, "serving HTTP");
+    let has_mqtt = mqtt_listener.is_some();
     if let Some(listener) = mqtt_listener {
         tokio::spawn(serve_mqtt(listener, state.clone(), settings.allow_plain_mqtt));
     }
@@ -108,6 +109,7 @@ async fn serve_clients(
     address_task.tracker.spawn(state.control.clone().serve_floating_addresses(
         node_name,
         listen_addresses.all(|address| address.ip().is_unspecified()),
+        has_mqtt,
         address_task.stop_signal.cancelled_owned(),
         move || mqtt.clone().send_fallbacks_early(),
     ));

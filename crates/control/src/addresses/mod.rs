@@ -37,7 +37,11 @@ impl AddressService {
     }
 }
 
-fn open_network(has_wildcard_listeners: bool) -> Result<Arc<HostNetwork>, String> {
+fn open_network(has_wildcard_listeners: bool, has_mqtt: bool) -> Result<Arc<HostNetwork>, String> {
+    // The program that has the port would receive the publishes of the address's devices.
+    if !has_mqtt {
+        return Err("the node serves no MQTT; free port 1883 or set --mqtt".into());
+    }
     if !has_wildcard_listeners {
         return Err("--http and --mqtt must listen on 0.0.0.0".into());
     }
@@ -60,6 +64,7 @@ impl Control {
         self: Arc<Self>,
         node_name: String,
         has_wildcard_listeners: bool,
+        has_mqtt: bool,
         stop_signal: impl Future<Output = ()>,
         notify_cut_off: impl Fn() -> F,
     ) {
@@ -68,7 +73,7 @@ impl Control {
             AddressService {
                 election: Election::new(Instant::now(), node_name, connections, rand::random())
                     .into(),
-                network: open_network(has_wildcard_listeners),
+                network: open_network(has_wildcard_listeners, has_mqtt),
             }
         });
         self.run_election(service, stop_signal, notify_cut_off).await;

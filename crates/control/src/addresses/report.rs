@@ -21,6 +21,7 @@ impl Control {
             return report;
         };
         let mqtt_port = profile.mqtt_address.map(|address| address.port());
+        report.is_mqtt_disabled = mqtt_port.is_none();
         for (server, count) in self.addresses.connections.count_connections() {
             if let Some(total) = report.floating_addresses.get_mut(server.ip()) {
                 *total += count;

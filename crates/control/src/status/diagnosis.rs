@@ -261,6 +261,12 @@ impl<'a> Diagnosis<'a> {
             "Listen on 0.0.0.0 with CAP_NET_ADMIN and CAP_NET_RAW, as the packaged service does.",
         );
         self.add_node_finding(
+            (Warning, "mqtt_disabled"),
+            match_health(|health| health.network.is_mqtt_disabled),
+            "Serving no MQTT and no floating address, because port 1883 was in use",
+            "Stop the program that uses the port, or set --mqtt. Then restart these nodes.",
+        );
+        self.add_node_finding(
             (Warning, "direct_devices"),
             match_health(|health| health.network.direct_device_count > 0),
             "MQTT devices use the node's own address, and get no command if it fails",
