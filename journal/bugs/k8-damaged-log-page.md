@@ -2,7 +2,8 @@
 
 ## Status
 
-Open. No confirmed write is lost, and no answer is wrong.
+Partly fixed. One log page with wrong content is repaired. A second one in the same file, an unreadable one, or a damaged
+snapshot still retires the node. No confirmed write is lost, and no answer is wrong.
 
 ## Found by
 
@@ -10,7 +11,7 @@ A review of the storage design.
 
 ## Symptom
 
-With one damaged page on each of three nodes, their common cells are unavailable until `recover`, although each record has intact copies.
+With one damaged page on each of three nodes, their common cells were unavailable until `recover`, although each record had intact copies.
 
 ## Cause
 
@@ -18,14 +19,20 @@ A damaged entry no longer says which cell it belonged to, so the node cannot kno
 
 ## Fix
 
-None was built. Keeping the replica ID needs a second copy of each commit's cell IDs, for example in the next commit's
-padding, and a recovery that continues past a gap. That is a new disk format. Without it, any cell could have lost a vote,
-and retiring is the only safe result. `recover` reads the retired files.
+The node restores the page, so it forgets nothing. The manifest holds the XOR of each log file's synced pages, and the XOR of
+their hashes. The first gives the difference to apply, and the second the page. Recovery then verifies every entry as before,
+and retires the replica ID if any fails. A running node that finds damage reopens its store in the same way.
+
+Continuing past the gap was rejected: it needs a second copy of each commit's cell IDs, and a way to relearn a lost promise.
+A page that is newer than the manifest, which is written every second, counts as a torn tail.
 
 ## Cost
 
-None.
+Each manifest write has one more page, and two during a checkpoint: about 0.35 GB a day on a busy node, by calculation.
+A start reads the logs twice. Earlier manifests open, and get their parity at the first start.
 
 ## Test
 
-`known_issue_one_damaged_log_entry_retires_every_replica` in `crates/storage/tests/storage/corruption.rs`.
+`one_damaged_page_anywhere_in_a_log_file_is_repaired` and `known_issue_one_damaged_snapshot_entry_retires_every_replica` in
+`crates/storage/tests/storage/corruption.rs`. `test_cells_stay_available_after_damage_to_one_log_page_on_a_majority` in
+`tests/regressions/test_node_faults.py`.

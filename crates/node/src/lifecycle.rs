@@ -85,13 +85,13 @@ impl Node {
             let _input_tasks = self.spawn_input_tasks();
             let result = event_loop.run_until_stopped(&mut self.port, &mut self.receivers).await;
             event_loop.close_store().await;
-            match result {
-                Err(reason) if reason.requires_retirement() => {
-                    tracing::error!(%reason, "retiring the replica ID");
-                }
-                result => return result.map_err(NodeError::Stopped),
+            let Err(reason) = result else { return Ok(()) };
+            let Some(mode) = reason.get_open_mode() else { return Err(NodeError::Stopped(reason)) };
+            tracing::error!(%reason, "reopening the data directory");
+            let (store, stored) = recover_store(self.file_system.clone(), mode).await?;
+            if stored.recovered.origin != Origin::Existing {
+                tracing::error!(%reason, "retiring the replica ID");
             }
-            let (store, stored) = recover_store(self.file_system.clone(), OpenMode::Retire).await?;
             event_loop = self.create_event_loop(store, stored)?;
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_membership::{Genesis, MembershipError};
-use cellswarm_storage::StorageError;
+use cellswarm_storage::{OpenMode, StorageError};
 use cellswarm_types::{CellError, CellResult, ReplicaId, SwarmTime};
 
 use crate::{CallId, DiskHealth, IncomingCall, StateFile};
@@ -50,10 +50,14 @@ pub enum StopReason {
 }
 
 impl StopReason {
-    /// If true, the driver opens the store again with `OpenMode::Retire` and starts a new runtime.
-    /// Otherwise the node exits with this error.
-    pub fn requires_retirement(&self) -> bool {
-        !matches!(self, Self::Membership(_))
+    /// Returns the mode in which the driver opens the store again for a new runtime. After `None`,
+    /// the node exits with this error.
+    pub fn get_open_mode(&self) -> Option<OpenMode> {
+        match self {
+            Self::RolledBack { .. } => Some(OpenMode::Retire),
+            Self::Corrupt(_) => Some(OpenMode::RepairOrRetire),
+            Self::Membership(_) => None,
+        }
     }
 }
 

@@ -114,9 +114,9 @@ fn open_existing(
         (OpenMode::Normal, Some(difference)) => {
             return Err(StorageError::Copied { path: directory.get_path(), difference });
         }
-        (OpenMode::RetireCopy, Some(difference)) => difference,
+        (OpenMode::RetireCopy | OpenMode::RepairOrRetire, Some(difference)) => difference,
         (OpenMode::Retire, _) => "retirement was requested".into(),
-        (_, copy_evidence) => match Recovery::read_existing(directory, identity.replica) {
+        (_, copy_evidence) => match recover_replica(directory, options, identity.replica) {
             Ok(mut recovery) => {
                 recovery.start_boot(directory, options.seed as u32)?;
                 let is_hardware_id_new =
@@ -132,6 +132,26 @@ fn open_existing(
     };
     identity.retired.insert(0, identity.replica);
     create_replica(directory, options, identity.retired, reason)
+}
+
+/// Reads the records of `replica`, after a repair of its log if they are corrupt.
+fn recover_replica(
+    directory: &Directory,
+    options: &StoreOptions,
+    replica: ReplicaId,
+) -> StorageResult<Recovery> {
+    let corruption = if options.mode == OpenMode::RepairOrRetire {
+        directory.create_corruption_error("", "the running node found damaged records")
+    } else {
+        match Recovery::read_existing(directory, replica) {
+            Err(error) if error.is_corruption() => error,
+            result => return result,
+        }
+    };
+    match Recovery::repair_existing(directory, replica) {
+        Err(error) if error.is_corruption() || error.is_unreadable() => Err(corruption),
+        result => result?.ok_or(corruption),
+    }
 }
 
 /// Returns the owners of the files in `directory`, most recently booted first.

@@ -28,6 +28,7 @@ mod maintenance;
 mod manifest;
 mod named_files;
 mod options;
+mod parity;
 mod recovery;
 mod retired;
 mod scrub;

@@ -17,6 +17,7 @@ use cellswarm_types::{CellId, LogPosition, LogRecord};
 use crate::atomic_file::TEMPORARY_SUFFIX;
 use crate::chain::{Chain, RecordList};
 use crate::entry::HEADER_BYTES;
+use crate::parity::LogParity;
 use crate::segment::{LogFiles, Segment};
 use crate::shared::Shared;
 use crate::{StorageError, StorageResult};
@@ -158,6 +159,9 @@ impl LogWriter {
             self.segment.source.file.sync_data()?;
         }
         self.commit_offset += length;
+        self.shared.lock_state().log_parities
+            [usize::from(self.segment.descriptor.is_in_second_file)]
+        .add_pages(&self.buffer, self.shared.options.page_bytes);
         self.buffer.clear();
         self.buffer.shrink_to(self.shared.options.step_bytes as usize);
         let previous = std::mem::replace(&mut self.shared.lock_state().synced_position, position);
@@ -193,6 +197,7 @@ impl LogWriter {
             let segment = Segment::new(self.shared.replica, successor, &self.files);
             state.layout.segments.push(Arc::new(std::mem::replace(&mut self.segment, segment)));
             state.active_segment = successor;
+            state.log_parities[usize::from(successor.is_in_second_file)] = LogParity::default();
             state.active_source = self.segment.source.clone();
             self.commit_offset = 0;
             self.file_length = None;

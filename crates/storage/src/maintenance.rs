@@ -7,6 +7,7 @@ use cellswarm_types::CellId;
 use crate::StorageResult;
 use crate::checkpoint::{Checkpoint, LayoutChange};
 use crate::manifest::Manifest;
+use crate::parity::LogParities;
 use crate::scrub::Scrub;
 use crate::shared::Shared;
 
@@ -148,6 +149,11 @@ impl Maintenance {
         }
         self.manifest.set_layout(&layout, state.active_segment);
         self.manifest.synced_position = state.synced_position;
+        self.manifest.log_parities = LogParities::default();
+        for segment in &self.manifest.segments {
+            let index = usize::from(segment.is_in_second_file);
+            self.manifest.log_parities[index].clone_from(&state.log_parities[index]);
+        }
     }
 
     pub fn run_scrub_step(&mut self) -> StorageResult<()> {

@@ -11,13 +11,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::directory::Directory;
 use crate::entry::{EntryScanner, EntrySource};
+use crate::error::tolerate_corruption;
 use crate::file_name::{get_manifest_name, parse_snapshot_number};
 use crate::layout::Layout;
+use crate::parity::LogParities;
 use crate::segment::SegmentDescriptor;
 use crate::snapshot::SnapshotDescriptor;
 use crate::{BootHistory, StorageResult};
 
 const SLOT_COUNT: u64 = 2;
+/// One page for the lists, and one for the parity of each log file.
+const RESERVED_PAGE_COUNT: u64 = 3;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -32,6 +36,9 @@ pub(crate) struct Manifest {
     pub snapshots: Vec<SnapshotDescriptor>,
     /// Oldest first. Each ends where the next starts, and the last may have an unlisted successor.
     pub segments: Vec<SegmentDescriptor>,
+    /// Follows the other fields in the entry. Earlier releases did not write it.
+    #[serde(skip)]
+    pub log_parities: LogParities,
 }
 
 impl Manifest {
@@ -43,9 +50,9 @@ impl Manifest {
             let Some(file) = directory.open_optional_file(&name)? else { continue };
             file.sync_and_evict_cache()?;
             let mut scanner = EntryScanner::new(EntrySource::new(file, &name))?;
-            match scanner.read_entry::<Self>(0, 0) {
+            match Self::read_copy(&mut scanner) {
                 Err(error) if error.is_unreadable() => read_error = Some(error),
-                entry => copies.extend(entry?.map(|(_, manifest)| manifest)),
+                copy => copies.extend(copy?),
             }
         }
         copies.into_iter().max_by_key(|manifest| manifest.sequence).ok_or_else(|| {
@@ -53,6 +60,13 @@ impl Manifest {
             let detail = "both manifest copies are missing or damaged";
             read_error.unwrap_or_else(|| directory.create_corruption_error(&name, detail))
         })
+    }
+
+    fn read_copy(scanner: &mut EntryScanner) -> StorageResult<Option<Self>> {
+        let Some((_, manifest)) = scanner.read_entry::<Self>(0, 0)? else { return Ok(None) };
+        let extended = tolerate_corruption(scanner.read_entry::<(Self, LogParities)>(0, 0))?;
+        let log_parities = extended.flatten().map(|(_, (_, parities))| parities);
+        Ok(Some(Self { log_parities: log_parities.unwrap_or_default(), ..manifest }))
     }
 
     /// Returns each segment with the position at which it ends, if that is recorded.
@@ -75,8 +89,13 @@ impl Manifest {
         let file = directory.open_optional_file(&name)?;
         let file = file.map_or_else(|| directory.create_file(&name), Ok)?;
         let mut bytes = Vec::new();
-        EntrySource::new(file.clone(), &name).encode_entry(0, &next, &mut bytes);
-        // A constant file length spares the sync a metadata write.
+        let payload = (&next, &next.log_parities);
+        EntrySource::new(file.clone(), &name).encode_entry(0, &payload, &mut bytes);
+        // A constant file length spares the sync a metadata write, and works on a full disk.
+        let reserved_bytes = RESERVED_PAGE_COUNT * self.page_bytes;
+        if file.get_length()? < reserved_bytes {
+            bytes.resize(bytes.len().max(reserved_bytes as usize), 0);
+        }
         bytes.resize(bytes.len().next_multiple_of(self.page_bytes as usize), 0);
         file.write_all_at(&bytes, 0)?;
         file.sync_data()?;

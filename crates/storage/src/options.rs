@@ -12,6 +12,8 @@ pub enum OpenMode {
     RetireCopy,
     /// Retires the replica ID unconditionally, for example after a peer proved a rollback.
     Retire,
+    /// For a store that reported corruption. Keeps the replica ID only if it repairs the log.
+    RepairOrRetire,
 }
 
 #[derive(Clone, Debug)]

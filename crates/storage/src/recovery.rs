@@ -11,6 +11,7 @@ use crate::directory::{DataFile, Directory};
 use crate::file_name::{get_corruption_marker_name, get_log_name, get_snapshot_name};
 use crate::layout::Layout;
 use crate::manifest::Manifest;
+use crate::parity::LogParity;
 use crate::segment::{LogFiles, Segment, SegmentDescriptor};
 use crate::snapshot::{Snapshot, SnapshotDescriptor};
 use crate::{BootHistory, StorageResult};
@@ -52,6 +53,10 @@ impl Recovery {
         if let Some(marker) = directory.open_optional_file(&get_corruption_marker_name(replica))? {
             report_corruption(&marker, "an earlier run found damaged records".into())?;
         }
+        Self::read_records(directory, replica)
+    }
+
+    fn read_records(directory: &Directory, replica: ReplicaId) -> StorageResult<Self> {
         let manifest = Manifest::read_newest(directory, replica)?;
         let open_log = |is_second| {
             let file = directory.open_file(&get_log_name(replica, is_second))?;
@@ -68,7 +73,46 @@ impl Recovery {
             }
             recovery.require_position(end_position.unwrap_or(manifest.synced_position))?;
         }
+        recovery.compute_parities()?;
         Ok(recovery)
+    }
+
+    /// Returns `None` unless it rewrites a damaged log page, after which every record verifies.
+    pub fn repair_existing(
+        directory: &Directory,
+        replica: ReplicaId,
+    ) -> StorageResult<Option<Self>> {
+        let manifest = Manifest::read_newest(directory, replica)?;
+        let mut has_repaired = false;
+        for (is_second, parity) in [false, true].into_iter().zip(&manifest.log_parities) {
+            let name = get_log_name(replica, is_second);
+            let file = directory.open_file(&name)?;
+            file.sync_and_evict_cache()?;
+            if let Some(offset) = parity.repair_file(&file)? {
+                tracing::warn!(name, offset, "rebuilt a damaged log page; the disk may be failing");
+                has_repaired = true;
+            }
+        }
+        if !has_repaired {
+            return Ok(None);
+        }
+        let recovery = Self::read_records(directory, replica)?;
+        directory.remove_file(&get_corruption_marker_name(replica))?;
+        Ok(Some(recovery))
+    }
+
+    fn compute_parities(&mut self) -> StorageResult<()> {
+        let (page_bytes, mut page_counts) = (self.manifest.page_bytes, [0; 2]);
+        let closed = self.layout.segments.iter();
+        let ends = closed.map(|segment| (segment.descriptor, segment.get_end_offset()));
+        for (segment, offset) in ends.chain([(self.next_segment, self.next_segment.start_offset)]) {
+            page_counts[usize::from(segment.is_in_second_file)] = offset.div_ceil(page_bytes);
+        }
+        for (index, file) in self.log_files.iter().enumerate() {
+            self.manifest.log_parities[index] =
+                LogParity::read_file(file, page_counts[index], page_bytes)?;
+        }
+        Ok(())
     }
 
     fn replay_snapshot(

@@ -8,6 +8,7 @@ use crate::directory::Directory;
 use crate::entry::EntrySource;
 use crate::file_name::get_corruption_marker_name;
 use crate::layout::Layout;
+use crate::parity::LogParities;
 use crate::segment::SegmentDescriptor;
 use crate::{StorageError, StorageResult, StoreOptions, lock_mutex};
 
@@ -23,6 +24,8 @@ pub(crate) struct SharedState {
     pub active_segment: SegmentDescriptor,
     pub active_source: EntrySource,
     pub synced_position: LogPosition,
+    /// Covers the log up to `synced_position`.
+    pub log_parities: LogParities,
     pub failure: Option<StorageError>,
 }
 

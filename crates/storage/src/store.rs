@@ -35,7 +35,7 @@ pub struct Recovered {
 ///
 /// After any error the store has failed: appends and loads still work, but everything else returns
 /// that error until [`Self::resume`] succeeds. After corruption it never does; open the directory
-/// again, which retires the replica ID.
+/// again, which repairs the log or retires the replica ID.
 pub struct Store {
     pub(crate) shared: Arc<Shared>,
     pub(crate) writer: LogWriter,
@@ -66,6 +66,7 @@ impl Store {
             active_segment: next_segment,
             active_source: segment.source.clone(),
             synced_position: recovered.position,
+            log_parities: manifest.log_parities.clone(),
             failure: None,
         });
         let named_files = NamedFiles::new(directory.clone());

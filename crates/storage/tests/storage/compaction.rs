@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cellswarm_storage::{FileSystem, MemoryFileSystem, Store, StoreOptions};
+use cellswarm_storage::{FileSystem, MemoryFileSystem, OpenMode, Store, StoreOptions};
 use cellswarm_types::{
     CellId, DeltaBuilder, LogRecord, RecordUpdate, Section, StoredCell, Value, ValueStatus,
 };
@@ -100,6 +100,48 @@ fn disk_use_stays_bounded_in_a_long_run_and_in_a_restart_loop() {
             assert!(disk.list_files().unwrap().len() <= 8);
         }
     }
+}
+
+/// Rewrites 400 values ten times under each of `replica_count` successive replica IDs. Returns the
+/// peak disk use as a fraction of the documented reserve, in which 16 log files are 128 MiB.
+fn measure_reserve_use(replica_count: u64) -> f64 {
+    const CELL_COUNT: u32 = 400;
+    let (disk, mut value) = (Arc::new(MemoryFileSystem::default()), Value::default());
+    value[Section::State].set(b"key", Some(vec![7; 500].into()));
+    let options = StoreOptions {
+        max_snapshot_count: 16,
+        mode: OpenMode::Retire,
+        ..StoreOptions::new_small(0)
+    };
+    let mut peak_bytes = 0;
+    for seed in 0..replica_count {
+        let (mut store, _) =
+            Store::open(disk.clone(), StoreOptions { seed, ..options.clone() }).unwrap();
+        for index in 0..10 * CELL_COUNT {
+            let header = Box::new(create_header(index % CELL_COUNT));
+            store.append_record(&LogRecord::Replace { header, value: value.encode() });
+            store.sync_log().unwrap();
+            for _ in 0..100 {
+                store.run_maintenance_step().unwrap();
+                peak_bytes = disk.get_used_bytes().max(peak_bytes);
+            }
+        }
+    }
+    let value_bytes = u64::from(CELL_COUNT) * value.encode().len() as u64;
+    peak_bytes as f64 / (5 * value_bytes + 16 * options.log_bytes) as f64
+}
+
+#[test]
+fn one_replica_id_fits_into_the_documented_reserve() {
+    let fraction = measure_reserve_use(1);
+    assert!((0.5..=1.0).contains(&fraction), "the peak was {fraction} of the reserve");
+}
+
+#[test]
+#[should_panic(expected = "known issue: retired files exceed the reserve")]
+fn known_issue_retired_files_exceed_the_documented_reserve() {
+    let fraction = measure_reserve_use(3);
+    assert!(fraction <= 1.0, "known issue: retired files exceed the reserve {fraction} times");
 }
 
 #[test]

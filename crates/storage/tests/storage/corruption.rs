@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use cellswarm_storage::{FileSystem, MemoryFileSystem, Origin, RetiredStore, Store, StoreOptions};
+use cellswarm_storage::{
+    FileSystem, MemoryFileSystem, OpenMode, Origin, RetiredStore, Store, StoreOptions,
+};
 use cellswarm_types::{ReplicaId, StoredCell};
 use rand::{Rng, RngExt};
 
@@ -105,23 +107,75 @@ fn scrub_detects_damage_and_the_next_open_retires() {
     assert_eq!(open_store(&disk, 3).unwrap().1.retired_replicas, [replica]);
 }
 
-#[test]
-#[should_panic(expected = "known issue: one damaged log entry retired every replica")]
-fn known_issue_one_damaged_log_entry_retires_every_replica() {
-    let (disk, mut model) = (MemoryFileSystem::default(), Model::new(1));
-    let (mut store, recovered) = Store::open(Arc::new(disk.clone()), StoreOptions::new(1)).unwrap();
+/// Returns an open store whose log has 50 pages, with one commit in each.
+fn create_store_with_log(disk: &MemoryFileSystem) -> (Store, Model) {
+    let mut model = Model::new(1);
+    let (mut store, _) = Store::open(Arc::new(disk.clone()), StoreOptions::new(1)).unwrap();
     for _ in 0..50 {
         store.append_record(&model.generate_record());
-        store.sync_log().unwrap();
+        model.synced_position = store.sync_log().unwrap();
     }
     store.record_synced_position().unwrap();
-    drop(store);
-    disk.corrupt_file(&find_file(&disk, "log-0"), |content| content[10] ^= 1).unwrap();
+    (store, model)
+}
+
+#[test]
+fn one_damaged_page_anywhere_in_a_log_file_is_repaired() {
+    let page_bytes = StoreOptions::new_small(0).page_bytes as usize;
+    for seed in list_seeds(10) {
+        let (original, model, _) = create_populated_disk(seed);
+        for name in [find_file(&original, "log-0"), find_file(&original, "log-1")] {
+            let length = original.open_file(&name).unwrap().get_length().unwrap() as usize;
+            for offset in (0..length).step_by(page_bytes) {
+                let (disk, mut model) = (original.clone_disk(), model.clone());
+                // The second round needs the parity that the repaired boot has written.
+                for _ in 0..2 {
+                    let overwrite_page = |content: &mut Vec<u8>| {
+                        model.random.fill_bytes(&mut content[offset..][..page_bytes])
+                    };
+                    disk.corrupt_file(&name, overwrite_page).unwrap();
+                    let (mut store, recovered) = open_store(&disk, seed).unwrap();
+                    assert_eq!(recovered.origin, Origin::Existing, "{name}, offset {offset}");
+                    model.verify_recovery(&store, &recovered);
+                    model.run_operations(&mut store, 30).unwrap();
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn damage_that_the_scrub_finds_retires_the_replica_id_unless_it_is_in_one_log_page() {
+    for mode in [OpenMode::Normal, OpenMode::RepairOrRetire] {
+        // Equal damage in three pages has the parity of damage in one.
+        for page_count in 1..=3 {
+            let disk = MemoryFileSystem::default();
+            let (mut store, mut model) = create_store_with_log(&disk);
+            let flip_bits = |content: &mut Vec<u8>| {
+                (0..page_count).for_each(|index| content[4096 * index + 10] ^= 1)
+            };
+            disk.corrupt_file(&find_file(&disk, "log-0"), flip_bits).unwrap();
+            assert!(store.run_scrub_step().unwrap_err().is_corruption());
+            drop(store);
+            let options = StoreOptions { mode, ..StoreOptions::new(2) };
+            let origin = Store::open(Arc::new(disk.clone()), options).unwrap().1.origin;
+            assert_eq!(origin == Origin::Existing, page_count == 1, "{mode:?}, {origin:?}");
+            if page_count == 1 {
+                disk.lose_power(1, 4096);
+                let (store, recovered) = open_store(&disk, 3).unwrap();
+                model.verify_recovery(&store, &recovered);
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: one damaged snapshot entry retired every replica")]
+fn known_issue_one_damaged_snapshot_entry_retires_every_replica() {
+    let (disk, _, expected) = create_populated_disk(1);
+    disk.corrupt_file(&find_file(&disk, "snapshot"), |content| content[10] ^= 1).unwrap();
     let replica = open_store(&disk, 2).unwrap().1.replica;
-    assert_eq!(
-        replica, recovered.replica,
-        "known issue: one damaged log entry retired every replica"
-    );
+    assert_eq!(replica, expected, "known issue: one damaged snapshot entry retired every replica");
 }
 
 fn find_file(disk: &MemoryFileSystem, pattern: &str) -> String {
@@ -181,6 +235,16 @@ fn unreadable_bytes_in_the_read_ahead_change_nothing() {
     }
 }
 
+fn read_logs(disk: &MemoryFileSystem) -> Vec<Vec<u8>> {
+    let read_log = |name: &String| {
+        let file = disk.open_file(name).unwrap();
+        let mut content = vec![0; file.get_length().unwrap() as usize];
+        file.read_exact_at(&mut content, 0).unwrap();
+        content
+    };
+    disk.list_files().unwrap().iter().filter(|name| name.contains("log")).map(read_log).collect()
+}
+
 #[test]
 fn scrub_detects_all_damage_that_recovery_would() {
     for seed in list_seeds(30) {
@@ -192,9 +256,12 @@ fn scrub_detects_all_damage_that_recovery_would() {
             let names = disk.list_files().unwrap();
             let name = &names[file_index % names.len()];
             damage_file(&disk, name, &mut model.random);
-            let origin = open_store(&disk.clone_disk(), seed).unwrap().1.origin;
+            let copy = disk.clone_disk();
+            let damaged_logs = read_logs(&copy);
+            let origin = open_store(&copy, seed).unwrap().1.origin;
+            let is_intact = origin == Origin::Existing && read_logs(&copy) == damaged_logs;
             let result = (0..100).try_for_each(|_| store.run_scrub_step());
-            assert_eq!(result.is_ok(), origin == Origin::Existing, "seed {seed}, file {name}");
+            assert_eq!(result.is_ok(), is_intact, "seed {seed}, file {name}");
         }
     }
 }

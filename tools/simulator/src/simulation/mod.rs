@@ -289,7 +289,7 @@ impl Simulation {
             self.nodes[node].has_damaged_data,
             "storage: undamaged node {node} stopped: {reason}"
         );
-        self.open_node(node, OpenMode::Retire);
+        self.open_node(node, reason.get_open_mode().expect("only membership errors end a node"));
     }
 
     fn deliver_arrivals(&mut self) {
