@@ -6,6 +6,9 @@
 //! Otherwise two backups could be mixed. If a node with a stale catalog still admits a call, the
 //! cell refuses its import.
 //!
+//! No import is admitted while the catalog has [`PENDING_CHECK_KEY`], and a failed check cancels the
+//! restore only while it has. Otherwise a delayed request could mistake imports for user cells.
+//!
 //! No cell is resumed before the catalog has an [`ImportRecord`]. From then on the nodes resume
 //! every cell, with or without the client. Otherwise a "start" could run, and its "stop" not.
 
@@ -14,11 +17,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_api::{
-    CellListQuery, MAX_RESTORE_GENERATION, RestoreQuery, RestoreState, RestoredType, StartedBackup,
+    CellListQuery, Finding, MAX_RESTORE_GENERATION, RestoreQuery, RestoreState, RestoredType,
+    Severity, StartedBackup,
 };
 use cellswarm_types::{
     CellError, CellName, CellResult, DeploymentNumber, ErrorCode, ImportSettings, Operation,
-    get_generation,
+    SwarmTime, get_generation,
 };
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
@@ -27,6 +31,8 @@ use tokio::time::{Instant, sleep};
 use crate::{Catalog, CatalogEntries, Control, Deadline};
 
 const RESTORE_KEY: &str = "restore";
+/// Holds a random number from the start of a restore until a later check has found no user cell.
+const PENDING_CHECK_KEY: &str = "restore-pending-check";
 /// Must not start with [`RESTORE_KEY`], because it outlives the keys that do.
 const IMPORT_KEY: &str = "imported-backup";
 const MAX_CONCURRENT_CELLS: usize = 32;
@@ -34,6 +40,8 @@ const RESUME_INTERVAL: Duration = Duration::from_secs(1);
 const RESUME_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time that a live member gets to resume the cells before the next one also starts.
 const RESUME_DELAY_PER_MEMBER: Duration = Duration::from_secs(20);
+/// A repeated `restore` reports a finished one for this long. Later it counts as a new restore.
+const OUTCOME_RETENTION_MS: u64 = 60 * 60 * 1000;
 
 /// Exists from the end of the imports until the client has reported their outcome.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -41,6 +49,15 @@ struct ImportRecord {
     state: RestoreState,
     /// True once no cell is suspended.
     is_resumed: bool,
+    /// When `is_resumed` became true.
+    #[serde(default)]
+    end_time: SwarmTime,
+}
+
+impl ImportRecord {
+    fn is_expired(&self, now: SwarmTime) -> bool {
+        self.is_resumed && now.saturating_sub(self.end_time) > OUTCOME_RETENTION_MS
+    }
 }
 
 fn create_no_restore_error() -> CellError {
@@ -62,8 +79,8 @@ impl CatalogEntries {
 
     /// Returns the state of the restore whose imports have not ended.
     pub(crate) fn require_open_imports(&self) -> Result<RestoreState, CellError> {
-        let state = self.get(RESTORE_KEY).filter(|_| !self.contains(IMPORT_KEY));
-        state.ok_or_else(create_no_restore_error)
+        let is_open = !self.contains(IMPORT_KEY) && !self.contains(PENDING_CHECK_KEY);
+        self.get(RESTORE_KEY).filter(|_| is_open).ok_or_else(create_no_restore_error)
     }
 
     fn find_imported_state(&self, checksum: &str) -> Option<RestoreState> {
@@ -75,12 +92,12 @@ impl CatalogEntries {
         self.get(IMPORT_KEY).filter(|record: &ImportRecord| !record.is_resumed)
     }
 
-    fn end_restore(&mut self, is_resumed: bool) {
+    fn end_restore(&mut self, is_resumed: bool, end_time: SwarmTime) {
         for (key, _) in self.clone().scan_prefix::<serde::de::IgnoredAny>(RESTORE_KEY) {
             self.remove(key);
         }
         if let Some(record) = self.get_suspended_import() {
-            self.insert(IMPORT_KEY, &ImportRecord { is_resumed, ..record });
+            self.insert(IMPORT_KEY, &ImportRecord { is_resumed, end_time, ..record });
         }
     }
 }
@@ -88,6 +105,16 @@ impl CatalogEntries {
 impl Catalog {
     pub fn is_restoring(&self) -> bool {
         self.entries.contains(RESTORE_KEY)
+    }
+
+    pub(crate) fn diagnose_restore(&self) -> Option<Finding> {
+        self.is_restoring().then(|| Finding {
+            severity: Severity::Error,
+            code: "unfinished_restore".into(),
+            message: "A restore is in progress, so every call is refused".into(),
+            remedy: "If it was interrupted, run `cellswarm restore` again with the same file."
+                .into(),
+        })
     }
 
     pub fn check_no_restore(&self) -> Result<(), CellError> {
@@ -139,22 +166,57 @@ impl Control {
             )));
         }
         let catalog = self.refresh_catalog(deadline).await?;
-        let is_new = !catalog.is_restoring()
-            && catalog.entries.find_imported_state(&request.checksum).is_none();
-        if is_new {
-            self.check_no_user_cells(deadline).await?;
+        let mut obsolete_record = None;
+        if !catalog.is_restoring() {
+            let record = catalog.entries.get::<ImportRecord>(IMPORT_KEY);
+            let is_repetition = record.as_ref().is_some_and(|record| {
+                record.state.checksum == request.checksum
+                    && record.state.generation >= request.generation
+                    && !record.is_expired(self.node.read_clock().swarm_time)
+            });
+            match self.check_no_user_cells(deadline).await {
+                Ok(()) => obsolete_record = record,
+                Err(_) if is_repetition => {}
+                Err(error) => return Err(error),
+            }
         }
-        let state =
-            self.update_catalog(deadline, |entries| claim_restore(entries, request)).await?;
-        // A call may have created a cell before its node learned of the restore.
-        if is_new
-            && state.value.outcome.is_none()
-            && let Err(error) = self.check_no_user_cells(deadline).await
-        {
-            self.remove_restore_state(deadline).await?;
-            return Err(error);
+        let claim = |entries: &mut CatalogEntries| {
+            if entries.get(IMPORT_KEY) == obsolete_record {
+                entries.remove(IMPORT_KEY);
+            }
+            Ok((claim_restore(entries, request)?, entries.get(PENDING_CHECK_KEY)))
+        };
+        let (state, check_id) = self.update_catalog(deadline, claim).await?.value;
+        if let Some(check_id) = check_id {
+            self.open_imports(&state, check_id, deadline).await?;
         }
-        Ok(state.value)
+        Ok(state)
+    }
+
+    /// Admits the imports of `state`. Cancels it instead if a call created a cell before its node
+    /// learned of the restore. Of concurrent requests with one `check_id`, the first to commit decides.
+    async fn open_imports(
+        &self,
+        state: &RestoreState,
+        check_id: u64,
+        deadline: Deadline,
+    ) -> Result<(), CellError> {
+        let check_result = self.check_no_user_cells(deadline).await;
+        let record_result = |entries: &mut CatalogEntries| {
+            if entries.get(PENDING_CHECK_KEY) == Some(check_id) {
+                entries.remove(PENDING_CHECK_KEY);
+                if check_result.is_err() {
+                    entries.remove(RESTORE_KEY);
+                }
+            }
+            Ok(entries.require_open_imports().is_ok_and(|open_state| open_state == *state))
+        };
+        if self.update_catalog(deadline, record_result).await?.value {
+            return Ok(());
+        }
+        check_result?;
+        Err(ErrorCode::Unavailable
+            .with_message("a concurrent request has ended the restore; retry"))
     }
 
     /// Imports an exported `value` with its timers and sends suspended. Repeating it has no effect.
@@ -222,10 +284,12 @@ impl Control {
             if entries.find_imported_state(&state.checksum).is_some() {
                 return Ok(());
             }
-            if entries.get(RESTORE_KEY) != Some(RestoreState { outcome: None, ..state.clone() }) {
+            if entries.require_open_imports()? != (RestoreState { outcome: None, ..state.clone() })
+            {
                 return Err(create_no_restore_error());
             }
-            entries.insert(IMPORT_KEY, &ImportRecord { state: state.clone(), is_resumed: false });
+            let record = ImportRecord { state: state.clone(), is_resumed: false, end_time: 0 };
+            entries.insert(IMPORT_KEY, &record);
             Ok(())
         };
         self.update_catalog(deadline, record_outcome).await.map(drop)
@@ -291,7 +355,7 @@ impl Control {
         while has_record(&self.get_catalog().entries) {
             let admit_calls = |entries: &mut CatalogEntries| {
                 if has_record(entries) {
-                    entries.end_restore(failed_cells.is_empty());
+                    entries.end_restore(failed_cells.is_empty(), self.node.read_clock().swarm_time);
                 }
                 Ok(())
             };
@@ -339,7 +403,7 @@ impl Control {
 
     async fn remove_restore_state(&self, deadline: Deadline) -> Result<(), CellError> {
         let remove_state = |entries: &mut CatalogEntries| {
-            entries.end_restore(true);
+            entries.end_restore(true, self.node.read_clock().swarm_time);
             Ok(())
         };
         self.update_catalog(deadline, remove_state).await.map(drop)
@@ -365,6 +429,7 @@ fn claim_restore(
     request: &RestoreState,
 ) -> Result<RestoreState, CellError> {
     let state = entries.find_imported_state(&request.checksum).or_else(|| entries.get(RESTORE_KEY));
+    let state = state.or_else(|| Some(entries.get_suspended_import()?.state));
     let state = state.unwrap_or_else(|| RestoreState { outcome: None, ..request.clone() });
     if state.checksum != request.checksum || state.generation < request.generation {
         return Err(ErrorCode::Conflict.with_message(format!(
@@ -373,9 +438,28 @@ fn claim_restore(
             state.checksum, state.generation
         )));
     }
-    if state.outcome.is_none() {
+    if state.outcome.is_none() && !entries.contains(RESTORE_KEY) {
         entries.remove(IMPORT_KEY);
+        entries.insert(PENDING_CHECK_KEY, &rand::random::<u64>());
         entries.insert(RESTORE_KEY, &state);
     }
     Ok(state)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_outcome_of_a_finished_restore_expires() {
+        let json = r#"{"state":{"checksum":"00","generation":1},"is_resumed":false}"#;
+        let (mut entries, end_time) = (CatalogEntries::default(), 5 * OUTCOME_RETENTION_MS);
+        let record: ImportRecord = serde_json::from_str(json).unwrap();
+        assert!(!record.is_expired(end_time));
+        entries.insert(IMPORT_KEY, &record);
+        entries.end_restore(true, end_time);
+        let record: ImportRecord = entries.get(IMPORT_KEY).unwrap();
+        assert!(!record.is_expired(end_time + OUTCOME_RETENTION_MS));
+        assert!(record.is_expired(end_time + OUTCOME_RETENTION_MS + 1));
+    }
 }

@@ -60,6 +60,7 @@ impl Control {
         status.floating_addresses = self.describe_floating_addresses(&status.nodes);
         status.time = self.get_time_status().await.unwrap_or_default();
         status.findings = diagnosis::diagnose_swarm(&status);
+        status.findings.splice(..0, self.get_catalog().diagnose_restore());
         *cache = Some((
             Instant::now() + Duration::from_millis(status.refresh_interval_ms),
             status.clone(),
