@@ -7,6 +7,7 @@
 //! A restored cell fires no timer and delivers no send before `Operation::Resume`. Otherwise a send
 //! could create a cell that is not restored yet. An incoming send also resumes it, because its
 //! source was resumed after the last import, and its handler may set a timer that must not wait.
+//! Its delays do not elapse until then. Otherwise a "start" and its "stop" could fire together.
 
 use bytes::Bytes;
 use cellswarm_types::codec::encode;
@@ -74,6 +75,7 @@ impl Transaction<'_> {
         self.adapt_imported_senders();
         self.adapt_imported_sends(settings.catalog_revision);
         self.adapt_imported_timers(settings.source_time.max(get_observed_time(&imported)));
+        self.suspend_timers();
         self.set_metadata(MetadataKey::Suspension, u64::from(imported.has_pending_work()));
         self.set_metadata(MetadataKey::ImportGeneration, generation);
         self.raise_generation(generation);
@@ -83,6 +85,7 @@ impl Transaction<'_> {
     pub(super) fn resume_pending_work(&mut self) {
         if is_suspended(self.value) {
             self.set(Section::Metadata, &SUSPENSION_KEY, None);
+            self.resume_timers();
         }
     }
 

@@ -68,6 +68,22 @@ fn restore_cells(source_value: Bytes, sink_value: Bytes) -> String {
     read_text(cluster, SINK)
 }
 
+#[test]
+fn restored_delay_elapses_only_after_the_resumption() {
+    let source = &mut ScriptedCluster::with_active_host();
+    let setting = TimerSetting::new("append", "!".into(), TimerSchedule::Delay { delay_ms: 5000 });
+    let effects = Effects { timers: vec![("start".into(), Some(setting))], ..Effects::default() };
+    source.execute_request(0, create_effects_call(CELL, &effects)).unwrap();
+    let cluster = &mut ScriptedCluster::new();
+    import_cell(cluster, CELL, export_cell(source, CELL)).unwrap();
+    cluster.run_for(20_000);
+    for expected_count in [0, 1] {
+        cluster.execute_request(1, create_request(CELL, Operation::Resume)).unwrap();
+        cluster.run_for(3000);
+        assert_eq!(read_text(cluster, CELL).matches('!').count(), expected_count);
+    }
+}
+
 fn deliver_send(cluster: &mut ScriptedCluster) {
     commit_sends(cluster, &[create_send("append", "x")]);
     cluster.run_for(1000);
