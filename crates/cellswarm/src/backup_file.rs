@@ -14,7 +14,7 @@ use std::io::{BufRead, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use cellswarm_types::{CellName, DeploymentNumber, Version, codec};
 use ring::digest::{self, SHA256, SHA256_OUTPUT_LEN};
@@ -28,6 +28,8 @@ const MAGIC: [u8; 16] = *b"cellswarm-backup";
 const FORMAT_VERSION: u32 = 4;
 const HEADER_BYTES: u64 = (MAGIC.len() + size_of::<u32>()) as u64;
 const MAX_RECORD_BYTES: usize = 16 << 20;
+/// The limit of Linux.
+const MAX_SYMBOLIC_LINK_DEPTH: usize = 40;
 
 /// The first record. A module for each type follows it.
 #[derive(Default, Serialize, Deserialize)]
@@ -76,9 +78,9 @@ pub struct BackupWriter {
 }
 
 impl BackupWriter {
-    /// Starts a temporary file with mode 0600 in the directory of `path`.
+    /// Starts a temporary file with mode 0600 beside `path`, or beside the file that it links to.
     pub fn create(path: &Path) -> Result<Self> {
-        let path = std::path::absolute(path)?;
+        let path = resolve_symbolic_links(path)?;
         ensure!(!path.exists() || path.is_file(), "it exists and is not a regular file");
         let directory = path.parent().context("the path has no parent directory")?;
         let mut writer = Self {
@@ -112,6 +114,20 @@ impl BackupWriter {
         self.checksum.update(bytes);
         Ok(self.file.write_all(bytes)?)
     }
+}
+
+/// Returns the absolute path of the file that `path` refers to, which need not exist.
+fn resolve_symbolic_links(path: &Path) -> Result<PathBuf> {
+    let mut path = std::path::absolute(path)?;
+    for _ in 0..=MAX_SYMBOLIC_LINK_DEPTH {
+        if !path.is_symlink() {
+            return Ok(path);
+        }
+        let target = path.read_link()?;
+        path.pop();
+        path.push(target);
+    }
+    bail!("it has more than {MAX_SYMBOLIC_LINK_DEPTH} levels of symbolic links")
 }
 
 pub struct BackupReader {

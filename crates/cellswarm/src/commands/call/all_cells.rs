@@ -94,7 +94,7 @@ impl BulkCall {
         });
         let calls = stored_groups
             .try_flatten()
-            .map_ok(|(cell, progress)| self.call_cell(&file, cell, progress));
+            .map_ok(|(cell, progress)| self.resume_cell(&file, cell, progress, &sender));
         let progress_bar = create_progress_bar("Calling cells", cell_count as u64);
         let mut outcomes = std::pin::pin!(calls.try_buffer_unordered(MAX_CONCURRENT_CELLS));
         let mut failed_count = 0;
@@ -111,26 +111,52 @@ impl BulkCall {
         file.remove_file()
     }
 
-    /// Returns the cell's line of output, and true if the message has taken effect.
+    /// Returns the cell's line of output, and true if the message has taken effect. If the message of
+    /// an earlier run turns out to have been refused, this sends a new one from `new_sender`.
+    async fn resume_cell(
+        &self,
+        file: &ProgressFile,
+        cell: CellName,
+        progress: Result<Progress, ClientError>,
+        new_sender: &str,
+    ) -> Result<(String, bool)> {
+        let is_earlier_message =
+            matches!(&progress, Ok(Progress::Sent { sender, .. }) if sender != new_sender);
+        let (mut line, mut outcome) = self.call_cell(file, cell.clone(), progress).await?;
+        if is_earlier_message && matches!(outcome, Some(Progress::Refused)) {
+            let (cell, progress) =
+                assign_id(self.client.clone(), cell, outcome, new_sender.to_owned()).await;
+            if let Ok(progress) = &progress {
+                file.append_progress(cell.as_str(), progress)?;
+                file.sync_data()?;
+            }
+            (line, outcome) = self.call_cell(file, cell, progress).await?;
+        }
+        Ok((line, matches!(outcome, Some(Progress::Succeeded(_)))))
+    }
+
+    /// Returns the cell's line of output, and its progress unless the outcome is unknown.
     async fn call_cell(
         &self,
         file: &ProgressFile,
         cell: CellName,
         progress: Result<Progress, ClientError>,
-    ) -> Result<(String, bool)> {
+    ) -> Result<(String, Option<Progress>)> {
         let result = match progress {
             Ok(Progress::Sent { sender, since }) => {
                 let id = ExplicitId { sender, sequence: 1, since: Some(since) };
                 let mut message = Message::with_id(&cell, &self.method, self.payload.clone(), id);
                 self.client.send_message(&mut message).await
             }
-            Ok(Progress::Succeeded(line)) => return Ok((line, true)),
+            Ok(Progress::Succeeded(line)) => {
+                return Ok((line.clone(), Some(Progress::Succeeded(line))));
+            }
             Ok(_) => unreachable!("`assign_id` gives every other cell a message ID"),
             Err(error) => Err(error),
         };
         let (line, progress) = describe_outcome(&cell, result);
         progress.iter().try_for_each(|progress| file.append_progress(cell.as_str(), progress))?;
-        Ok((line, matches!(progress, Some(Progress::Succeeded(_)))))
+        Ok((line, progress))
     }
 }
 
