@@ -1,8 +1,8 @@
-# `reboot --expect-version` cannot tell two builds of one release apart
+# `reboot --expect-version` could not tell two builds of one release apart
 
 ## Status
 
-Open.
+Fixed.
 
 ## Found by
 
@@ -10,20 +10,22 @@ The trial in `journal/operator-trial.md`.
 
 ## Symptom
 
-With another build of the running release, `reboot --expect-version` skips every node and exits with 0.
+With another build of the running release, `reboot --expect-version` skipped every node without a reason, and exited with 0.
 
 ## Cause
 
-A node reports only its release number.
+A node reported only its release number.
 
 ## Fix
 
-None yet. A node could report the SHA-256 of its executable, and the flag could accept `VERSION+HASH`.
+A node also reports the SHA-256 of its executable, which `--expect-sha256` compares. The command names each skipped node
+and the reason. The version and `--expect-version` keep their meaning, because scripts compare them, and because the
+command cannot know which build the operator's program will install.
 
 ## Cost
 
-None.
+A node reads its executable once, at the first request for its activity.
 
 ## Test
 
-`test_known_issue_nodes_of_two_builds_report_different_versions` in `tests/regressions/test_operations.py`.
+`test_reboot_distinguishes_two_builds_of_one_release` in `tests/regressions/test_operations.py`.

@@ -1,19 +1,25 @@
-"""`restore` and `reboot` stay correct when they are interrupted or their nodes fail."""
+"""The operator's commands stay correct when they are interrupted or their nodes fail."""
 
 import contextlib
+import fcntl
+import hashlib
+import http.server
+import json
 import select
+import signal
 import socket
 import socketserver
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
 from dev_cluster import BINARY
-from known_issues import check_known_issue, known_issue
-from support import wait_until
+from fault_swarm import get_node_flag
+from support import pause_nodes, wait_until
 
 FARM_SOURCE = """export const readOnly = ["getCounts"];
 const increment = (cell, key) => cell.state.put(key, (cell.state.get(key) ?? 0) + 1);
@@ -25,12 +31,13 @@ export default {
 };"""
 CELLS = [f"farm/bed-{index}" for index in range(20)]
 MAX_RATE = "--max-rate 9999"
+LONG_TIMEOUT = {"Cell-Timeout-Ms": "20000"}
 
 
 @contextlib.contextmanager
-def spawn_command(swarm, command, *arguments):
+def spawn_command(swarm, command, *arguments, **options):
     flags = ["--url", swarm.nodes[2]["url"], "--token", swarm.token]
-    with subprocess.Popen([BINARY, command, *flags, *arguments]) as process:
+    with subprocess.Popen([BINARY, command, *flags, *arguments], **options) as process:
         try:
             yield process
         finally:
@@ -77,10 +84,16 @@ def run_truncating_proxy(swarm, pattern):
                         if not is_truncated.is_set():
                             peers[source].sendall(data)
 
-    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
+    with run_server(Handler) as url:
+        yield url, is_truncated.is_set
+
+
+@contextlib.contextmanager
+def run_server(handler_class):
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), handler_class) as server:
         threading.Thread(target=server.serve_forever).start()
         try:
-            yield f"http://127.0.0.1:{server.server_address[1]}", is_truncated.is_set
+            yield f"http://127.0.0.1:{server.server_address[1]}"
         finally:
             server.shutdown()
 
@@ -191,16 +204,157 @@ def test_errors_shows_the_reason_in_a_message_of_several_lines(start_swarm):
     wait_until(lambda: b"too_big" in subprocess.check_output(command))
 
 
-@known_issue("`reboot --expect-version` cannot tell two builds of one release apart")
-def test_known_issue_nodes_of_two_builds_report_different_versions(start_swarm, tmp_path):
+def test_reboot_distinguishes_two_builds_of_one_release(start_swarm, tmp_path):
     swarm, other_binary = start_swarm(), tmp_path / "cellswarm"
-    other_binary.write_bytes(Path(BINARY).read_bytes() + b"another build")
+    content = Path(BINARY).read_bytes() + b"another build"
+    other_binary.write_bytes(content)
     other_binary.chmod(0o700)
-    first, second = swarm.nodes[:2]
-    swarm.kill_nodes([first])
-    first["command"][0] = str(other_binary)
-    swarm.restart_nodes([first])
-    wait_until(lambda: get_activity(swarm, first).get("boot_count") == 2)
-    wait_until(lambda: get_activity(swarm, second))
-    versions = [get_activity(swarm, node)["software_version"] for node in (first, second)]
-    check_known_issue(versions[0] != versions[1], f"both builds report {versions[0]}")
+    node, marker = swarm.nodes[0], tmp_path / "command-has-run"
+    flags = ["--nodes", node["name"], "--expect-sha256", hashlib.sha256(content).hexdigest()]
+    for binary, expected_status in [(BINARY, 1), (other_binary, 0)]:
+        with spawn_command(swarm, "reboot", *flags, "--", "touch", marker) as process:
+            wait_until(marker.exists)
+            marker.unlink()
+            swarm.kill_nodes([node])
+            node["command"][0] = str(binary)
+            swarm.restart_nodes([node])
+            assert process.wait(120) == expected_status
+    other_binary.unlink()
+
+    version = get_activity(swarm, node)["software_version"]
+    for selection in [flags, ["--expect-version", version]]:
+        arguments = [*selection, "--", "false"]
+        with spawn_command(swarm, "reboot", *arguments, stderr=subprocess.PIPE) as process:
+            assert f"Skipping {node['name']}, which runs" in process.communicate()[1].decode()
+            assert process.returncode == 0
+
+
+def test_delayed_first_request_does_not_end_the_restore_of_its_retry(start_swarm, backup_path):
+    swarm = start_swarm()
+    state = json.dumps({"checksum": backup_path.read_bytes()[-32:].hex(), "generation": 1})
+    request = ("PUT", "/v1/restore", state, {"Cell-Timeout-Ms": "60000"}, swarm.nodes[0])
+
+    def is_restoring():
+        _, body = swarm.send_request("POST", "/v1/cells/recorder/absent/list")
+        return "a restore is in progress" in str(body)
+
+    with ThreadPoolExecutor() as executor, contextlib.ExitStack() as faults:
+        # The request waits for the paused member between its commit and its check for user cells.
+        with pause_nodes(swarm.nodes[1:2]):
+            executor.submit(swarm.send_request, *request)
+            wait_until(is_restoring)
+            faults.enter_context(pause_nodes(swarm.nodes[:1]))
+        interrupt_restore(swarm, backup_path, "/v1/time/zone")
+    assert is_restoring()
+    swarm.run_command(f"restore {MAX_RATE}", backup_path)
+    wait_for_timers(swarm, CELLS)
+
+
+def test_unreported_outcome_does_not_skip_a_restore_into_an_empty_swarm(start_swarm, tmp_path):
+    swarm, path = start_swarm(), tmp_path / "settings.backup"
+    swarm.run_command("time zone Asia/Tokyo")
+    swarm.run_command(f"backup {MAX_RATE}", path)
+    interrupt_restore(swarm, path, "DELETE /v1/restore/outcome")
+    swarm.run_command("time zone Europe/Amsterdam")
+    swarm.run_command(f"restore {MAX_RATE}", path)
+    assert swarm.run_command("time")["zone"] == "Asia/Tokyo"
+
+
+def test_doctor_reports_an_interrupted_restore(start_swarm, backup_path):
+    swarm = start_swarm()
+    interrupt_restore(swarm, backup_path, "/v1/routes/")
+    with spawn_command(swarm, "doctor", stdout=subprocess.PIPE) as process:
+        assert b"[unfinished_restore]" in process.communicate()[0]
+        assert process.returncode == 1
+
+
+def test_backup_writes_to_the_target_of_a_symbolic_link(start_swarm, tmp_path):
+    swarm, link, target = start_swarm(), tmp_path / "latest", tmp_path / "disk/site.backup"
+    link.symlink_to("disk/site.backup")
+    with pytest.raises(RuntimeError, match="No such file"):
+        swarm.run_command(f"backup {MAX_RATE}", link)
+    target.parent.mkdir()
+    for _ in range(2):
+        swarm.run_command(f"backup {MAX_RATE}", link)
+        assert link.is_symlink() and target.read_bytes().startswith(b"cellswarm-backup")
+        target.write_text("an earlier backup")
+
+
+def test_nodes_agree_on_tokens_after_revocations_time_out(start_swarm):
+    swarm = start_swarm()
+    names = [f"device-{index}" for index in range(60)]
+    tokens = swarm.run_command("token create --scope read", *names)["tokens"]
+    # A later change of a shard would complete an earlier one.
+    tokens = list({int(token["id"][:2], 16) % 64: token for token in tokens}.values())
+    # This keeps the timeouts below the duration of a request, so that some end between its commits.
+    timeout_ms = 1
+    for token in tokens:
+        headers = {"Cell-Timeout-Ms": str(int(timeout_ms))}
+        status, _ = swarm.send_request("DELETE", f"/v1/tokens/{token['id']}", headers=headers)
+        timeout_ms = 1 if status == 200 else timeout_ms * 1.5
+
+    def list_token_ids(node):
+        listed = swarm.select_node(node).read_json("/v1/tokens")["tokens"]
+        return frozenset(token["id"] for token in listed)
+
+    wait_until(lambda: len(set(map(list_token_ids, swarm.nodes))) == 1)
+    for token in tokens:
+        assert swarm.send_request("DELETE", f"/v1/tokens/{token['id']}")[0] in (200, 404)
+        headers = {"Authorization": f"Bearer {token['token']}"}
+        for node in swarm.nodes:
+            assert swarm.send_request("GET", "/v1/types", headers=headers, node=node)[0] == 401
+
+
+def test_retried_token_creation_stores_one_token(start_swarm):
+    swarm, errors = start_swarm(), [(503, {"error": "unavailable", "message": "timed out"})]
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            request = self.rfile.read(int(self.headers["Content-Length"]))
+            response = swarm.send_request("POST", self.path, request)
+            status, body = errors.pop() if errors else response
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+    with run_server(Handler) as url:
+        created = swarm.select_node({"url": url}).run_command("token create sensor --scope call")
+    listed = swarm.run_command("token list")["tokens"]
+    assert not errors
+    assert [token["id"] for token in listed if "sensor" in str(token)] == [created["id"]]
+
+
+def test_first_resumption_retries_a_stored_refusal(start_swarm, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    swarm = start_swarm()
+    source = """export default {
+      echo: (cell, payload) => payload,
+      confirm() { throw Error("broken"); },
+      dose(cell) {
+        for (let index = 0; index < 200; index++)
+          cell.send("doser/peer", "echo", "x".repeat(300), { onReply: "confirm" });
+      },
+    };"""
+    swarm.deploy_source("doser", source)
+    while swarm.send_request("POST", "/v1/cells/doser/a/dose")[0] == 200:
+        wait_until(lambda: not swarm.read_json("/v1/cells/doser/a")["outbox_count"])
+    with spawn_command(swarm, "call", "--all", "doser/a*", "dose", stdout=subprocess.PIPE) as call:
+        assert b"outbox_full" in call.communicate()[0]
+    swarm.deploy_source("doser", source.replace("throw", "void"))
+    wait_until(lambda: not swarm.read_json("/v1/cells/doser/a")["timers"])
+    assert not swarm.run_command("call --all doser/a* dose --resume")["is_duplicate"]
+
+
+def test_node_loads_new_code_while_its_module_file_hangs(start_swarm):
+    swarm = start_swarm()
+    node, source = swarm.nodes[0], FARM_SOURCE.encode()
+    name = f"module-{hashlib.sha256(source).hexdigest()}.dat"
+    path = Path(get_node_flag(node, "--data-dir"), name)
+    # A lease blocks every other process that opens the file, for up to 45 s.
+    with path.open("w") as file:
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        assert swarm.send_request("PUT", "/v1/types/farm", source, LONG_TIMEOUT)[0] == 200
+        call = ("POST", "/v1/cells/farm/absent/getCounts", None, LONG_TIMEOUT, node)
+        assert swarm.send_request(*call) == (200, [0, 0])
+        assert fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "the node did not open it"

@@ -13,6 +13,10 @@ pub struct MemberActivity {
     /// Rises with each start on the same data directory.
     pub boot_count: u64,
     pub software_version: String,
+    /// The SHA-256 of the running executable in hexadecimal. Null until the node has computed it,
+    /// which the first request starts.
+    #[serde(default)]
+    pub executable_hash: Option<String>,
     pub replica_count: u64,
     pub hosted_cell_count: u64,
 }

@@ -13,6 +13,7 @@ mod deadline;
 mod deleted_cells;
 mod deployments;
 mod digest;
+mod executable_hash;
 mod init;
 mod key_file;
 mod key_ring;
@@ -48,6 +49,7 @@ pub use memory_budget::{ClientMemory, MemoryBudget, Reservation};
 pub use message_id::build_message_id;
 use peer_service::PeerService;
 pub use peer_service::ServiceId;
+pub use tokens::generate_token;
 
 pub struct Control {
     node: NodeHandle,
@@ -88,6 +90,7 @@ impl Control {
         control.register_service(Self::handle_deletion_survey);
         control.register_service(Self::handle_failure_query);
         control.start_recovery_services();
+        tokio::spawn(control.clone().finish_abandoned_restores());
         tokio::spawn(control.clone().maintain_key_file());
         control
     }

@@ -8,6 +8,7 @@ use cellswarm_membership::{Liveness, Member, Mode, PlacementMember, normalize_la
 use cellswarm_types::{CellError, ErrorCode, Priority, ReplicaId};
 use serde::{Deserialize, Serialize};
 
+use crate::executable_hash::get_executable_hash;
 use crate::{Control, Deadline, PeerService, ServiceId};
 
 pub fn describe_member(member: &Member) -> MemberInfo {
@@ -189,6 +190,7 @@ impl Control {
             replica_id: profile.replica.to_string(),
             boot_count: incarnation.boot_count,
             software_version: profile.software_version,
+            executable_hash: get_executable_hash(),
             replica_count: statistics.replica_count + statistics.dormant_replica_count,
             hosted_cell_count: statistics.hosted_cell_count,
         })

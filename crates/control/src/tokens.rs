@@ -46,6 +46,14 @@ fn get_token_id(hash: &str) -> String {
     hash.chars().take(TOKEN_ID_LENGTH).collect()
 }
 
+/// Returns a new secret for `grant`, and the form in which the swarm stores it.
+pub fn generate_token(grant: TokenGrant) -> (CreatedToken, StoredToken) {
+    // 52 characters fit the MQTT password field of small devices.
+    let token = format!("csw_{}", hex::encode(rand::random::<[u8; 24]>()));
+    let hash = hex::encode(compute_digest(token.as_bytes()));
+    (CreatedToken { id: get_token_id(&hash), token }, StoredToken { hash, grant })
+}
+
 fn validate_grant(grant: &TokenGrant) -> Result<(), CellError> {
     let TokenGrant { name, scopes, types, cells, methods, .. } = grant;
     validate_identifier("token name", name)?;
@@ -119,27 +127,19 @@ impl Control {
                 grants.len()
             )));
         }
-        let generate_token = |grant| {
-            // 52 characters fit the MQTT password field of small devices.
-            let token = format!("csw_{}", hex::encode(rand::random::<[u8; 24]>()));
-            let hash = compute_digest(token.as_bytes());
-            (CreatedToken { id: get_token_id(&hex::encode(hash)), token }, (hash, grant))
-        };
-        let (created, hashed): (Vec<_>, Vec<_>) = grants.iter().map(generate_token).unzip();
-        self.store_tokens(hashed, deadline).await?;
-        for (CreatedToken { id, .. }, grant) in created.iter().zip(grants) {
-            tracing::info!(id, name = grant.name, scopes = ?grant.scopes, "created a token");
-        }
+        let (created, stored): (Vec<_>, Vec<_>) =
+            grants.iter().cloned().map(generate_token).unzip();
+        self.import_tokens(&stored, deadline).await?;
         Ok(created)
     }
 
-    /// Adds tokens from [`Self::export_tokens`] to the existing ones. Repeating it has no effect.
+    /// Adds `tokens` to the existing ones. Repeating it has no effect.
     pub async fn import_tokens(
         &self,
         tokens: &[StoredToken],
         deadline: Deadline,
     ) -> Result<(), CellError> {
-        let mut hashed = Vec::with_capacity(tokens.len());
+        let mut tokens_by_shard = BTreeMap::<_, Vec<_>>::new();
         for StoredToken { hash, grant } in tokens {
             let hash = Digest::from_hex(hash).map_err(|_| {
                 ErrorCode::InvalidRequest.with_message(format!(
@@ -147,20 +147,6 @@ impl Control {
                     grant.name
                 ))
             })?;
-            hashed.push((hash, grant));
-        }
-        self.store_tokens(hashed, deadline).await?;
-        tracing::info!(count = tokens.len(), "imported tokens");
-        Ok(())
-    }
-
-    async fn store_tokens(
-        &self,
-        tokens: Vec<(Digest, &TokenGrant)>,
-        deadline: Deadline,
-    ) -> Result<(), CellError> {
-        let mut tokens_by_shard = BTreeMap::<_, Vec<_>>::new();
-        for (hash, grant) in tokens {
             validate_grant(grant)?;
             let key = format_token_key(&hash);
             let is_admin = grant.scopes.contains(&Scope::Admin);
@@ -174,7 +160,12 @@ impl Control {
             Ok(())
         };
         let shards: Vec<_> = tokens_by_shard.keys().copied().collect();
-        self.update_shards(&shards, deadline, insert_grants).await.map(drop)
+        self.update_shards(&shards, deadline, insert_grants).await?;
+        for StoredToken { hash, grant } in tokens {
+            let id = get_token_id(hash);
+            tracing::info!(id, name = grant.name, scopes = ?grant.scopes, "created a token");
+        }
+        Ok(())
     }
 
     /// Returns one page of the tokens with their hashes. The first `page` is 0.
@@ -184,10 +175,11 @@ impl Control {
         deadline: Deadline,
     ) -> Result<StoredTokenPage, CellError> {
         self.refresh_catalog(deadline).await?;
-        let (mut tokens, mut byte_count) = (Vec::new(), 0);
+        let (mut tokens, mut byte_count, mut next_page) = (Vec::new(), 0, None);
         for (index, shard) in Shard::list_all().enumerate().skip(page.into()) {
             if byte_count >= MIN_FULL_PAGE_BYTES {
-                return Ok(StoredTokenPage { tokens, next_page: Some(index as u8) });
+                next_page = Some(index as u8);
+                break;
             }
             let catalog = self.fetch_listed_shard(shard, deadline).await?;
             let entries = catalog.get_shard(shard);
@@ -197,7 +189,9 @@ impl Control {
                 grant,
             }));
         }
-        Ok(StoredTokenPage { tokens, next_page: None })
+        // The page must not omit a token that the other nodes still accept.
+        self.complete_unlisted_changes(deadline).await?;
+        Ok(StoredTokenPage { tokens, next_page })
     }
 
     /// Returns one page of the tokens, in order of name. The first `page` is 0.
@@ -232,9 +226,26 @@ impl Control {
             entries.remove(&key);
             Ok(Some(grant))
         };
+        // An interrupted revocation may have removed the token from its cell, but from no copy.
+        let shard = get_token_shard(&key_prefix);
+        let cached_grant = self
+            .get_catalog()
+            .get_shard(shard)
+            .scan_prefix(&key_prefix)
+            .next()
+            .map(|(_, grant)| grant);
         let Committed { value: grants, unconfirmed_members } =
-            self.update_shards(&[get_token_shard(&key_prefix)], deadline, remove_token).await?;
-        let grant = grants.into_iter().flatten().next().ok_or_else(create_unknown_error)?;
+            self.update_shards(&[shard], deadline, remove_token).await?;
+        let Some(grant) = grants.into_iter().flatten().next().or(cached_grant) else {
+            let mut error = create_unknown_error();
+            if !unconfirmed_members.is_empty() {
+                error.message += &format!(
+                    "; these nodes may accept a revoked token until they reach the swarm again: {}",
+                    unconfirmed_members.join(", ")
+                );
+            }
+            return Err(error);
+        };
         tracing::info!(id, name = grant.name, "revoked a token");
         Ok(Committed { value: TokenInfo { id: id.to_owned(), grant }, unconfirmed_members })
     }

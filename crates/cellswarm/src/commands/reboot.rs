@@ -10,9 +10,10 @@ use std::net::SocketAddr;
 use std::process::Stdio;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cellswarm_api::{MemberActivity, MemberInfo, MemberMode};
 use futures_util::future::{join_all, try_join_all};
+use hex::FromHex;
 use serde::Serialize;
 use tokio::process::Command;
 use tokio::time::{Instant, timeout};
@@ -24,6 +25,7 @@ use crate::output::OutputArguments;
 const SPLIT_DELAY: Duration = Duration::from_secs(3);
 /// The longest time between the check of a batch's majorities and its commands.
 const MAX_CHECK_AGE: Duration = Duration::from_secs(3);
+const VERSIONS_WITHOUT_HASH: [&str; 4] = ["0.1.", "0.2.", "0.3.", "0.4."];
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -37,6 +39,10 @@ pub struct Arguments {
     /// Skip nodes that run this release, and stop if a node returns with another
     #[arg(long, value_name = "VERSION")]
     expect_version: Option<String>,
+    /// Like --expect-version, for one build: the SHA-256 of its executable. Separate those for
+    /// several CPU architectures by commas
+    #[arg(long, value_name = "HASH", value_delimiter = ',', value_parser = parse_hash)]
+    expect_sha256: Vec<String>,
     #[command(flatten)]
     maintenance: MaintenanceArguments,
     #[command(flatten)]
@@ -92,6 +98,11 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     })
 }
 
+fn parse_hash(text: &str) -> Result<String> {
+    let hash = <[u8; 32]>::from_hex(text).context("a SHA-256 has 64 hexadecimal digits")?;
+    Ok(hex::encode(hash))
+}
+
 fn has_restarted(previous: &MemberActivity, current: &MemberActivity) -> bool {
     current.boot_count > previous.boot_count || current.replica_id != previous.replica_id
 }
@@ -99,7 +110,7 @@ fn has_restarted(previous: &MemberActivity, current: &MemberActivity) -> bool {
 impl Reboot {
     /// Returns the members to restart, in order of power domain and rack.
     async fn select_members(&self, report: &mut Report) -> Result<Vec<MemberInfo>> {
-        let Arguments { nodes, expect_version, .. } = &self.arguments;
+        let Arguments { nodes, expect_version, expect_sha256, .. } = &self.arguments;
         let mut members = self.swarm.client.list_members().await?.members;
         nodes.iter().try_for_each(|name| find_member(&members, name).map(drop))?;
         members.retain(|member| nodes.is_empty() || nodes.contains(&member.name));
@@ -108,9 +119,16 @@ impl Reboot {
             if !matches!(status.as_str(), "alive" | "draining") {
                 eprintln!("Skipping {name}, which is {status}");
                 report.skipped.push(name.clone());
-            } else if let Some(version) = expect_version
-                && self.swarm.get_activity(name).await?.software_version == *version
+            } else if (expect_version.is_some() || !expect_sha256.is_empty())
+                && self.find_build_mismatch(name).await?.is_none()
             {
+                match expect_version {
+                    Some(version) if expect_sha256.is_empty() => eprintln!(
+                        "Skipping {name}, which runs version {version}; use --expect-sha256 to \
+                         install another build of that version"
+                    ),
+                    _ => eprintln!("Skipping {name}, which runs the expected executable"),
+                }
                 report.skipped.push(name.clone());
             }
         }
@@ -184,15 +202,39 @@ impl Reboot {
         let check_restart = async || {
             let activity = self.swarm.get_activity(name).await?;
             ensure!(has_restarted(previous, &activity), "{name} has not restarted");
-            Ok(activity.software_version)
+            Ok(())
         };
-        let version = self.swarm.wait_until(check_restart).await?;
-        let expected_version = self.arguments.expect_version.as_ref().unwrap_or(&version);
-        ensure!(
-            version == *expected_version,
-            "{name} runs version {version}, not {expected_version}"
-        );
-        Ok(())
+        self.swarm.wait_until(check_restart).await?;
+        match self.find_build_mismatch(name).await? {
+            Some(mismatch) => bail!("{name} runs {mismatch}"),
+            None => Ok(()),
+        }
+    }
+
+    /// Describes what node `name` runs, unless that satisfies --expect-version and --expect-sha256.
+    async fn find_build_mismatch(&self, name: &str) -> Result<Option<String>> {
+        let Arguments { expect_version, expect_sha256, .. } = &self.arguments;
+        let compare_build = async || {
+            let MemberActivity { software_version, executable_hash, .. } =
+                self.swarm.get_activity(name).await?;
+            if let Some(expected) = expect_version
+                && software_version != *expected
+            {
+                return Ok(Some(format!("version {software_version}, not {expected}")));
+            }
+            if expect_sha256.is_empty() {
+                return Ok(None);
+            }
+            if VERSIONS_WITHOUT_HASH.iter().any(|prefix| software_version.starts_with(prefix)) {
+                return Ok(Some(format!("version {software_version}, which reports no SHA-256")));
+            }
+            let hash = executable_hash.with_context(|| {
+                format!("{name} has not reported the SHA-256 of its executable")
+            })?;
+            Ok((!expect_sha256.contains(&hash))
+                .then(|| format!("an executable with the unexpected SHA-256 {hash}")))
+        };
+        self.swarm.wait_until(compare_build).await
     }
 
     async fn run_command(&self, MemberInfo { name, address, .. }: &MemberInfo) -> Result<()> {

@@ -6,9 +6,10 @@ use anyhow::Result;
 use cellswarm_api::paths::{self, format_path};
 use cellswarm_api::{
     CreatedTokenList, DEFAULT_MAX_REQUEST_RATE, MAX_TOKEN_BATCH_BYTES, MAX_TOKEN_BATCH_LENGTH,
-    RevokedToken, Scope, TokenBatch, TokenGrant, TokenInfo, TokenList,
+    RevokedToken, Scope, StoredTokenPage, TokenGrant, TokenInfo, TokenList,
 };
 use cellswarm_client::{Client, Method};
+use cellswarm_control::generate_token;
 
 use crate::connection::ConnectionArguments;
 use crate::output::{OutputArguments, format_table};
@@ -107,21 +108,21 @@ pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<
     }
 }
 
+/// Generates the secrets here and sends only their hashes, so that a retry creates no second token.
 async fn create_tokens(client: &Client, arguments: &CreateArguments) -> Result<CreatedTokenList> {
-    let (mut grants, mut max_grant_bytes) = (Vec::new(), 0);
+    let (mut created, mut stored_tokens, mut max_token_bytes) =
+        (CreatedTokenList::default(), Vec::new(), 0);
     for name in &arguments.names {
-        let grant = arguments.build_grant(name)?;
-        max_grant_bytes = max_grant_bytes.max(serde_json::to_vec(&grant)?.len());
-        grants.push(grant);
+        let (token, stored_token) = generate_token(arguments.build_grant(name)?);
+        max_token_bytes = max_token_bytes.max(serde_json::to_vec(&stored_token)?.len());
+        created.tokens.push(token);
+        stored_tokens.push(stored_token);
     }
     // The margin covers the separators and the enclosing object.
-    let batch_length = MAX_TOKEN_BATCH_BYTES / (max_grant_bytes + 16);
-    let mut created = CreatedTokenList::default();
-    for grants in grants.chunks(batch_length.clamp(1, MAX_TOKEN_BATCH_LENGTH)) {
-        let batch = TokenBatch { grants: grants.to_vec() };
-        let list: CreatedTokenList =
-            client.send_json(Method::POST, paths::TOKEN_BATCH, &batch).await?;
-        created.tokens.extend(list.tokens);
+    let batch_length = MAX_TOKEN_BATCH_BYTES / (max_token_bytes + 32);
+    for tokens in stored_tokens.chunks(batch_length.clamp(1, MAX_TOKEN_BATCH_LENGTH)) {
+        let page = StoredTokenPage { tokens: tokens.to_vec(), next_page: None };
+        client.send_json::<()>(Method::POST, paths::TOKEN_BACKUP, &page).await?;
     }
     Ok(created)
 }

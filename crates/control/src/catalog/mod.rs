@@ -10,6 +10,9 @@
 //! A node's copy of a shard is a committed state of its cell, whose revision never decreases. That
 //! is why any peer's copy may be adopted. A copy can be stale, so absence from it proves nothing
 //! until `refresh_catalog` has succeeded.
+//!
+//! A change of a token shard takes effect when the main shard lists its revision. A node whose copy
+//! is ahead of that completes the change. Otherwise only that node would refuse a revoked token.
 
 mod cache;
 mod cell;
@@ -35,6 +38,7 @@ impl Control {
         tokio::spawn(self.clone().serve_refresh_requests());
         tokio::spawn(self.clone().follow_gossiped_revision());
         tokio::spawn(self.clone().follow_listed_revisions());
+        tokio::spawn(self.clone().follow_unlisted_revisions());
         tokio::spawn(self.clone().persist_catalog_changes());
     }
 }

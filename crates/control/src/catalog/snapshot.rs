@@ -109,6 +109,13 @@ impl Catalog {
         self.entries.get(&shard.format_revision_key()).unwrap_or(0)
     }
 
+    /// Returns the token shards whose copy is newer than the main shard lists them.
+    pub(super) fn find_unlisted_shards(&self) -> Vec<Shard> {
+        let is_ahead =
+            |&shard: &Shard| self.get_shard(shard).get_revision() > self.get_listed_revision(shard);
+        Shard::list_all().filter(is_ahead).collect()
+    }
+
     pub(super) fn set_shard(&mut self, shard: Shard, entries: CatalogEntries) {
         if let Shard::Tokens(index) = shard {
             self.token_shards.insert(index, entries);

@@ -20,6 +20,9 @@ const DOWN_MEMBER_TIMEOUT: Duration = Duration::from_millis(250);
 /// Members fetch larger changes of token shards from each other, so one link does not carry all.
 const MAX_ANNOUNCED_TOKEN_WRITES: usize = 8;
 const MAX_CONCURRENT_SHARD_COMMITS: usize = 8;
+/// Lets the request that changed a token shard, or another node, list the revision first.
+const MIN_COMPLETION_DELAY: Duration = Duration::from_millis(500);
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Committed<T> {
     pub value: T,
@@ -59,7 +62,7 @@ impl Control {
     }
 
     /// Applies `edit` to each token shard of `shards`, and then to the main shard. Each shard
-    /// changes atomically, but after an error some may have changed and others not.
+    /// changes atomically. After an error, a token shard's edit may take effect with its next one.
     pub(crate) async fn update_shards<T>(
         &self,
         shards: &[Shard],
@@ -88,6 +91,7 @@ impl Control {
             edit(Shard::Main, entries)
         };
         let (value, main_change) = self.commit_edit(Shard::Main, deadline, edit_main_shard).await?;
+        changes.iter().for_each(|change| self.apply_shard_change(change));
         let write_count: usize = changes.iter().map(|change| change.writes.len()).sum();
         if write_count > MAX_ANNOUNCED_TOKEN_WRITES {
             changes.clear();
@@ -96,6 +100,41 @@ impl Control {
         changes.push(main_change);
         let unconfirmed_members = self.announce_change(&CatalogChange(changes), deadline).await?;
         Ok(Committed { value: values, unconfirmed_members })
+    }
+
+    /// Makes every member adopt the token shards that this node has fetched ahead of the main shard.
+    pub(crate) async fn complete_unlisted_changes(
+        &self,
+        deadline: Deadline,
+    ) -> Result<(), CellError> {
+        if self.get_catalog().find_unlisted_shards().is_empty() {
+            return Ok(());
+        }
+        let shards = self.refresh_catalog(deadline).await?.find_unlisted_shards();
+        if !shards.is_empty() {
+            self.update_shards(&shards, deadline, |_, _| Ok(())).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn follow_unlisted_revisions(self: Arc<Self>) {
+        let mut catalog = self.watch_catalog();
+        while catalog.wait_for(|next| !next.find_unlisted_shards().is_empty()).await.is_ok() {
+            tokio::time::sleep(MIN_COMPLETION_DELAY.mul_f64(rand::random_range(1.0..4.0))).await;
+            let deadline = Deadline::after(COMPLETION_TIMEOUT);
+            if let Err(error) = self.complete_unlisted_changes(deadline).await {
+                tracing::debug!(%error, "cannot list the revision of a token shard yet");
+            }
+        }
+    }
+
+    /// Has no effect unless this node's copy has the base revision of the committed `change`.
+    fn apply_shard_change(&self, change: &ShardChange) {
+        let mut entries = self.get_catalog().get_shard(change.shard).clone();
+        if entries.get_revision() == change.base_revision {
+            entries.apply_writes(change.writes.clone());
+            self.adopt_shard(change.shard, entries);
+        }
     }
 
     async fn commit_edit<T>(
@@ -137,7 +176,9 @@ impl Control {
             let writes = edited.list_writes_since(base);
             let change =
                 ShardChange { shard, base_revision, revision: edited.get_revision(), writes };
-            self.adopt_shard(shard, edited);
+            if shard == Shard::Main {
+                self.adopt_shard(shard, edited);
+            }
             return Ok((value, change));
         }
     }
@@ -168,14 +209,13 @@ impl Control {
         _caller: ReplicaId,
         change: CatalogChange,
     ) -> Result<(), CellError> {
-        for ShardChange { shard, base_revision, revision, writes } in change.0 {
-            let mut entries = self.get_catalog().get_shard(shard).clone();
-            if entries.get_revision() == base_revision {
-                entries.apply_writes(writes);
-                self.adopt_shard(shard, entries);
-            }
-            self.fetch_shard(shard, revision).await?;
-            self.persist_shard(shard).await?;
+        for change in &change.0 {
+            self.apply_shard_change(change);
+            self.fetch_shard(change.shard, change.revision).await?;
+        }
+        // A stalled disk must not delay the adoption of any shard.
+        for change in &change.0 {
+            self.persist_shard(change.shard).await?;
         }
         Ok(())
     }

@@ -81,6 +81,5 @@ impl Control {
             control.schedule_installation(type_name, min_deployment, true);
         });
         tokio::spawn(self.clone().follow_deployments());
-        tokio::spawn(self.clone().finish_abandoned_restores());
     }
 }
