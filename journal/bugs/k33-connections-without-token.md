@@ -2,7 +2,8 @@
 
 ## Status
 
-Open.
+Fixed for connections that stay open. A continuous flood of connections or TLS handshakes still competes with other
+clients.
 
 ## Found by
 
@@ -10,22 +11,26 @@ A review of the documents.
 
 ## Symptom
 
-About 1,200 idle HTTP connections make a node refuse clients that have a token. Two tokens can also fill a shared
-budget.
+About 1,200 idle HTTP connections made a node refuse clients that have a token.
 
 ## Cause
 
-`accept_connections` takes a connection's permit before its authentication.
+`accept_connections` took a connection's slot and memory before its authentication, and never took them back.
 
 ## Fix
 
-Not attempted. A full node could close its oldest unauthenticated connection for a new one. That needs a signal from
-the HTTP and MQTT authentication, and must spare the devices that wait for a TLS handshake after a blackout.
+A node lists the connections that have presented no valid token. When a new connection lacks a slot or memory, it
+waits until the oldest listed one is 1 s old, and closes it. If the 64 slots for refusals are also in use, it does
+not wait.
+
+Two exceptions keep devices from closing each other after a blackout: 16 listed connections always stay, and none is
+closed while TLS handshakes wait for the node's CPU.
 
 ## Cost
 
-None.
+On a full node, a client that takes over 1 s to present its token can be closed. So can an idle connection to
+`/metrics`.
 
 ## Test
 
-`test_known_issue_a_token_holder_connects_beside_idle_connections` in `tests/regressions/test_client_limits.py`.
+`tests/regressions/test_unauthenticated_connections.py`.

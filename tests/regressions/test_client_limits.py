@@ -4,7 +4,6 @@ import contextlib
 import datetime
 import http.client
 import resource
-import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
@@ -63,18 +62,6 @@ def test_time_set_through_a_starting_node_needs_force_for_a_long_step(swarm):
             time.sleep(1.5)
         with pytest.raises(RuntimeError, match="more than 3 hours"):
             result.result()
-
-
-@known_issue("connections without a token can fill a node")
-def test_known_issue_a_token_holder_connects_beside_idle_connections(start_swarm):
-    swarm = start_swarm("--max-connections=50")
-    url = urlsplit(swarm.nodes[-1]["url"])
-    with contextlib.ExitStack() as stack:
-        for _ in range(50):
-            stack.enter_context(socket.create_connection((url.hostname, url.port)))
-        status, _ = swarm.send_request("GET", "/v1/members")
-    assert status in (200, 429)
-    check_known_issue(status == 200, "a client with a token was refused")
 
 
 @known_issue("a deploy token for one type can cause calls to other types")

@@ -112,7 +112,7 @@ pub async fn accept_client(
         return refuse_client(&server, packets, &connect.client_id, error).await;
     }
     let Admission { session, record, termination, is_session_present, provisional_filters } =
-        match admit_client(&server, &connect, arrival, refusal).await {
+        match admit_client(&server, &mut packets, &connect, arrival, refusal).await {
             Ok(admission) => admission,
             Err(error) => return refuse_client(&server, packets, &connect.client_id, error).await,
         };
@@ -180,6 +180,7 @@ fn validate_connect(connect: &Connect, refusal: Option<Refusal>) -> Result<(), C
 
 async fn admit_client(
     server: &Arc<MqttServer>,
+    packets: &mut PacketStream,
     connect: &Connect,
     arrival: Arrival,
     refusal: Option<Refusal>,
@@ -188,6 +189,7 @@ async fn admit_client(
     let token = String::from_utf8_lossy(connect.password.as_deref().unwrap_or_default());
     let credential =
         server.control.authenticate(&token, Deadline::after(OPERATION_TIMEOUT)).await?;
+    packets.record_authentication();
     server.control.wait_for_clocks().await;
     let client_id = match &*connect.client_id {
         "" => &format!("auto-{:016x}", rand::random::<u64>()),

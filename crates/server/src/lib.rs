@@ -16,6 +16,7 @@ mod settings;
 mod state;
 mod systemd;
 mod tls;
+mod unauthenticated;
 
 pub use cellswarm_node::NodeError;
 pub use lifecycle::run_node;

@@ -6,7 +6,7 @@
 //!
 //! Clients cannot exhaust the file descriptors of the process, which storage needs too. A
 //! connection's buffers are charged before its first byte is read, so clients cannot exhaust the
-//! memory either.
+//! memory either. A full node closes connections that have presented no token, to admit new ones.
 
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
@@ -27,11 +27,15 @@ use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 
 use crate::state::ServerState;
+use crate::unauthenticated::{Registration, UnauthenticatedConnections};
 
 /// Limits the wait for the first byte and for the TLS handshake.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Closes the connection of a client that has lost power or stopped reading.
 const UNRESPONSIVE_CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
+/// On a full node, a connection has this long to present a token, unless the waiting ones exceed
+/// [`MAX_REFUSED_CONNECTIONS`].
+const AUTHENTICATION_GRACE_PERIOD: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// This many connections above the limit get an error response. Further ones are closed.
 const MAX_REFUSED_CONNECTIONS: usize = 64;
@@ -60,6 +64,7 @@ pub struct ConnectionLimit {
     refused: Arc<Semaphore>,
     memory: Quota,
     max_bytes: usize,
+    unauthenticated: UnauthenticatedConnections,
 }
 
 /// What a connection holds of the [`ConnectionLimit`].
@@ -89,6 +94,7 @@ impl ConnectionLimit {
             accepted: Arc::new(Semaphore::new(max_connections)),
             refused: Arc::new(Semaphore::new(MAX_REFUSED_CONNECTIONS)),
             memory: Quota::default(),
+            unauthenticated: UnauthenticatedConnections::default(),
             max_bytes: CONNECTION_BYTES
                 .max(max_connections.saturating_mul(MEAN_BYTES_PER_CONNECTION)),
         }
@@ -112,21 +118,17 @@ impl ConnectionLimit {
         Some(ConnectionPermit { admission: Admission::OverLimit, _slot, _memory: None })
     }
 
-    /// Adds `byte_count` to `permit`, or exchanges it for the permit of a refused connection.
-    fn charge_memory(
-        &self,
-        permit: ConnectionPermit,
-        byte_count: usize,
-    ) -> Option<ConnectionPermit> {
-        if permit.admission == Admission::OverLimit {
-            return Some(permit);
-        }
+    /// Adds a slot and `byte_count` to `permit`. Returns false, with nothing changed, if either is lacking.
+    fn try_admit_connection(&self, permit: &mut ConnectionPermit, byte_count: usize) -> bool {
         let divisor = if is_under_memory_pressure() { PRESSURE_DIVISOR } else { 1 };
         let limit = self.max_bytes / divisor - SPARE_CONNECTION_COUNT * byte_count;
-        match self.memory.try_charge_amount(byte_count, limit) {
-            Some(charge) => Some(ConnectionPermit { _memory: Some(charge), ..permit }),
-            None => self.acquire_refusal_permit(),
+        let Some(charge) = self.memory.try_charge_amount(byte_count, limit) else { return false };
+        if permit.admission == Admission::OverLimit {
+            let Ok(slot) = self.accepted.clone().try_acquire_owned() else { return false };
+            permit._slot = slot;
         }
+        (permit.admission, permit._memory) = (Admission::Accepted, Some(charge));
+        true
     }
 }
 
@@ -147,12 +149,19 @@ pub async fn accept_connections<F: Future<Output = ()> + Send>(
             tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
             continue;
         };
-        let Some(permit) = state.connection_limit.acquire_permit() else { continue };
+        let limit = &state.connection_limit;
+        let mut permit = limit.acquire_permit();
+        if permit.is_none() && close_unauthenticated_connection(&state, Duration::ZERO, None).await
+        {
+            permit = limit.acquire_permit();
+        }
+        let Some(permit) = permit else { continue };
         let Ok(local_address) = socket.local_addr() else { continue };
         let requires_tls = !allow_plain && !client_address.ip().to_canonical().is_loopback();
         let (task_state, serve_connection) = (state.clone(), serve_connection.clone());
-        state.connection_tasks.spawn(async move {
-            let handshake = Box::pin(open_transport(socket, permit, buffer_bytes, &task_state));
+        let run_connection = move |registration: Registration| async move {
+            let handshake =
+                Box::pin(open_transport(socket, permit, &registration, buffer_bytes, &task_state));
             let Ok(Ok((transport, permit))) =
                 tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await
             else {
@@ -164,14 +173,52 @@ pub async fn accept_connections<F: Future<Output = ()> + Send>(
             };
             let connections = task_state.control.client_connections();
             let transport = connections.track_socket(transport, local_address, client_address);
-            serve_connection(ClientStream { transport, _permit: permit }, admission).await;
+            let stream =
+                ClientStream { transport, registration: registration.into(), _permit: permit };
+            serve_connection(stream, admission).await;
+        };
+        limit.unauthenticated.register_connection(|registration| {
+            state.connection_tasks.spawn(run_connection(registration))
         });
     }
+}
+
+/// While TLS handshakes are queued, clients wait for this node and cannot present their tokens.
+async fn close_unauthenticated_connection(
+    state: &ServerState,
+    min_age: Duration,
+    successor: Option<&Registration>,
+) -> bool {
+    !state.handshake_throttle.has_backlog()
+        && state.connection_limit.unauthenticated.close_oldest_connection(min_age, successor).await
+}
+
+/// Adds a slot and `byte_count` to `permit`, or exchanges it for the permit of a refused connection.
+async fn complete_permit(
+    mut permit: ConnectionPermit,
+    registration: &Registration,
+    byte_count: usize,
+    state: &ServerState,
+) -> Option<ConnectionPermit> {
+    while !state.connection_limit.try_admit_connection(&mut permit, byte_count) {
+        if !close_unauthenticated_connection(state, AUTHENTICATION_GRACE_PERIOD, Some(registration))
+            .await
+        {
+            // Closing a refused connection would free neither a slot nor memory.
+            registration.remove_entry();
+            return match permit.admission {
+                Admission::OverLimit => Some(permit),
+                _ => state.connection_limit.acquire_refusal_permit(),
+            };
+        }
+    }
+    Some(permit)
 }
 
 async fn open_transport(
     socket: TcpStream,
     permit: ConnectionPermit,
+    registration: &Registration,
     buffer_bytes: usize,
     state: &ServerState,
 ) -> anyhow::Result<(Transport, ConnectionPermit)> {
@@ -189,7 +236,7 @@ async fn open_transport(
     socket.peek(&mut first_byte).await?;
     let uses_tls = first_byte == [TLS_HANDSHAKE_BYTE];
     let byte_count = buffer_bytes + if uses_tls { BYTES_PER_TLS_SESSION } else { 0 };
-    let Some(permit) = state.connection_limit.charge_memory(permit, byte_count) else {
+    let Some(permit) = complete_permit(permit, registration, byte_count, state).await else {
         anyhow::bail!("no memory is available for a connection of {byte_count} bytes");
     };
     if !uses_tls {
@@ -231,10 +278,15 @@ impl AsRawFd for Transport {
 /// A socket that counts against the connection limit until it is dropped, after an upgrade too.
 pub struct ClientStream {
     transport: TrackedSocket<Transport>,
+    pub registration: Arc<Registration>,
     _permit: ConnectionPermit,
 }
 
 impl cellswarm_mqtt::ByteStream for ClientStream {
+    fn record_authentication(&self) {
+        self.registration.remove_entry();
+    }
+
     fn get_input_age(&self) -> Duration {
         #[cfg(target_os = "linux")]
         if let Some(age) = cellswarm_api::tcp::read_input_age(self.transport.get_ref()) {

@@ -45,6 +45,9 @@ const BRIDGE_FLAG: u8 = 0x80;
 pub trait ByteStream: AsyncRead + AsyncWrite + Unpin + Send + 'static {
     /// Returns the time since the kernel last received data, or zero if that is unknown.
     fn get_input_age(&self) -> Duration;
+
+    /// Until this call, the listener may cancel the connection's task.
+    fn record_authentication(&self) {}
 }
 
 impl ByteStream for tokio::io::Empty {
@@ -146,6 +149,10 @@ impl PacketStream {
 
     pub fn is_bridge(&self) -> bool {
         self.is_bridge
+    }
+
+    pub fn record_authentication(&self) {
+        self.stream.record_authentication();
     }
 
     pub fn get_input_age(&self) -> Duration {

@@ -55,10 +55,11 @@ async fn serve_connection(
     router: Router,
     state: Arc<ServerState>,
 ) {
-    let state = &*state;
+    let (state, registration) = (&*state, stream.registration.clone());
     let service = service_fn(|request: Request<Incoming>| {
         let start_time = Instant::now();
-        let (mut request, owner) = (request.map(DrainingBody::new), RequestOwner::default());
+        let (mut request, owner) =
+            (request.map(DrainingBody::new), RequestOwner::new(registration.clone()));
         request.extensions_mut().insert(owner.clone());
         let routed = check_admission(admission, request.uri().path(), state)
             .map(|()| router.clone().call(request));

@@ -18,17 +18,30 @@ use serde::de::DeserializeOwned;
 
 use super::{ApiError, ApiResult};
 use crate::state::ServerState;
+use crate::unauthenticated::Registration;
 
 const ACCESS_TOKEN_PREFIX: &str = "access_token=";
 
 /// An extension of every request, through which its body and response are charged to its token.
-#[derive(Clone, Default)]
-pub(super) struct RequestOwner(Arc<OnceLock<Arc<Credential>>>);
+#[derive(Clone)]
+pub(super) struct RequestOwner {
+    credential: Arc<OnceLock<Arc<Credential>>>,
+    registration: Arc<Registration>,
+}
 
 impl RequestOwner {
+    pub fn new(registration: Arc<Registration>) -> Self {
+        Self { credential: Arc::default(), registration }
+    }
+
+    fn record_authentication(&self, credential: &Arc<Credential>) {
+        self.credential.get_or_init(|| credential.clone());
+        self.registration.remove_entry();
+    }
+
     /// Returns the node's budgets until a [`Caller`] is extracted, and then those of its token.
     pub fn get_memory<'a>(&'a self, control: &'a Control) -> &'a ClientMemory {
-        self.0.get().map_or(control.client_memory(), |credential| &credential.memory)
+        self.credential.get().map_or(control.client_memory(), |credential| &credential.memory)
     }
 
     pub fn from_extensions(extensions: &Extensions) -> &Self {
@@ -75,7 +88,7 @@ impl FromRequestParts<Arc<ServerState>> for Caller {
             .or_else(|error| find_event_source_token(parts).ok_or(error))?;
         let deadline = parse_deadline(&parts.headers)?;
         let credential = state.control.authenticate(token, deadline).await?;
-        RequestOwner::from_extensions(&parts.extensions).0.get_or_init(|| credential.clone());
+        RequestOwner::from_extensions(&parts.extensions).record_authentication(&credential);
         Ok(Self { state: state.clone(), credential, deadline })
     }
 }

@@ -9,7 +9,7 @@ use std::pin::{Pin, pin};
 use std::task::Poll;
 use std::time::Duration;
 
-use cellswarm_types::{RateBucket, Timestamp};
+use cellswarm_types::{Quota, RateBucket, Timestamp};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -20,6 +20,7 @@ const TIME_SHARE_DIVISOR: u32 = 4;
 const BURST_DURATION: Duration = Duration::from_millis(10);
 /// A step takes longer only if the process was suspended during it.
 const MAX_CHARGED_STEP_DURATION: Duration = Duration::from_millis(50);
+const MIN_BACKLOG_STEPS: usize = 16;
 
 pub struct HandshakeThrottle {
     start_time: Instant,
@@ -27,6 +28,7 @@ pub struct HandshakeThrottle {
     /// Has one permit, which goes to the newest waiting step. In order of arrival, each client of a
     /// long queue would time out before its turn. The connection limit bounds that queue.
     turn: Notify,
+    waiting_steps: Quota,
 }
 
 struct TurnGuard<'a>(&'a Notify);
@@ -41,11 +43,20 @@ impl Default for HandshakeThrottle {
     fn default() -> Self {
         let turn = Notify::new();
         turn.notify_last();
-        Self { start_time: Instant::now(), bucket: Mutex::default(), turn }
+        Self {
+            start_time: Instant::now(),
+            bucket: Mutex::default(),
+            turn,
+            waiting_steps: Quota::default(),
+        }
     }
 }
 
 impl HandshakeThrottle {
+    pub fn has_backlog(&self) -> bool {
+        self.waiting_steps.get_usage() >= MIN_BACKLOG_STEPS
+    }
+
     /// Runs `handshake`. While it waits for its client, it does not delay other handshakes.
     pub async fn run_handshake<F: Future>(&self, handshake: F) -> F::Output {
         let mut handshake = pin!(handshake);
@@ -58,6 +69,7 @@ impl HandshakeThrottle {
     }
 
     async fn run_step<F: Future>(&self, mut handshake: Pin<&mut F>) -> Poll<F::Output> {
+        let _charge = self.waiting_steps.charge_amount(1);
         self.turn.notified().await;
         let _turn = TurnGuard(&self.turn);
         let to_timestamp = |time| Timestamp(0) + (time - self.start_time);
