@@ -73,12 +73,7 @@ impl Router {
     ) -> Option<Arc<Node>> {
         let table = self.table.lock();
         let is_usable = |node: &&Arc<Node>| is_eligible(node) && node.check_health();
-        let get_member = |replica| table.members.get(&HostId::Replica(replica));
-        cell.and_then(|cell| table.hosts.get(&cell).filter(is_usable))
-            .or_else(|| {
-                let target = table.placement.select_replicas(cell?);
-                target.into_iter().filter_map(get_member).find(is_usable)
-            })
+        cell.and_then(|cell| table.find_host(cell, is_usable))
             .or_else(|| table.nodes.choose(&mut rand::rng()).filter(is_usable))
             .or_else(|| {
                 choose_node(&table.nodes, |node| {
@@ -90,8 +85,9 @@ impl Router {
             .cloned()
     }
 
+    /// After a failure of the host, returns the replica that takes over.
     pub fn get_responsive_host(&self, cell: CellId) -> Option<Arc<Node>> {
-        self.table.lock().hosts.get(&cell).filter(|node| node.check_health()).cloned()
+        self.table.lock().find_host(cell, |node| node.check_health()).cloned()
     }
 
     /// Caches `host` for `cell`. Returns true if the caller must refresh the member list.
@@ -164,6 +160,18 @@ fn choose_node(
 }
 
 impl RoutingTable {
+    /// Returns the first node of the last host and the target of `cell` for which `is_usable` holds.
+    fn find_host(
+        &self,
+        cell: CellId,
+        is_usable: impl Fn(&&Arc<Node>) -> bool,
+    ) -> Option<&Arc<Node>> {
+        let get_member = |replica| self.members.get(&HostId::Replica(replica));
+        self.hosts.get(&cell).filter(&is_usable).or_else(|| {
+            self.placement.select_replicas(cell).into_iter().filter_map(get_member).find(is_usable)
+        })
+    }
+
     fn try_start_refresh(&mut self, interval: Duration) -> bool {
         let is_due = self.last_refresh_time.is_none_or(|time| time.elapsed() >= interval);
         if is_due {
@@ -200,6 +208,7 @@ mod tests {
         for rank in [3, 0, 1, 2, 4] {
             let node = router.select_node(Some(cell), |_| true).unwrap();
             assert_eq!(node.endpoint.url, format_url(target[rank]));
+            assert!(router.get_responsive_host(cell).is_some_and(|host| Arc::ptr_eq(&host, &node)));
             node.health.mark_unresponsive();
         }
         let node = router.select_node(Some(cell), |_| true).unwrap();

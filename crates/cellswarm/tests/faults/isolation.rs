@@ -33,6 +33,9 @@ const OVERLOAD_FACTOR: f64 = 3.0;
 const MIN_CAPACITY: f64 = 500.0;
 /// The takeovers use up to a second of the survivors' small CPU quota. The site testbed requires 80%.
 const MIN_GOODPUT_SHARE: f64 = 0.5;
+/// A lower mean over [`COLLAPSE_PERIOD_SECONDS`] is a collapse, which the known issue does not cover.
+const COLLAPSE_GOODPUT_SHARE: f64 = 0.2;
+const COLLAPSE_PERIOD_SECONDS: usize = 3;
 const BUSY_CELL_COUNT: u64 = 200;
 /// Half of a board's CPU, so that two cores can overload seven nodes.
 const NODE_LIMITS: BoardLimits = BoardLimits { memory_bytes: 1 << 30, core_count: 0.1 };
@@ -88,7 +91,7 @@ fn limit_cpu(testbed: &mut Testbed, groups: &mut Vec<ControlGroup>) -> Result<()
 
 /// Offers [`OVERLOAD_FACTOR`] times `capacity`. In each second, the nodes must answer
 /// [`MIN_GOODPUT_SHARE`] of what `surviving_share` of them can. A miss of that floor is a known issue,
-/// and the only failure that is reported instead of returned. See journal/bugs/k38-goodput-floor.md.
+/// and is reported instead of returned, down to [`COLLAPSE_GOODPUT_SHARE`]. See journal/bugs/k38-goodput-floor.md.
 async fn run_overload(
     generator: &LoadGenerator,
     capacity: f64,
@@ -104,6 +107,14 @@ async fn run_overload(
     );
     let summary = report.summary;
     ensure!(summary.late_count * 3 > summary.message_count * 2, "no overload: {summary:?}");
+    let min_count =
+        COLLAPSE_GOODPUT_SHARE * surviving_share * capacity * COLLAPSE_PERIOD_SECONDS as f64;
+    ensure!(
+        goodputs
+            .windows(COLLAPSE_PERIOD_SECONDS)
+            .all(|period| period.iter().sum::<f64>() >= min_count),
+        "expected at least {min_count:.0} answers in any {COLLAPSE_PERIOD_SECONDS} s, got {goodputs:?}/s"
+    );
     let expected = MIN_GOODPUT_SHARE * surviving_share * capacity;
     if !goodputs.iter().all(|&goodput| goodput >= expected) {
         // The test harness would capture `eprintln!`, and discard it when the test passes.
