@@ -22,6 +22,7 @@ use tokio::time::Instant;
 
 use super::MAX_BLOCKING_TIME;
 use super::resolution::{CallPosition, ResolvedCall, RouteHash};
+use super::window::CallWindow;
 use crate::drops::DropReason;
 use crate::epoch::ConnectionEpoch;
 use crate::retry::{compute_retry_delay, is_temporary_failure};
@@ -31,8 +32,6 @@ use crate::wire::CloseReason;
 
 /// Twice the time of a failover. A QoS 0 publish is dropped if its cell is unavailable for as long.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// Further calls to a stalled cell wait here, where they can still be refused.
-const MAX_STALLED_CALLS_IN_FLIGHT: usize = 64;
 const MAX_UNAVAILABLE_CELLS: usize = 256;
 
 /// The sequences of calls that have ended, and their outcomes.
@@ -69,6 +68,8 @@ struct PendingCall {
     state: CallState,
     retry_count: u32,
     was_submitted: bool,
+    /// When the last attempt started.
+    submit_time: Instant,
     probe_state: ProbeState,
 }
 
@@ -81,6 +82,7 @@ pub struct CallQueue {
     results: Option<(UnboundedSender<TaggedResult>, UnboundedReceiver<TaggedResult>)>,
     /// The cells whose last call timed out.
     unavailable_cells: Vec<CellId>,
+    window: CallWindow,
 }
 
 impl CallQueue {
@@ -158,6 +160,7 @@ impl CallQueue {
             state,
             retry_count: 0,
             was_submitted: false,
+            submit_time: start_time,
             probe_state: ProbeState::Absent,
         });
         Ok(())
@@ -224,7 +227,7 @@ impl CallQueue {
         let predecessor = earlier_calls.next_back();
         if predecessor
             .is_some_and(|other| other.state != CallState::InFlight || other.retry_count > 0)
-            || (is_stalled && earlier_calls.clone().count() + 1 >= MAX_STALLED_CALLS_IN_FLIGHT)
+            || (is_stalled && earlier_calls.clone().count() + 1 >= self.window.get_size())
         {
             return;
         }
@@ -254,6 +257,7 @@ impl CallQueue {
         );
         self.calls[index].state = CallState::InFlight;
         self.calls[index].was_submitted = true;
+        self.calls[index].submit_time = now;
     }
 
     fn start_probe(&mut self, session: &Session, index: usize) {
@@ -305,6 +309,7 @@ impl CallQueue {
                 Err(CloseReason::new_isolation())
             }
             Err(error) if is_temporary_failure(&error) => {
+                self.window.record_failure();
                 Ok(self.handle_transient_error(index, error, now))
             }
             _ if self.calls[index].state == CallState::Probing => {
@@ -326,7 +331,7 @@ impl CallQueue {
                     false => CloseReason::new(DisconnectReasonCode::ServerBusy, message),
                 })
             }
-            result => Ok([(sequence, self.complete_call(index, result))].into()),
+            result => Ok([(sequence, self.complete_call(index, result, now))].into()),
         }
         .into()
     }
@@ -364,8 +369,16 @@ impl CallQueue {
         outcomes
     }
 
-    fn complete_call(&mut self, index: usize, result: CellResult) -> Result<(), DropReason> {
+    fn complete_call(
+        &mut self,
+        index: usize,
+        result: CellResult,
+        now: Instant,
+    ) -> Result<(), DropReason> {
         let pending = self.calls.remove(index).expect("the caller found the index");
+        if now - pending.start_time >= MAX_BLOCKING_TIME {
+            self.window.record_answer(now - pending.submit_time);
+        }
         self.unavailable_cells.retain(|&cell| Some(cell) != pending.ordered_cell);
         if pending.retry_count > 0 {
             let successors =

@@ -12,6 +12,10 @@ use tokio::time::Instant;
 pub const MIN_WINDOW_BYTES: usize = 72 << 10;
 const MAX_WINDOW_BYTES: usize = 1 << 20;
 const MEASUREMENT_PERIOD: Duration = Duration::from_millis(500);
+/// Further calls to a stalled cell wait in the connection, where they can still be refused.
+const MAX_STALLED_CALLS_IN_FLIGHT: f32 = 64.0;
+/// Half of the delay at which a host refuses every call.
+const TARGET_CALL_LATENCY: Duration = Duration::from_secs(1);
 
 pub struct PublishWindow {
     period_end: Instant,
@@ -41,9 +45,56 @@ impl PublishWindow {
     }
 }
 
+/// Limits a connection's calls in flight to each stalled cell, as a congestion window of TCP does.
+/// The backlog of a saturated cell then stays in its connections, and not in the queues that they share.
+pub struct CallWindow {
+    size: f32,
+}
+
+impl Default for CallWindow {
+    fn default() -> Self {
+        Self { size: MAX_STALLED_CALLS_IN_FLIGHT }
+    }
+}
+
+impl CallWindow {
+    pub fn get_size(&self) -> usize {
+        self.size as usize
+    }
+
+    /// In one round trip, the size doubles, grows by one, or halves.
+    pub fn record_answer(&mut self, latency: Duration) {
+        let change = match latency {
+            _ if latency < TARGET_CALL_LATENCY / 4 => 1.0,
+            _ if latency < TARGET_CALL_LATENCY => self.size.recip(),
+            _ => -0.5,
+        };
+        self.size = (self.size + change).clamp(1.0, MAX_STALLED_CALLS_IN_FLIGHT);
+    }
+
+    pub fn record_failure(&mut self) {
+        self.size = 1.0;
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn call_window_follows_the_latency_of_each_round_trip() {
+        let mut window = CallWindow::default();
+        window.record_failure();
+        let rounds =
+            [(5000, 1), (10, 2), (10, 4), (10, 8), (10, 16), (2000, 8), (500, 8), (500, 9)];
+        for (latency_ms, expected_size) in rounds {
+            (0..window.get_size())
+                .for_each(|_| window.record_answer(Duration::from_millis(latency_ms)));
+            assert_eq!(window.get_size(), expected_size, "after {latency_ms} ms");
+        }
+        (0..100).for_each(|_| window.record_answer(Duration::ZERO));
+        assert_eq!(window.get_size(), 64);
+    }
 
     #[test]
     fn limit_follows_the_recent_throughput() {

@@ -84,7 +84,11 @@ impl HostAdmission {
         let scheduler = &context.node.scheduler;
 
         let mut max_delay = MAX_QUEUE_DELAY.min(delivery.get_deadline() - context.now);
-        if !delivery.is_admitted && must_limit_delivery(context, delivery) {
+        // A connection has one publish without a predecessor per cell, and repeats it until it succeeds.
+        let position = delivery.forwarded.request.get_stream_position();
+        let is_exempt =
+            delivery.is_admitted || position.is_some_and(|position| position.predecessor.is_none());
+        if !is_exempt && must_limit_delivery(context, delivery) {
             if scheduler.load.is_overloaded() {
                 return true;
             }
@@ -94,7 +98,7 @@ impl HostAdmission {
         let expected_delay = self.mean_service_time * queue.len() as u32;
         let oldest_delay =
             queue.front().map_or(Duration::ZERO, |oldest| context.now - oldest.received_at);
-        (!delivery.is_admitted && is_flooded(queue.len(), expected_delay.min(oldest_delay)))
+        (!is_exempt && is_flooded(queue.len(), expected_delay.min(oldest_delay)))
             || expected_delay > max_delay
             || oldest_delay > MAX_QUEUE_DELAY
     }

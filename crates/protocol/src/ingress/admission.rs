@@ -125,6 +125,10 @@ impl Admission {
         self.flows.get(&cell).map(|entry| &entry.flow)
     }
 
+    pub fn push_stream_head(&mut self, cell: CellId, counter: u64) {
+        self.flows.entry(cell).and_modify(|entry| entry.flow.push_stream_head(counter));
+    }
+
     pub fn count_waiting_calls(&self) -> usize {
         self.waiting_call_count
     }
@@ -278,6 +282,7 @@ impl Ingress {
         {
             return self.refuse_request(context, replicas, counter);
         }
+        let is_stream_head = self.is_stream_head(pending);
         let (now, cell, admission) = (context.now, pending.cell, &mut self.admission);
         let has_capacity = admission.window.has_capacity() && !admission.has_ready_cells();
         let is_ordered = pending.get_policy() == OverloadPolicy::Wait;
@@ -299,6 +304,9 @@ impl Ingress {
         }
         let cost = admission.usage.assign_rank_cost(cell, cost);
         flow.push_request(class, WaitingRequest { cost, ..request });
+        if is_stream_head {
+            flow.push_stream_head(counter);
+        }
         admission.update_flow(now, cell);
         while let Some(displaced) = self.admission.find_displaced_request() {
             self.refuse_request(context, replicas, displaced);

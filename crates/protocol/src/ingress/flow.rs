@@ -25,6 +25,8 @@ const ANSWERS_PER_NEW_CREDIT: u32 = 4;
 const INITIAL_OPEN_LIMIT: usize = 32;
 /// Committed work may exceed that limit by this many requests.
 const COMMITTED_RESERVE: usize = 64;
+/// After this many stream heads, the oldest request has a turn. It may belong to no stream.
+const MAX_CONSECUTIVE_HEADS: u8 = 3;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum FlowState {
@@ -69,6 +71,10 @@ pub(super) struct Flow {
     /// By class, each in ascending order of counter. `Background` is the backlog.
     queues: [VecDeque<WaitingRequest>; WorkClass::COUNT],
     selector: ClassSelector,
+    /// The counters of the publishes that have no pending predecessor, in the order in which they lost
+    /// it. They go first, so the streams take turns. An entry may outlast its request.
+    stream_heads: VecDeque<u64>,
+    consecutive_head_count: u8,
     /// The time from which each credit is usable, ascending.
     credits: VecDeque<Timestamp>,
     answer_count: u32,
@@ -139,12 +145,18 @@ impl Flow {
         self.queues[class as usize].push_back(request);
     }
 
+    /// Lets the waiting request `counter` pass others. No earlier request of its stream may be pending.
+    pub fn push_stream_head(&mut self, counter: u64) {
+        self.stream_heads.push_back(counter);
+    }
+
     pub fn remove_request(&mut self, counter: u64) {
         for queue in &mut self.queues {
             if let Ok(index) = queue.binary_search_by_key(&counter, |request| request.counter) {
                 queue.remove(index);
             }
         }
+        self.find_next_head_index();
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -190,7 +202,11 @@ impl Flow {
         // The newest request has the most time to find a host, and to wait for a busy one.
         let takes_newest =
             class == WorkClass::Background && (self.is_stalled() || self.is_host_busy);
-        let index = if takes_newest { self.queues[class as usize].len() - 1 } else { 0 };
+        let index = match class {
+            _ if takes_newest => self.queues[class as usize].len() - 1,
+            WorkClass::New => self.select_new_request_index(),
+            _ => 0,
+        };
         Some((self.queues[class as usize].remove(index)?.counter, self.needs_credit(class)))
     }
 
@@ -259,6 +275,25 @@ impl Flow {
         self.in_flight_count == 0
             && self.queues.iter().all(VecDeque::is_empty)
             && self.credits.front().is_none_or(|&time| time <= now)
+    }
+
+    fn select_new_request_index(&mut self) -> usize {
+        let head_index = self.find_next_head_index();
+        let head_index = head_index.filter(|_| self.consecutive_head_count < MAX_CONSECUTIVE_HEADS);
+        self.consecutive_head_count = head_index.map_or(0, |_| self.consecutive_head_count + 1);
+        head_index.unwrap_or(0)
+    }
+
+    /// Also discards the leading entries of `stream_heads` whose requests no longer wait.
+    fn find_next_head_index(&mut self) -> Option<usize> {
+        let queue = &self.queues[WorkClass::New as usize];
+        loop {
+            match queue.binary_search_by_key(self.stream_heads.front()?, |request| request.counter)
+            {
+                Ok(index) => return Some(index),
+                Err(_) => self.stream_heads.pop_front(),
+            };
+        }
     }
 
     fn record_answer(&mut self, now: Timestamp, version: Version, credit_delay: Duration) {

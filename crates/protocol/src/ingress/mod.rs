@@ -203,7 +203,7 @@ impl Ingress {
         let is_admitted = matches!(submission.caller, Caller::Discovery(_))
             || self.has_pending_successor(cell, &submission.request);
         let memory_bytes = if is_admitted { 0 } else { get_request_bytes(&submission.request) };
-        let is_reduced = context.node.memory.is_under_pressure && class == WorkClass::New;
+        let is_under_pressure = context.node.memory.is_under_pressure;
         if !is_admitted
             && self.is_committed_backlog_full(class)
             && self.lacks_majority(context, replicas, cell)
@@ -212,7 +212,12 @@ impl Ingress {
             return self.deliver_result(context, replicas, submission.caller, cell, result);
         }
         if !is_admitted
-            && !self.memory.get_pool(class).try_take_amount(cell, memory_bytes, is_reduced)
+            && !self.memory.try_take_bytes(
+                &submission.request,
+                class,
+                memory_bytes,
+                is_under_pressure,
+            )
         {
             let error =
                 create_overload_error(self.admission.compute_retry_delay(context.now, cell));

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use cellswarm_types::{CellId, Request, StreamId};
+use cellswarm_types::{CellId, Request, StreamId, WorkClass};
 
 use super::routing::MIN_RETRANSMISSION_TIMEOUT;
 use super::{Ingress, PendingRequest, Stage};
@@ -36,6 +36,15 @@ impl Ingress {
     pub(super) fn awaits_predecessor(&self, counter: u64) -> bool {
         let key = self.pending.get(&counter).and_then(|pending| pending.get_predecessor_key());
         key.is_some_and(|key| self.streams.contains_key(&key))
+    }
+
+    /// True if `pending` is a publish, and no earlier one of its stream is pending. That includes those
+    /// of the client's earlier connections, which the cell would refuse after it.
+    pub(super) fn is_stream_head(&self, pending: &PendingRequest) -> bool {
+        pending.class == WorkClass::New
+            && pending.get_stream_key().is_some_and(|key @ (cell, stream, _)| {
+                self.streams.range((cell, stream, 0)..key).next().is_none()
+            })
     }
 
     /// True if a later request of the stream of `request` is pending.
@@ -99,6 +108,8 @@ impl Ingress {
                 counters.extend(self.list_counters(key, last_key, lacks_copy));
             } else if next.stage == Stage::Routing && timeout_at < next.wake_at {
                 self.schedule_wake(next_counter, timeout_at);
+            } else if next.stage == Stage::Queued && self.is_stream_head(next) {
+                self.admission.push_stream_head(cell, next_counter);
             }
         }
         for counter in counters {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cellswarm_types::{Timestamp, WorkClass};
+use cellswarm_types::{StreamPosition, Timestamp, WorkClass};
 
 use super::stream_queue::StreamQueue;
 use crate::context::Context;
@@ -18,9 +18,11 @@ enum RequestKind {
     /// Part of a stream. It is never refused, because the host could not run its successors.
     Ordered,
     Unordered,
+    /// The first request of a stream, while other streams have a backlog.
+    StreamHead,
 }
 
-const KIND_COUNT: usize = 3;
+const KIND_COUNT: usize = 4;
 /// Ordered requests may wait this much longer before they count as a flood, and cause credit delays.
 const EXTRA_ORDERED_DELAY: Duration = Duration::from_millis(850);
 
@@ -40,6 +42,9 @@ impl RequestQueues {
     pub fn admit_request(&mut self, context: &mut Context, delivery: Delivery, is_repeat: bool) {
         let kind = match delivery.forwarded.request.get_stream_position() {
             _ if is_repeat || delivery.get_class() == WorkClass::Committed => RequestKind::Urgent,
+            Some(position) if self.may_pass_backlog(context.now, position) => {
+                RequestKind::StreamHead
+            }
             Some(_) => RequestKind::Ordered,
             None => RequestKind::Unordered,
         };
@@ -70,6 +75,17 @@ impl RequestQueues {
         let has_excess = self.has_excess(now, RequestKind::Ordered)
             || self.has_excess(now, RequestKind::Unordered);
         self.credit_delay.update_delay(now, has_excess)
+    }
+
+    /// The successors of the request join the longer queue, so they do not overtake it.
+    fn may_pass_backlog(&self, now: Timestamp, position: StreamPosition) -> bool {
+        let backlog = &self.queues[RequestKind::Ordered as usize];
+        position.predecessor.is_none()
+            && backlog
+                .front()
+                .is_some_and(|first| is_flooded(backlog.len(), now - first.received_at))
+            && backlog.len() > self.queues[RequestKind::StreamHead as usize].len()
+            && !backlog.contains_stream(position.stream)
     }
 
     fn has_excess(&self, now: Timestamp, kind: RequestKind) -> bool {

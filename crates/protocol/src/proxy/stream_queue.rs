@@ -39,6 +39,10 @@ impl StreamQueue {
         self.groups.front()?.requests.front()
     }
 
+    pub fn contains_stream(&self, stream: StreamId) -> bool {
+        self.last_groups.contains_key(&Some(stream))
+    }
+
     pub fn push_request(&mut self, delivery: Delivery) {
         let stream =
             delivery.forwarded.request.get_stream_position().map(|position| position.stream);

@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 
 use cellswarm_types::memory::{COMMITTED_REQUEST_BYTES, NEW_REQUEST_BYTES, reduce_ceiling};
-use cellswarm_types::{CellId, WorkClass, fits_share};
+use cellswarm_types::{CellId, Request, WorkClass, fits_share};
 use rustc_hash::FxHashMap;
 
 /// An amount needs this multiple of itself to be free. So any number of cells with large requests
@@ -46,6 +46,13 @@ impl SharedPool {
         true
     }
 
+    /// True if `cell` holds over three quarters of its share of an otherwise empty pool, or as much
+    /// of what other cells leave.
+    pub fn is_near_share(&self, cell: CellId, is_under_pressure: bool) -> bool {
+        let free = reduce_ceiling(self.capacity, is_under_pressure).saturating_sub(self.used);
+        self.held_by_cell.get(&cell).is_some_and(|&held| held > (held + free) / 8 * 3)
+    }
+
     pub fn is_half_full(&self, is_under_pressure: bool) -> bool {
         2 * self.used > reduce_ceiling(self.capacity, is_under_pressure)
     }
@@ -85,6 +92,24 @@ impl RequestMemory {
 
     pub fn is_committed_pool_half_full(&self) -> bool {
         self.committed.is_half_full(false)
+    }
+
+    /// Takes `byte_count` for `request`. The last quarter of a cell's share is not for publishes that have
+    /// a predecessor. Their connections would refill it at once, and a refused one would never get in.
+    pub fn try_take_bytes(
+        &mut self,
+        request: &Request,
+        class: WorkClass,
+        byte_count: usize,
+        is_under_pressure: bool,
+    ) -> bool {
+        let (cell, is_new, pool) =
+            (request.cell.id(), class == WorkClass::New, self.get_pool(class));
+        let is_reduced = is_under_pressure && is_new;
+        let is_successor = is_new
+            && request.get_stream_position().is_some_and(|position| position.predecessor.is_some());
+        !(is_successor && pool.is_near_share(cell, is_reduced))
+            && pool.try_take_amount(cell, byte_count, is_reduced)
     }
 
     pub fn get_pool(&mut self, class: WorkClass) -> &mut SharedPool {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cellswarm_protocol::{Message, OverloadPolicy};
-use cellswarm_types::{Effects, MessageId, Request, SenderId, SenderKind, codec};
+use cellswarm_types::{Effects, MessageId, Request, RunOutcome, SenderId, SenderKind, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::*;
@@ -124,4 +124,89 @@ fn call_does_not_starve_behind_the_publishes_to_its_cell() {
     cluster.submit_request(INGRESS, create_call(CELL, "append", "b"));
     cluster.run_for(800);
     assert_eq!(cluster.sum_statistic(|statistics| statistics.writes_total), start_count + 1);
+}
+
+/// Submits the first `publish_count` publishes of `sender`, whose handler is deferred.
+fn submit_deferred_publishes(
+    cluster: &mut ScriptedCluster,
+    ingress: usize,
+    sender: u64,
+    publish_count: u64,
+) -> RequestHandle {
+    let get_request_id = |sequence| FIRST_REQUEST_ID * sender + sequence;
+    let TestNode { protocol, environment, .. } = &mut cluster.nodes[ingress];
+    for sequence in 1..=publish_count {
+        let predecessor = (sequence > 1).then(|| sequence - 1);
+        let message_id = Some(MessageId {
+            kind: SenderKind::Connection { issued_at_s: 2, predecessor },
+            retry_window: Some(sequence - 1),
+            ..MessageId::new(SenderId(sender), sequence)
+        });
+        let (request, timeout) =
+            (Request { message_id, ..create_call(CELL, "defer", "") }, Duration::from_secs(10));
+        protocol.submit_request(
+            environment,
+            get_request_id(sequence),
+            request,
+            timeout,
+            OverloadPolicy::Wait,
+        );
+    }
+    (ingress, get_request_id(1))
+}
+
+/// Completes one deferred run every 2 ms.
+fn run_slow_handler(cluster: &mut ScriptedCluster, duration_ms: u64) {
+    for _ in 0..duration_ms / 2 {
+        for TestNode { protocol, environment, .. } in &mut cluster.nodes {
+            for run_id in std::mem::take(&mut environment.deferred_run_ids) {
+                protocol.handle_run_outcome(
+                    environment,
+                    run_id,
+                    RunOutcome::new(1, Ok(Effects::default())),
+                );
+            }
+        }
+        cluster.run_for(2);
+    }
+}
+
+#[track_caller]
+fn assert_success(cluster: &ScriptedCluster, (ingress, request_id): RequestHandle) {
+    let result = cluster.nodes[ingress].environment.results.get(&request_id);
+    assert!(matches!(result, Some(Ok(_))), "sender {}: {result:?}", request_id / FIRST_REQUEST_ID);
+}
+
+/// The backlog exceeds the cell's share of the ingress's memory, and would take 13 s.
+#[test]
+fn connections_to_a_saturated_cell_take_turns() {
+    for ingress in [0, INGRESS] {
+        let mut cluster = ScriptedCluster::with_active_host();
+        let handles = Vec::from_iter(
+            (1000..1100).map(|sender| submit_deferred_publishes(&mut cluster, ingress, sender, 64)),
+        );
+        run_slow_handler(&mut cluster, 2000);
+        handles.into_iter().for_each(|handle| assert_success(&cluster, handle));
+        let quiet_handle = submit_deferred_publishes(&mut cluster, ingress, 2000, 1);
+        run_slow_handler(&mut cluster, 2000);
+        assert_success(&cluster, quiet_handle);
+    }
+}
+
+#[test]
+fn publish_of_a_quiet_connection_passes_the_backlog_of_a_hot_cell() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let mut ingresses = (1..NODE_COUNT).cycle();
+    // These make the cell hot, so that the backlog waits at its proxies.
+    for (sender, ingress) in (1000..1800).zip(&mut ingresses) {
+        submit_deferred_publishes(&mut cluster, ingress, sender, 1);
+        run_slow_handler(&mut cluster, 2);
+    }
+    for (sender, ingress) in (2000..2100).zip(&mut ingresses) {
+        submit_deferred_publishes(&mut cluster, ingress, sender, 64);
+    }
+    run_slow_handler(&mut cluster, 3000);
+    let quiet_handle = submit_deferred_publishes(&mut cluster, INGRESS, 3000, 1);
+    run_slow_handler(&mut cluster, 5000);
+    assert_success(&cluster, quiet_handle);
 }

@@ -111,3 +111,26 @@ fn catch_up_of_a_returning_node_queues_few_loads() {
     };
     assert!(list_versions(4) == list_versions(0), "node 4 has not caught up");
 }
+
+/// The successor loads 100 values per second, as a board without spare CPU does.
+#[test]
+#[should_panic(expected = "known issue: a failover waits for the loads of all requested cells")]
+fn known_issue_failover_of_more_cells_than_the_successor_loads_in_5_s() {
+    const REQUESTED_CELL_COUNT: usize = 600;
+    let (mut cluster, mut disk) = (create_cluster(), SlowDisk { node: 1, ..SlowDisk::default() });
+    // The restart empties the successor's cache.
+    cluster.restart_node(1);
+    cluster.run_for(1000);
+    cluster.nodes[0].is_running = false;
+    for index in 0..REQUESTED_CELL_COUNT {
+        cluster.submit_request(5 + index % 5, create_call(&get_cell_name(index), "get", ""));
+    }
+    (0..500).for_each(|_| disk.run_interval(&mut cluster));
+    let results = cluster.nodes[5..].iter().flat_map(|node| node.environment.results.values());
+    let success_count = results.flatten().count();
+    assert!(success_count >= 300, "only {success_count} cells answered");
+    assert_eq!(
+        success_count, REQUESTED_CELL_COUNT,
+        "known issue: a failover waits for the loads of all requested cells"
+    );
+}
