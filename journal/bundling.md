@@ -45,8 +45,7 @@ now runs the file in QuickJS, without I/O, and lists the keys. Other imports nam
 top-level code would make a project's `const start = Date.now()` silently 1970. So only the top-level
 code of a package gets time 0 and a fixed random sequence, and the project's own still gets an error.
 
-Remaining differences from esbuild: unused code stays, a named import from CommonJS is not a live binding,
-and an ES module that CommonJS requires is evaluated before the `require` call.
+Unlike with esbuild, unused code stays. Two other differences [are fixed](bugs/k24-bundler-differs-from-esbuild.md).
 
 ## Finding a method's signature
 

@@ -1,8 +1,8 @@
-# The bundler differs from esbuild in two ways
+# The bundler differed from esbuild in two ways
 
 ## Status
 
-Open.
+Fixed.
 
 ## Found by
 
@@ -10,25 +10,32 @@ The comparison in `journal/bundling.md`.
 
 ## Symptom
 
-A named import from a CommonJS file keeps its initial value, as in Node.js. An ES module that a CommonJS file
-requires runs before that `require` call.
+A named import from a CommonJS file kept its initial value, as in Node.js. An ES module that a CommonJS file
+requires ran before that `require` call.
 
 ## Cause
 
 Files stay separate ES modules. An adapter copies each CommonJS export to a constant, and `require` of an ES module
-is a static import.
+was a static import.
 
 ## Fix
 
-None was attempted. The first needs each use of the import rewritten, also through re-exports. The second needs a
-module to be evaluated during a run. Both would change the bundle of an unchanged project, whose next `apply` would
-then be a new deployment.
+The bundler follows each import through re-exports. If it ends at CommonJS, each use becomes a call that reads the
+export. A namespace with such exports becomes a proxy. Setters on `module.exports` would have needed no rewriting,
+but cannot observe the getters that compilers generate for re-exports.
+
+A required module is linked when the script loads, and evaluated by `require`, also during a run. Loading it only
+then is unsafe: after a circular `require`, QuickJS would link a module that it is evaluating.
 
 ## Cost
 
-None.
+Stored deployments keep their behavior. A project with CommonJS or JSON imports gets a new bundle, so its next `apply` is a new
+deployment. Code that relied on the initial value of an import must copy it. Each use of such an import is a function
+call. A module that is first required inside a method runs again in each run. `require` throws if its module has
+to run a top-level `await`, which esbuild and Node.js refuse too.
 
 ## Test
 
-`test_known_issue_a_named_import_from_commonjs_is_live` and
-`test_known_issue_a_required_module_runs_at_its_require_call` in `tests/regressions/test_scripts.py`.
+`commonjs_exports_are_live_through_every_form_of_import` and the four tests after it, in
+`crates/javascript/tests/javascript/resolution.rs`. `test_a_named_import_from_commonjs_is_live` and
+`test_a_required_module_runs_at_its_require_call` in `tests/regressions/test_scripts.py`.

@@ -3,7 +3,6 @@
 import json
 
 import pytest
-from known_issues import check_known_issue, known_issue
 
 DECLARATIONS = """const RECIPES = { basil: 5 }; type Name = "a" | "b"; enum Level { Low = 1, High }
 enum Valve { Acid = 1 << 0, Base = 1 << 1 } enum Alias { A = 1, B = A }
@@ -82,8 +81,7 @@ def test_a_tsconfig_that_is_not_utf8_fails_unless_a_nearer_one_applies(swarm, tm
             swarm.run_command("deploy --type bed", tmp_path / "nested/cell.ts")
 
 
-@known_issue("a named import from a CommonJS file is not a live binding")
-def test_known_issue_a_named_import_from_commonjs_is_live(swarm):
+def test_a_named_import_from_commonjs_is_live(swarm):
     counter = "exports.count = 0; exports.increment = () => exports.count++;"
     (swarm.directory / "counter.cjs").write_text(counter)
     swarm.deploy_source(
@@ -92,17 +90,14 @@ def test_known_issue_a_named_import_from_commonjs_is_live(swarm):
         export default { run() { increment(); return count; } };""",
     )
     count = swarm.call_method("counter/a", "run")
-    assert count in (0, 1)
-    check_known_issue(count == 1, "the import has kept its initial value")
+    assert count == 1
 
 
-@known_issue("an ES module that CommonJS requires runs before the `require` call")
-def test_known_issue_a_required_module_runs_at_its_require_call(swarm):
+def test_a_required_module_runs_at_its_require_call(swarm):
     (swarm.directory / "limit.mjs").write_text("export const limit = globalThis.limit ?? 0;")
     setup = "globalThis.limit = 5; module.exports = require('./limit.mjs').limit;"
     (swarm.directory / "setup.cjs").write_text(setup)
     source = 'import limit from "./setup.cjs"; export default { run: () => limit };'
     swarm.deploy_source("doser", source)
     limit = swarm.call_method("doser/a", "run")
-    assert limit in (0, 5)
-    check_known_issue(limit == 5, "the module ran before the assignment")
+    assert limit == 5

@@ -21,6 +21,9 @@ pub struct SourceFile {
     /// True for JavaScript, and with `verbatimModuleSyntax`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub keeps_unused_imports: bool,
+    /// True for an ES module that is evaluated by a `require` call, unless an import precedes that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_required: bool,
 }
 
 pub fn is_declaration_path(path: &str) -> bool {

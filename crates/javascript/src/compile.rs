@@ -122,6 +122,7 @@ pub fn compile_files_from(files: &[SourceFile], entry_index: usize) -> Result<Sc
             pending_indexes.push(target);
             compiled.imports.insert(specifier, target);
         }
+        compiled.is_required = file.is_required;
         map.insert(index, (file.path.clone(), (!file.is_dependency).then_some(line_map)));
         let bytecode = compile_module(&format_module_name(index), &javascript, &map);
         compiled.bytecode = bytecode.map_err(|error| file.describe_error(error))?.into();

@@ -23,6 +23,7 @@ mod process_limits;
 mod promises;
 mod raw;
 mod remote_transaction;
+mod required_modules;
 mod sandbox;
 mod state_cache;
 mod test_runner;

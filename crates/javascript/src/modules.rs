@@ -8,6 +8,7 @@ use rquickjs::{Ctx, Error, Module, Object, Runtime};
 use serde::{Deserialize, Serialize};
 
 use crate::promises::settle_value;
+use crate::required_modules::{STUB_PREFIX, define_loaders};
 
 const MODULE_PREFIX: &str = "file-";
 
@@ -16,6 +17,7 @@ pub struct CompiledFile {
     /// Empty if only types are imported from the file.
     pub bytecode: bytes::Bytes,
     pub imports: BTreeMap<String, usize>,
+    pub is_required: bool,
 }
 
 /// Returns the name of the file `index` in QuickJS, and thus in stack traces.
@@ -27,20 +29,44 @@ pub fn parse_module_name(name: &str) -> Option<usize> {
     name.strip_prefix(MODULE_PREFIX)?.parse().ok()
 }
 
-/// Makes `files` the only modules that `runtime` can import. Returns the entry point's bytecode.
-pub fn install_files(runtime: &Runtime, files: Vec<CompiledFile>) -> bytes::Bytes {
-    let (imports, mut bytecodes): (_, Vec<_>) =
-        files.into_iter().map(|file| (file.imports, file.bytecode)).unzip();
-    let entry_point = std::mem::take(&mut bytecodes[0]);
-    runtime.set_loader(FileResolver(imports), BytecodeLoader(bytecodes));
-    entry_point
+pub struct EntryPoint {
+    bytecode: bytes::Bytes,
+    /// The ES modules that CommonJS files require.
+    required_indexes: Vec<usize>,
 }
 
-/// Runs the top-level code of a module and of its imports, and returns its exports.
+/// Makes `files` the only modules that `runtime` can import.
+pub fn install_files(
+    runtime: &Runtime,
+    files: Vec<CompiledFile>,
+    entry_index: usize,
+) -> EntryPoint {
+    let required_indexes = (0..files.len()).filter(|&index| files[index].is_required).collect();
+    let (imports, mut bytecodes): (_, Vec<_>) =
+        files.into_iter().map(|file| (file.imports, file.bytecode)).unzip();
+    let bytecode = std::mem::take(&mut bytecodes[entry_index]);
+    runtime.set_loader(FileResolver(imports), BytecodeLoader(bytecodes));
+    EntryPoint { bytecode, required_indexes }
+}
+
+impl EntryPoint {
+    /// Runs the top-level code of the script and of its imports, and returns its exports.
+    pub fn evaluate_script<'js>(&self, context: &Ctx<'js>) -> rquickjs::Result<Object<'js>> {
+        let module = load_bytecode(context, &self.bytecode)?;
+        define_loaders(context, &self.required_indexes)?;
+        run_module(context, module)
+    }
+}
+
+/// Runs the top-level code of a module without imports, and returns its exports.
 pub fn evaluate_module<'js>(context: &Ctx<'js>, bytecode: &[u8]) -> rquickjs::Result<Object<'js>> {
+    run_module(context, load_bytecode(context, bytecode)?)
+}
+
+fn run_module<'js>(context: &Ctx<'js>, module: Module<'js>) -> rquickjs::Result<Object<'js>> {
     // Dependencies assign this variable. They cannot use `globalThis`, which some of them shadow.
     context.globals().prop("$isPackageLoading", Property::from(false).writable())?;
-    let (module, completion) = load_bytecode(context, bytecode)?.eval()?;
+    let (module, completion) = module.eval()?;
     settle_value(completion.into_value())?;
     module.namespace()
 }
@@ -61,6 +87,9 @@ impl Resolver for FileResolver {
         name: &str,
         _: Option<ImportAttributes<'js>>,
     ) -> rquickjs::Result<String> {
+        if base.starts_with(STUB_PREFIX) {
+            return Ok(name.to_owned());
+        }
         let index = parse_module_name(base).and_then(|index| self.0.get(index)?.get(name).copied());
         let create_error = || Error::new_resolving_message(base, name, "use a static import");
         index.map(format_module_name).ok_or_else(create_error)

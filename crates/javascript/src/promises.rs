@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use rquickjs::{Ctx, Persistent, Runtime, Value, qjs};
+use rquickjs::{Ctx, Persistent, Promise, Runtime, Value, qjs};
 
 use crate::exception::{Failure, describe_exception};
 
@@ -27,6 +27,12 @@ pub fn track_rejections(runtime: &Runtime) {
             });
         },
     )));
+}
+
+/// Keeps a rejection of `promise` that has already happened from counting as unhandled.
+pub fn mark_rejection_handled(promise: &Promise) {
+    let handled = Persistent::save(promise.ctx(), promise.as_value().clone());
+    REJECTIONS.with_borrow_mut(|rejections| rejections.retain(|[promise, _]| *promise != handled));
 }
 
 /// Runs `body`. An `async` function that throws partway would otherwise commit half of its effects

@@ -76,7 +76,7 @@ impl Sandbox {
             .and_then(|runtime| Context::custom::<Intrinsics>(&configure_runtime(runtime)))
             .expect("an empty runtime is within the memory limit");
         let runtime = context.runtime();
-        let entry_point = install_files(runtime, files);
+        let entry_point = install_files(runtime, files, 0);
         let state = Rc::new(RefCell::new(HostState { zone, transaction: None, first_error: None }));
         let (_host, cell, exports) = context.with(|context| {
             fail_on_unhandled_rejection(&context, &line_map, false, || {
@@ -84,7 +84,7 @@ impl Sandbox {
                 host.set("memberNames", hints.member_names)?;
                 host.set("keyLists", hints.key_lists)?;
                 let cell = evaluate_prelude(&context, prelude, &host)?;
-                let exports = read_exports(&evaluate_module(&context, &entry_point)?)?;
+                let exports = read_exports(&entry_point.evaluate_script(&context)?)?;
                 context.eval::<(), _>(TABLE_RESERVATION)?;
                 Ok((ImageValue::new(&host), ImageValue::new(&cell), exports))
             })

@@ -10,8 +10,9 @@ use serde_json::json;
 
 use crate::bundle::SourceFile;
 use crate::compile::{compile_files_from, compile_prelude};
-use crate::modules::{evaluate_module, install_files};
+use crate::modules::install_files;
 use crate::promises::fail_on_unhandled_rejection;
+use crate::required_modules::format_loader_name;
 use crate::sandbox::{Intrinsics, create_runtime, install_globals};
 
 /// The specifier by which an adapter imports its CommonJS file.
@@ -20,25 +21,34 @@ pub const ADAPTED_SPECIFIER: &str = "commonjs";
 /// Returns the result of `require` for the namespace of an ES module.
 const CONVERT_NAMESPACE: &str = "function $convert(namespace){\
     const all=Object.defineProperty({},'__esModule',{value:true});\
-    for(const key in namespace)Reflect.defineProperty(all,key,{get:()=>namespace[key],enumerable:true});\
+    for(const key of Object.getOwnPropertyNames(namespace))\
+    Reflect.defineProperty(all,key,{get:()=>namespace[key],enumerable:true});\
     return all}";
+
+pub enum RequiredFile {
+    CommonJs,
+    Module { file_index: usize },
+}
 
 /// Returns a module whose export `$load` runs `code` once, and returns its `module.exports`. The
 /// function is hoisted, so circular `require` calls work. `requests` has each specifier that `code`
-/// requires, and whether it refers to CommonJS. `is_package` selects the values of prelude/loading.js.
-pub fn wrap_code(code: &str, requests: &[(String, bool)], is_package: bool) -> String {
+/// requires, with its target. `is_package` selects the values of prelude/loading.js.
+pub fn wrap_code(code: &str, requests: &[(String, RequiredFile)], is_package: bool) -> String {
     let (mut header, mut cases) = (String::new(), String::new());
-    for (index, (specifier, is_commonjs)) in requests.iter().enumerate() {
-        let (name, literal) = (format!("$import{index}"), json!(specifier));
-        let value = if *is_commonjs {
-            format!("{name}.$load()")
-        } else {
-            format!("$require[{index}]??=$convert({name})")
+    for (index, (specifier, target)) in requests.iter().enumerate() {
+        let literal = json!(specifier);
+        let value = match *target {
+            RequiredFile::CommonJs => {
+                header += &format!("import*as $import{index} from{literal};");
+                format!("$import{index}.$load()")
+            }
+            RequiredFile::Module { file_index } => {
+                format!("$require[{index}]??=$convert({}())", format_loader_name(file_index))
+            }
         };
-        header += &format!("import*as {name} from{literal};");
         cases += &format!("if(name==={literal})return {value};");
     }
-    if requests.iter().any(|(_, is_commonjs)| !is_commonjs) {
+    if requests.iter().any(|(_, target)| matches!(target, RequiredFile::Module { .. })) {
         header += CONVERT_NAMESPACE;
     }
     format!(
@@ -59,7 +69,7 @@ pub struct Adapter {
     /// True after `import * as` or `export *`, for which the importer does not list the names.
     pub needs_all_names: bool,
     /// If true, the default export is `module.exports` even if that has `__esModule`, as in Node.js.
-    ignores_module_flag: bool,
+    pub ignores_module_flag: bool,
 }
 
 impl Adapter {
@@ -83,10 +93,11 @@ impl Adapter {
         Self { export_names, needs_all_names, ignores_module_flag }
     }
 
-    pub fn generate_source(&self) -> String {
+    /// The source also stores the exports in `$load[file_index]`, for live bindings.
+    pub fn generate_source(&self, file_index: usize) -> String {
         let default =
             if self.ignores_module_flag { "all" } else { "all?.__esModule?all.default:all" };
-        let mut source = generate_loader(default);
+        let mut source = generate_loader(default) + &format!("$load[{file_index}]=all;");
         for (index, name) in self.export_names.iter().filter(|name| *name != "default").enumerate()
         {
             let name = json!(name);
@@ -112,16 +123,15 @@ pub fn list_export_names(files: &mut [SourceFile], index: usize) -> Result<Vec<S
          return Object(value)!==value||value===Object.prototype||value===Function.prototype?[]:\
          [...Object.getOwnPropertyNames(value),...listNames(Object.getPrototypeOf(value))]})(all)",
     );
-    let mut code = compile_files_from(files, index).map_err(Error::msg)?;
+    let code = compile_files_from(files, index).map_err(Error::msg)?;
     let prelude = compile_prelude().map_err(Error::msg)?;
     let (runtime, deadline) = (create_runtime()?, Instant::now() + LOAD_TIMEOUT);
     runtime.set_interrupt_handler(Some(Box::new(move || Instant::now() > deadline)));
-    let bytecode = std::mem::take(&mut code.files[index].bytecode);
-    install_files(&runtime, code.files);
+    let entry_point = install_files(&runtime, code.files, index);
     let names = Context::custom::<Intrinsics>(&runtime)?.with(|context| {
         fail_on_unhandled_rejection(&context, &code.line_map, false, || {
             install_globals(&context, &prelude)?;
-            evaluate_module(&context, &bytecode)?.get("default")
+            entry_point.evaluate_script(&context)?.get("default")
         })
     });
     names.map_err(|failure| Error::msg(failure.error.message))

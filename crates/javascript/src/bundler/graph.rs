@@ -10,8 +10,9 @@ use oxc::parser::{ParseOptions, Parser, ParserReturn};
 use oxc::span::SourceType;
 use oxc::syntax::module_record::ModuleRecord;
 
-use super::commonjs::{ADAPTED_SPECIFIER, Adapter, list_export_names, wrap_code};
+use super::commonjs::{ADAPTED_SPECIFIER, Adapter, RequiredFile, list_export_names, wrap_code};
 use super::globals::GlobalUsage;
+use super::live_bindings::add_live_bindings;
 use super::read_file;
 use super::resolve::{
     ImportKind, ImportResolver, defines_class_fields, has_extension, is_in_package, is_node_module,
@@ -39,11 +40,22 @@ pub fn build_graph(path: &Path, virtual_files: &[(&str, &str)]) -> Result<Vec<So
         graph = collect_values(graph.required_paths)?;
     }
     graph.add_type_files()?;
-    for (index, mut adapter) in graph.incomplete_adapters {
+    for (&index, adapter) in
+        graph.adapters.iter_mut().filter(|(_, adapter)| adapter.needs_all_names)
+    {
         let names = list_export_names(&mut graph.files, index);
         adapter.export_names.extend(names.with_context(|| graph.files[index].path.clone())?);
-        graph.files[index].source = adapter.generate_source();
+        graph.files[index].source = adapter.generate_source(index);
     }
+    graph
+        .adapters
+        .retain(|&index, _| !has_extension(Path::new(&graph.files[index].path), &["json"]));
+    add_live_bindings(
+        &mut graph.files,
+        &graph.module_indexes,
+        &graph.commonjs_indexes,
+        &graph.adapters,
+    );
     Ok(graph.files)
 }
 
@@ -56,8 +68,10 @@ struct Graph<'a> {
     files: Vec<SourceFile>,
     indexes: BTreeMap<PathBuf, usize>,
     commonjs_indexes: BTreeSet<usize>,
-    /// The adapters that need all export names, with their file indexes. Dependencies come first.
-    incomplete_adapters: Vec<(usize, Adapter)>,
+    /// The ES modules from which values are imported, without generated ones.
+    module_indexes: BTreeSet<usize>,
+    /// By file index. Dependencies come first.
+    adapters: BTreeMap<usize, Adapter>,
     /// The targets of `require` calls.
     required_paths: BTreeSet<PathBuf>,
     /// The `main` file of each package whose `module` file was imported.
@@ -166,7 +180,12 @@ impl Graph<'_> {
                 let target_index = self.add_path(&target)?;
                 self.required_paths.insert(target);
                 self.files[index].imports.insert(specifier.clone(), target_index);
-                requests.push((specifier, self.commonjs_indexes.contains(&target_index)));
+                if self.commonjs_indexes.contains(&target_index) {
+                    requests.push((specifier, RequiredFile::CommonJs));
+                } else {
+                    self.files[target_index].is_required = true;
+                    requests.push((specifier, RequiredFile::Module { file_index: target_index }));
+                }
             }
         }
         Ok(wrap_code(&code, &requests, is_in_package(path)))
@@ -179,6 +198,7 @@ impl Graph<'_> {
         record: &ModuleRecord,
         specifiers: BTreeSet<String>,
     ) -> Result<()> {
+        self.module_indexes.insert(index);
         for specifier in specifiers {
             let target = self
                 .resolve_value_import(path, &specifier)
@@ -197,10 +217,8 @@ impl Graph<'_> {
     fn add_adapter(&mut self, target: &Path, adapter: Adapter) -> usize {
         let index = self.reserve_file(target);
         self.files[index].imports.insert(ADAPTED_SPECIFIER.into(), self.indexes[target]);
-        self.files[index].source = adapter.generate_source();
-        if adapter.needs_all_names {
-            self.incomplete_adapters.push((index, adapter));
-        }
+        self.files[index].source = adapter.generate_source(index);
+        self.adapters.insert(index, adapter);
         index
     }
 
@@ -264,7 +282,7 @@ fn read_source(path: &Path) -> Result<String> {
     String::from_utf8(read_file(path)?).context("it is not UTF-8")
 }
 
-fn parse_javascript<'a>(allocator: &'a Allocator, source: &'a str) -> ParserReturn<'a> {
+pub fn parse_javascript<'a>(allocator: &'a Allocator, source: &'a str) -> ParserReturn<'a> {
     let options = ParseOptions { allow_return_outside_function: true, ..ParseOptions::default() };
     Parser::new(allocator, source, SourceType::unambiguous()).with_options(options).parse()
 }

@@ -3,6 +3,7 @@
 mod commonjs;
 mod globals;
 mod graph;
+mod live_bindings;
 mod resolve;
 
 use std::fs::File;

@@ -15,7 +15,7 @@ use self::cells::TestCells;
 use crate::bundler::collect_files;
 use crate::compile::compile_files;
 use crate::json::{EncodeError, encode_value, format_value};
-use crate::modules::{evaluate_module, install_files};
+use crate::modules::install_files;
 use crate::promises::{fail_on_unhandled_rejection, settle_value};
 use crate::raw::RawValue;
 use crate::sandbox::create_runtime;
@@ -37,11 +37,11 @@ pub fn run_test_file(path: &Path) -> Result<Vec<TestResult>> {
     runtime.set_memory_limit(MAX_MEMORY_BYTES);
     let deadline = Instant::now() + FILE_TIMEOUT;
     runtime.set_interrupt_handler(Some(Box::new(move || Instant::now() > deadline)));
-    let entry_point = install_files(&runtime, code.files);
+    let entry_point = install_files(&runtime, code.files, 0);
     Context::full(&runtime)?.with(|context| {
         let host = define_globals(&context, TestCells::new(path.with_file_name("")))?;
         let load_tests = || {
-            evaluate_module(&context, &entry_point)?;
+            entry_point.evaluate_script(&context)?;
             let tests: Vec<List<(String, Function)>> = host.get("tests")?;
             host.remove("tests").map(|()| tests)
         };

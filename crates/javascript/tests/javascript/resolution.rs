@@ -65,6 +65,98 @@ fn require_reads_json_and_es_modules() {
     assert_eq!(evaluate_listing(listing), r#"[true,1,{"size":2},2,2]"#);
 }
 
+const COUNTER: &str =
+    "--- counter.cjs exports.count = 0; exports.increment = () => exports.count++;
+    Object.defineProperty(exports, 'twice', { get: () => 2 * exports.count });";
+
+#[test]
+fn commonjs_exports_are_live_through_every_form_of_import() {
+    for (import, expression) in [
+        ("import { count as x } from './counter.cjs'", "x"),
+        ("import { twice } from './counter.cjs'", "twice - 1"),
+        ("import * as all from './counter.cjs'", "({ ...all }).count"),
+        ("import { count } from './b'", "count"),
+        ("import { renamed } from './b'", "renamed"),
+        ("import x from './a'", "x"),
+        ("import { again } from './b'", "again"),
+        ("import { nested } from './b'", "nested.count"),
+        ("import * as b from './b'", "b.self.imported['count']"),
+        ("import { twice } from './b'", "twice"),
+        ("import { read } from 'c'", "read()"),
+        ("import b from './d.cjs'", "b[0].count"),
+    ] {
+        let listing = format!(
+            "{import}; import {{ increment }} from './counter.cjs'; increment();
+            const result = {expression}; // A last comment. {COUNTER}
+            --- a.ts import * as imported from './counter.cjs'; import {{ count }} from './counter.cjs';
+            export * from './counter.cjs'; export * as nested from './counter.cjs';
+            export {{ count as renamed }} from './counter.cjs'; export {{ imported, count as default }};
+            --- b.ts export * from './a'; export * as self from './b'; export const twice = 1;
+            import again from './a'; export {{ again }};
+            --- node_modules/c/index.js import {{ count }} from '../../counter.cjs';
+            export const read = () => count;
+            --- d.cjs module.exports = [require('./b')];"
+        );
+        assert_eq!(evaluate_listing(&listing), "1", "{import}");
+    }
+}
+
+#[test]
+fn live_bindings_keep_the_meaning_of_their_surrounding_syntax() {
+    let listing = "import mode, { Base, parts, readThis, switchMode, Limit } from './a.cjs';
+        interface Derived extends Base { [parts.key]: typeof parts }
+        class Derived extends Base {} const Limit = 4
+        switchMode()
+        const result = [{ mode }, new Base(1).x, new parts.Base(2).x, new Derived(3).x, Limit,
+            readThis(), readThis``, ((mode) => mode)(5)];
+        --- a.cjs class Base { constructor(x) { this.x = x; } }
+        module.exports = { __esModule: true, default: 'day', Base, parts: { Base },
+            readThis() { return typeof this; },
+            switchMode() { module.exports.default = 'night'; module.exports = {}; } };";
+    assert_eq!(
+        evaluate_listing(listing),
+        r#"[{"mode":"night"},1,2,3,4,"undefined","undefined",5]"#
+    );
+}
+
+#[test]
+fn required_module_runs_once_at_its_first_require_call() {
+    let listing = "import './a.cjs'; import './c'; const result = globalThis.order;
+        --- a.cjs globalThis.order = ['a']; require('./b'); require('./b'); order.push('end');
+        if (!order) require('./d');
+        --- b.ts import './c'; order.push('b');
+        --- c.ts order.push('c'); export {};
+        --- d.ts order.push('d'); export {};";
+    assert_eq!(evaluate_listing(listing), r#"["a","c","b","end"]"#);
+}
+
+#[test]
+fn required_module_may_be_in_a_cycle_or_throw() {
+    let listing = "import { values as result } from './a'; export const one = 1;
+        --- a.ts import all from './b.cjs'; export const values = all; export function two() { return 2; }
+        --- b.cjs module.exports = [require('./a').two(), require('./c').three];
+        for (const _ of 'xy') try { require('./e'); } catch (error) { module.exports.push(error); }
+        --- c.ts import './cell'; import { two } from './a'; import './d.cjs'; export const three = two() + 1;
+        --- d.cjs require('./c'); require('./cell');
+        --- e.ts throw 4; export {};";
+    assert_eq!(evaluate_listing(listing), "[2,3,4,4]");
+}
+
+#[test]
+fn each_run_starts_without_the_modules_that_an_earlier_run_required() {
+    let listing = format!(
+        "import {{ count }} from './counter.cjs'; import load from './a.cjs';
+        export default {{ run: () => [count, load().next(), load().next(), count, Date.now() > 0] }};
+        --- a.cjs module.exports = () => require('b'); {COUNTER}
+        --- node_modules/b/index.js import {{ increment }} from '../../counter.cjs'; increment();
+        let calls = Date.now(); export const next = () => ++calls;"
+    );
+    let mut driver = create_driver(&bundle_listing(&listing).unwrap());
+    for _ in 0..3 {
+        assert_eq!(driver.call_method("run", "").unwrap(), "[0,1,2,1,true]");
+    }
+}
+
 #[test]
 fn imported_and_required_package_has_one_instance() {
     let listing = r#"import { state } from "a"; import b from "b"; const result = state === b.state;
@@ -123,6 +215,7 @@ fn load_errors_name_the_file() {
         ("import './a'; --- a.ts process.env.LIMIT;", "a.ts: a cell has no environment variables"),
         ("export default { run: () => import('./a') };", "cell.ts: import() is not bundled"),
         ("export default { run: () => require('./a') };", "cell.ts: require() is not bundled"),
+        ("import './a.cjs'; --- a.cjs require('./b'); --- b.ts await 0;", "await in module 'b.ts'"),
         ("import a = require('./a');", "cell.ts: require() is not bundled"),
         ("import './a'; --- a.ts export = 1;", "module is not defined (a.ts)"),
         ("import './a'; --- a.ts @Object class A {}", "a.ts: SyntaxError"),
