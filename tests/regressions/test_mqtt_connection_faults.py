@@ -186,6 +186,16 @@ def test_reports_no_session_after_a_clean_start_during_an_outage(swarm, connect_
     assert client.receive_payloads_until("7") == ["7"]
 
 
+def test_reports_no_session_without_any_replica_of_the_record(swarm, connect_raw):
+    def restart_session(client_id):
+        connect_raw(client_id, is_clean=True).close_socket()
+        return connect_raw(client_id, node_index=1).is_session_present
+
+    # No replica has a record of these clients.
+    with pause_nodes(swarm.nodes[2:]), ThreadPoolExecutor(8) as executor:
+        assert not any(list(executor.map(restart_session, list_client_ids("relay", 8))))
+
+
 def test_ends_the_session_at_a_clean_start_whose_node_restarts(swarm, connect_raw):
     queue_dose(swarm, connect_raw)
     with swarm.isolate_nodes(swarm.nodes[:1]):

@@ -5,13 +5,16 @@
 //!
 //! # Invariant
 //!
-//! Every field is a lower bound on epochs, and stays true. So announcements merge in any order, and
+//! Every epoch is a lower bound, and stays true. So announcements merge in any order, and
 //! an old one has no effect on a later connection.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
+use cellswarm_types::ReplicaId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::MqttServer;
 use crate::epoch::ConnectionEpoch;
@@ -19,6 +22,7 @@ use crate::session_store::ClientKey;
 
 /// The capacity of a hash table with 4,096 buckets.
 const MAX_GENERATION_LENGTH: usize = 3584;
+const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Announcement {
@@ -26,15 +30,22 @@ pub struct Announcement {
     pub min_will_epoch: ConnectionEpoch,
     /// A session has ended if its last connection has a lower epoch.
     pub min_session_epoch: ConnectionEpoch,
+    /// The node that has announced `min_session_epoch`.
+    pub node: Option<ReplicaId>,
     /// The epoch of the latest connection with a persistent session.
     pub persistent_epoch: ConnectionEpoch,
 }
 
 impl Announcement {
+    pub fn has_session_ended(&self) -> bool {
+        self.min_session_epoch > self.persistent_epoch
+    }
+
     pub fn merge(self, other: Self) -> Self {
         Self {
             min_will_epoch: self.min_will_epoch.max(other.min_will_epoch),
             min_session_epoch: self.min_session_epoch.max(other.min_session_epoch),
+            node: (self.min_session_epoch, self.node).max((other.min_session_epoch, other.node)).1,
             persistent_epoch: self.persistent_epoch.max(other.persistent_epoch),
         }
     }
@@ -70,5 +81,17 @@ impl MqttServer {
         let max_epoch = self.convert_to_epoch(self.get_swarm_time()).unwrap_or_default();
         let stored = self.local_wills.get_announcement(client_key, max_epoch);
         stored.merge(self.announcements.get_announcement(client_key))
+    }
+
+    /// True if the client's session has ended, and the node that saw that still waits for the record.
+    /// Once the record has the end, a new session can start without an announcement.
+    pub(crate) async fn has_unrecorded_session_end(&self, client_key: ClientKey) -> bool {
+        let known = self.get_announcement(client_key);
+        let Some(node) = known.node.filter(|&node| node != self.control.node().get_replica_id())
+        else {
+            return known.has_session_ended() && self.local_wills.contains_client(client_key);
+        };
+        let query = timeout(QUERY_TIMEOUT, self.query_connected_clients(node, vec![client_key]));
+        known.has_session_ended() && matches!(query.await, Ok(Ok(clients)) if !clients.is_empty())
     }
 }

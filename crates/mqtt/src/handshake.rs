@@ -227,7 +227,14 @@ async fn open_session(
     let may_resume = !connect.clean_start && !connect.client_id.is_empty();
     let find_copy = || async {
         sleep(claim_timeout).await;
-        if may_resume { server.find_newest_copy(session.client_key).await } else { None }
+        if !may_resume {
+            return (None, false);
+        }
+        let client_key = session.client_key;
+        tokio::join!(
+            server.find_newest_copy(client_key),
+            server.has_unrecorded_session_end(client_key)
+        )
     };
     let mut is_provisional = false;
     let (epoch, is_session_present, claim, provisional_filters) =
@@ -246,7 +253,7 @@ async fn open_session(
                     Some(std::future::ready(Ok(claim)).boxed()),
                     None,
                 ),
-                Err(copy) => {
+                Err((copy, has_unrecorded_end)) => {
                     let has_copy = copy.is_some();
                     let filters =
                         copy.and_then(|copy| copy.into_filters(&server, session.client_key));
@@ -259,8 +266,7 @@ async fn open_session(
                     // A client that is told of no session discards its half of each QoS 2 exchange,
                     // so only the record or a known end of the session may say that.
                     let known = server.get_announcement(session.client_key);
-                    let has_ended = known.min_session_epoch > known.persistent_epoch
-                        && (has_copy || server.local_wills.contains_client(session.client_key));
+                    let has_ended = known.has_session_ended() && (has_copy || has_unrecorded_end);
                     let is_present =
                         may_resume && ((expiry_seconds > 0 && !has_ended) || filters.is_some());
                     session.relies_on_stored_session.store(is_present, Ordering::Relaxed);

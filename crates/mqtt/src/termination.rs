@@ -13,6 +13,7 @@ use cellswarm_types::{CellError, ErrorCode};
 use rmqtt_codec::v5::{Disconnect, DisconnectReasonCode};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::announcements::Announcement;
 use crate::connection::Link;
 use crate::epoch::ConnectionEpoch;
 use crate::inbound::{CALL_TIMEOUT, PublishQueue};
@@ -70,7 +71,8 @@ impl Termination {
     /// Tells the live nodes what the record may lack about this connection.
     pub fn announce_state(&self, session: &Session, has_ended: bool) {
         let entry = self.build_local_entry(session, self.will.as_deref());
-        let announcement = entry.build_announcement(has_ended);
+        let node = Some(session.server.control.node().get_replica_id());
+        let announcement = Announcement { node, ..entry.build_announcement(has_ended) };
         session.server.announce_connection(session.client_key, self.epoch, announcement);
     }
 

@@ -59,6 +59,7 @@ impl LocalWill {
                 true => next_epoch,
                 false => select_epoch(self.is_clean_start),
             },
+            node: None,
             persistent_epoch: select_epoch(self.expiry_seconds > 0),
         }
     }
