@@ -12,7 +12,9 @@ use std::sync::Arc;
 
 use cellswarm_api::StopCheck;
 use cellswarm_node::{DiskHealth, ReplicaSummary};
-use cellswarm_types::{CellError, CellId, CellName, Config, Epoch, ReplicaId, ValueStatus};
+use cellswarm_types::{
+    CellError, CellId, CellName, Config, Epoch, ReplicaId, ValueId, ValueStatus,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Control, Deadline, PeerService, ServiceId};
@@ -42,6 +44,8 @@ impl PeerService for CheckStop {
 pub(crate) struct Verdict {
     epoch: Epoch,
     is_from_host: bool,
+    /// Of a follower. One that missed only the mark of dormancy must not override those that have it.
+    accepted: Option<ValueId>,
     is_blocking: bool,
     is_lagging: bool,
     is_affected: bool,
@@ -69,6 +73,7 @@ impl CheckStop {
         let verdict = Verdict {
             epoch: header.config.epoch,
             is_from_host: *is_host,
+            accepted: (!is_host).then_some(header.accepted),
             is_blocking: is_affected && !configs.iter().all(keeps_majority),
             is_lagging: stopping_voters.any(|voter| !is_current(voter)),
             is_affected,
@@ -131,5 +136,40 @@ impl Control {
         request: CheckStop,
     ) -> Result<Vec<(CellId, Verdict)>, CellError> {
         self.node.filter_replicas(move |replica| request.evaluate_replica(&replica)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cellswarm_types::{Ballot, RecordHeader, Version};
+
+    use super::*;
+
+    fn evaluate_follower(version: Version, status: ValueStatus) -> Verdict {
+        let members = (1..=5).map(ReplicaId);
+        let header = RecordHeader {
+            name: CellName::new("kv", "a").unwrap(),
+            config: Config { epoch: 0, members: members.clone().collect() },
+            promised: Ballot::ZERO,
+            accepted: ValueId { ballot: Ballot::ZERO, version },
+            status,
+        };
+        let replica = ReplicaSummary {
+            header,
+            is_host: false,
+            is_on_target: true,
+            current_voters: Default::default(),
+            message_count: 0,
+            failures: None,
+        };
+        let request = CheckStop { stopping: [ReplicaId(1)].into(), voting: members.collect() };
+        request.evaluate_replica(&replica).unwrap().1
+    }
+
+    #[test]
+    fn cell_without_a_host_blocks_a_stop_unless_its_latest_value_is_dormant() {
+        let dormant = evaluate_follower(7, ValueStatus::Dormant);
+        assert!(!dormant.max(evaluate_follower(6, ValueStatus::Deleted)).is_blocking);
+        assert!(dormant.max(evaluate_follower(8, ValueStatus::Idle)).is_blocking);
     }
 }

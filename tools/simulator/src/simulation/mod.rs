@@ -11,7 +11,6 @@ use cellswarm_checker::{Command, History, NodeIndex, Outcome};
 use cellswarm_membership::{Genesis, Membership, MembershipError};
 use cellswarm_protocol::{ReplicaSummary, Statistics};
 use cellswarm_runtime::StopReason;
-use cellswarm_storage::OpenMode;
 use cellswarm_types::{CellName, CellResult, ClockReading, Request, Timestamp};
 pub use verification::Summary;
 
