@@ -68,6 +68,7 @@ impl Transaction<'_> {
         }
         self.migrate_current_values();
         self.expire_current_values();
+        self.renumber_current_values();
         Ok(())
     }
 

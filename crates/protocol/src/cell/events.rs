@@ -89,7 +89,6 @@ impl Transaction<'_> {
         current_values: CurrentValues,
     ) -> Result<LocatedBatch, CellError> {
         self.update_current_values()?;
-        self.renumber_current_values();
         let buffer = if stream == EventStream::Logs { LOGS } else { EVENTS };
         let (mut events, gap) = match start {
             EventPosition::Now => (Vec::new(), None),

@@ -75,7 +75,6 @@ impl Transaction<'_> {
         self.adapt_imported_senders();
         self.adapt_imported_sends(settings.catalog_revision);
         self.adapt_imported_timers(settings.source_time.max(get_observed_time(&imported)));
-        self.suspend_timers();
         self.set_metadata(MetadataKey::Suspension, u64::from(imported.has_pending_work()));
         self.set_metadata(MetadataKey::ImportGeneration, generation);
         self.raise_generation(generation);

@@ -333,6 +333,15 @@ fn value_of_disk_format_3_with_a_pending_timer_survives_an_outage_of_unknown_len
 }
 
 #[test]
+fn inspection_shows_a_restored_value_with_the_token_that_subscribers_get() {
+    let cluster = &mut restore_format_3_value(60_000, &[]);
+    let response = cluster.execute_request(0, create_request(CELL, Operation::Inspect)).unwrap();
+    let token = response.decode_body::<CellDescription>().unwrap().current_values[0].1.token;
+    assert_eq!(get_generation(token.version), 1);
+    assert_eq!(read_batch(cluster, EventPosition::Now).current_values.unwrap()[0].token, token);
+}
+
+#[test]
 fn withheld_value_of_disk_format_3_returns_when_its_timer_succeeds() {
     let cluster = &mut restore_format_3_value(0, &["cycle"]);
     assert!(!read_current_values(cluster).contains(&"off".to_owned()));

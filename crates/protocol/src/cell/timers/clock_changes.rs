@@ -46,13 +46,21 @@ impl Transaction<'_> {
         }
     }
 
-    /// Continues each delay from now. `source_time` is a swarm time that the backup's swarm had reached.
+    /// Continues each delay that [`Self::adapt_imported_timers`] has stopped.
+    pub fn resume_timers(&mut self) {
+        let clock = self.clock.clone();
+        self.update_timers(|_, timer| {
+            timer.map_instants(|start| clock.rebase_instant(start).unwrap_or(start));
+        });
+    }
+
+    /// Stops each delay. `source_time` is a swarm time that the backup's swarm had reached.
     pub fn adapt_imported_timers(&mut self, source_time: SwarmTime) {
         let clock = self.clock.clone();
         self.set_metadata(MetadataKey::CronEra, clock.get_calendar_era());
         self.update_timers(|_, timer| {
             timer.map_instants(|start| convert_format_2_start(start, source_time));
-            timer.map_instants(|start| clock.rebase_instant(start).unwrap_or(start));
+            timer.map_instants(|start| clock.detach_instant(start));
             if let Some(failure) = &mut timer.failure {
                 failure.deployment = 0;
             }

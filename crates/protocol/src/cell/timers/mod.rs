@@ -159,20 +159,6 @@ impl Transaction<'_> {
         Ok(decode_stored_timer(entry).0)
     }
 
-    /// Stops each delay at what has elapsed of it.
-    pub(super) fn suspend_timers(&mut self) {
-        let clock = self.clock.clone();
-        self.update_timers(|_, timer| timer.map_instants(|start| clock.detach_instant(start)));
-    }
-
-    /// Continues each delay that [`Self::suspend_timers`] has stopped.
-    pub(super) fn resume_timers(&mut self) {
-        let clock = self.clock.clone();
-        self.update_timers(|_, timer| {
-            timer.map_instants(|start| clock.rebase_instant(start).unwrap_or(start));
-        });
-    }
-
     fn store_timer(&mut self, name: &str, timer: &Timer, call: TimerCall) {
         self.set(Section::Timers, name.as_bytes(), Some(encode_timer(timer, call)));
     }
