@@ -37,6 +37,9 @@ and that board and the two others return first. A peer that was down lacks both 
 proves nothing. A node now stores the members that are down with its evidence. If there were any, it waits up to 30 s for
 a witness that was alive at its stop, or for a peer with a later observation of such a witness.
 
+An independent model tester showed that this delayed a failover by 25 s, if the node itself had been cut off before its stop.
+The long wait therefore ends when most witnesses answer, and does not apply to a node that reached too few others for a quorum.
+
 Two cases remain. Each has a twin with an intact disk, in which the three nodes have the same disks and get the same messages:
 
 - All evidence is unreachable for over 30 s. In the twin the other boards never return, and the cell must answer.

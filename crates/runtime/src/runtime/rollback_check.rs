@@ -30,7 +30,7 @@ const CHECK_ROUND_INTERVAL: Duration = Duration::from_millis(200);
 /// The check counts rounds instead of time, so that a pause of this node does not shorten it.
 /// Their 2.4 s leave time for a takeover within the 5 s of a failover.
 const MAX_ROUND_COUNT: u32 = 12;
-/// 30 s. It delays no failover, because it applies only if every recent witness is silent.
+/// 30 s. It applies only while every recent witness, and half of all witnesses, are silent.
 const MAX_EXTENDED_ROUND_COUNT: u32 = 150;
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -111,7 +111,13 @@ impl<E: Engine> Runtime<E> {
             let members = self.context.membership.list_members();
             let absent =
                 members.filter(|member| !member.is_alive() && member.mode != Mode::Removed);
-            let replicas = absent.map(|member| member.profile.replica).collect();
+            let mut replicas = Vec::from_iter(absent.map(|member| member.profile.replica));
+            // A node that reaches too few others for any quorum takes part in no commit.
+            let replica_count =
+                self.genesis.record.as_ref().map_or(0, |genesis| genesis.replica_count);
+            if self.context.membership.list_live_peers().len() < replica_count / 2 {
+                replicas.clear();
+            }
             self.context.local.witnesses.set_absent_peers(replicas);
         }
     }
@@ -185,8 +191,9 @@ impl<E: Engine> Runtime<E> {
         let has_verified_peer = self.context.has_member_table
             && answered.iter().any(|&peer| !self.context.local.witnesses.is_verifying_disk(peer));
         let limit = witnesses.iter().map(get_limit).max().filter(|_| has_verified_peer);
-        let lacks_recent_witness =
-            witnesses.iter().any(|(replica, _)| recent_witnesses.contains(replica));
+        // If most witnesses were absent and now answer, this node was the one that was cut off.
+        let lacks_recent_witness = answered.len() <= silent_count
+            && witnesses.iter().any(|(replica, _)| recent_witnesses.contains(replica));
         let max_round_count = match lacks_recent_witness {
             true => MAX_EXTENDED_ROUND_COUNT,
             false => limit.unwrap_or(MAX_ROUND_COUNT),

@@ -273,6 +273,26 @@ fn cell_returns_with_two_lagging_replicas_and_one_restarted_holder() {
 }
 
 #[test]
+fn node_that_was_cut_off_before_its_restart_delays_no_failover() {
+    for (node_count, is_host_down_first) in [(5, false), (5, true), (9, false)] {
+        let (mut simulation, members) =
+            start_swarm_with::<5>(Parameters { node_count, ..Parameters::default() });
+        let mut strip = members[3..].to_vec();
+        strip.extend(simulation.list_other_nodes(&members).first());
+        isolate_nodes(&mut simulation, &strip);
+        simulation.run_for(8 * SECOND);
+        strip.iter().for_each(|&node| simulation.crash_node(node, Crash::PowerLoss));
+        simulation.heal_network();
+        simulation.start_node(members[3]);
+        simulation.run_for(if is_host_down_first { Duration::ZERO } else { 6 * SECOND });
+        simulation.crash_node(members[0], Crash::PowerLoss);
+        require_failover(&mut simulation, members[1], &[get_scripted_cell()]);
+        assert_eq!(read_list(&mut simulation, members[1]), Some(vec![1]));
+        simulation.verify_run();
+    }
+}
+
+#[test]
 fn cell_returns_with_three_of_seven_nodes() {
     let (mut simulation, members) =
         start_swarm_with::<5>(Parameters { node_count: 7, ..Parameters::default() });
