@@ -1,4 +1,4 @@
-"""A fixture for tests whose HTTP calls only set up or inspect cells, beside an MQTT flood."""
+"""A fixture for tests whose HTTP calls inspect a flooded cell."""
 
 import time
 from urllib.error import HTTPError
@@ -9,17 +9,17 @@ from support import TIMEOUT_SECONDS, Swarm
 
 @pytest.fixture(autouse=True)
 def retry_overloaded_requests(monkeypatch):
-    """Repeats a request after status 429, which means that it had no effect."""
-    read_json = Swarm.read_json
+    """Repeats `list_records` after status 429, which means that it had no effect."""
+    list_records = Swarm.list_records
 
-    def read_json_with_retries(*arguments):
+    def list_records_with_retries(*arguments):
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while True:
             try:
-                return read_json(*arguments)
+                return list_records(*arguments)
             except HTTPError as error:
                 if error.code != 429 or time.monotonic() > deadline:
                     raise
             time.sleep(0.2)
 
-    monkeypatch.setattr(Swarm, "read_json", read_json_with_retries)
+    monkeypatch.setattr(Swarm, "list_records", list_records_with_retries)

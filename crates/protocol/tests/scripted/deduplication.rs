@@ -94,16 +94,19 @@ fn hot_cell_keeps_a_small_table_and_fails_over_with_a_small_transfer() {
 
     cluster.isolate_nodes(&[1]);
     send_load(&mut cluster, 48_000..48_400);
-    let (table_bytes, largest_bytes) = (count_sender_bytes(&cluster), Rc::new(Cell::new(0)));
+    let (table_bytes, received_bytes) =
+        (count_sender_bytes(&cluster), Rc::<[Cell<usize>; 5]>::default());
     cluster.nodes[0].is_running = false;
-    let recorded_bytes = largest_bytes.clone();
-    cluster.set_filter(move |_, _, message| {
-        recorded_bytes.update(|byte_count| codec::encode(message).len().max(byte_count));
+    let recorded_bytes = received_bytes.clone();
+    cluster.set_filter(move |_, destination, message| {
+        recorded_bytes[destination].update(|byte_count| byte_count + codec::encode(message).len());
         Action::Deliver
     });
     cluster.call(1, "append", "").unwrap();
     cluster.run_for(1000);
-    let fetched_bytes = largest_bytes.get();
+    // Node 3 is behind too, because node 1 relays its values.
+    let fetched_bytes = received_bytes[1].get().max(received_bytes[3].get());
+    assert!(received_bytes[2].get() + received_bytes[4].get() < 10_000);
     println!("the table has {table_bytes} bytes; a replica fetches {fetched_bytes}");
     assert!(bytes_per_message < 60 && table_bytes < 450_000);
     assert!((10_000..250_000).contains(&fetched_bytes));

@@ -104,14 +104,14 @@ fn assert_timer_and_send_go_on(simulation: &mut Simulation, ingress: NodeIndex) 
 }
 
 /// Like a client, sends another write to each cell whose last one was refused.
-fn repeat_refused_probes(simulation: &mut Simulation, cells: &[CellName]) {
+fn repeat_refused_probes(simulation: &mut Simulation, cells: &[CellName], is_heal: bool) {
     for cell in cells {
         let messages = &simulation.get_history().messages;
         let probe = messages.iter().rfind(|message| message.command.cell == *cell).unwrap();
         // A refusal is `unavailable` until the ingress has found that the majority is back.
         if probe.attempts.iter().any(|attempt| {
             attempt.outcome == Outcome::Error(ErrorCode::Overloaded)
-                || attempt.outcome == UNAVAILABLE && attempt.end_time < attempt.deadline
+                || is_heal && attempt.outcome == UNAVAILABLE && attempt.end_time < attempt.deadline
         }) {
             let message_index = simulation.add_message(probe.command.clone(), false);
             simulation.send_message(0, message_index);
@@ -120,12 +120,17 @@ fn repeat_refused_probes(simulation: &mut Simulation, cells: &[CellName]) {
 }
 
 /// Requires that within 5 s, each of `quiet_cells` answers and all `cell_count` cells have a host.
-fn require_recovery(simulation: &mut Simulation, quiet_cells: &[CellName], cell_count: u64) {
+fn require_recovery(
+    simulation: &mut Simulation,
+    quiet_cells: &[CellName],
+    cell_count: u64,
+    is_heal: bool,
+) {
     start_failover_probes(simulation, 0, quiet_cells);
     let mut hosted_cells = BTreeSet::new();
     for index in 1..=50 {
         if index % 10 == 0 {
-            repeat_refused_probes(simulation, quiet_cells);
+            repeat_refused_probes(simulation, quiet_cells, is_heal);
         }
         simulation.run_for(SECOND / 10);
         hosted_cells.extend(simulation.list_hosted_cells());
@@ -146,7 +151,7 @@ fn lose_strip_during_overload(load_factor: u32) {
         simulation.crash_node(node, Crash::PowerLoss);
     }
     let fault_time = simulation.now();
-    require_recovery(&mut simulation, &quiet_cells, cell_count);
+    require_recovery(&mut simulation, &quiet_cells, cell_count, false);
     let interval = fault_time..run_interval(&mut simulation, 2 * SECOND).end;
     assert_goodput(&simulation, interval, peak * (NODE_COUNT - 2) / NODE_COUNT, load_factor);
     assert_timer_and_send_go_on(&mut simulation, 0);
@@ -165,7 +170,7 @@ fn heal_partition_during_overload(load_factor: u32) {
     simulation.heal_network();
 
     let heal_time = simulation.now();
-    require_recovery(&mut simulation, &quiet_cells, cell_count);
+    require_recovery(&mut simulation, &quiet_cells, cell_count, true);
     // Elections come first, and use most of the CPU until then.
     let interval = heal_time + 2 * SECOND..run_interval(&mut simulation, 2 * SECOND).end;
     assert_goodput(&simulation, interval, peak, load_factor);
