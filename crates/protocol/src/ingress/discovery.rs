@@ -27,6 +27,8 @@ const SEARCH_INTERVAL: Duration = Duration::from_millis(400);
 const BROADCAST_DELAY: Duration = Duration::from_millis(700);
 /// Limits broadcasts to about 2% of a 10 Mbit/s link.
 const BROADCAST_INTERVAL_PER_PEER: Duration = Duration::from_millis(3);
+/// Permits a burst of about 1,000 messages for the cells that no other search can find.
+const MAX_BROADCAST_DEBT: Duration = Duration::from_secs(3);
 /// A slow directory makes every ingress broadcast, so in a larger swarm each skips its turn at random.
 const MAX_BROADCASTING_NODES: u64 = 20;
 
@@ -74,7 +76,9 @@ impl Ingress {
         if is_lost && now - pending.started_at >= BROADCAST_DELAY && self.next_broadcast_at <= now {
             let live_peers = context.environment.list_live_peers();
             self.next_broadcast_at = now + BROADCAST_INTERVAL_PER_PEER * live_peers.len() as u32;
-            if context.draw_random() % (live_peers.len() as u64 + 1) < MAX_BROADCASTING_NODES {
+            if self.needs_broadcast(context, replicas, counter)
+                || context.draw_random() % (live_peers.len() as u64 + 1) < MAX_BROADCASTING_NODES
+            {
                 peers = live_peers;
             }
         }
@@ -92,6 +96,37 @@ impl Ingress {
             self.query_directory(context, replicas, counter, target);
         }
         peers.len()
+    }
+
+    /// True if the target lacks the cell of request `counter`, and none of its known members is alive.
+    fn needs_broadcast(&self, context: &Context, replicas: &ReplicaTable, counter: u64) -> bool {
+        let pending = self.pending.get(&counter).filter(|pending| pending.is_record_missing);
+        pending
+            .and_then(|pending| self.get_config(replicas, pending.cell))
+            .is_some_and(|config| !config.members.iter().any(|&member| context.is_alive(member)))
+    }
+
+    /// Returns true if `config` is new to this node. If only a broadcast can then find `cell`, sends
+    /// one at once, because its requests will be suspended and take turns at further searches.
+    fn learn_location(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        cell: CellId,
+        config: Config,
+    ) -> bool {
+        let is_new = self.routes.learn_config(cell, config);
+        let mut counters = self.counters_by_cell.get(&cell).into_iter().flatten();
+        if is_new
+            && self.next_broadcast_at <= context.now + MAX_BROADCAST_DEBT
+            && counters.any(|&counter| self.needs_broadcast(context, replicas, counter))
+        {
+            let peers = context.environment.list_live_peers();
+            self.next_broadcast_at = self.next_broadcast_at.max(context.now)
+                + BROADCAST_INTERVAL_PER_PEER * peers.len() as u32;
+            peers.into_iter().for_each(|peer| context.send(peer, Message::Locate { cell }));
+        }
+        is_new
     }
 
     fn query_directory(
@@ -143,7 +178,7 @@ impl Ingress {
         cell: CellId,
         config: Config,
     ) {
-        if !self.routes.learn_config(cell, config.clone()) {
+        if !self.learn_location(context, replicas, cell, config.clone()) {
             return;
         }
         for counter in self.counters_by_cell.get(&cell).cloned().unwrap_or_default() {
@@ -221,7 +256,7 @@ impl Ingress {
                 },
             );
         }
-        self.routes.learn_config(pending.cell, config);
+        self.learn_location(context, replicas, pending.cell, config);
         self.restart_routing(context, replicas, counter);
     }
 

@@ -95,3 +95,34 @@ fn idle_host_regains_the_vote_of_a_failed_candidate() {
     cluster.run_for(10_000);
     assert_eq!(cluster.get_record(1), cluster.get_record(0));
 }
+
+#[test]
+fn new_node_finds_many_cells_that_are_neither_on_their_first_replicas_nor_on_its_target() {
+    let mut cluster = ScriptedCluster::new();
+    let cells = Vec::from_iter((0..40).map(|index| format!("test/bed-{index}")));
+    let set_targets = |node: &mut TestNode, target: [usize; 5]| {
+        for cell in &cells {
+            let cell = cell.parse::<cellswarm_types::CellName>().unwrap().id();
+            node.environment.cell_targets.insert(cell, target.map(get_replica).into());
+        }
+    };
+    cluster.nodes.iter_mut().for_each(|node| set_targets(node, [5, 6, 7, 8, 9]));
+    for cell in &cells {
+        cluster.execute_request(5, create_call(cell, "append", "a")).unwrap();
+    }
+    cluster.nodes.iter_mut().for_each(|node| node.environment.cell_targets.clear());
+    cluster.set_target([0, 1, 2, 3, 4]);
+    cluster.run_for(20_000);
+    for index in 5..10 {
+        cluster.set_status(index, PeerStatus::Unknown);
+        cluster.nodes[index].is_running = false;
+    }
+    // Node 4 stands for a new node: it has no record, and is the only live member of its target.
+    cluster.nodes[4].environment.synced_count = 0;
+    cluster.restart_node(4);
+    set_targets(&mut cluster.nodes[4], [4, 5, 6, 7, 8]);
+    let requests = cells.iter().map(|cell| cluster.submit_request(4, create_call(cell, "get", "")));
+    for request in Vec::from_iter(requests) {
+        assert_eq!(get_text(cluster.wait_for_result(request)).as_deref(), Ok("a"));
+    }
+}
