@@ -2,7 +2,7 @@
 
 ## Status
 
-Open.
+Fixed for nodes whose clocks agree within 25 ms.
 
 ## Found by
 
@@ -15,19 +15,18 @@ failure it got exactly one of those commands.
 
 ## Cause
 
-Not established. The start is compared in milliseconds on two nodes' clocks, so it is probably the last command, as
-in [K10](k10-pattern-gets-earlier-commands.md). The test now reports the command's age, but 138 further runs did not
-fail.
+From the code: the filter started at the arrival of its SUBSCRIBE, and a command counted as earlier only if its swarm time was lower, in whole
+milliseconds on another node's clock. The last command can be less than 1 ms older than the SUBSCRIBE.
 
 ## Fix
 
-Not attempted.
+A filter that starts by the clocks starts one margin after its SUBSCRIBE, and its SUBACK follows one margin later. The margin is 25 ms plus three times
+the width of the node's clock bounds, and at most 400 ms. The client's publishes wait as long, so it still gets the commands that they cause.
 
 ## Cost
 
-None.
+Such a SUBACK takes at least 50 ms, during which the connection's events and publishes wait.
 
 ## Test
 
-`test_resumes_an_added_filter_without_earlier_commands` in `tests/mqtt/test_delivery.py`. One earlier command is its
-expected failure. Two, or a missing or repeated later command, still fail it.
+`test_resumes_an_added_filter_without_earlier_commands` in `tests/mqtt/test_delivery.py`, which again tolerates no earlier command.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Partly fixed. Two cases are open, each with a test that is expected to fail.
+Partly fixed. One case is open, with a test that is expected to fail.
 
 ## Found by
 
@@ -27,18 +27,20 @@ version that a node showed up to its listing. That needs no clock.
 The `id` of a stream that begins while a majority's worth of nodes are down also holds its start on a timeline.
 Other streams keep a plain number, because the Rust client of 0.4.0 parses it as one.
 
-Open: a cell whose host is silent at the start still depends on the clocks. Dropping every command that the clocks
-cannot order would lose commands that follow the confirmation. Also open: after a second outage of unknown length,
+A cell whose host is silent at the start depends on the clocks, so it starts in the middle of the wait for that host, about
+0.5 s from both the request and the confirmation. Any other start keeps [a margin](added-filter-gets-one-earlier-command.md) to both.
+
+Open: after a second outage of unknown length,
 neither the start nor the command has a bounded age. A gap for each such command would discard those that waited
-legitimately. Neither alternative was built. The Rust client's `cursor()` is still a number, so another process that
+legitimately. The Rust client's `cursor()` is still a number, so another process that
 resumes from it lacks the suffix.
 
 ## Cost
 
 While a node is silent but not yet reported down, a new pattern's current values wait for up to about 1.1 s, as its
-confirmation already did. The Rust client and `tail` of 0.4.0 fail on an `id` with a suffix.
+confirmation already did. A new HTTP pattern is confirmed at least 50 ms after its request. The Rust client and `tail` of 0.4.0 fail on an `id` with a suffix.
 
 ## Test
 
-`new_pattern_gets_no_earlier_one_shot_*_within_the_clock_skew` and the two `known_issue_*` tests in the scripted
+`new_pattern_gets_no_earlier_one_shot_*_within_the_clock_skew` and the `known_issue_*` test in the scripted
 suite's subscriptions.rs, and `test_a_pattern_that_began_in_an_outage_resumes_without_earlier_commands`.

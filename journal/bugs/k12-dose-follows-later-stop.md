@@ -2,8 +2,7 @@
 
 ## Status
 
-Fixed on one connection. If a connection ends before its record returns, the next one cannot know what the
-first has sent. It then sends the dose, followed by the current values.
+Fixed, unless the cell too loses its majority between the read of the value and the write of its floor, and the connection then ends before its record returns.
 
 ## Found by
 
@@ -15,19 +14,23 @@ While a session's record had no majority, values passed the waiting commands of 
 
 ## Cause
 
-Values must not depend on the record, and the order was kept only within a topic.
+Values must not depend on the record, and the order was kept only within a topic. Only the connection's memory showed that a value had passed a command.
 
 ## Fix
 
-A command that a value of its cell passes is cancelled, and reported as a gap. So that a failover costs no dose, the value first waits until the
-record has been silent for 3 s, and at least 2 s. Sending the command without the record was rejected by reasoning: the next connection would send it again.
+The connection sends the command first if it can. Otherwise the value passes after 10 s, and the command is cancelled and reported as a gap. In both cases
+the connection first stores a floor in the cell, which later connections read before they send a waiting command. The floor is there because that cell has a
+majority whenever a value can be read; any other cell would add a dependency. If the write fails for 5 s, the value goes out without it.
+
+The first fix cancelled after 2 s, which [lost doses](resumption-cancels-queued-commands.md).
 
 A broker behind a bridge completes its own QoS 2 exchange with each subscriber, so a QoS 1 message can still pass there.
 
 ## Cost
 
-A record outage of over 3 s now loses the commands that a value of their cell follows, with a report. That value is up to 3 s late, instead of 1 s.
+A command that is sent without the record gets one attempt at QoS 1. If the connection ends before the record returns, it is reported as a gap even if it arrived.
 
 ## Test
 
-`test_a_record_outage_loses_no_value_and_reorders_no_command` in `tests/regressions/test_delivery_faults.py`, and `check_command_order` of the random fault test.
+`test_no_command_follows_a_later_value_of_an_earlier_connection` and `test_a_record_outage_loses_no_value_and_reorders_no_command` in `tests/regressions`,
+and `check_command_order` of the random fault test.

@@ -1,12 +1,12 @@
 """Where a filter's commands start, their order among values, and their packet IDs."""
 
-import time
+import json
 
 import paho.mqtt.client as mqtt
 import pytest
 from known_issues import check_known_issue, known_issue
 from paho.mqtt.packettypes import PacketTypes
-from raw_client import PUBACK, PUBCOMP, PUBREC, PUBREL, decode_publish
+from raw_client import PUBACK, PUBCOMP, PUBREC, PUBREL, SUBACK, decode_publish
 from support import (
     ONE_SHOT,
     build_properties,
@@ -97,23 +97,15 @@ def test_resumes_an_added_filter_without_earlier_commands(swarm, connect_raw, na
     client = connect_raw(name)
     client.add_subscription(f"{prefix}-power", 2)
     # The connection ends before it has read all of these cells.
-    emit_times = {}
     for index in range(200):
         swarm.emit_events(f"{name}-{index}", (f"{name}-dose", f"before {index}", ONE_SHOT))
-        emit_times[f'"before {index}"'] = time.monotonic()
-    subscribe_time = time.monotonic()
     client.add_subscription(f"{prefix}-dose", 2)
     disconnect_client(swarm, client)
     for index in range(200):
         swarm.emit_events(f"{name}-{index}", (f"{name}-dose", index, ONE_SHOT))
     expected = [str(index) for index in range(200)]
     payloads = connect_raw(name, 1).receive_payloads_until(*expected)
-    assert sorted(payload for payload in payloads if payload not in emit_times) == sorted(expected)
-    ages = [subscribe_time - emit_times[payload] for payload in payloads if payload in emit_times]
-    # See journal/bugs/added-filter-gets-one-earlier-command.md.
-    assert len(ages) <= 1, ages
-    if ages:
-        pytest.xfail(f"known issue: got commands from {ages} s before the SUBSCRIBE")
+    assert sorted(payloads) == sorted(expected)
 
 
 @for_each_filter
@@ -145,8 +137,87 @@ def test_holds_a_value_behind_a_command_until_its_late_pubrec(swarm, connect_raw
     assert client.receive_publish().payload == "2"
 
 
-def test_cancels_an_unanswered_command_that_a_value_of_its_cell_waits_for(swarm, connect_raw, name):
+def test_resends_an_unanswered_command_that_a_value_waits_for_after_a_disconnection(
+    swarm, connect_raw, name
+):
     client = connect_raw(name)
+    client.add_subscription(f"cells/recorder/{name}/events/#", 2)
+    swarm.emit_events(name, ("dose", 1, ONE_SHOT), ("valve", 2))
+    assert client.receive_publish().payload == "1"
+    assert client.receive_packet() is None
+    assert connect_raw(name).receive_payloads_until("2") == ["1", "2"]
+
+
+@for_each_filter
+def test_resends_a_command_after_the_earlier_values_of_its_cell(
+    swarm, connect_raw, name, is_pattern
+):
+    for event in ["tank", "dose", "level"]:
+        add_route(swarm, name, event)
+    client = connect_raw(name)
+    client.add_subscription(f"{name}/{'+' if is_pattern else name}/#", 2)
+    swarm.emit_events(name, (f"{name}-tank", 1), (f"{name}-dose", 2, ONE_SHOT))
+    assert [client.receive_publish().payload for _ in range(2)] == ["1", "2"]
+    swarm.emit_events(name, (f"{name}-level", 3))
+    assert connect_raw(name, 1).receive_payloads_until("3") == ["1", "2", "3"]
+
+
+@for_each_filter
+@pytest.mark.parametrize("options", [{}, ONE_SHOT], ids=["value", "command"])
+def test_keeps_the_order_of_a_cell_that_two_filters_share(
+    swarm, connect_raw, name, is_pattern, options
+):
+    client = connect_raw(name)
+    stop_cells = f"+/{name}" if is_pattern else f"recorder/{name}"
+    client.add_subscription(f"cells/{stop_cells}/events/stop", 2)
+    client.add_subscription(f"cells/recorder/+/events/{name}-dose", 2)
+    disconnect_client(swarm, client)
+    swarm.emit_events(name, (f"{name}-dose", 1, ONE_SHOT), ("stop", 2, options))
+    client = connect_raw(name, 1)
+    assert client.receive_payloads_until("1", "2") == ["1", "2"]
+    emit_doses(swarm, name, 3)
+    assert client.receive_payloads_until("3") == ["3"]
+
+
+def test_resends_no_command_whose_route_has_moved_to_another_cell(swarm, connect_raw, name):
+    route = f"route add {name} --topic {name}/dose --event dose --cell recorder/{name}"
+    swarm.run_command(f"{route}-old")
+    client = connect_raw(name)
+    client.add_subscription(f"{name}/dose", 2)
+    swarm.emit_events(f"{name}-old", ("dose", 1, ONE_SHOT))
+    assert client.receive_publish().payload == "1"
+    disconnect_client(swarm, client)
+    swarm.emit_events(f"{name}-old", ("dose", "stop"))
+    swarm.run_command(f"{route}-new")
+    client = connect_raw(name, 1)
+    wait_until(lambda: swarm.count_drops(name) == {"event_gap": 2})
+    swarm.emit_events(f"{name}-new", ("dose", 2, ONE_SHOT))
+    assert client.receive_payloads_until("2") == ["2"]
+
+
+def test_a_new_wildcard_filter_gets_the_command_of_a_publish_before_its_suback(
+    swarm, connect_raw, name
+):
+    client = connect_raw(name, is_clean=True)
+    client.send_subscribe([f"cells/+/{name}/events/dose"], 1)
+    client.send_publish(f"cells/recorder/{name}/emit", json.dumps([["dose", 1, ONE_SHOT]]))
+    assert client.receive_packet()[0] == SUBACK
+    assert client.receive_publish().payload == "1"
+
+
+def test_deletes_a_replaced_value_at_an_mqtt_5_bridge(swarm, connect_device, name):
+    bridge = connect_device()
+    options = mqtt.SubscribeOptions(qos=1, noLocal=True, retainAsPublished=True)
+    bridge.client.subscribe(f"valve/{name}", options=options)
+    swarm.emit_events(name, ("open", "ON"))
+    assert bridge.receive_message().payload == b"ON"
+    swarm.emit_events(name, ("open", "PULSE", ONE_SHOT))
+    messages = [bridge.receive_message() for _ in range(2)]
+    assert [(item.payload, item.retain) for item in messages] == [(b"", True), (b"PULSE", False)]
+
+
+def test_cancels_an_unanswered_command_that_a_value_of_its_cell_waits_for(swarm, connect_raw, name):
+    client = connect_raw(name, is_clean=True)
     client.add_subscription(f"cells/recorder/{name}/events/#", 2)
     swarm.emit_events(name, ("dose", 1, ONE_SHOT), ("valve", 2))
     dose = client.receive_publish()

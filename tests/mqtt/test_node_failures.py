@@ -214,35 +214,30 @@ def test_serves_current_values_while_session_records_have_no_majority(swarm, con
     for name, relay in relays.items():
         relay.add_subscription(f"cells/recorder/{name}/events/dose", qos)
         relay.add_subscription(f"valve/{name}", qos)
-    payloads = {}
     with pause_nodes(failed_nodes):
         for name in relays:
             swarm.emit_events(name, ("dose", 5, ONE_SHOT), ("close", "OFF"))
-        for name, relay in relays.items():
-            payloads[name] = relay.receive_payloads_until("OFF")
-        # A command may also have waited for a failover of its record.
+        for relay in relays.values():
+            assert relay.receive_payloads_until("OFF") == ["5", "OFF"]
+        # An acknowledgement may also have waited for a failover of its record.
         time.sleep(FAILOVER_SECONDS)
         for name, relay in relays.items():
             swarm.emit_events(name, ("close", "CLOSED"))
-            payloads[name] += relay.receive_payloads_until("CLOSED")
-        held_names = [name for name in relays if "5" not in payloads[name]]
-        assert held_names
-        for name in held_names:
+            assert relay.receive_payloads_until("CLOSED") == ["CLOSED"]
+        for name in relays:
             relays[name] = RawClient(swarm.get_port(1))
             relays[name].send_bytes(encode_connect(swarm.token, name))
-        wait_until(lambda: swarm.read_metric("connections", 1) == len(held_names))
+        wait_until(lambda: swarm.read_metric("connections", 1) == len(relays))
         assert swarm.read_metric("provisional_connections_total", 1) > 0
-        for name in held_names:
-            relays[name].receive_connack()
-            assert relays[name].is_session_present
-            assert relays[name].receive_payloads_until("CLOSED") == ["CLOSED"]
-    for name in held_names:
+        for relay in relays.values():
+            relay.receive_connack()
+            assert relay.is_session_present
+            assert relay.receive_payloads_until("CLOSED") == ["CLOSED"]
+    for name, relay in relays.items():
         swarm.emit_events(name, ("dose", 6, ONE_SHOT))
-        payloads = relays[name].receive_payloads_until("6")
-        # The values have passed dose 5, so it must be reported instead of arriving after them.
+        payloads = relay.receive_payloads_until("6")
         assert [payload for payload in payloads if payload != "CLOSED"] == ["6"]
-        assert swarm.count_drops(f"/{name}/")["event_gap"] > 0
-        relays[name].close_socket()
+        relay.close_socket()
 
 
 def connect_concurrently(swarm, names):

@@ -152,6 +152,7 @@ def test_a_record_outage_loses_no_value_and_reorders_no_command(swarm, connect_r
         swarm.emit_events(name, *[("level", int(level)) for level in levels])
     swarm.emit_events(name, ("dose", -1, ONE_SHOT))
     cancelled_count = histories.count(["-2"])
+    assert histories[: len(CLIENT_IDS)] == [["-3", "-2"]] * len(CLIENT_IDS)
     assert cancelled_count > 0
     assert histories.count(["-3", "-2"]) == len(clients) - cancelled_count
     wait_until(lambda: count_gaps(swarm) >= cancelled_count)

@@ -1,49 +1,64 @@
-"""A queued command must survive a reconnection while the record of its session has no majority."""
+"""Commands and later values of their cell, across connections while records have no majority."""
 
-import contextlib
 import time
 
-from known_issues import check_known_issue, known_issue
-from raw_client import PUBACK
-from support import ONE_SHOT
-from test_delivery_faults import map_concurrently, store_session
+import pytest
+from support import ONE_SHOT, pause_nodes, wait_until
+from test_delivery_faults import CLIENT_IDS, find_cell, map_concurrently, store_session
 
-CLIENT_IDS = [f"device-{index}" for index in range(20)]
-
-
-def receive_payloads(client):
-    payloads = []
-    client.socket.settimeout(9)
-    with contextlib.suppress(TypeError, OSError):
-        while "dose" not in payloads:
-            publish = client.receive_publish()
-            payloads.append(publish.payload.strip('"'))
-            if publish.qos:
-                client.send_acknowledgement(PUBACK, publish.packet_id)
-    return payloads
+# The limit of a failover.
+OUTAGE_SECONDS = 5
 
 
-@known_issue("the replay of a current value cancels the queued commands of other topics")
-def test_known_issue_a_queued_command_survives_a_resumption_in_an_outage(swarm, connect_raw):
-    unreachable_nodes = swarm.nodes[2:5]
-    name = swarm.find_recorder(
-        lambda replicas: (
-            replicas[0] not in unreachable_nodes
-            and not all(other in replicas for other in unreachable_nodes)
-        )
-    )
+def store_sessions(connect_raw, name, qos):
     topic_filter = f"cells/recorder/{name}/events/#"
-    for client in map_concurrently(
-        lambda client_id: store_session(connect_raw, client_id, topic_filter, 1), CLIENT_IDS
-    ):
-        client.close_socket()
-    time.sleep(1)
-    swarm.emit_events(name, ("dose", "dose", ONE_SHOT), ("level", "level"))
+    return map_concurrently(
+        lambda client_id: store_session(connect_raw, client_id, topic_filter, qos), CLIENT_IDS
+    )
 
+
+def close_clients(swarm, clients):
+    for client in clients:
+        client.close_socket()
+    wait_until(lambda: swarm.read_metric("connections") == 0)
+
+
+def test_a_queued_command_survives_a_resumption_in_an_outage(swarm, connect_raw):
+    unreachable_nodes = swarm.nodes[2:5]
+    name = find_cell(swarm, unreachable_nodes, keeps_majority=True)
+    close_clients(swarm, store_sessions(connect_raw, name, 1))
+    swarm.emit_events(name, ("dose", "dose", ONE_SHOT), ("level", "level"))
     with swarm.isolate_nodes(unreachable_nodes):
+        end_time = time.monotonic() + OUTAGE_SECONDS
         clients = map_concurrently(connect_raw, CLIENT_IDS)
-        time.sleep(3)
-    results = map_concurrently(receive_payloads, clients)
-    lost_count = sum("level" in payloads and "dose" not in payloads for payloads in results)
-    check_known_issue(lost_count == 0, f"{lost_count} of {len(clients)} sessions lost the dose")
-    assert all("dose" in payloads for payloads in results), results
+        assert swarm.read_metric("provisional_connections_total") > 0
+        time.sleep(max(3, end_time - time.monotonic()))
+    for client in clients:
+        assert client.receive_payloads_until('"level"') == ['"dose"', '"level"']
+
+
+@pytest.mark.parametrize("is_connected", [False, True], ids=["passed", "sent"])
+def test_no_command_follows_a_later_value_of_an_earlier_connection(
+    swarm, connect_raw, is_connected
+):
+    failed_nodes = swarm.nodes[2:5]
+    name = find_cell(swarm, failed_nodes, keeps_majority=True)
+    clients = store_sessions(connect_raw, name, 2)
+    if not is_connected:
+        close_clients(swarm, clients)
+    with pause_nodes(failed_nodes):
+        swarm.emit_events(name, ("dose", 1, ONE_SHOT), ("stop", 2))
+        clients = clients if is_connected else map_concurrently(connect_raw, CLIENT_IDS)
+        histories = map_concurrently(lambda client: client.receive_payloads_until("2"), clients)
+        swarm.kill_nodes(swarm.nodes[:1])
+    passed_count = histories.count(["2"])
+    assert histories.count(["1", "2"]) == len(clients) - passed_count
+    assert (passed_count == 0) == is_connected
+    swarm.emit_events(name, ("dose", 3, ONE_SHOT))
+
+    def resume_session(client_id):
+        return connect_raw(client_id, 1).receive_payloads_until("3")
+
+    assert map_concurrently(resume_session, CLIENT_IDS) == [["2", "3"]] * len(clients)
+    assert swarm.read_metric("event_gaps_total", 1) >= passed_count
+    assert swarm.count_drops(name)["event_gap"] == swarm.read_metric("event_gaps_total", 1)

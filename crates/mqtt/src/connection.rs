@@ -321,7 +321,11 @@ impl Connection {
                 return Ok(ReadState::AwaitingClient);
             };
             let Some(header) = header else { return Ok(ReadState::Closed) };
-            if header.is_subscription_change() && self.is_subscription_queue_full() {
+            let is_filter_starting =
+                |outbound: &Outbound| outbound.subscriptions.is_filter_starting(self.link.now);
+            if (header.is_subscription_change() && self.is_subscription_queue_full())
+                || (header.is_publish() && self.outbound.as_deref().is_some_and(is_filter_starting))
+            {
                 return Ok(ReadState::Throttled);
             }
             let discard_timeout = self.get_discard_timeout();
@@ -398,7 +402,7 @@ impl Connection {
             }
             Packet::Subscribe(subscribe) => {
                 link.session.relies_on_stored_session.store(false, Ordering::Relaxed);
-                outbound.subscriptions.handle_subscribe(link, subscribe)
+                outbound.handle_subscribe(link, subscribe)
             }
             Packet::Unsubscribe(unsubscribe) => outbound.handle_unsubscribe(link, unsubscribe),
             _ => {

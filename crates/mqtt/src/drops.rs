@@ -10,6 +10,8 @@ use rmqtt_codec::v5::PublishAckReason;
 
 /// Each reason has its own entries, so that a flood of unrouted topics cannot evict failures.
 const MAX_ENTRIES_PER_REASON: usize = 32;
+/// For the reasons that tell which devices have lost commands. One outage affects many at once.
+const MAX_ENTRIES_PER_LOSS_REASON: usize = 256;
 const MAX_LOG_LINES_PER_INTERVAL: u32 = 100;
 const LOG_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -57,6 +59,8 @@ struct Entry {
 #[derive(Default)]
 struct ReasonEntries {
     entries: Vec<Entry>,
+    /// The sum of the evicted entries.
+    overflow: Option<Entry>,
     log_interval_start: Option<Instant>,
     log_line_count: u32,
 }
@@ -72,13 +76,26 @@ impl DropTable {
     /// Logs the 1st, 2nd, 4th, 8th... drop of each client, topic and reason.
     pub fn record_drop(&mut self, client_id: &str, topic: &str, reason: &DropReason) {
         let (now, topic) = (Instant::now(), truncate_text(topic, 200));
-        let ReasonEntries { entries, log_interval_start, log_line_count } =
+        let ReasonEntries { entries, overflow, log_interval_start, log_line_count } =
             self.0.entry(reason.name).or_default();
         let index =
             entries.iter().position(|entry| entry.client_id == client_id && entry.topic == topic);
         let count = index.map_or(0, |index| entries.remove(index).count) + 1;
-        if entries.len() == MAX_ENTRIES_PER_REASON {
-            entries.remove(0);
+        let max_entry_count = match reason.name {
+            "event_gap" | "unconfirmed" => MAX_ENTRIES_PER_LOSS_REASON,
+            _ => MAX_ENTRIES_PER_REASON,
+        };
+        if entries.len() == max_entry_count {
+            let evicted = entries.remove(0);
+            *overflow = Some(Entry {
+                client_id: "*".into(),
+                topic: "#".into(),
+                message: format!(
+                    "the sum for all but the last {max_entry_count} clients and topics"
+                ),
+                count: evicted.count + overflow.as_ref().map_or(0, |sum| sum.count),
+                last_time: evicted.last_time,
+            });
         }
         let message = truncate_text(&reason.message, 300);
         entries.push(Entry {
@@ -111,7 +128,11 @@ impl DropTable {
         let reasons = self.0.iter();
         reasons
             .flat_map(|(reason, table)| {
-                table.entries.iter().map(|entry| describe_entry(reason, entry))
+                table
+                    .entries
+                    .iter()
+                    .chain(&table.overflow)
+                    .map(|entry| describe_entry(reason, entry))
             })
             .collect()
     }

@@ -102,7 +102,7 @@ impl ReplicaTable {
         for (cell, stored_cell) in stored {
             match stored_cell {
                 StoredCell::Record(header) if header.is_dormant() => {
-                    table.dormant.insert_header(&header)
+                    table.dormant.insert_header(&header, None)
                 }
                 StoredCell::Record(header) => {
                     table.insert_replica(cell, Replica::new(Record::new(header), true));
@@ -154,7 +154,7 @@ impl ReplicaTable {
     pub fn make_replica_dormant(&mut self, context: &mut Context, cell: CellId) {
         let Some(mut entry) = self.remove_entry(cell) else { return };
         let header = entry.replica.record.header().clone();
-        self.dormant.insert_header(&header);
+        self.dormant.insert_header(&header, Some(context.now));
         entry.replica = Replica::new(Record::new(header), true);
         entry.report_release(context);
         entry.account_for_memory(context);

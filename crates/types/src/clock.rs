@@ -34,6 +34,10 @@ pub const CALENDAR_EPOCHS_PER_ERA: u64 = 1 << 20;
 pub const MAX_TIMELINE_COUNT: usize = 32;
 /// A delay is rebased once the bounds of its timeline are one to two times this far apart.
 const REBASE_WIDTH_US: i64 = 4_000_000;
+/// Covers the usual skew of swarm time, and the width of another node's bounds.
+const MIN_ORDERING_MARGIN: Duration = Duration::from_millis(25);
+/// Wider bounds result from a partition, and must not delay a subscription without limit.
+const MAX_ORDERING_MARGIN: Duration = Duration::from_millis(400);
 
 /// The swarm's best knowledge of UTC.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -194,6 +198,13 @@ impl ClockReading {
         let bounds = self.extrapolate_bounds(bounds);
         let max_us = bounds.max_us.expect("the first timeline of a snapshot has an upper bound");
         ClockInstant { timeline, max_us, width_us: bounds.get_width_us() }
+    }
+
+    /// Returns how far a moment on this node must be from one on another for the clocks to order them.
+    /// Both instants and the reading that compares them each add the width of their bounds.
+    pub fn get_ordering_margin(&self) -> Duration {
+        let width_us = self.get_instant().width_us.unwrap_or_default().unsigned_abs();
+        (MIN_ORDERING_MARGIN + 3 * Duration::from_micros(width_us)).min(MAX_ORDERING_MARGIN)
     }
 
     /// Returns the lower bound of the real time since `start`. Timers use it.

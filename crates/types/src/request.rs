@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BackupNumber, CellError, CellId, CellName, Config, CurrentValues, DeploymentNumber, ErrorCode,
-    ErrorRecord, Event, EventPosition, EventStream, KeyState, MessageId, ReplicaId, SendAttempt,
-    SwarmTime, TimerDescription, Version, codec,
+    ErrorRecord, Event, EventPosition, EventStream, FencingToken, KeyState, MessageId, ReplicaId,
+    SendAttempt, SwarmTime, TimerDescription, Version, codec,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +79,9 @@ pub enum Operation {
     RaiseGeneration { generation: u64 },
     /// Starts the timers and sends that a restore has suspended.
     Resume,
+    /// Records that one connection of an MQTT client has sent or passed the commands up to `token`.
+    /// Returns the highest such [`FencingToken`] of the client's other connections.
+    RaiseCommandFloor { client_key: [u8; 16], connection_id: u64, token: FencingToken },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

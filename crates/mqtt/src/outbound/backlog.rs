@@ -1,6 +1,7 @@
 //! Turns the events of one batch into deliveries, as far as their queue has capacity.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::task::Context;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +13,7 @@ use super::delivery::{Delivery, compute_expiry_time};
 use super::feed::FeedState;
 use super::filter::{TopicMatch, match_event, was_routed};
 use super::queue::{
-    MIN_VALUE_WAIT, create_cancellation_reason, create_expiry_reason, create_invalid_topic_reason,
+    create_cancellation_reason, create_expiry_reason, create_invalid_topic_reason,
     create_unconfirmed_reason,
 };
 use super::subscriptions::Subscriptions;
@@ -23,6 +24,8 @@ use crate::payload::convert_outbound_payload;
 
 /// Every read of a connection includes the events that are this much older than the connection.
 const MAX_COMMIT_DELAY_MS: u64 = 5000;
+/// Up to this many topics, overlapping feeds do not each send an old current value.
+const MAX_OLD_VALUE_COUNT: usize = 256;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Origin {
@@ -116,7 +119,7 @@ impl Outbound {
 
     pub(super) fn handle_batch(&mut self, link: &mut Link, feed_index: usize, batch: EventBatch) {
         let last_values = self.cancel_commands(link, &batch);
-        if link.packets.is_bridge() && link.session.credential.covers_cell(&batch.cell) {
+        if self.deliveries.is_bridge(link) && link.session.credential.covers_cell(&batch.cell) {
             self.clear_ended_values(link, &batch, &last_values);
         }
         let EventBatch { cell, events, current_values, expired_commands, gap, cursor, .. } = batch;
@@ -152,9 +155,15 @@ impl Outbound {
     }
 
     /// Converts the first event of `backlog`. Returns false if that must wait.
-    pub(super) fn advance_backlog(&mut self, link: &mut Link, mut backlog: Box<Backlog>) -> bool {
+    pub(super) fn advance_backlog(
+        &mut self,
+        context: &mut Context,
+        link: &mut Link,
+        mut backlog: Box<Backlog>,
+    ) -> bool {
         // A feed that has restarted reads these events again.
         let Some(feed_index) = self.subscriptions.find_feed_index(backlog.subscription) else {
+            self.passing_state = None;
             return true;
         };
         if !self.subscriptions.feeds[feed_index].is_behind {
@@ -173,28 +182,80 @@ impl Outbound {
             &match_event(&routes, &self.subscriptions.filters.decode(), cell, &event.name);
         let input = MatchedEvent { feed_index, backlog: &backlog, event, origin, matches };
         let is_converted = match event.is_retained {
-            true => self.convert_value(link, &input),
+            true => self.convert_value(context, link, &input),
             false => self.convert_command(link, &input),
         };
         backlog.has_waited |= !is_converted;
+        self.passing_state.take_if(|_| is_converted);
         backlog.events.pop_front_if(|_| is_converted);
         self.backlog = Some(backlog);
         is_converted
     }
 
-    /// Returns true once a value may pass unread commands. Values in quick succession share one wait.
-    fn wait_before_passing(&mut self, link: &mut Link) -> bool {
-        self.passing_time.take_if(|time| *time + MIN_VALUE_WAIT < link.now);
-        let time = self.passing_time.get_or_insert(link.now + MIN_VALUE_WAIT);
-        if link.now < *time {
-            link.request_wake(*time);
-            return false;
+    /// Queues the current values of `batch` that precede a command of an earlier connection.
+    pub(super) fn queue_earlier_values(
+        &mut self,
+        link: &mut Link,
+        batch: &EventBatch,
+        last_values: &BTreeMap<TopicKey, FencingToken>,
+    ) {
+        let (routes, cell) = (self.subscriptions.routes.clone(), &batch.cell);
+        for value in batch.current_values.iter().flatten() {
+            if self.deliveries.find_later_loaded_command(cell.id(), value.token).is_none() {
+                return;
+            }
+            let filters = self.subscriptions.filters.decode();
+            for matched in match_event(&routes, &filters, cell, &value.name) {
+                let (key, topics) =
+                    (build_topic_key(cell, &matched.topic), &mut self.deliveries.topics);
+                if last_values.get(&key) == Some(&value.token)
+                    && matched.replay_number > 0
+                    && topics.get_token(key) < Some(value.token)
+                {
+                    topics.raise_token(key, value);
+                    topics.record_replay(key, matched.replay_number);
+                    let input = (cell, value, Origin::CurrentValue);
+                    self.push_delivery(link, input, &matched, Duration::ZERO);
+                }
+            }
         }
-        *time = link.now;
-        true
     }
 
-    fn convert_value(&mut self, link: &mut Link, input: &MatchedEvent) -> bool {
+    fn is_value_due(&self, link: &Link, input: &MatchedEvent, matched: &TopicMatch) -> bool {
+        let &MatchedEvent { feed_index, backlog, event, origin, .. } = input;
+        let (feed, topics) = (&self.subscriptions.feeds[feed_index], &self.deliveries.topics);
+        let key = build_topic_key(&backlog.cell, &matched.topic);
+        // Routes can give several names one topic, whose current value is the last of theirs.
+        let is_current =
+            origin == Origin::CurrentValue && backlog.last_values.get(&key) == Some(&event.token);
+        let is_replay = is_current
+            && matched.replay_number >= feed.min_replay_number
+            && matched.replay_number > topics.get_replay_number(key);
+        let is_missed = origin != Origin::Stream
+            && event.swarm_time <= self.subscriptions.start_time.swarm_time;
+        match (topics.get_token(key), origin) {
+            // An earlier connection may have sent a newer value.
+            _ if feed.is_catching_up && is_missed && !is_current => false,
+            (Some(token), _) => {
+                let may_be_unrouted =
+                    topics.get_event_time(key) <= self.subscriptions.route_removal_time;
+                token < event.token || (is_replay && (token == event.token || may_be_unrouted))
+            }
+            (None, Origin::Stream) => true,
+            (None, _) => {
+                let clock = || link.session.server.control.node().read_clock();
+                is_replay
+                    || (feed.is_after_position(event) && !matched.starts_after(event, &clock()))
+            }
+        }
+    }
+
+    fn convert_value(
+        &mut self,
+        context: &mut Context,
+        link: &mut Link,
+        input: &MatchedEvent,
+    ) -> bool {
         let &MatchedEvent { feed_index, backlog, event, origin, matches } = input;
         if !self.deliveries.has_capacity(link, event) {
             return false;
@@ -203,46 +264,36 @@ impl Outbound {
         let passes_commands = !link.record.is_loaded()
             || self.subscriptions.has_stale_routes()
             || self.skipped_cells.contains(&(backlog.subscription, cell));
-        if passes_commands && !matches.is_empty() && !self.wait_before_passing(link) {
+        if passes_commands
+            && matches.iter().any(|matched| self.is_value_due(link, input, matched))
+            && self.poll_passing(context, link, (&backlog.cell, event.token)).is_pending()
+        {
             return false;
         }
         for matched in matches {
-            let feed = &self.subscriptions.feeds[feed_index];
             let key = build_topic_key(&backlog.cell, &matched.topic);
             self.deliveries.mark_superseded(key, event.token);
-            let last_token = self.deliveries.topics.get_token(key);
-            // Routes can give several names one topic, whose current value is the last of theirs.
-            let is_current = origin == Origin::CurrentValue
-                && backlog.last_values.get(&key) == Some(&event.token);
-            let is_replay = is_current && matched.replay_number >= feed.min_replay_number;
-            let is_missed = origin != Origin::Stream && event.swarm_time <= start_time;
-            let is_due = match (last_token, origin) {
-                // An earlier connection may have sent a newer value.
-                _ if feed.is_catching_up && is_missed && !is_current => false,
-                (Some(token), _) => {
-                    let may_be_unrouted = self.deliveries.topics.get_event_time(key)
-                        <= self.subscriptions.route_removal_time;
-                    token < event.token || (is_replay && (token == event.token || may_be_unrouted))
-                }
-                (None, Origin::Stream) => true,
-                (None, _) => {
-                    let clock = || link.session.server.control.node().read_clock();
-                    is_replay
-                        || (feed.is_after_position(event) && !matched.starts_after(event, &clock()))
-                }
-            };
-            if is_due {
-                // No feed can bring an earlier event than an old value, and a site has very many.
-                if !feed.is_pattern || event.swarm_time + MAX_COMMIT_DELAY_MS >= start_time {
-                    self.deliveries.topics.raise_token(key, event);
-                }
-                if passes_commands {
-                    let key = (cell, backlog.subscription.selector_id());
-                    let token = self.passing_values.entry(key).or_default();
-                    *token = event.token.max(*token);
-                }
-                self.push_delivery(link, input, matched, Duration::ZERO);
+            if !self.is_value_due(link, input, matched) {
+                continue;
             }
+            let (feeds, topics) = (&self.subscriptions.feeds, &mut self.deliveries.topics);
+            // No feed can bring an earlier event than an old value, and a site has very many. Another
+            // feed can only repeat it.
+            if !feeds[feed_index].is_pattern
+                || event.swarm_time + MAX_COMMIT_DELAY_MS >= start_time
+                || (feeds.len() > 1 && topics.count_tokens() < MAX_OLD_VALUE_COUNT)
+            {
+                topics.raise_token(key, event);
+            }
+            if origin == Origin::CurrentValue {
+                topics.record_replay(key, matched.replay_number);
+            }
+            if passes_commands {
+                let key = (cell, backlog.subscription.selector_id());
+                let token = self.passing_values.entry(key).or_default();
+                *token = event.token.max(*token);
+            }
+            self.push_delivery(link, (&backlog.cell, event, origin), matched, Duration::ZERO);
         }
         let feed = &mut self.subscriptions.feeds[feed_index];
         if feed.is_after_position(event) {
@@ -261,7 +312,7 @@ impl Outbound {
         self.deliveries.is_exhausted |= !has_capacity && self.deliveries.is_stalled(link.now);
         let is_blocked = !has_capacity
             || self.deliveries.is_cell_stalled(cell.id(), link.now)
-            || (is_tracked && !can_store_command(link));
+            || (is_tracked && !can_store_command(link) && !self.deliveries.is_record_bypassed);
         if self.subscriptions.has_stale_routes()
             || self.skipped_cells.contains(&skipped_key)
             || (is_blocked && !matches.is_empty())
@@ -271,6 +322,9 @@ impl Outbound {
             if is_skipped {
                 self.subscriptions.feeds[feed_index].is_behind = true;
                 self.skipped_cells.insert(skipped_key);
+                if let Some(next_command) = self.next_commands.get_mut(&cell.id()) {
+                    *next_command = event.token.min(*next_command);
+                }
             }
             return is_skipped;
         }
@@ -312,7 +366,7 @@ impl Outbound {
                 self.deliveries.report_passed_command(link, cell.id(), &matched.topic);
             } else {
                 self.deliveries.topics.raise_token(key, event);
-                self.push_delivery(link, input, matched, age);
+                self.push_delivery(link, (cell, event, origin), matched, age);
             }
         }
         self.subscriptions.feeds[feed_index].advance_position(event.token);
@@ -330,7 +384,7 @@ impl Outbound {
     fn push_delivery(
         &mut self,
         link: &mut Link,
-        input: &MatchedEvent,
+        (cell, event, origin): (&CellName, &Event, Origin),
         matched: &TopicMatch,
         age: Duration,
     ) {
@@ -346,15 +400,15 @@ impl Outbound {
                 |reason: &_| link.session.record_skipped_delivery(&matched.topic, reason);
             result.inspect_err(report_drop).ok()
         };
-        let Some(payload) = convert_payload(&input.event.payload) else { return };
-        let fallback = input.event.fallback.as_ref().and_then(convert_payload);
+        let Some(payload) = convert_payload(&event.payload) else { return };
+        let fallback = event.fallback.as_ref().and_then(convert_payload);
         let delivery = Delivery {
-            cell: input.backlog.cell.clone(),
+            cell: cell.clone(),
             topic: matched.topic.clone(),
-            event: Event { payload, fallback, ..input.event.clone() },
+            event: Event { payload, fallback, ..event.clone() },
             qos: matched.qos,
-            expiry_time: compute_expiry_time(link, input.event),
-            has_retain_flag: input.origin == Origin::CurrentValue || matched.retains_as_published,
+            expiry_time: compute_expiry_time(link, event),
+            has_retain_flag: origin == Origin::CurrentValue || matched.retains_as_published,
             follows_gap: false,
         };
         self.deliveries.push_delivery(link, delivery, age);

@@ -13,6 +13,8 @@ mod delivery;
 mod feed;
 mod filter;
 mod filter_list;
+mod floors;
+mod passing;
 mod queue;
 mod subscriptions;
 mod topics;
@@ -32,11 +34,13 @@ use cellswarm_types::{
 use cursors::Cursors;
 use feed::{Feed, FeedState, subscribe_source};
 pub use filter::{FilterOptions, StoredFilter};
-use filter::{Source, match_event};
+use filter::{Source, match_event, was_routed};
+use floors::CommandFloors;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use queue::{DeliveryQueue, STALL_TIMEOUT, is_record_stalled};
-use rmqtt_codec::v5::Unsubscribe;
+use passing::PassingState;
+use queue::{DeliveryQueue, STALL_TIMEOUT};
+use rmqtt_codec::v5::{DisconnectReasonCode, Subscribe, Unsubscribe};
 use subscriptions::Subscriptions;
 use tokio::time::Instant;
 
@@ -62,7 +66,10 @@ struct RouteRead {
 /// A read that shows whether waiting commands of `cell` are cancelled.
 struct Verification {
     cell: CellName,
-    read: BoxFuture<'static, Result<EventBatch, CellError>>,
+    /// The token to which `read` raises the floor of `cell`.
+    floor: FencingToken,
+    /// Returns the floor of the client's other connections, and the values.
+    read: BoxFuture<'static, Result<(FencingToken, EventBatch), CellError>>,
 }
 
 pub struct Outbound {
@@ -76,8 +83,13 @@ pub struct Outbound {
     skipped_cells: BTreeSet<(SubscriptionId, CellId)>,
     /// The last value that has passed unread commands, by cell and hash of the feed's source.
     passing_values: BTreeMap<(CellId, CellId), FencingToken>,
-    /// When values may pass unread commands, or when one last did.
+    /// From then on, values may pass unread commands.
     passing_time: Option<Instant>,
+    /// Belongs to the first event of `backlog`.
+    passing_state: Option<PassingState>,
+    /// By cell: a value below this token passes no unread command above the cell's floor.
+    next_commands: BTreeMap<CellId, FencingToken>,
+    floors: CommandFloors,
     /// Set while this node cannot serve patterns.
     pattern_deadline: Option<Instant>,
 }
@@ -94,6 +106,9 @@ impl Outbound {
             skipped_cells: BTreeSet::new(),
             passing_values: BTreeMap::new(),
             passing_time: None,
+            passing_state: None,
+            next_commands: BTreeMap::new(),
+            floors: CommandFloors::new(link),
             pattern_deadline: None,
         }
     }
@@ -149,6 +164,13 @@ impl Outbound {
         }
     }
 
+    pub fn handle_subscribe(&mut self, link: &mut Link, subscribe: Subscribe) {
+        let mut options = subscribe.topic_filters.iter().map(|(_, options)| options);
+        self.deliveries.is_version_5_bridge |=
+            options.any(|options| options.no_local && options.retain_as_published);
+        self.subscriptions.handle_subscribe(link, subscribe);
+    }
+
     pub fn handle_unsubscribe(&mut self, link: &mut Link, unsubscribe: Unsubscribe) {
         let previous_filters = self.subscriptions.filters.decode();
         self.subscriptions.handle_unsubscribe(link, unsubscribe);
@@ -201,7 +223,13 @@ impl Outbound {
                 break;
             }
         }
-        self.deliveries.send_fallbacks(link, false);
+        self.deliveries.send_fallbacks(link, self.deliveries.needs_reconnection);
+        if self.deliveries.needs_reconnection {
+            return Err(CloseReason::new(
+                DisconnectReasonCode::ImplementationSpecificError,
+                "a value waits for a command that the client has not acknowledged; connect again",
+            ));
+        }
         self.poll_verifications(context, link)?;
         self.deliveries.request_stall_wakes(link);
         Ok(())
@@ -209,7 +237,7 @@ impl Outbound {
 
     /// True while the commands of `cell` wait for a majority: of the record, the catalog or a cell.
     fn are_commands_stalled(&self, link: &Link, cell: Option<CellId>) -> bool {
-        is_record_stalled(link)
+        self.deliveries.waits_for_record(link)
             || self.subscriptions.has_stale_routes()
             || self.deliveries.is_exhausted
             || cell.is_some_and(|cell| self.deliveries.is_cell_stalled(cell, link.now))
@@ -230,6 +258,7 @@ impl Outbound {
             self.deliveries.report_gap(link, &topic, message);
         }
         self.skipped_cells.retain(|&(id, _)| self.subscriptions.find_feed_index(id).is_some());
+        self.reset_passing(link);
     }
 
     fn start_route_read(&mut self, link: &Link) {
@@ -259,7 +288,7 @@ impl Outbound {
             return Ok(false);
         }
         if let Some(backlog) = self.backlog.take() {
-            return Ok(self.advance_backlog(link, backlog));
+            return Ok(self.advance_backlog(context, link, backlog));
         }
         if let Poll::Ready(update) = self.subscriptions.subscriber.poll_update(context)? {
             self.handle_update(link, update)?;
@@ -363,31 +392,61 @@ impl Outbound {
         context: &mut Context,
         link: &mut Link,
     ) -> Result<(), CellError> {
-        for cell in std::mem::take(&mut self.deliveries.unverified_cells) {
+        for (cell, floor) in std::mem::take(&mut self.deliveries.unverified_cells) {
             if self.verifications.iter().all(|verification| verification.cell != cell) {
-                let read = read_values(link.session.server.control.node().clone(), cell.clone());
+                let node = link.session.server.control.node().clone();
+                let (floors, name) = (self.floors.clone(), cell.clone());
+                let read = async move {
+                    let inherited_floor = floors.raise_floor(&name, floor).await?;
+                    Ok((inherited_floor, read_values(node, name, EventPosition::Now).await?))
+                };
                 self.deliveries.start_verification(link, &cell);
-                self.verifications.push(Verification { cell, read: read.boxed() });
+                self.verifications.push(Verification { cell, floor, read: read.boxed() });
             }
         }
+        // Only the current routes show which values cancel a command.
+        if self.subscriptions.has_stale_routes() {
+            return Ok(());
+        }
         for mut verification in std::mem::take(&mut self.verifications) {
-            let Poll::Ready(batch) = verification.read.poll_unpin(context)? else {
+            let Poll::Ready((inherited_floor, batch)) = verification.read.poll_unpin(context)?
+            else {
                 self.verifications.push(verification);
                 continue;
             };
-            self.cancel_commands(link, &batch);
-            self.deliveries.mark_verified(link, &batch.cell);
+            let last_values = self.cancel_commands(link, &batch);
+            self.deliveries.apply_floor(link, &batch.cell, inherited_floor);
+            self.discard_unrouted_commands(link, &batch.cell);
+            self.deliveries.mark_verified(link, &batch.cell, verification.floor);
+            self.queue_earlier_values(link, &batch, &last_values);
             context.waker().wake_by_ref();
         }
         Ok(())
     }
+
+    /// No value of `cell` could cancel a command whose route is gone.
+    fn discard_unrouted_commands(&mut self, link: &mut Link, cell: &CellName) {
+        let Subscriptions { routes, filters, .. } = &self.subscriptions;
+        let clock = link.session.server.control.node().read_clock();
+        self.deliveries.discard_unrouted_commands(link, cell, |command| {
+            let filters = filters.decode();
+            let matches = match_event(routes, &filters, cell, &command.event.name);
+            matches.iter().all(|matched| matched.topic != command.topic)
+                && was_routed(routes, &filters, (cell, &command.event), &command.topic, &clock)
+        });
+    }
 }
 
-/// Returns the current and the ended values of `cell`. Waits while it is unavailable.
-async fn read_values(node: NodeHandle, cell: CellName) -> Result<EventBatch, CellError> {
+/// Returns the current and the ended values of `cell`, and its events from `start` on. Waits while it
+/// is unavailable.
+async fn read_values(
+    node: NodeHandle,
+    cell: CellName,
+    start: EventPosition,
+) -> Result<EventBatch, CellError> {
     let mut subscriber = node.create_subscriber();
     let source = Source { cells: CellSelector::Cell(cell), event_name: None, route_addition: None };
-    subscribe_source(&mut subscriber, &source, EventPosition::Now, None);
+    subscribe_source(&mut subscriber, &source, start, None);
     loop {
         if let UpdateKind::Batch(batch) = subscriber.receive_update().await?.kind {
             return Ok(batch);

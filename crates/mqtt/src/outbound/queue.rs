@@ -5,8 +5,9 @@
 //! A *tracked* command is in the session's record before its PUBLISH is sent, and is marked as
 //! received there before its PUBREL is sent, so any node can continue its exchange. Nothing is sent,
 //! resent or released after its expiry or cancellation, because some clients act only on the PUBREL.
-//! Deliveries of one cell keep their order. A stalled command that a value must pass is discarded, and
-//! reported as a gap.
+//! Deliveries of one cell keep their order. If a value waits for a command whose record is stalled, the
+//! floor in its cell replaces the record. Any other stalled command that a value must pass is discarded,
+//! and reported as a gap.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU16;
@@ -30,11 +31,12 @@ use crate::wire::create_release;
 /// A command *waits* from this age on, or once the client's window is full. A retained event of its
 /// topic then cancels it, so it is sent or released only within this time after a read of its cell.
 pub const MAX_DELAY: Duration = Duration::from_secs(1);
-/// Values wait this long for a command whose record or cell does not answer. It covers most failovers.
+/// A record or cell that does not answer for this long is *stalled*. It covers most failovers.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// A value waits at least this long before it passes a command. After an outage, its cell can return
-/// just before the record does.
-pub const MIN_VALUE_WAIT: Duration = Duration::from_secs(2);
+/// A value waits this long before it passes a stalled command. That is twice the limit of a failover.
+pub const PASSING_TIMEOUT: Duration = Duration::from_secs(10);
+/// A value waits at least this long for a command that the client does not answer.
+const MIN_VALUE_WAIT: Duration = Duration::from_secs(2);
 /// Values wait this long for a command that the client does not answer.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Values and commands each have this capacity.
@@ -55,6 +57,8 @@ const MAX_SINGLE_ATTEMPT_COUNT: usize = 4;
 const MIN_TRACKED_ID: u16 = 0x8000;
 const PASSED_COMMAND_MESSAGE: &str =
     "the command was stalled, and is cancelled so that it cannot follow a later value of its cell";
+const BELOW_FLOOR_MESSAGE: &str = "an earlier connection may have sent the command, or a later value \
+                                   of its cell, while the session's record was unavailable";
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Stage {
@@ -77,6 +81,8 @@ struct Entry {
     stage: Stage,
     /// True for a QoS 2 command that is sent at QoS 1, and never resent.
     is_single_attempt: bool,
+    /// True if an earlier connection has queued it.
+    is_loaded: bool,
     /// True if an earlier connection may have sent the PUBREL.
     may_be_released: bool,
     /// True if a retained event follows this command on its topic.
@@ -129,8 +135,15 @@ pub struct DeliveryQueue {
     pub topics: Topics,
     pub abandoned_ids: AbandonedIds,
     pub resent_ids: AbandonedIds,
-    /// The cells that the caller must read, and then pass to [`Self::mark_verified`].
-    pub unverified_cells: Vec<CellName>,
+    /// The cells that the caller must read, and then pass to [`Self::mark_verified`], each with the
+    /// token to which it must raise the cell's floor.
+    pub unverified_cells: Vec<(CellName, FencingToken)>,
+    /// MQTT 5 has no bridge flag. A bridge subscribes with No Local and Retain As Published instead.
+    pub is_version_5_bridge: bool,
+    /// True while commands wait for the floors of their cells instead of the stalled record.
+    pub is_record_bypassed: bool,
+    /// True if a value waits for a command that the client may answer only on a new connection.
+    pub needs_reconnection: bool,
     /// True if the next delivery must tell the client that events are lost.
     pub has_gap: bool,
     /// The cells whose next delivery must also tell it.
@@ -174,10 +187,10 @@ fn has_unread_acknowledgements(link: &Link) -> bool {
     link.throttled_since.is_some_and(|time| time + MAX_DELAY <= link.now)
 }
 
-fn record_gap(link: &mut Link, topic: &str, message: &str) {
+fn record_gap(link: &mut Link, topic: &str, message: &str) -> Revision {
     link.session.server.metrics.event_gaps.inc();
     link.session.record_skipped_delivery(topic, &DropReason::new("event_gap", message));
-    link.record.put_entry(EntryKey::Gap, &true);
+    link.record.put_entry(EntryKey::Gap, &true)
 }
 
 fn count_exchanges<'a>(entries: impl Iterator<Item = &'a Entry>) -> usize {
@@ -192,6 +205,14 @@ fn has_room<'a>(entries: impl Iterator<Item = &'a Entry> + Clone, factor: usize)
 }
 
 impl DeliveryQueue {
+    pub fn is_bridge(&self, link: &Link) -> bool {
+        self.is_version_5_bridge || link.packets.is_bridge()
+    }
+
+    pub fn waits_for_record(&self, link: &Link) -> bool {
+        is_record_stalled(link) && !self.is_record_bypassed
+    }
+
     /// The commands of stalled cells count only toward wider limits, so that other cells continue.
     pub fn has_capacity(&self, link: &Link, event: &Event) -> bool {
         let ignores_sent = event.is_retained && has_unread_acknowledgements(link);
@@ -260,7 +281,19 @@ impl DeliveryQueue {
         };
         entry.store_state(&mut link.record);
         self.progress_time = self.progress_time.max(is_command.then_some(link.now));
-        self.entries.push(entry);
+        let index = self.find_later_loaded_command(entry.key.0, entry.delivery.event.token);
+        self.entries.insert(index.filter(|_| !is_command).unwrap_or(self.entries.len()), entry);
+    }
+
+    /// Returns the index of the first command of `cell` above `token` that an earlier connection has
+    /// queued, and this one has not delivered. The record lacks the values that precede it.
+    pub fn find_later_loaded_command(&self, cell: CellId, token: FencingToken) -> Option<usize> {
+        self.entries.iter().position(|entry| {
+            entry.is_loaded
+                && entry.key.0 == cell
+                && entry.delivery.event.token > token
+                && entry.stage != Stage::Delivered
+        })
     }
 
     /// Adds a delivery of an earlier connection. Call it in descending order of `number`.
@@ -275,7 +308,7 @@ impl DeliveryQueue {
         let (is_command, qos) = (delivery.is_command(), delivery.qos);
         let stage = if is_published { Stage::Received } else { Stage::AwaitingResend };
         self.last_number = self.last_number.max(number);
-        let entry = self.create_entry(link, delivery, true);
+        let entry = Entry { is_loaded: true, ..self.create_entry(link, delivery, true) };
         let entry = Entry { number, packet_id, stage, may_be_released: is_published, ..entry };
         self.entries.insert(0, entry);
         if !is_command {
@@ -308,20 +341,55 @@ impl DeliveryQueue {
         cell: &CellName,
         horizon: FencingToken,
     ) {
-        let may_be_cancelled = |Entry { delivery, stage, .. }: &Entry| {
-            delivery.event.token < horizon
-                && delivery.is_command()
-                && delivery.cell == *cell
-                && *stage != Stage::Delivered
+        let message = "the cell no longer knows whether it cancelled the command";
+        self.discard_commands(link, cell, message, |entry| entry.delivery.event.token < horizon);
+    }
+
+    /// Discards the commands of `cell` up to the `floor` of the client's other connections, as a gap.
+    pub fn apply_floor(&mut self, link: &mut Link, cell: &CellName, floor: FencingToken) {
+        let is_below_floor = |entry: &Entry| entry.delivery.event.token <= floor;
+        self.discard_commands(link, cell, BELOW_FLOOR_MESSAGE, is_below_floor);
+    }
+
+    /// Discards the commands of `cell` that an earlier connection has queued, if `has_lost_route`.
+    pub fn discard_unrouted_commands(
+        &mut self,
+        link: &mut Link,
+        cell: &CellName,
+        has_lost_route: impl Fn(&Delivery) -> bool,
+    ) {
+        let message = "the route of the command was removed while the client was away";
+        self.discard_commands(link, cell, message, |entry| {
+            entry.is_loaded && has_lost_route(&entry.delivery)
+        });
+    }
+
+    fn discard_commands(
+        &mut self,
+        link: &mut Link,
+        cell: &CellName,
+        message: &str,
+        is_selected: impl Fn(&Entry) -> bool,
+    ) {
+        let is_discarded = |entry: &Entry| {
+            entry.delivery.is_command()
+                && entry.delivery.cell == *cell
+                && entry.stage != Stage::Delivered
+                && is_selected(entry)
         };
-        while let Some(index) = self.entries.iter().position(may_be_cancelled) {
-            let topic = self.entries[index].delivery.topic.clone();
+        while let Some(index) = self.entries.iter().position(is_discarded) {
+            record_gap(link, &self.entries[index].delivery.topic, message);
             self.remove_entry(&mut link.record, index);
-            self.report_gap(
-                link,
-                &topic,
-                "the cell no longer knows whether it cancelled the command",
-            );
+            let mut later = self.entries[index..].iter_mut();
+            match later
+                .find(|entry| entry.key.0 == cell.id() && entry.stage < Stage::AwaitingReceipt)
+            {
+                Some(next) => next.delivery.follows_gap = true,
+                None => {
+                    self.has_gap = true;
+                    self.gap_cells.insert(cell.id());
+                }
+            }
         }
     }
 
@@ -365,11 +433,21 @@ impl DeliveryQueue {
         }
     }
 
-    pub fn mark_verified(&mut self, link: &Link, cell: &CellName) {
+    /// The commands up to the committed `floor` no longer wait for the record.
+    pub fn mark_verified(&mut self, link: &mut Link, cell: &CellName, floor: FencingToken) {
         self.stall_times.remove(&cell.id());
         (self.progress_time, self.is_exhausted) = (Some(link.now), false);
         for entry in self.entries.iter_mut().filter(|entry| entry.delivery.cell == *cell) {
             entry.verified_until = link.now + MAX_DELAY;
+            if entry.delivery.event.token > floor || link.record.is_committed(entry.revision) {
+                continue;
+            }
+            // No other connection could complete a QoS 2 exchange that the record lacks.
+            if entry.stage == Stage::Unsent && entry.delivery.qos == QoS::ExactlyOnce {
+                (entry.delivery.qos, entry.is_single_attempt) = (QoS::AtLeastOnce, true);
+                entry.store_state(&mut link.record);
+            }
+            entry.revision = Revision::default();
         }
     }
 
@@ -475,19 +553,28 @@ impl DeliveryQueue {
         if entry.is_superseded && entry.wait_time <= now {
             return Err(create_cancellation_reason());
         }
-        let is_verified = !entry.delivery.is_command() || now < entry.verified_until;
+        let is_command = entry.delivery.is_command();
+        // A value has a revision if it has passed a command. It must not wait for two outages to end.
+        let needs_floor = !link.record.is_committed(entry.revision)
+            && (is_command || !is_record_stalled(link) || !self.is_cell_stalled(entry.key.0, now));
+        let can_raise_floor = || match is_command {
+            true => self.is_record_bypassed && !self.has_max_unacknowledged_commands(),
+            false => is_record_stalled(link),
+        };
+        let is_verified = !needs_floor && (!is_command || now < entry.verified_until);
         let is_blocked = entry.stage == Stage::AwaitingReceipt
-            || !link.record.is_committed(entry.revision)
+            || (needs_floor && !can_raise_floor())
             || self.entries[..index].iter().any(|earlier| earlier.blocks_entry(entry));
         if !is_blocked && !lacks_window {
-            self.unverified_cells.extend((!is_verified).then(|| entry.delivery.cell.clone()));
             if is_verified {
                 return Ok(true);
             }
+            let floor = if needs_floor { entry.delivery.event.token } else { Default::default() };
+            self.unverified_cells.push((entry.delivery.cell.clone(), floor));
         } else if !is_blocked && !entry.delivery.is_command() && self.has_unreleased_exchange(now) {
             // Exchanges that wait for the record or for a cell must not keep a value from the client.
             self.entries[index].delivery.qos = QoS::AtMostOnce;
-            return Ok(true);
+            return self.check_entry(link, index);
         }
         let times = [entry.wait_time, entry.queue_time + MAX_DELAY];
         let times = times.into_iter().chain(entry.delivery.expiry_time);
@@ -495,12 +582,18 @@ impl DeliveryQueue {
         Ok(false)
     }
 
+    fn has_max_unacknowledged_commands(&self) -> bool {
+        let commands = self.entries.iter().filter(|entry| entry.delivery.is_command());
+        commands.filter(|entry| entry.stage == Stage::Delivered).count() >= MAX_SINGLE_ATTEMPT_COUNT
+    }
+
     fn has_unreleased_exchange(&self, now: Instant) -> bool {
         let is_late = |entry: &Entry| entry.queue_time + MAX_DELAY <= now;
         self.entries.iter().any(|entry| entry.stage == Stage::Received && is_late(entry))
     }
 
-    /// Discards the entry at `index` if it is a stalled command that a value of its cell waits for.
+    /// Discards the entry at `index` if it is a stalled command that a value of its cell waits for,
+    /// unless the floor of its cell or a new connection can still deliver it.
     fn discard_stalled_command(&mut self, link: &mut Link, index: usize) {
         let entry = &self.entries[index];
         let is_waiting_value = |later: &Entry| {
@@ -510,25 +603,39 @@ impl DeliveryQueue {
         };
         let offset = self.entries[index..].iter().position(is_waiting_value);
         let Some(offset) = offset.filter(|_| entry.delivery.is_command()) else { return };
-        let min_deadline = self.entries[index + offset].queue_time + MIN_VALUE_WAIT;
+        let value_time = self.entries[index + offset].queue_time;
+        let is_uncommitted = !link.record.is_committed(entry.revision);
+        if is_uncommitted && self.waits_for_record(link) {
+            self.is_record_bypassed = true;
+            return link.request_wake(link.now);
+        }
+        let waits_for_client = entry.stage == Stage::AwaitingReceipt
+            || (is_uncommitted
+                && self.is_record_bypassed
+                && self.has_max_unacknowledged_commands());
         let lacks_window = || {
             entry.stage < Stage::AwaitingReceipt
                 && !self.has_free_window(link)
                 && self.has_unreleased_exchange(link.now)
         };
-        let deadline = if !link.record.is_committed(entry.revision) {
-            get_record_stall_time(link)
-        } else if entry.stage == Stage::AwaitingReceipt {
+        let deadline = if waits_for_client {
             Some(entry.progress_time + RECEIPT_TIMEOUT)
         } else if lacks_window() {
             Some(entry.progress_time + STALL_TIMEOUT)
         } else {
             self.stall_times.get(&entry.key.0).copied()
         };
-        match deadline.map(|deadline| deadline.max(min_deadline)) {
+        let min_wait = if waits_for_client { MIN_VALUE_WAIT } else { PASSING_TIMEOUT };
+        let can_resend = waits_for_client
+            && entry.is_tracked()
+            && !entry.is_loaded
+            && !has_unread_acknowledgements(link);
+        match deadline.map(|deadline| deadline.max(value_time + min_wait)) {
+            Some(deadline) if deadline <= link.now && can_resend => self.needs_reconnection = true,
             Some(deadline) if deadline <= link.now => {
-                record_gap(link, &entry.delivery.topic, PASSED_COMMAND_MESSAGE);
-                self.entries[index + offset].delivery.follows_gap = true;
+                let revision = record_gap(link, &entry.delivery.topic, PASSED_COMMAND_MESSAGE);
+                let value = &mut self.entries[index + offset];
+                (value.delivery.follows_gap, value.revision) = (true, revision);
                 self.remove_entry(&mut link.record, index);
             }
             Some(deadline) => link.request_wake(deadline),
@@ -545,12 +652,13 @@ impl DeliveryQueue {
     }
 
     fn send_packet(&mut self, link: &mut Link, index: usize) {
+        let is_bridge = self.is_bridge(link);
         let Entry { delivery, key, packet_id, stage, progress_time, .. } = &mut self.entries[index];
         if *stage == Stage::Received {
             link.packets.queue_packet(Packet::PublishRelease(create_release(*packet_id)));
         } else {
             let publish = delivery.build_publish(link, *packet_id, *stage == Stage::AwaitingResend);
-            if link.packets.is_bridge() {
+            if is_bridge {
                 self.topics.update_retained_message(link, *key, delivery, &publish);
             }
             if !link.packets.queue_packet(publish) {
@@ -616,6 +724,7 @@ impl DeliveryQueue {
             delivery,
             stage: Stage::Unsent,
             is_single_attempt: false,
+            is_loaded: false,
             may_be_released: false,
             is_superseded: false,
             revision: Revision::default(),
@@ -628,10 +737,14 @@ impl DeliveryQueue {
 
     fn allocate_packet_id(&mut self, is_tracked: bool) -> NonZeroU16 {
         let first_id = if is_tracked { MIN_TRACKED_ID } else { 1 };
+        let mut offset = *self.last_id_offset.get_or_insert_with(rand::random);
         loop {
-            let offset = self.last_id_offset.get_or_insert_with(rand::random);
-            *offset = offset.wrapping_add(1) % (MIN_TRACKED_ID - 1);
-            let packet_id = NonZeroU16::new(first_id + *offset).expect("first_id is positive");
+            offset = offset.wrapping_add(1) % (MIN_TRACKED_ID - 1);
+            // Reusing the IDs bounds the number of keys that wait for a stalled record.
+            if !self.is_record_bypassed {
+                self.last_id_offset = Some(offset);
+            }
+            let packet_id = NonZeroU16::new(first_id + offset).expect("first_id is positive");
             if !self.abandoned_ids.contains(packet_id)
                 && !self.resent_ids.contains(packet_id)
                 && self.entries.iter().all(|entry| entry.packet_id != packet_id)

@@ -10,13 +10,15 @@ use std::sync::Arc;
 
 use cellswarm_node::{Subscriber, is_under_memory_pressure};
 use cellswarm_types::{
-    CalendarStart, CellError, CellId, CellSelector, EventPosition, SubscriptionId, SwarmTime,
+    CalendarStart, CellError, CellId, CellPattern, CellSelector, EventPosition, SubscriptionId,
+    SwarmTime,
 };
 use rmqtt_codec::types::QoS;
 use rmqtt_codec::v5::{
     Packet, RetainHandling, Subscribe, SubscribeAck, SubscribeAckReason, SubscriptionOptions,
     Unsubscribe, UnsubscribeAck, UnsubscribeAckReason,
 };
+use tokio::time::Instant;
 
 use super::feed::{Feed, FeedState, hash_event_name};
 use super::filter::{Filter, FilterOptions, Source, StoredFilter, resolve_sources};
@@ -54,6 +56,8 @@ pub struct Subscriptions {
     pub subscriber: Subscriber,
     pub routes: Arc<RouteTable>,
     pub filters: FilterList,
+    /// True if some replica has supplied the stored filters before the record was loaded.
+    pub has_replica_filters: bool,
     pub feeds: Vec<Feed>,
     /// Of the feeds that resume from a time, by hash of the source.
     pub calendar_starts: BTreeMap<CellId, CalendarStart>,
@@ -63,6 +67,8 @@ pub struct Subscriptions {
     new_filter_time: Option<SwarmTime>,
     /// The start of the first filter whose SUBACK is pending.
     unacknowledged_time: Option<SwarmTime>,
+    /// From then on, every node's clock has passed the starts of the new filters.
+    start_deadline: Option<Instant>,
     /// See [`EntryKey::RouteRevision`].
     pub route_revision: u64,
     /// When a filter last lost a route. An earlier event may no longer belong to its topic.
@@ -107,6 +113,16 @@ fn find_covering_position(
     })
 }
 
+fn may_overlap(pattern: &CellPattern, cells: &CellSelector) -> bool {
+    match cells {
+        CellSelector::Cell(cell) => pattern.matches_cell(cell),
+        CellSelector::Pattern(other) => {
+            let (other_type, _) = other.split_parts();
+            other_type.contains('*') || pattern.matches_type(other_type)
+        }
+    }
+}
+
 fn read_start_time(session: &Session) -> StartTime {
     StartTime::new(&session.server.control.node().read_clock())
 }
@@ -117,11 +133,13 @@ impl Subscriptions {
             subscriber: session.server.control.node().create_subscriber(),
             routes: session.server.get_routes(),
             filters: FilterList::default(),
+            has_replica_filters: false,
             feeds: Vec::new(),
             calendar_starts: BTreeMap::new(),
             start_time: read_start_time(session),
             new_filter_time: None,
             unacknowledged_time: None,
+            start_deadline: None,
             route_revision: 0,
             route_removal_time: None,
             are_routes_confirmed: true,
@@ -140,6 +158,33 @@ impl Subscriptions {
         self.acknowledgements.len() >= MAX_PENDING_ACKNOWLEDGEMENTS
     }
 
+    /// True if a new filter could miss the command that a PUBLISH causes now.
+    pub fn is_filter_starting(&self, now: Instant) -> bool {
+        self.start_deadline.is_some_and(|deadline| now < deadline)
+    }
+
+    /// True unless a quorum read of its cells will define where the new filter `text` starts.
+    fn starts_by_clock(&self, link: &Link, text: &str) -> bool {
+        let sources = resolve_sources(&self.routes, &link.session.credential, text);
+        sources.unwrap_or_default().iter().any(|Source { cells, .. }| {
+            let id = cells.compute_id();
+            matches!(cells, CellSelector::Pattern(_))
+                || !link.record.is_loaded()
+                || self
+                    .feeds
+                    .iter()
+                    .any(|feed| feed.is_pattern || feed.subscription.selector_id() == id)
+        })
+    }
+
+    /// Returns a start that the clocks of all nodes place after the SUBSCRIBE and before its SUBACK.
+    fn schedule_start(&mut self, link: &Link) -> StartTime {
+        let clock = link.session.server.control.node().read_clock();
+        let margin = clock.get_ordering_margin();
+        self.start_deadline = self.start_deadline.max(Some(Instant::now() + 2 * margin));
+        StartTime::new(&clock.add_duration(margin))
+    }
+
     pub fn has_unavailable_feed(&self) -> bool {
         self.feeds.iter().any(|feed| feed.state == FeedState::Unavailable)
     }
@@ -153,7 +198,14 @@ impl Subscriptions {
         link: &mut Link,
         Subscribe { packet_id, topic_filters, .. }: Subscribe,
     ) {
-        let (mut filters, now) = (self.filters.decode(), read_start_time(&link.session));
+        let mut filters = self.filters.decode();
+        let needs_margin = self.is_filter_starting(link.now)
+            || topic_filters.iter().any(|(text, _)| {
+                filters.iter().all(|filter| *filter.text != **text)
+                    && self.starts_by_clock(link, text)
+            });
+        let now =
+            if needs_margin { self.schedule_start(link) } else { read_start_time(&link.session) };
         let add_filter = |(text, options): &(_, SubscriptionOptions)| {
             let text: &str = AsRef::as_ref(text);
             self.add_filter(link, &mut filters, text, *options, now).unwrap_or_else(|refusal| {
@@ -265,6 +317,7 @@ impl Subscriptions {
         let start_time = Some(self.start_time);
         let add_start = |(text, options)| (text, StoredFilter { options, start_time });
         self.replace_provisional_filters(stored.into_iter().map(add_start).collect(), true);
+        self.has_replica_filters = true;
     }
 
     pub fn load_filters(&mut self, stored: Vec<(String, StoredFilter)>) {
@@ -550,12 +603,31 @@ impl Subscriptions {
                 }
             }
         }
+        // Feeds advance independently, so each needs all events of a shared cell to keep their order.
+        let event_names =
+            Vec::from_iter(merged.iter().map(|other| other.source.event_name.clone()));
+        for index in 0..merged.len() {
+            let CellSelector::Pattern(pattern) = merged[index].source.cells.clone() else {
+                continue;
+            };
+            for other_index in 0..merged.len() {
+                if event_names[index] != event_names[other_index]
+                    && may_overlap(&pattern, &merged[other_index].source.cells)
+                {
+                    merged[index].source.event_name = None;
+                    merged[other_index].source.event_name = None;
+                }
+            }
+        }
         merged
     }
 
     /// A SUBACK is sent once every later event will reach the session. Returns true if one waits
-    /// only for the record, which is brief, so that events can follow it.
+    /// only for the clocks or the record, which is brief, so that events can follow it.
     pub fn send_acknowledgements(&mut self, link: &mut Link) -> bool {
+        if let Some(deadline) = self.start_deadline.filter(|&deadline| link.now < deadline) {
+            link.request_wake(deadline);
+        }
         if self.acknowledgements.is_empty()
             || self
                 .feeds
@@ -563,8 +635,10 @@ impl Subscriptions {
                 .any(|feed| matches!(feed.state, FeedState::New | FeedState::Restarting))
         {
             return false;
-        } else if !link.record.is_committed(self.revision) && !link.record.is_unavailable(link.now)
-        {
+        } else if self.is_filter_starting(link.now) {
+            return true;
+        }
+        if !link.record.is_committed(self.revision) && !link.record.is_unavailable(link.now) {
             return true;
         }
         self.unacknowledged_time = None;

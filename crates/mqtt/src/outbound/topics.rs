@@ -38,7 +38,8 @@ impl MqttServer {
 
 #[derive(Default)]
 pub struct Topics {
-    tokens: BTreeMap<TopicKey, (FencingToken, SwarmTime)>,
+    /// With the `replay_number` for which the topic last got its current value.
+    tokens: BTreeMap<TopicKey, (FencingToken, SwarmTime, u32)>,
     /// By hash of the topic alone, because a route can move a topic to another cell.
     fallbacks: BTreeMap<u64, (Instant, Box<Delivery>)>,
     due_times: BTreeSet<(Instant, TopicKey)>,
@@ -49,26 +50,39 @@ pub struct Topics {
 
 impl Topics {
     pub fn get_token(&self, key: TopicKey) -> Option<FencingToken> {
-        self.tokens.get(&key).map(|(token, _)| *token)
+        self.tokens.get(&key).map(|(token, ..)| *token)
     }
 
     /// Returns the time of the last event of the topic `key`.
     pub fn get_event_time(&self, key: TopicKey) -> Option<SwarmTime> {
-        self.tokens.get(&key).map(|(_, time)| *time)
+        self.tokens.get(&key).map(|(_, time, _)| *time)
     }
 
     /// True if some topic of `cell` has got an event with `token` or a higher one.
     pub fn has_reached(&self, cell: CellId, token: FencingToken) -> bool {
-        self.tokens.range((cell, 0)..=(cell, u64::MAX)).any(|(_, (last, _))| *last >= token)
+        self.tokens.range((cell, 0)..=(cell, u64::MAX)).any(|(_, (last, ..))| *last >= token)
     }
 
     pub fn raise_token(&mut self, key: TopicKey, event: &Event) {
-        let entry = self.tokens.entry(key).or_default();
-        *entry = (event.token, event.swarm_time).max(*entry);
+        let (token, time, _) = self.tokens.entry(key).or_default();
+        (*token, *time) = (event.token, event.swarm_time).max((*token, *time));
+    }
+
+    pub fn count_tokens(&self) -> usize {
+        self.tokens.len()
+    }
+
+    pub fn get_replay_number(&self, key: TopicKey) -> u32 {
+        self.tokens.get(&key).map_or(0, |(.., replay_number)| *replay_number)
+    }
+
+    /// Does nothing unless the topic `key` has a token.
+    pub fn record_replay(&mut self, key: TopicKey, replay_number: u32) {
+        self.tokens.entry(key).and_modify(|(.., last_number)| *last_number = replay_number);
     }
 
     pub fn remove_tokens(&mut self, is_obsolete: impl Fn(CellId, SwarmTime) -> bool) {
-        self.tokens.retain(|(cell, _), (_, time)| !is_obsolete(*cell, *time));
+        self.tokens.retain(|(cell, _), (_, time, _)| !is_obsolete(*cell, *time));
     }
 
     /// Replaces the pending fallback of the topic `key` with that of `delivered`, if it has one.
@@ -147,7 +161,7 @@ impl Topics {
     }
 
     pub fn count_bytes(&self) -> usize {
-        self.tokens.len() * size_of::<(TopicKey, FencingToken, SwarmTime)>()
+        self.tokens.len() * size_of::<(TopicKey, FencingToken, SwarmTime, u32)>()
             + self.fallbacks.len() * size_of::<([(Instant, TopicKey); 2], Delivery)>()
             + self.fallback_bytes
             + self.retained_states.len() * size_of::<(u64, bool)>()

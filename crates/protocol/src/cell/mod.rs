@@ -6,6 +6,7 @@
 pub(crate) mod backup_snapshot;
 pub(crate) mod calendar;
 mod callback_quota;
+mod command_floors;
 mod current_values;
 mod deduplication;
 pub(crate) mod deletion;
@@ -74,6 +75,10 @@ enum MetadataKey {
     EndedValue = 26,
     /// The highest token of an evicted ended value.
     CancellationHorizon = 27,
+    /// The first byte of the key of a command floor. The key of its MQTT client follows.
+    CommandFloor = 28,
+    /// The highest token of an evicted command floor.
+    CommandFloorHorizon = 29,
     /// The first byte of the key of each error record.
     Errors = 16,
     /// The number of keys of [`Section::Senders`] that are blocks of replies.

@@ -42,8 +42,12 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
             decode::<u32>(entry).is_ok()
         }
         Section::Metadata
-            if is_any_of(&[LastDroppedEvent, LastDroppedLog, CancellationHorizon])
-                || key.starts_with(&[EndedValue as u8]) =>
+            if is_any_of(&[
+                LastDroppedEvent,
+                LastDroppedLog,
+                CancellationHorizon,
+                CommandFloorHorizon,
+            ]) || key.starts_with(&[EndedValue as u8]) =>
         {
             decode::<FencingToken>(entry).is_ok()
         }
@@ -55,6 +59,9 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
         }
         Section::Metadata if key.starts_with(&[InboxEntry as u8]) => {
             super::inbox::InboxEntry::decode_untrusted(entry).is_ok()
+        }
+        Section::Metadata if key.starts_with(&[CommandFloor as u8]) => {
+            decode::<super::command_floors::CommandFloor>(entry).is_ok()
         }
         Section::Metadata if is_error_key(key) => decode::<ErrorRecord>(entry).is_ok(),
         Section::Metadata => decode::<u64>(entry).is_ok(),

@@ -2,10 +2,13 @@
 
 use cellswarm_types::codec::{decode, decode_next, encode};
 use cellswarm_types::{
-    Ballot, CellId, CellName, Config, Epoch, RecordHeader, ReplicaId, ValueId, ValueStatus, Version,
+    Ballot, CellId, CellName, Config, Epoch, RecordHeader, ReplicaId, Timestamp, ValueId,
+    ValueStatus, Version,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+const US_PER_SECOND: u64 = 1_000_000;
 
 /// A header for which [`RecordHeader::is_dormant`] holds. The indexes are into `replica_ids`.
 #[derive(Serialize, Deserialize)]
@@ -16,6 +19,8 @@ struct PackedHeader {
     round: u64,
     proposer_index: usize,
     version: Version,
+    /// When the replica became dormant, in seconds of local time. `None` if that was before the start.
+    dormancy_time_s: Option<u64>,
 }
 
 #[derive(Default)]
@@ -41,9 +46,13 @@ fn read_entry<'a>(input: &mut &'a [u8]) -> &'a [u8] {
     decode_next(input).expect("a bucket has an entry for each of its cells")
 }
 
+fn decode_entry(entry: &[u8]) -> PackedHeader {
+    decode(entry).expect("`insert_header` has encoded the entry")
+}
+
 fn unpack_header(entry: &[u8], replica_ids: &[ReplicaId]) -> RecordHeader {
-    let PackedHeader { name, epoch, member_indexes, round, proposer_index, version } =
-        decode(entry).expect("`insert_header` has encoded the entry");
+    let PackedHeader { name, epoch, member_indexes, round, proposer_index, version, .. } =
+        decode_entry(entry);
     let members = member_indexes.into_iter().map(|index| replica_ids[index]).collect();
     let ballot = Ballot { round, proposer: replica_ids[proposer_index] };
     RecordHeader {
@@ -63,7 +72,7 @@ impl DormantTable {
     }
 
     /// The table must not have a header of the same cell.
-    pub fn insert_header(&mut self, header: &RecordHeader) {
+    pub fn insert_header(&mut self, header: &RecordHeader, dormancy_time: Option<Timestamp>) {
         assert!(
             header.is_dormant(),
             "packing the header of {} would lose a promise or status",
@@ -81,6 +90,7 @@ impl DormantTable {
             round: header.promised.round,
             proposer_index: self.intern_replica_id(header.promised.proposer),
             version: header.accepted.version,
+            dormancy_time_s: dormancy_time.map(|time| time.0 / US_PER_SECOND),
         };
         let (cell, entry) = (header.name.id(), encode(&encode(&packed)));
         self.buckets.resize_with(Self::BUCKET_COUNT, Bucket::default);
@@ -121,11 +131,22 @@ impl DormantTable {
         (0..self.buckets.len()).flat_map(|index| self.list_bucket_headers(index))
     }
 
+    /// Returns the name, the last host and the time of [`Self::insert_header`] of each replica.
+    pub fn list_deletions(&self) -> impl Iterator<Item = (CellName, ReplicaId, Option<Timestamp>)> {
+        (0..self.buckets.len()).flat_map(|index| self.list_entries(index)).map(|entry| {
+            let packed = decode_entry(entry);
+            let time = packed.dormancy_time_s.map(|time_s| Timestamp(time_s * US_PER_SECOND));
+            (packed.name, self.replica_ids[packed.proposer_index], time)
+        })
+    }
+
     pub fn list_bucket_headers(&self, bucket_index: usize) -> impl Iterator<Item = RecordHeader> {
+        self.list_entries(bucket_index).map(|entry| unpack_header(entry, &self.replica_ids))
+    }
+
+    fn list_entries(&self, bucket_index: usize) -> impl Iterator<Item = &[u8]> {
         let mut input =
             self.buckets.get(bucket_index).map_or(&[][..], |bucket| &bucket.entries[..]);
-        std::iter::from_fn(move || {
-            (!input.is_empty()).then(|| unpack_header(read_entry(&mut input), &self.replica_ids))
-        })
+        std::iter::from_fn(move || (!input.is_empty()).then(|| read_entry(&mut input)))
     }
 }

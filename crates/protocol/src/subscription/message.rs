@@ -67,6 +67,8 @@ pub(crate) enum InterestChange {
     AddPattern {
         id: SubscriptionId,
         pattern: CellPattern,
+        /// The listing also names the cells that were deleted since. `None` for a new pattern.
+        resume_time: Option<SwarmTime>,
         stream: EventStream,
         /// The subscribing node's time. The receiver adopts it, so no later event precedes the start.
         swarm_time: SwarmTime,

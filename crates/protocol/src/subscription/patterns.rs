@@ -86,6 +86,9 @@ impl PatternSubscription {
         InterestChange::AddPattern {
             id,
             pattern: self.pattern.clone(),
+            resume_time: self
+                .resume_time
+                .or((self.start != EventPosition::Now).then_some(self.start_time)),
             stream: self.filter.stream,
             swarm_time: self.creation_time,
         }
@@ -273,7 +276,15 @@ impl Subscriptions {
                 .iter()
                 .any(|(_, link)| POLL_INTERVAL * link.partitioned_poll_count >= PARTITION_TIMEOUT);
         for (&id, subscription) in &mut self.registry.patterns {
-            subscription.unlisted_peers.retain(|&index| !links.get(index).is_unresponsive());
+            let is_unresponsive = |index: &LinkIndex| links.get(*index).is_unresponsive();
+            if subscription.is_starting() && subscription.unlisted_peers.iter().any(is_unresponsive)
+            {
+                // Only swarm time orders that peer's events. The middle of the wait for its listing
+                // is the farthest from both the request and its confirmation.
+                let swarm_time = context.environment.read_clock().swarm_time;
+                subscription.start_time = subscription.creation_time.midpoint(swarm_time);
+            }
+            subscription.unlisted_peers.retain(|index| !is_unresponsive(index));
             let is_first = subscription.resume_time.is_none() && !subscription.is_unavailable;
             // A queued batch may yet be evicted, so nothing that vouches for it may follow it.
             if !subscription.unlisted_peers.is_empty()

@@ -12,7 +12,8 @@ use cellswarm_types::codec::encode;
 use cellswarm_types::memory::QUEUED_EVENT_BYTES;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellId, CellPattern, Charge, EventStream, Quota, RecordHeader, SubscriptionId,
+    CellId, CellName, CellPattern, Charge, EventStream, Quota, RecordHeader, SubscriptionId,
+    SwarmTime, Timestamp,
 };
 
 use super::dense_map::DenseMap;
@@ -25,6 +26,8 @@ use crate::replica_table::ReplicaTable;
 
 /// Each listing scans all replicas, which must not stall the event loop.
 const MAX_LISTINGS_PER_BATCH: usize = 4;
+/// The listings of all nodes together name at most this many dormant cells, so that a pattern fits its memory.
+const MAX_LISTED_DELETIONS: usize = 32_768;
 
 /// A cell, a stream and a peer. Byte arrays need no padding.
 type InterestKey = ([u8; 8], EventStream, LinkIndex);
@@ -45,8 +48,8 @@ impl AsRef<[u8]> for EncodedNotice {
 pub(super) struct Publisher {
     cells: DenseMap<InterestKey, ()>,
     patterns: BTreeMap<(LinkIndex, SubscriptionId), (CellPattern, EventStream)>,
-    /// The members of `patterns` whose cells have yet to be listed, oldest first.
-    pending_listings: Vec<(LinkIndex, SubscriptionId)>,
+    /// The members of `patterns` whose cells have yet to be listed, oldest first, with their resume times.
+    pending_listings: Vec<(LinkIndex, SubscriptionId, Option<SwarmTime>)>,
     memory: Quota,
 }
 
@@ -62,6 +65,31 @@ fn is_unhosted(context: &Context, replica: &Replica) -> bool {
     let live_count = config.members.iter().filter(|&&member| context.is_alive(member)).count();
     (!context.is_alive(promised.proposer) || live_count < config.quorum_size())
         && !is_mutation_active("checkpoint_passes_unhosted_cell")
+}
+
+/// Returns the dormant cells of `pattern` that may have been deleted since `resume_time`, newest first.
+/// A read of such a cell reports the events that its deletion dropped, and returns its fallbacks.
+fn list_deleted_cells(
+    context: &Context,
+    replicas: &ReplicaTable,
+    pattern: &CellPattern,
+    resume_time: SwarmTime,
+) -> Vec<CellName> {
+    let age_ms = context.environment.read_clock().swarm_time.saturating_sub(resume_time);
+    let min_time =
+        context.now.0.checked_sub(age_ms.saturating_add(1).saturating_mul(1000)).map(Timestamp);
+    let mut deletions: Vec<_> = replicas
+        .get_dormant_table()
+        .list_deletions()
+        .filter(|(cell, host, time)| {
+            *time >= min_time
+                && (*host == context.local_replica() || !context.is_alive(*host))
+                && pattern.matches_cell(cell)
+        })
+        .collect();
+    deletions.sort_unstable_by_key(|(.., time)| std::cmp::Reverse(*time));
+    let max_count = MAX_LISTED_DELETIONS / context.environment.count_members().max(1);
+    deletions.into_iter().take(max_count).map(|(cell, ..)| cell).collect()
 }
 
 impl Publisher {
@@ -108,7 +136,7 @@ impl Publisher {
     ) {
         for _ in 0..MAX_LISTINGS_PER_BATCH {
             let Some(index) = self.find_due_listing(links) else { return };
-            let (peer, id) = self.pending_listings.remove(index);
+            let (peer, id, resume_time) = self.pending_listings.remove(index);
             let (pattern, stream) = self.patterns[&(peer, id)].clone();
             self.queue_notice(links, &[peer], &Notice::Listing(id));
             for replica in replicas.iter() {
@@ -120,12 +148,17 @@ impl Publisher {
                     notices.for_each(|notice| self.queue_notice(links, &[peer], &notice));
                 }
             }
+            let deleted =
+                resume_time.map(|time| list_deleted_cells(context, replicas, &pattern, time));
+            for cell in deleted.into_iter().flatten() {
+                self.queue_notice(links, &[peer], &Notice::Unhosted(cell));
+            }
             self.queue_notice(links, &[peer], &Notice::Listed);
         }
     }
 
     pub fn find_due_listing(&self, links: &Links) -> Option<usize> {
-        self.pending_listings.iter().position(|(peer, _)| {
+        self.pending_listings.iter().position(|(peer, ..)| {
             self.memory.get_usage() < QUEUED_EVENT_BYTES / 2
                 && links.get(*peer).channel.queued_bytes < FRAME_BYTES
         })
@@ -153,14 +186,14 @@ impl Publisher {
             InterestChange::RemoveCell { cell, stream } => {
                 self.cells.remove(&(cell.0.to_be_bytes(), stream, peer));
             }
-            InterestChange::AddPattern { id, pattern, stream, swarm_time } => {
+            InterestChange::AddPattern { id, pattern, resume_time, stream, swarm_time } => {
                 context.environment.raise_swarm_time(swarm_time);
-                self.pending_listings.push((peer, id));
+                self.pending_listings.push((peer, id, resume_time));
                 self.patterns.insert((peer, id), (pattern, stream));
             }
             InterestChange::RemovePattern { id } => {
                 self.patterns.remove(&(peer, id));
-                self.pending_listings.retain(|&key| key != (peer, id));
+                self.pending_listings.retain(|listing| (listing.0, listing.1) != (peer, id));
             }
         }
     }
@@ -210,6 +243,6 @@ impl Publisher {
     pub fn remove_interests(&mut self, peer: LinkIndex) {
         self.cells.retain(|&(_, _, other)| other != peer);
         self.patterns.retain(|&(other, _), _| other != peer);
-        self.pending_listings.retain(|&(other, _)| other != peer);
+        self.pending_listings.retain(|&(other, ..)| other != peer);
     }
 }

@@ -581,19 +581,42 @@ fn new_pattern_gets_a_one_shot_that_follows_the_listing_while_another_peer_is_si
 }
 
 #[test]
-#[should_panic(expected = "known issue: a pattern gets a command from within the clock skew")]
-fn known_issue_new_pattern_gets_an_earlier_one_shot_of_a_silent_host_within_the_clock_skew() {
+fn new_pattern_gets_no_earlier_one_shot_of_a_silent_host_within_the_clock_skew() {
     let mut cluster = create_cluster_with_skew(0);
     emit_one_shot(&mut cluster, "before");
     cluster.nodes[0].environment.swarm_time_offset = 0;
     cluster.run_for(2);
     drop_pushes_of_first_node(&mut cluster);
-    let payloads = list_payloads_of_new_pattern(&mut cluster, false);
-    assert_eq!(payloads.last().unwrap(), "after");
-    assert!(
-        payloads.len() == 1,
-        "known issue: a pattern gets a command from within the clock skew"
-    );
+    assert_eq!(list_payloads_of_new_pattern(&mut cluster, false), ["after"]);
+}
+
+#[test]
+fn resumed_pattern_gets_the_gap_of_a_dormant_cell_and_wakes_no_older_one() {
+    for (is_restarted, has_missed_event) in [(false, true), (true, true), (false, false)] {
+        let mut cluster = ScriptedCluster::with_active_host();
+        let mut resume_time = cluster.nodes[8].environment.get_swarm_time();
+        emit_one_shot(&mut cluster, "alarm");
+        let deletion = create_request(CELL, Operation::Delete { is_forced: false });
+        cluster.execute_request(9, deletion).unwrap();
+        cluster.run_for(8000);
+        let count_dormant_replicas = |cluster: &ScriptedCluster| {
+            cluster.sum_statistic(|statistics| statistics.dormant_replica_count)
+        };
+        assert_eq!(count_dormant_replicas(&cluster), 5);
+        if is_restarted {
+            (0..5).for_each(|index| cluster.restart_node(index));
+            // The local clock of a scripted node does not restart.
+            resume_time = 0;
+        } else if !has_missed_event {
+            resume_time = cluster.nodes[8].environment.get_swarm_time();
+        }
+        let interest =
+            Interest { start: EventPosition::Since(resume_time), ..create_interest("test/*") };
+        let mut subscriber = TestSubscriber::subscribe(&mut cluster, 8, 0, interest);
+        subscriber.read_for(&mut cluster, 1000);
+        assert_eq!(subscriber.list_batches().any(|batch| batch.gap.is_some()), has_missed_event);
+        assert_eq!(count_dormant_replicas(&cluster) < 5, has_missed_event);
+    }
 }
 
 #[test]

@@ -129,6 +129,8 @@ async fn open_pattern_stream(
         None => {
             let control = &caller.state.control;
             control.wait_for_clocks().await;
+            // No node's clock may place a command from before this request after the start.
+            tokio::time::sleep(control.node().read_clock().get_ordering_margin()).await;
             let clock = may_swarm_time_lag(control).then(|| control.node().read_clock());
             (EventPosition::Now, clock.as_ref().map(CalendarStart::new))
         }
@@ -224,6 +226,7 @@ impl Subscription {
         let mut subscriber = caller.state.control.node().create_subscriber();
         let (start, timeout) = (interest.start, caller.deadline.get_remaining_time());
         let calendar_start = interest.calendar_start;
+        let margin = caller.state.control.node().read_clock().get_ordering_margin();
         subscriber.subscribe(interest);
         let budget = caller.credential.memory.responses.clone();
         let reservation = budget.create_reservation(EXEMPT_BYTES);
@@ -240,6 +243,10 @@ impl Subscription {
         let start_time = Instant::now();
         let result = tokio::time::timeout(timeout, subscription.wait_until_started(start)).await;
         result.map_err(|_| create_unavailable_error(None))??;
+        if format == StreamFormat::ManyCells && start == EventPosition::Now {
+            // No node's clock may place a command from after this response before the start.
+            tokio::time::sleep(margin).await;
+        }
         // An error closes the connection, and the client resumes after the last ID that it received.
         let chunks = stream::unfold(Some(subscription), |next| async { next?.read_chunk().await })
             .map(move |chunk| format_stream_time(start_time.elapsed()) + &chunk)

@@ -1,0 +1,49 @@
+//! Stores in a cell which of its commands a connection has sent or passed without its session's record.
+//!
+//! # Invariant
+//!
+//! The floor commits before the packet that needs it is sent. Every connection reads it before it sends
+//! a command that has waited. That needs only the cell's majority, as the command itself does.
+
+use std::sync::Arc;
+
+use cellswarm_control::Deadline;
+use cellswarm_types::{CellError, CellName, ErrorCode, FencingToken, Operation};
+
+use crate::connection::Link;
+use crate::retry::{OPERATION_TIMEOUT, retry_transient};
+use crate::session::Session;
+
+#[derive(Clone)]
+pub struct CommandFloors {
+    /// `None` unless the session is persistent.
+    session: Option<Arc<Session>>,
+    /// Random.
+    connection_id: u64,
+}
+
+impl CommandFloors {
+    pub fn new(link: &Link) -> Self {
+        let session = link.record.is_persistent().then(|| link.session.clone());
+        Self { session, connection_id: rand::random() }
+    }
+
+    /// Returns the floor of the client's other connections. The default `token` only reads that.
+    pub async fn raise_floor(
+        &self,
+        cell: &CellName,
+        token: FencingToken,
+    ) -> Result<FencingToken, CellError> {
+        let Some(session) = &self.session else { return Ok(FencingToken::default()) };
+        let (client_key, connection_id) = (session.client_key.0, self.connection_id);
+        let submit_operation = || {
+            let operation = Operation::RaiseCommandFloor { client_key, connection_id, token };
+            let deadline = Deadline::after(OPERATION_TIMEOUT);
+            session.server.control.submit_operation(cell.clone(), operation, deadline)
+        };
+        match retry_transient(submit_operation).await {
+            Err(error) if error.code == ErrorCode::UnknownCell => Ok(FencingToken::default()),
+            result => result?.decode_body(),
+        }
+    }
+}
