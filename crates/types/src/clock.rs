@@ -132,6 +132,10 @@ impl ClockInstant {
         Self { timeline: TimelineId::DETACHED, max_us: -convert_to_us(elapsed_ms), width_us: None }
     }
 
+    pub fn get_timeline(self) -> TimelineId {
+        self.timeline
+    }
+
     /// Returns `None` for instants on different timelines.
     pub fn compare_on_timeline(self, other: Self) -> Option<std::cmp::Ordering> {
         (self.timeline == other.timeline).then(|| self.max_us.cmp(&other.max_us))
