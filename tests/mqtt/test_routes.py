@@ -5,6 +5,7 @@ import random
 import struct
 
 import pytest
+from support import wait_until
 
 
 def test_refuses_a_route_that_gives_a_topic_a_second_cell(swarm, name):
@@ -26,3 +27,19 @@ def test_preserves_every_digit_of_a_float(swarm, connect_device, name):
     swarm.run_command(f"call recorder/{name} record", json.dumps(readings))
     assert swarm.list_records(name) == [readings] * 3
     assert json.dumps(readings) in json.dumps(swarm.run_command(f"call recorder/{name} list"))
+
+
+def test_passes_a_string_of_a_send_or_timer_to_a_text_method(swarm, name, tmp_path):
+    source = """
+    export const textPayload = ["forward"];
+    export default {
+      start: (cell) => cell.setTimer("stop", { delayMs: 1, method: "forward", payload: "OFF" }),
+      forward: (cell, text) => cell.send(`recorder/${cell.instanceName}`, "recordText", text),
+    };
+    """
+    (tmp_path / "switch.js").write_text(source)
+    swarm.run_command("deploy --type text-switch", tmp_path / "switch.js")
+    swarm.read_json(f"/v1/cells/text-switch/{name}/forward", b'"quoted"')
+    swarm.call_method(f"text-switch/{name}", "start")
+    wait_until(lambda: len(swarm.list_records(name)) == 2)
+    assert swarm.list_records(name) == ['"quoted"', "OFF"]

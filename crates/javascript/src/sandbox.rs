@@ -163,6 +163,12 @@ impl Sandbox {
         let Some((method, function)) = entry else {
             return send_command(context, &self.state, Command::RejectUnknownMethod);
         };
+        // A script can give a send or a timer only a JSON payload.
+        let text =
+            (method.has_text_payload && task.is_committed_work && payload.starts_with(b"\""))
+                .then(|| serde_json::from_slice::<String>(payload).ok())
+                .flatten();
+        let payload = text.as_ref().map_or(payload, String::as_bytes);
         let payload = self.decode_payload(context, method, payload)?.map_err(|cause| {
             let error = ErrorCode::HandlerError.with_message(format!("invalid payload: {cause}"));
             fail_run(context, &self.state, error)

@@ -161,7 +161,7 @@ impl TestCell {
                     Some(Value::String(text)) if is_text => text,
                     value => value.map(|value| value.to_string()).unwrap_or_default(),
                 };
-                return self.run_method(deployment, &method, payload.into(), response);
+                return self.run_method(deployment, &method, payload.into(), false, response);
             }
             Operation::AdvanceTime(duration_ms) => {
                 let (end_ms, mut firing_count) =
@@ -172,7 +172,7 @@ impl TestCell {
                         firing_count <= MAX_FIRING_COUNT,
                         "over {MAX_FIRING_COUNT} timers fired in one step"
                     );
-                    self.run_method(deployment, &timer.method, timer.payload, response)?;
+                    self.run_method(deployment, &timer.method, timer.payload, true, response)?;
                 }
             }
             Operation::SetTime { unix_ms, time_zone, is_verified } => {
@@ -213,6 +213,7 @@ impl TestCell {
         deployment: &mut Deployment,
         method: &str,
         payload: Bytes,
+        is_committed_work: bool,
         response: &mut Response,
     ) -> Result<Option<Value>> {
         let is_read_only = deployment.find_method(method).is_some_and(|method| method.is_read_only);
@@ -229,6 +230,7 @@ impl TestCell {
             state_deployment: self.state_deployment,
             calendar: self.clock.calendar().clone(),
             random_seed: self.run_count,
+            is_committed_work,
             ..Invocation::new(self.name.clone(), method, payload)
         });
         response.log_lines.extend(outcome.log_lines);
