@@ -31,6 +31,10 @@ has waited, or that a sweep runs, also asks every live node for a later connecti
 All live nodes now remember a connection that was accepted without its record, and its own node stores it until the
 record has it. Any one of them can therefore discard the will, also after that connection has ended.
 
+A repeat of the history showed one more path. If a client proved to have no session to resume, its will ignored the record
+and the Will Delay, and ran as soon as no later connection was open. It now settles through the record like any other, and
+an open later connection discards a will for good.
+
 To the larger side of a partition, a reconnection on the other side looks like a failed node whose clients are gone.
 It must run their wills. A will can also commit just after a CONNACK, if it was submitted before it.
 
@@ -42,3 +46,4 @@ Two more quorum reads for each will, and in an outage or after a node failure a 
 
 Open: `test_known_issue_discards_the_will_at_a_reconnection_to_a_cut_off_node`. Fixed: the `test_discards_a_will_*`
 tests in `tests/regressions/test_mqtt_connection_faults.py`.
+`test_delays_the_will_of_a_client_that_proves_to_have_no_session` shows the last path.

@@ -7,8 +7,9 @@ import pytest
 from fault_swarm import cut_links
 from known_issues import check_known_issue, known_issue
 from overload_retries import retry_overloaded_requests
+from paho.mqtt.packettypes import PacketTypes
 from raw_client import CONNACK, DISCONNECT, PUBACK, RawClient, encode_connect, encode_packet
-from support import ONE_SHOT, pause_nodes, wait_until
+from support import ONE_SHOT, build_properties, pause_nodes, wait_until
 
 __all__ = ["retry_overloaded_requests"]
 
@@ -226,6 +227,30 @@ def test_discards_a_will_whose_node_fails_during_an_outage_of_its_record(
     wait_until(lambda: "absent" in swarm.list_records("wills"))
     time.sleep(SWEEP_SECONDS)
     assert swarm.list_records("wills") == ["absent"]
+
+
+def test_delays_the_will_of_a_client_that_proves_to_have_no_session(swarm, connect_device):
+    def connect_sensor(client_id, will_delay_seconds):
+        return connect_device(
+            client_id=client_id,
+            will=("stat/wills/POWER", client_id),
+            will_delay_seconds=will_delay_seconds,
+            clean_start=False,
+            properties=build_properties(PacketTypes.CONNECT, SessionExpiryInterval=3600),
+        )
+
+    swarm.emit_events("wills")
+    with pause_nodes(swarm.nodes[2:]):
+        devices = []
+        for client_id, will_delay_seconds in [("delayed", 600), ("immediate", 0)]:
+            devices.append(connect_sensor(client_id, will_delay_seconds))
+            # An isolated node would disconnect a client that does not use its connection.
+            devices[-1].client.publish("unrouted")
+    for device in devices:
+        device.wait_for_disconnection()
+    wait_until(lambda: "immediate" in swarm.list_records("wills"))
+    time.sleep(SWEEP_SECONDS)
+    assert swarm.list_records("wills") == ["immediate"]
 
 
 @known_issue("the other side of a partition resumes a session that a clean start has ended")

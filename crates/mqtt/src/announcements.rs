@@ -80,7 +80,9 @@ impl MqttServer {
     pub(crate) fn get_announcement(&self, client_key: ClientKey) -> Announcement {
         let max_epoch = self.convert_to_epoch(self.get_swarm_time()).unwrap_or_default();
         let stored = self.local_wills.get_announcement(client_key, max_epoch);
-        stored.merge(self.announcements.get_announcement(client_key))
+        let min_will_epoch = self.registry.get_latest_epoch(client_key).unwrap_or_default();
+        let connected = Announcement { min_will_epoch, ..Announcement::default() };
+        stored.merge(connected).merge(self.announcements.get_announcement(client_key))
     }
 
     /// True if the client's session has ended, and the node that saw that still waits for the record.

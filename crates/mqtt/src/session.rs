@@ -62,6 +62,11 @@ impl Registry {
         connections.any(|signals| signals.epoch.get().is_none_or(|&other| other > epoch))
     }
 
+    pub fn get_latest_epoch(&self, client_key: ClientKey) -> Option<ConnectionEpoch> {
+        let clients = self.0.lock();
+        clients.get(&client_key)?.iter().filter_map(|signals| signals.epoch.get().copied()).max()
+    }
+
     /// Signals the client's connections whose epoch is below `epoch`.
     pub fn signal_earlier_connections(&self, client_key: ClientKey, epoch: ConnectionEpoch) {
         let clients = self.0.lock();

@@ -255,13 +255,12 @@ impl Termination {
         let (connected, expiry_seconds) = match link.record.flush_changes().await {
             Ok(Some(owner)) => (owner, self.expiry_seconds),
             Ok(None) => return Ok(None),
-            // A claim or batch that fails can leave a stored will, which DISCONNECT must still discard.
-            Err(error)
-                if error.code != ErrorCode::Conflict
-                    && self.has_declared_will
-                    && self.will.is_none() =>
-            {
+            // A claim or batch that fails can leave a stored will, which only the record may settle.
+            Err(error) if error.code != ErrorCode::Conflict && self.has_declared_will => {
                 let stored = retry_transient(|| record.read_owner()).await?;
+                if stored.is_some_and(|owner| owner.epoch > self.epoch) {
+                    return Err(ErrorCode::Conflict.with_message("the client has connected again"));
+                }
                 let owner = stored
                     .filter(|owner| owner.connection_id == self.connection_id)
                     .ok_or(error)?;

@@ -14,8 +14,8 @@ use cellswarm_types::{CellError, ErrorCode, ReplicaId, SwarmTime};
 use parking_lot::Mutex;
 
 use super::{
-    ClientKey, EntryKey, KeyKind, Owner, Record, create_takeover_error, encode_value,
-    get_shard_cell,
+    ABSENT_SESSION_ID, ClientKey, EntryKey, KeyKind, Owner, Record, create_takeover_error,
+    encode_value, get_shard_cell,
 };
 use crate::MqttServer;
 use crate::epoch::ConnectionEpoch;
@@ -135,7 +135,8 @@ impl ClaimRequest {
         let lacks_session = owner.session_id == self.connection_id
             && self.session.relies_on_stored_session.load(Ordering::Relaxed);
         if lacks_session {
-            owner.expiry_seconds = 0;
+            owner.session_id = ABSENT_SESSION_ID;
+            owner.expiry_seconds = owner.will_delay_seconds.unwrap_or(0).min(self.expiry_seconds);
         }
         let writes = vec![
             (record.build_key(KeyKind::Owner), Some(encode_value(&owner))),
@@ -165,7 +166,10 @@ impl ClaimRequest {
         let (min_epoch, session_id) = match previous {
             None => (None, *connection_id),
             // An earlier attempt with an unknown outcome has succeeded.
-            Some(own) if own.connection_id == *connection_id => (Some(own.epoch), own.session_id),
+            Some(own) if own.connection_id == *connection_id => {
+                let has_session = own.session_id != ABSENT_SESSION_ID;
+                (Some(own.epoch), if has_session { own.session_id } else { *connection_id })
+            }
             Some(other) => {
                 let is_resumed = !self.is_clean_start
                     && server.is_session_resumable(self.record.client_key, &other);

@@ -42,6 +42,8 @@ const MAX_PAGE_BYTES: u32 = 32 << 10;
 /// A record outlives its connection by this much, so that the next connection's epoch, which then
 /// comes from a clock, is higher even if that clock is behind.
 const MIN_RETENTION_SECONDS: u32 = 60;
+/// The session ID of a connection that was told of a session which proved not to exist.
+const ABSENT_SESSION_ID: u64 = 0;
 
 /// The hash of a token, then that of a client ID. No token can take over the clients of another,
 /// and a shard limits the bytes under each token's hash.
@@ -128,6 +130,7 @@ impl Owner {
 
     fn is_resumable(&self, clock: &ClockReading) -> bool {
         self.expiry_seconds > 0
+            && self.session_id != ABSENT_SESSION_ID
             && self.get_remaining_time(clock, self.expiry_seconds) != Some(Duration::ZERO)
     }
 
