@@ -33,3 +33,5 @@ None.
 
 `test_known_issue_deployed_code_stays_within_the_types_of_its_token` in `tests/regressions/test_client_limits.py`
 shows the first.
+`test_known_issue_refuses_a_token_that_was_revoked_during_a_partition` in `tests/regressions/test_mqtt_publish_faults.py`
+shows the revoked token.

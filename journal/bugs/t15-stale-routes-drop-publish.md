@@ -46,3 +46,4 @@ Open: `test_known_issue_follows_a_route_that_was_replaced_during_a_partition`. F
 `test_runs_publishes_on_routes_that_their_node_has_missed` and
 `test_follows_a_route_that_was_replaced_while_its_node_was_unreachable` in
 `tests/regressions/test_mqtt_publish_faults.py`.
+`test_known_issue_unrouted_publishes_leave_room_in_the_window` shows the cost for a client's window.

@@ -12,7 +12,7 @@ import pytest
 import support
 from known_issues import check_known_issue, known_issue
 from overload_retries import retry_overloaded_requests
-from raw_client import PUBACK, PUBREC, RawClient, encode_publish
+from raw_client import PUBACK, PUBREC, RawClient, encode_connect, encode_publish
 from support import ONE_SHOT, wait_until
 
 __all__ = ["retry_overloaded_requests"]
@@ -290,3 +290,29 @@ def test_known_issue_follows_a_route_that_was_replaced_during_a_partition(swarm,
     records = [swarm.list_records(name), swarm.list_records("new")]
     assert records in ([[7], []], [[], [7]])
     check_known_issue(records == [[], [7]], "the publish has called the previous cell")
+
+
+@known_issue("the side of a partition that has missed a revocation still accepts the token")
+def test_known_issue_refuses_a_token_that_was_revoked_during_a_partition(start_swarm):
+    swarm = start_swarm()
+    token = swarm.run_command("token create sensor --scope call")
+    with swarm.isolate_nodes(swarm.nodes[:2]):
+        swarm.run_command("token revoke", token["id"])
+        client = RawClient(swarm.get_port(0))
+        client.send_bytes(encode_connect(token["token"], "sensor", is_clean=True))
+        _, (_, return_code) = client.receive_packet()
+        client.close_socket()
+    check_known_issue(return_code != 0, "CONNACK accepts the revoked token")
+
+
+@known_issue("unrouted publishes fill a client's window while the catalog has no majority")
+def test_known_issue_unrouted_publishes_leave_room_in_the_window(swarm, connect_device):
+    device = connect_device(-1, max_inflight_count=20)
+    with pause_majority(swarm, includes_catalog=True) as (_, name):
+        for topic in [*["unrouted"] * 20, f"stat/{name}/POWER"]:
+            device.client.publish(topic, "OFF", qos=1)
+        deadline = time.monotonic() + 3
+        wait_until(lambda: swarm.list_records(name) or time.monotonic() > deadline)
+        records = swarm.list_records(name)
+    wait_until(lambda: swarm.list_records(name) == ["OFF"])
+    check_known_issue(records == ["OFF"], "the routed publish has waited for the catalog")
