@@ -145,6 +145,17 @@ impl ClockInstant {
     pub fn add_ms(self, duration_ms: u64) -> Self {
         Self { max_us: self.max_us.saturating_add(convert_to_us(duration_ms)), ..self }
     }
+
+    pub fn subtract_ms(self, duration_ms: u64) -> Self {
+        Self { max_us: self.max_us.saturating_sub(convert_to_us(duration_ms)), ..self }
+    }
+
+    /// Returns a lower bound of the time from `earlier` to this instant, which is 0 if none is known.
+    pub fn get_min_ms_since(self, earlier: Self) -> u64 {
+        let width_us = self.width_us.filter(|_| self.timeline == earlier.timeline);
+        let distance_us = self.max_us.saturating_sub(earlier.max_us);
+        width_us.map_or(0, |width_us| distance_us.saturating_sub(width_us).max(0) as u64 / 1000)
+    }
 }
 
 /// One node's bounds on the timelines that it knows.

@@ -81,6 +81,9 @@ impl Transaction<'_> {
         effects.events.into_iter().for_each(|event| self.publish_event(event));
         std::iter::zip(effects.sends, refusals)
             .for_each(|(send, refusal)| self.enqueue_send(send, refusal));
+        if !effects.timers.is_empty() {
+            self.anchor_delays();
+        }
         for (name, setting) in effects.timers {
             self.set_timer(&name, setting, condition.as_ref());
         }

@@ -143,6 +143,17 @@ fn delays_that_are_ahead_of_their_timeline_count_from_the_restart() {
 }
 
 #[test]
+fn outage_of_unknown_length_keeps_the_order_of_delays() {
+    let cluster = &mut ScriptedCluster::with_active_host();
+    set_delay(cluster, "x", 10_000);
+    cluster.run_for(6000);
+    set_delay(cluster, "y", 4300);
+    restart_with_stale_timelines(cluster);
+    assert_eq!(read_text_after(cluster, 3800), "");
+    assert_eq!(read_text_after(cluster, 10_000), "xy");
+}
+
+#[test]
 fn outage_that_is_measured_later_counts_toward_a_resumed_delay() {
     let cluster = &mut ScriptedCluster::with_active_host();
     set_delay(cluster, "x", 100_000);

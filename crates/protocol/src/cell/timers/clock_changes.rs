@@ -1,9 +1,10 @@
 //! Carries timers over a change of timeline, time zone or swarm.
 
+use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{ClockInstant, Section, SwarmTime, Value};
 
 use super::TimerKind;
-use super::encoding::{decode_stored_timer, encode_timer};
+use super::encoding::{decode_stored_timer, encode_timer, list_timers};
 use crate::cell::{MetadataKey, Transaction};
 
 /// A timer of disk format 1 or 2 starts at swarm time 0, so `swarm_time` of its delay has elapsed.
@@ -25,6 +26,9 @@ impl Transaction<'_> {
         self.update_timers(|_, timer| {
             timer.map_instants(|start| convert_format_2_start(start, swarm_time));
             timer.map_instants(|start| clock.rebase_instant(start).unwrap_or(start));
+        });
+        self.anchor_delays();
+        self.update_timers(|_, timer| {
             timer.resume_delays(&clock);
             if let TimerKind::Cron(schedule) = &mut timer.kind
                 && is_calendar_current
@@ -33,6 +37,29 @@ impl Transaction<'_> {
                 schedule.reschedule(&clock.calendar, is_new_era);
             }
         });
+    }
+
+    /// Keeps the one-shot delays on one timeline, and in their order. An outage of unknown length sets
+    /// that timeline back, and all of them must then lose the same progress as the latest.
+    pub fn anchor_delays(&mut self) {
+        let (clock, now) = (self.clock.clone(), self.clock.get_instant());
+        let starts = list_timers(self.value).filter_map(|(_, timer)| match timer.kind {
+            TimerKind::Delay(delay) => Some(delay.get_latest_start()),
+            _ => None,
+        });
+        let mut starts: Vec<_> =
+            starts.filter(|start| start.compare_on_timeline(now).is_none()).collect();
+        if starts.is_empty() || is_mutation_active("skip_delay_resumption") {
+            return;
+        }
+        starts.retain(|&start| clock.is_ahead_of_timeline(start));
+        if clock.timelines.is_complete || !starts.is_empty() {
+            self.update_timers(|_, timer| {
+                if let TimerKind::Delay(delay) = &mut timer.kind {
+                    delay.anchor_to_timeline(&clock, &starts);
+                }
+            });
+        }
     }
 
     /// Stops the delays in `value`, a copy for a backup, at what has elapsed of them.

@@ -40,6 +40,22 @@ impl Delay {
         self.resumption.unwrap_or(self.start)
     }
 
+    /// Makes the delay also count on the current timeline. `past_instants` may be ahead of their
+    /// timelines, and prove that those had advanced so far.
+    pub(super) fn anchor_to_timeline(
+        &mut self,
+        clock: &ClockReading,
+        past_instants: &[ClockInstant],
+    ) {
+        let (now, latest_start) = (clock.get_instant(), self.get_latest_start());
+        if now.compare_on_timeline(latest_start).is_none() {
+            let proven_times = past_instants.iter().map(|past| past.get_min_ms_since(latest_start));
+            let elapsed_ms =
+                proven_times.fold(clock.get_min_elapsed_ms(self.select_start(clock)), u64::max);
+            self.resumption = Some(now.subtract_ms(elapsed_ms));
+        }
+    }
+
     /// Returns the instant that gives the greater lower bound of the elapsed time.
     fn select_start(self, clock: &ClockReading) -> ClockInstant {
         let get_elapsed_ms = |instant| clock.get_min_elapsed_ms(instant);
