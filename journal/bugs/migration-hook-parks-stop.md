@@ -18,7 +18,7 @@ The retry could write only keys of the run that set it, and the writes of the ho
 
 ## Fix
 
-The retry may write further keys if [dry runs](k18-parked-stop-and-stale-on.md) show that it commutes with the later timers.
+The retry may write the keys of the hook if [dry runs](k18-parked-stop-and-stale-on.md) show that it commutes with the later timers.
 
 ## Cost
 

@@ -27,6 +27,12 @@ export default {
     cell.state.put("isFinished", true);
   },
   stopSilently(cell) { update(cell, (state) => { state.isOn = false; state.runCount++; }); },
+  stopZones(cell, zone) {
+    if (zone === 2) return;
+    this.stopIfOn(cell);
+    cell.setTimer("stopZones", { delayMs: 0, payload: 2 });
+  },
+  stopByReply(cell) { cell.send("doser/other", "count", null, { onReply: "stopSilently" }); },
   getState: (cell) => cell.state.get("state"),
 };"""
 MIGRATION = 'export function migrate(cell) { cell.state.put("format", 2); }'
@@ -36,6 +42,8 @@ CASES = [
     ("report", True, 0),
     ("stopIfOn", False, 0),
     ("stopSilently", False, 1),
+    ("stopZones", False, 0),
+    ("stopByReply", False, 1),
 ]
 
 
@@ -48,6 +56,7 @@ def test_no_pump_stays_on_after_a_late_retry(start_swarm):
 
     for later, is_on, _ in CASES:
         swarm.call_method(f"doser/{later}", "plan", {"isOn": is_on, "later": later})
+    wait_until(lambda: swarm.call_method("doser/stopByReply", "getState")["runCount"] == 1)
     wait_until(lambda: all(len(list_timers(later)) == 1 for later, *_ in CASES))
     swarm.deploy_source("doser", SOURCE.replace("FAILURE", "") + MIGRATION)
     wait_until(

@@ -387,6 +387,14 @@ fn failed_start_is_parked_if_it_repeats_an_output_sets_a_timer_or_overwrites_a_k
 }
 
 #[test]
+fn failed_start_without_an_output_is_parked_if_it_writes_a_further_key() {
+    let cluster = &mut ScriptedCluster::with_active_host();
+    let plan = create_effects("plan", &["pending"], &[]);
+    let start = create_effects("first", &["pending", "started_at"], &[]);
+    assert!(is_parked_after(cluster, plan, start, create_effects("stop", &["stopped_at"], &[])));
+}
+
+#[test]
 #[should_panic(expected = "known issue: the stop timer is parked")]
 fn known_issue_failed_stop_is_parked_if_its_event_has_another_name_than_that_of_its_dose() {
     let cluster = &mut ScriptedCluster::with_active_host();

@@ -136,7 +136,7 @@ impl Transaction<'_> {
         };
         let Err(error) = self.apply_outcome(outcome, kind, false) else {
             withheld_version.inspect(|&version| self.release_withheld_values(version));
-            let call = LaterCall { timer_name: name, method, payload };
+            let call = LaterCall { method, payload };
             let run = LaterRun { call, footprint, has_output };
             self.park_earlier_failures(&timer.kind, first_attempt, &run);
             return;
@@ -257,18 +257,20 @@ impl Transaction<'_> {
         first_attempt: Version,
         run: &LaterRun,
     ) {
-        let may_park: fn(&TimerKind) -> bool = match succeeded {
-            TimerKind::Period { .. } | TimerKind::Callback(_) => return,
+        let may_park: fn(&Timer) -> bool = match succeeded {
+            TimerKind::Period { .. } => return,
+            // It may complete a later timer that has left the failed one unparked.
+            TimerKind::Callback(_) => |timer| timer.retry_condition.has_later_runs(),
             // A delay is independent of the calendar, so it has no order with a cron timer.
             TimerKind::Cron(_) if !is_mutation_active("cron_parks_delay") => {
-                |kind| matches!(kind, TimerKind::At(_) | TimerKind::Cron(_))
+                |timer| matches!(timer.kind, TimerKind::At(_) | TimerKind::Cron(_))
             }
             _ => |_| true,
         };
         self.park_failures(|_, timer| {
             let is_earlier =
                 timer.failure.as_ref().is_some_and(|failure| failure.first_attempt < first_attempt);
-            may_park(&timer.kind)
+            may_park(timer)
                 && (is_earlier || is_mutation_active("park_later_timer"))
                 && (!timer.retries_always || is_mutation_active("park_despite_retry_always"))
                 && !is_mutation_active("skip_parking")

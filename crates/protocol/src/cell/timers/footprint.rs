@@ -82,7 +82,6 @@ impl Footprint {
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct LaterCall {
-    pub timer_name: String,
     pub method: String,
     pub payload: Bytes,
 }
@@ -111,7 +110,7 @@ pub(crate) struct RetryCondition {
 pub(super) struct RetryDetails {
     /// The hashes of the events and sends of the run that set the timer, with their payloads.
     setter_contents: Vec<u32>,
-    /// The latest call of each later timer.
+    /// The distinct calls of the later timers, and of the callbacks after them.
     pub later_calls: Vec<LaterCall>,
     has_later_output: bool,
 }
@@ -131,10 +130,7 @@ impl RetryCondition {
         self.later.add_resources(&run.footprint);
         self.details.has_later_output |= run.has_output;
         let calls = &mut self.details.later_calls;
-        calls.retain(|call| {
-            call.method != run.call.method
-                || (call.timer_name != run.call.timer_name && call.payload != run.call.payload)
-        });
+        calls.retain(|call| (&call.method, &call.payload) != (&run.call.method, &run.call.payload));
         calls.push(run.call.clone());
         let may_run = !self.setter.0.is_empty()
             && self.later.0.len() <= MAX_LATER_RESOURCES
@@ -167,6 +163,16 @@ impl RetryCondition {
             && hash_outputs(retry).all(is_setter_resource)
             && !repeats_output
             && retry.timers.iter().all(|(name, setting)| setting.is_none() || may_set_timer(name))
+    }
+
+    /// Returns the keys that only `retry` writes, unless it has an output. Without one, any of them may
+    /// be what starts a pump.
+    pub(super) fn list_unexplained_keys(&self, retry: &Effects) -> Vec<Vec<u8>> {
+        if hash_outputs(retry).next().is_some() {
+            return Vec::new();
+        }
+        let is_new = |key: &&[u8]| !self.setter.contains_key(key) && !self.later.contains_key(key);
+        list_written_keys(retry).filter(is_new).map(<[u8]>::to_vec).collect()
     }
 
     /// Permits the next run, whatever the later timers have changed so far.

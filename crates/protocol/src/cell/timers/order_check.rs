@@ -4,6 +4,8 @@
 //! *dry runs*, whose effects are discarded, on the state that the retry would leave. If they share a
 //! key with the retry, dry runs in the opposite order must give that key the same value.
 
+use std::collections::BTreeSet;
+
 use cellswarm_types::{DeploymentNumber, Effects, Invocation, RunOutcome, Table};
 
 use super::footprint::{Footprint, RetryCondition, list_written_keys};
@@ -28,6 +30,8 @@ pub(super) struct OrderCheck {
     footprint: Footprint,
     /// The keys that the retry and a later timer write.
     shared_keys: Vec<Vec<u8>>,
+    /// Keys of the retry that must be the migration hook's, so the first run of either order writes them.
+    migration_keys: Vec<Vec<u8>>,
     /// The state after the retry and then the later timers.
     expected_state: Table,
 }
@@ -42,6 +46,7 @@ impl OrderCheck {
             state_deployment: retry.state_deployment,
             footprint: Footprint::default(),
             shared_keys: Vec::new(),
+            migration_keys: Vec::new(),
             expected_state: Table::default(),
         }
     }
@@ -79,7 +84,12 @@ impl OrderCheck {
         if self.dry_run_count == 0 {
             let keys = list_written_keys(effects).filter(|key| condition.later.contains_key(key));
             self.shared_keys = keys.map(<[u8]>::to_vec).collect();
+            self.migration_keys = condition.list_unexplained_keys(effects);
             return call_count > 0 && condition.completes_setter(timer_name, effects);
+        }
+        if self.dry_run_count == call_count + 1 {
+            let keys: BTreeSet<_> = list_written_keys(effects).collect();
+            return self.migration_keys.iter().all(|key| keys.contains(&key[..]));
         }
         if self.dry_run_count <= call_count {
             self.footprint.add_resources(&Footprint::from_effects(effects));
@@ -97,8 +107,8 @@ impl OrderCheck {
             self.expected_state = std::mem::replace(&mut self.state, self.retry.state.clone());
             self.state_deployment = self.retry.state_deployment;
         }
-        let final_count =
-            if self.shared_keys.is_empty() { calls.len() } else { 2 * calls.len() + 1 };
+        let is_disjoint = self.shared_keys.is_empty() && self.migration_keys.is_empty();
+        let final_count = if is_disjoint { calls.len() } else { 2 * calls.len() + 1 };
         if self.dry_run_count == final_count {
             let is_equal = |key: &Vec<u8>| self.state.get(key) == self.expected_state.get(key);
             let outcome =
