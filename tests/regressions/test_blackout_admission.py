@@ -1,7 +1,10 @@
 """The MQTT connections that a node accepts after a blackout, while many members are still down."""
 
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+import pytest
+from fault_swarm import get_node_flag
 from known_issues import check_known_issue, known_issue
 from raw_client import CONNACK, RawClient, encode_connect
 from support import wait_until
@@ -13,9 +16,12 @@ DEVICE_COUNT = 200
 SERVER_UNAVAILABLE = 3
 
 
-@known_issue("a node refuses most devices for up to a minute after a blackout")
-def test_known_issue_idle_node_refuses_devices_after_a_blackout(start_swarm):
-    swarm = start_swarm(node_count=NODE_COUNT)
+@pytest.fixture
+def swarm(start_swarm):
+    return start_swarm(node_count=NODE_COUNT)
+
+
+def count_refusals_after_blackout(swarm):
     swarm.kill_nodes(swarm.nodes)
     swarm.restart_nodes(swarm.nodes[MISSING_COUNT:])
     wait_until(lambda: swarm.send_request("GET", "/v1/members")[0] == 200)
@@ -35,5 +41,19 @@ def test_known_issue_idle_node_refuses_devices_after_a_blackout(start_swarm):
         for client in clients:
             client.close_socket()
     assert 0 in return_codes
-    refusal_count = return_codes.count(SERVER_UNAVAILABLE)
+    return return_codes.count(SERVER_UNAVAILABLE)
+
+
+def test_node_admits_as_many_devices_as_it_had_before_a_blackout(swarm, connect_raw):
+    for _ in range(DEVICE_COUNT):
+        connect_raw("", NODE_COUNT - 1, is_clean=True)
+    path = Path(get_node_flag(swarm.nodes[-1], "--data-dir")) / "mqtt-connections.dat"
+    # The node rounds the count up to a multiple of 16.
+    wait_until(lambda: path.exists() and path.read_bytes().startswith(b"208"))
+    assert count_refusals_after_blackout(swarm) == 0
+
+
+@known_issue("a node refuses the devices of other nodes for up to a minute after a blackout")
+def test_known_issue_idle_node_refuses_devices_after_a_blackout(swarm):
+    refusal_count = count_refusals_after_blackout(swarm)
     check_known_issue(refusal_count == 0, f"{refusal_count} of {DEVICE_COUNT} devices were refused")
