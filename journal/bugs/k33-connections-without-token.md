@@ -26,6 +26,9 @@ not wait.
 Two exceptions keep devices from closing each other after a blackout: 16 listed connections always stay, and none is
 closed while TLS handshakes wait for the node's CPU.
 
+The first version let such connections keep all 32 MiB. Replacing them then fragmented the heap, and 4,000 added
+45 MiB. From half of that memory on, only 512 now stay, and 4,000 add 22 MiB.
+
 ## Cost
 
 On a full node, a client that takes over 1 s to present its token can be closed. So can an idle connection to

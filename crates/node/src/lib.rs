@@ -27,6 +27,6 @@ pub use error::NodeError;
 pub use event_loop::pause::wait_for_pause_end;
 pub use handle::{NodeHandle, NodeStatistics, TaggedResult};
 pub use lifecycle::{run_blocking, start_node};
-pub use memory_monitor::{detect_memory_limit, is_under_memory_pressure};
+pub use memory_monitor::{detect_memory_limit, is_memory_exhausted, is_under_memory_pressure};
 pub use subscriber::Subscriber;
 pub use wall_clock::read_wall_clock;

@@ -3,11 +3,11 @@
 use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cellswarm_types::memory::{
     BYTES_PER_REPLICA, MemoryState, NODE_BYTES, PRESSURE_BYTES, REPLICA_TABLE_BYTES,
-    VALUE_CACHE_BYTES,
+    VALUE_CACHE_BYTES, reduce_ceiling,
 };
 use tokio::task::{JoinHandle, spawn_blocking};
 
@@ -15,11 +15,22 @@ use crate::NodeHandle;
 use crate::heap::{collapse_into_huge_pages, release_free_pages};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
-/// Child processes and replicas are counted, and the pages of the heap adjusted, once in this many samples.
-const SAMPLES_PER_SURVEY: u32 = 20;
+/// Child processes and replicas are counted, and the pages of the heap adjusted, at this interval.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
+/// After this growth between two samples, a node with little memory samples faster for a survey interval.
+const VOLATILE_GROWTH_BYTES: u64 = 2 << 20;
+const VOLATILE_SAMPLE_INTERVAL: Duration = Duration::from_millis(15);
+/// The part of the limit for the executable, the kernel, and the work that was admitted before exhaustion.
+const EXHAUSTION_MARGIN_BYTES: u64 = 20 << 20;
 
 /// Global, because memory belongs to the process.
 static IS_UNDER_PRESSURE: AtomicBool = AtomicBool::new(false);
+static IS_EXHAUSTED: AtomicBool = AtomicBool::new(false);
+
+/// True while the node is so near its memory limit that it must release memory. Implies pressure.
+pub fn is_memory_exhausted() -> bool {
+    IS_EXHAUSTED.load(Relaxed)
+}
 
 /// True while clients must get only a fraction of their usual memory.
 pub fn is_under_memory_pressure() -> bool {
@@ -54,14 +65,19 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
     let publish_state = || {
         let state =
             MemoryState { is_under_pressure: is_under_memory_pressure(), max_replica_count };
+        let is_exhausted = is_memory_exhausted();
         node.run_job(move |event_loop| {
             event_loop.runtime.access_protocol(|protocol, _| {
                 protocol.set_memory_state(state);
+                protocol
+                    .set_memory_exhaustion(is_exhausted, reduce_ceiling(cache_bytes, is_exhausted));
                 protocol.count_stored_cells()
             })
         })
     };
-    let mut collapse = None;
+    let exhaustion_bytes = limit_bytes.max(NODE_BYTES as u64) - EXHAUSTION_MARGIN_BYTES;
+    let (mut volatility_end_time, mut release_time) = (Instant::now(), Instant::now());
+    let (mut collapse, mut previous_bytes) = (None, measure_anonymous_bytes("self"));
     while let Ok(replica_count) = publish_state().await {
         let extra_table_bytes = (replica_count.map_or(0, |(count, _)| count) * replica_bytes)
             .saturating_sub(table_bytes);
@@ -72,20 +88,41 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
             collapse =
                 Some(spawn_blocking(|| collapse_into_huge_pages(measure_anonymous_bytes("self"))));
         }
-        let child_bytes = measure_child_processes();
-        for _ in 0..SAMPLES_PER_SURVEY {
+        let (survey_time, mut child_bytes) = (Instant::now(), measure_child_processes());
+        while survey_time.elapsed() < SURVEY_INTERVAL {
+            let is_volatile = Instant::now() < volatility_end_time;
+            if is_volatile {
+                child_bytes = measure_child_processes();
+            }
             let used_bytes = child_bytes + measure_anonymous_bytes("self");
-            let is_under_pressure = used_bytes > threshold_bytes;
-            if IS_UNDER_PRESSURE.swap(is_under_pressure, Relaxed) != is_under_pressure {
+            let (is_exhausted, is_under_pressure) =
+                (used_bytes > exhaustion_bytes, used_bytes > threshold_bytes.min(exhaustion_bytes));
+            let has_pressure_changed =
+                IS_UNDER_PRESSURE.swap(is_under_pressure, Relaxed) != is_under_pressure;
+            if has_pressure_changed {
                 tracing::info!(
                     is_under_pressure,
                     used_bytes,
                     threshold_bytes,
                     "memory pressure changed"
                 );
+            }
+            if IS_EXHAUSTED.swap(is_exhausted, Relaxed) != is_exhausted || has_pressure_changed {
                 _ = publish_state().await;
             }
-            tokio::time::sleep(SAMPLE_INTERVAL).await;
+            if is_exhausted && release_time.elapsed() >= SAMPLE_INTERVAL {
+                release_free_pages();
+                release_time = Instant::now();
+            }
+            let has_grown = used_bytes > previous_bytes + VOLATILE_GROWTH_BYTES
+                && used_bytes + NODE_BYTES as u64 > limit_bytes;
+            if has_grown {
+                volatility_end_time = Instant::now() + SURVEY_INTERVAL;
+            }
+            previous_bytes = used_bytes;
+            let interval =
+                if is_volatile || has_grown { VOLATILE_SAMPLE_INTERVAL } else { SAMPLE_INTERVAL };
+            tokio::time::sleep(interval).await;
         }
     }
 }

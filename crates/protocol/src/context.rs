@@ -105,6 +105,7 @@ pub(crate) struct NodeState {
     pub event_read_results: Vec<(u64, CellResult)>,
     pub scheduler: Scheduler,
     pub memory: MemoryState,
+    pub is_memory_exhausted: bool,
     pub is_link_saturated: bool,
     pub cell_schedule: Schedule<CellId>,
     pub deferred_runs: FxHashMap<u64, RunOwner>,

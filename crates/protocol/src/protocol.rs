@@ -261,6 +261,12 @@ impl Protocol {
         self.node.memory = state;
     }
 
+    /// Reports whether the node is about to exceed its memory limit, and what its cache may take.
+    pub fn set_memory_exhaustion(&mut self, is_exhausted: bool, value_cache_bytes: usize) {
+        self.node.is_memory_exhausted = is_exhausted;
+        self.settings.value_cache_bytes = value_cache_bytes;
+    }
+
     /// Reports whether the node's link has recently been full.
     pub fn set_link_saturation(&mut self, is_saturated: bool) {
         self.node.is_link_saturated = is_saturated;

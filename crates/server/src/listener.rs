@@ -16,7 +16,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use cellswarm_floating::TrackedSocket;
-use cellswarm_node::is_under_memory_pressure;
+use cellswarm_node::{is_memory_exhausted, is_under_memory_pressure};
 use cellswarm_types::memory::{BYTES_PER_TLS_SESSION, CONNECTION_BYTES, MEAN_BYTES_PER_CONNECTION};
 use cellswarm_types::{Charge, Quota};
 use socket2::{SockRef, TcpKeepalive};
@@ -36,6 +36,9 @@ const UNRESPONSIVE_CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// On a full node, a connection has this long to present a token, unless the waiting ones exceed
 /// [`MAX_REFUSED_CONNECTIONS`].
 const AUTHENTICATION_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// Applies once half of the memory for connections is in use. Replacing them fragments the heap, so
+/// they would otherwise take more than all of it.
+const MAX_UNAUTHENTICATED_CONNECTIONS: usize = 512;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// This many connections above the limit get an error response. Further ones are closed.
 const MAX_REFUSED_CONNECTIONS: usize = 64;
@@ -43,6 +46,8 @@ const MAX_REFUSED_CONNECTIONS: usize = 64;
 const SPARE_CONNECTION_COUNT: usize = 128;
 /// Under memory pressure, this still leaves about 200 HTTP connections or 1,900 devices.
 const PRESSURE_DIVISOR: usize = 4;
+/// While memory is exhausted, this leaves about 60 HTTP connections or 700 devices.
+const EXHAUSTED_CONNECTION_BYTES: usize = 3 << 20;
 const RESERVED_FILE_DESCRIPTORS: u64 = 256;
 /// The record type of a handshake (RFC 8446, section 5.1).
 const TLS_HANDSHAKE_BYTE: u8 = 22;
@@ -120,6 +125,12 @@ impl ConnectionLimit {
 
     /// Adds a slot and `byte_count` to `permit`. Returns false, with nothing changed, if either is lacking.
     fn try_admit_connection(&self, permit: &mut ConnectionPermit, byte_count: usize) -> bool {
+        if is_memory_exhausted()
+            && self.memory.get_usage() + SPARE_CONNECTION_COUNT / 2 * byte_count
+                > EXHAUSTED_CONNECTION_BYTES
+        {
+            return false;
+        }
         let divisor = if is_under_memory_pressure() { PRESSURE_DIVISOR } else { 1 };
         let limit = self.max_bytes / divisor - SPARE_CONNECTION_COUNT * byte_count;
         let Some(charge) = self.memory.try_charge_amount(byte_count, limit) else { return false };
@@ -200,7 +211,13 @@ async fn complete_permit(
     byte_count: usize,
     state: &ServerState,
 ) -> Option<ConnectionPermit> {
-    while !state.connection_limit.try_admit_connection(&mut permit, byte_count) {
+    let limit = &state.connection_limit;
+    if limit.memory.get_usage() > limit.max_bytes / 2
+        && limit.unauthenticated.count_connections() > MAX_UNAUTHENTICATED_CONNECTIONS
+    {
+        close_unauthenticated_connection(state, Duration::ZERO, Some(registration)).await;
+    }
+    while !limit.try_admit_connection(&mut permit, byte_count) {
         if !close_unauthenticated_connection(state, AUTHENTICATION_GRACE_PERIOD, Some(registration))
             .await
         {
@@ -208,7 +225,7 @@ async fn complete_permit(
             registration.remove_entry();
             return match permit.admission {
                 Admission::OverLimit => Some(permit),
-                _ => state.connection_limit.acquire_refusal_permit(),
+                _ => limit.acquire_refusal_permit(),
             };
         }
     }

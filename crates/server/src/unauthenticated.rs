@@ -49,6 +49,10 @@ impl UnauthenticatedConnections {
         self.0.lock().entries.insert(id, Entry { accepted_at: Instant::now(), task });
     }
 
+    pub fn count_connections(&self) -> usize {
+        self.0.lock().entries.len()
+    }
+
     /// Closes the oldest connection once it has `min_age`, and waits until it has released its
     /// resources. Returns false if none may be closed, or if none is older than `successor`.
     pub async fn close_oldest_connection(

@@ -2,17 +2,27 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
+use std::process::Command;
 
-use cellswarm_board::read_resident_bytes;
+use cellswarm_board::{BoardLimits, ControlGroup, read_resident_bytes};
 use cellswarm_load::open_mqtt_stream;
-use cellswarm_types::memory::CONNECTION_BYTES;
+use cellswarm_types::memory::{CONNECTION_BYTES, NODE_BYTES};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
+use socket2::{Domain, Socket, Type};
 
 use crate::support::{ADD_ONE, GET_COUNT, Swarm, assert_contains, wait_until};
 
 fn connect_to_node(swarm: &Swarm, node_index: usize) -> TcpStream {
     TcpStream::connect(swarm.cluster.nodes[node_index].url().trim_start_matches("http://")).unwrap()
+}
+
+/// The kernel sizes a send buffer by the segment size. With that of loopback, it holds megabytes.
+fn connect_with_small_segments(swarm: &Swarm, node_index: usize) -> TcpStream {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.set_tcp_mss(536).unwrap();
+    socket.connect(&swarm.cluster.nodes[node_index].http_address().into()).unwrap();
+    socket.into()
 }
 
 /// `request_line` is `METHOD PATH`.
@@ -131,14 +141,14 @@ async fn charges_the_unread_events_of_streams_to_their_token() {
     } };";
     let swarm = Swarm::start(3).await;
     swarm.deploy_script("source", SCRIPT);
-    // The kernel's socket buffers hold the first few megabytes of a replay.
+    // The kernel's socket buffers hold the start of a replay.
     for index in 0..70 {
         swarm.build_call(0, &format!("source/{index}/fill"), "{}").send().expect_json();
     }
     let [token, other_token] =
         [(); 2].map(|()| swarm.create_token("--scope read --max-request-rate 0").1);
     let start_replay = |token, path, start| {
-        let mut connection = connect_to_node(&swarm, 0);
+        let mut connection = connect_with_small_segments(&swarm, 0);
         let head = format_request_head(token, &format!("GET /v1/{path}"), 0);
         let head = head.replacen("\r\n", &format!("\r\nLast-Event-ID: {start}\r\n"), 1);
         connection.write_all(head.as_bytes()).unwrap();
@@ -159,4 +169,34 @@ async fn charges_the_unread_events_of_streams_to_their_token() {
     assert!(!is_refused(&other_token));
     drop(slow_readers);
     wait_until(|| !is_refused(&token));
+}
+
+/// The cache stands for the buffers, whose ceilings also add up to more than the limit.
+#[tokio::test]
+async fn node_releases_memory_before_its_cgroup_kills_it() {
+    const SCRIPT: &str = "export default {
+        fill(cell) { cell.state.put('text', 'x'.repeat(250_000)); },
+        measure(cell) { return cell.state.get('text').length; },
+    };";
+    let limits = BoardLimits { memory_bytes: NODE_BYTES as u64, core_count: 2.0 };
+    let group = ControlGroup::create(0, limits).unwrap();
+    let mut prefix = Command::new("env");
+    group.wrap_command(&mut prefix);
+    let swarm = Swarm::start_with_options(3, |options| {
+        options.nodes[1..]
+            .iter_mut()
+            .for_each(|node| node.extra_arguments.push("--weight=1".into()));
+        options.nodes[0].command_prefix =
+            prefix.get_args().map(|argument| argument.display().to_string()).collect();
+        options.nodes[0].extra_arguments.push("--cache-mib=64".into());
+    })
+    .await;
+    swarm.deploy_script("bed", SCRIPT);
+    for index in 0..300 {
+        wait_until(|| {
+            assert_eq!(group.count_oom_kills().unwrap(), 0, "at cell {index}");
+            swarm.build_call(0, &format!("bed/{index}/fill"), "{}").send().status == 200
+        });
+    }
+    wait_until(|| swarm.build_call(0, "bed/0/measure", "{}").send().body.trim() == "250000");
 }

@@ -205,13 +205,14 @@ impl Host {
 
     /// A first write usually holds the whole state, which admission cannot foresee. Without this limit,
     /// a bulk creation would overflow the transfer queues, and its retransmissions would fill the link.
+    /// Any call may write as much, so all are delayed while the node's memory is exhausted.
     fn must_delay_first_write(
         &self,
         context: &mut Context,
         record: &Record,
         queue: &VecDeque<Delivery>,
     ) -> bool {
-        self.version == record.config().epoch
+        (self.version == record.config().epoch || context.node.is_memory_exhausted)
             && queue.front().is_some_and(|delivery| delivery.get_class() == WorkClass::New)
             && context.has_transfer_backlog(&record.config().members)
             && !context.node.first_writes.try_charge_cost(

@@ -85,3 +85,23 @@ fn known_issue_copy_of_a_message_runs_after_node_full() {
     let result = cluster.execute_request(8, call);
     assert!(result.is_err(), "known issue: a copy of the refused message has run");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a full node takes further replicas")]
+fn known_issue_full_node_takes_the_replicas_of_other_hosts() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let protocol = &mut cluster.nodes[4].protocol;
+    let max_count = protocol.count_stored_cells();
+    protocol.set_memory_state(MemoryState {
+        max_replica_count: Some(max_count),
+        is_under_pressure: true,
+    });
+    protocol.set_memory_exhaustion(true, 0);
+    submit_calls(&mut cluster, 20, b"a");
+    cluster.run_for(5000);
+    assert_eq!(
+        cluster.nodes[4].protocol.count_stored_cells(),
+        max_count,
+        "known issue: a full node takes further replicas"
+    );
+}
