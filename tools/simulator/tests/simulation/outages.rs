@@ -83,6 +83,18 @@ fn fault_32_partition_costs_fewer_messages_than_service_and_heals() {
     assert!(partition_rate < usual_rate);
 }
 
+/// A node with a full backlog answers `unavailable` at once, before it can hear from a replica that
+/// has just started. `probes` has the ingress and the latest message index of each probe.
+fn repeat_unavailable_probes(simulation: &mut Simulation, probes: &mut [(NodeIndex, usize)]) {
+    for (ingress, index) in probes {
+        let message = &simulation.get_history().messages[*index];
+        if message.attempts.last().is_some_and(|attempt| attempt.outcome == UNAVAILABLE) {
+            *index = simulation.add_message(message.command.clone(), false);
+            simulation.send_message(*ingress, *index);
+        }
+    }
+}
+
 /// The clients of all nodes use those that have returned.
 #[test]
 fn fault_32_nodes_return_one_by_one_and_a_strip_fails() {
@@ -93,7 +105,7 @@ fn fault_32_nodes_return_one_by_one_and_a_strip_fails() {
         cells.iter().step_by(20).map(|cell| (cell.clone(), simulation.list_members(cell))),
     );
     nodes.iter().for_each(|&node| simulation.crash_node(node, Crash::PowerLoss));
-    let mut outage_rate = 0;
+    let (mut outage_rate, mut probes) = (0, Vec::new());
     for node in 0..NODE_COUNT {
         simulation.start_node(node);
         // The clients pick among all nodes, and drop the messages for those that are down.
@@ -104,12 +116,14 @@ fn fault_32_nodes_return_one_by_one_and_a_strip_fails() {
         for (index, (cell, _)) in
             waiting_cells.extract_if(.., |(_, members)| has_majority(members)).enumerate()
         {
+            probes.push((index % (node + 1), simulation.get_history().messages.len()));
             start_failover_probes(&mut simulation, index % (node + 1), &[cell]);
         }
         if node == 1 {
             outage_rate = measure_message_rate(&mut simulation, &nodes[..2], 3);
         }
         simulation.run_for(SECOND / 2);
+        repeat_unavailable_probes(&mut simulation, &mut probes);
     }
     let strip = list_strip_nodes(&[0]);
     strip.iter().for_each(|&node| simulation.crash_node(node, Crash::PowerLoss));
