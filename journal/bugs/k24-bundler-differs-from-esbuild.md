@@ -36,6 +36,6 @@ to run a top-level `await`, which esbuild and Node.js refuse too.
 
 ## Test
 
-`commonjs_exports_are_live_through_every_form_of_import` and the four tests after it, in
+`commonjs_exports_are_live_through_every_form_of_import` and the five tests after it, in
 `crates/javascript/tests/javascript/resolution.rs`. `test_a_named_import_from_commonjs_is_live` and
 `test_a_required_module_runs_at_its_require_call` in `tests/regressions/test_scripts.py`.

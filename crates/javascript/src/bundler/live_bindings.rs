@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use oxc::allocator::Allocator;
-use oxc::ast::ast::{Expression, NewExpression, ObjectProperty, TSInterfaceDeclaration, TSType};
+use oxc::ast::ast::{
+    Expression, NewExpression, ObjectProperty, TSEnumDeclaration, TSInterfaceDeclaration, TSType,
+};
 use oxc::ast_visit::{Visit, walk};
 use oxc::semantic::{Scoping, SemanticBuilder, SymbolFlags};
 use oxc::span::{GetSpan, Span};
@@ -61,7 +63,7 @@ impl ModuleBindings {
             parse_source(&allocator, file)
         };
         let scoping = SemanticBuilder::new().build(&parsed.program).semantic.into_scoping();
-        let mut visitor = UseVisitor { scoping, uses: ImportUses::default() };
+        let mut visitor = UseVisitor { scoping, ..UseVisitor::default() };
         visitor.visit_program(&parsed.program);
         let mut bindings = Self { uses: visitor.uses, ..Self::default() };
         bindings.add_entries(file, &parsed.module_record);
@@ -108,9 +110,19 @@ impl ModuleBindings {
     }
 }
 
+#[derive(Default)]
 struct UseVisitor {
     scoping: Scoping,
+    /// The members of each enum, by its name. `scoping` does not resolve those of an earlier block.
+    enum_members: BTreeMap<String, BTreeSet<String>>,
+    enclosing_enums: Vec<String>,
     uses: ImportUses,
+}
+
+impl UseVisitor {
+    fn is_enum_member(&self, name: &str) -> bool {
+        self.enclosing_enums.iter().any(|enum_name| self.enum_members[enum_name].contains(name))
+    }
 }
 
 impl<'a> Visit<'a> for UseVisitor {
@@ -121,6 +133,7 @@ impl<'a> Visit<'a> for UseVisitor {
             && self.scoping.symbol_flags(symbol).is_import()
             // TypeScript lets a variable have the name of an imported type.
             && !self.scoping.symbol_flags(symbol).intersects(SymbolFlags::Value)
+&& !self.is_enum_member(&identifier.name)
         {
             self.uses.spans.push(identifier.span);
         }
@@ -135,6 +148,16 @@ impl<'a> Visit<'a> for UseVisitor {
     fn visit_new_expression(&mut self, expression: &NewExpression<'a>) {
         self.uses.constructor_offsets.insert(expression.callee.span().start);
         walk::walk_new_expression(self, expression);
+    }
+
+    fn visit_ts_enum_declaration(&mut self, declaration: &TSEnumDeclaration<'a>) {
+        let name = declaration.id.name.to_string();
+        let members =
+            declaration.body.members.iter().map(|member| member.id.static_name().to_string());
+        self.enum_members.entry(name.clone()).or_default().extend(members);
+        self.enclosing_enums.push(name);
+        walk::walk_ts_enum_declaration(self, declaration);
+        self.enclosing_enums.pop();
     }
 
     fn visit_ts_type(&mut self, _: &TSType<'a>) {}

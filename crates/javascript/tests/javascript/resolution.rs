@@ -120,6 +120,20 @@ fn live_bindings_keep_the_meaning_of_their_surrounding_syntax() {
 }
 
 #[test]
+fn member_of_a_merged_declaration_shadows_a_commonjs_import() {
+    for declarations in [
+        "enum A { count = 5 } enum A { next = count + 1 }",
+        "namespace A { export const count = 5; } namespace A { export const next = count + 1; }",
+    ] {
+        let listing = format!(
+            "import {{ count, increment }} from './counter.cjs'; increment(); {declarations}
+            enum B {{ next = count + 1 }} const result = [A.next, B.next]; {COUNTER}"
+        );
+        assert_eq!(evaluate_listing(&listing), "[6,2]", "{declarations}");
+    }
+}
+
+#[test]
 fn required_module_runs_once_at_its_first_require_call() {
     let listing = "import './a.cjs'; import './c'; const result = globalThis.order;
         --- a.cjs globalThis.order = ['a']; require('./b'); require('./b'); order.push('end');
