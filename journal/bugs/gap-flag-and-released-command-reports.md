@@ -18,7 +18,7 @@ The stored gap was deleted when the flag was sent. A resumed exchange did not di
 
 ## Fix
 
-The gap stays until the flagged delivery is acknowledged. Such a command is reported as `unconfirmed`.
+The gap stays until the flagged delivery is acknowledged, and the next connection also flags the commands that it resends. Such a command is reported as `unconfirmed`.
 
 ## Cost
 
@@ -26,4 +26,4 @@ None.
 
 ## Test
 
-`test_repeats_the_gap_flag_of_a_value_that_was_not_acknowledged` and `test_reports_a_cancelled_command_as_unconfirmed_after_its_pubrel` in `tests/mqtt/test_delivery.py`.
+`test_repeats_the_gap_flag_of_a_value_that_was_not_acknowledged`, `test_flags_a_resent_command_after_a_gap_of_an_earlier_connection` and `test_reports_a_cancelled_command_as_unconfirmed_after_its_pubrel` in `tests/mqtt/test_delivery.py`.

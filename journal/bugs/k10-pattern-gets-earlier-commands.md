@@ -2,7 +2,7 @@
 
 ## Status
 
-Partly fixed. One case is open, with a test that is expected to fail.
+Fixed, for clocks that agree within 25 ms. After two outages of unknown length, the subscriber's node must have last used the command's timeline before the first.
 
 ## Found by
 
@@ -30,10 +30,10 @@ Other streams keep a plain number, because the Rust client of 0.4.0 parses it as
 A cell whose host is silent at the start depends on the clocks, so it starts in the middle of the wait for that host, about
 0.5 s from both the request and the confirmation. Any other start keeps [a margin](added-filter-gets-one-earlier-command.md) to both.
 
-Open: after a second outage of unknown length,
-neither the start nor the command has a bounded age. A gap for each such command would discard those that waited
-legitimately. The Rust client's `cursor()` is still a number, so another process that
-resumes from it lacks the suffix.
+After a second outage of unknown length, neither the start nor the command has a bounded age. So a start also names the timeline
+that the first outage ended, and a command on that timeline becomes a gap. Later commands are on other timelines, and arrive.
+
+The Rust client's `checkpoint()` and `resume_pattern` keep the suffix. Its `cursor()` stays a number, for existing programs.
 
 ## Cost
 
@@ -42,5 +42,5 @@ confirmation already did. A new HTTP pattern is confirmed at least 50 ms after i
 
 ## Test
 
-`new_pattern_gets_no_earlier_one_shot_*_within_the_clock_skew` and the `known_issue_*` test in the scripted
+`new_pattern_gets_no_earlier_one_shot_*_within_the_clock_skew` and `resumed_pattern_gets_no_earlier_one_shot_after_a_second_unmeasured_outage` in the scripted
 suite's subscriptions.rs, and `test_a_pattern_that_began_in_an_outage_resumes_without_earlier_commands`.

@@ -22,7 +22,8 @@ A read names the expired commands, and the connection reports them. With MQTT 5,
 
 MQTT 3.1.1 states no limit, and has no packet that frees a slot without releasing its message. Three ways around that were rejected by reasoning.
 Replacing the PUBLISH before its PUBREL releases the old dose in a conforming client. Ending the session does not make paho or Mosquitto discard their exchanges.
-Continuing at QoS 2 makes a Mosquitto bridge discard every later command.
+Continuing at QoS 2 makes a Mosquitto bridge discard every later command. Doing so only for clients without the bridge flag was
+rejected too: a bridge with `try_private false` sends none, and firmware can have a fixed table. No packet of MQTT 3.1.1 reports such a discard, so the loss would be silent.
 
 ## Cost
 

@@ -92,6 +92,23 @@ def test_follows_a_route_to_another_cell_and_reports_a_gap(swarm, connect_raw, n
     wait_until(lambda: swarm.count_drops(name) == {"event_gap": 1})
 
 
+def test_reports_a_gap_if_one_of_two_routes_of_a_cell_is_removed(swarm, connect_raw, name):
+    for event in ["dose", "feed"]:
+        add_route(swarm, name, event)
+    client = connect_raw(name)
+    client.add_subscription(f"{name}/{name}/#", 2)
+    disconnect_client(swarm, client)
+    swarm.emit_events(name, (f"{name}-feed", 0, ONE_SHOT))
+    swarm.run_command(f"route remove {name}-feed")
+    for payload in ["1", "2"]:
+        emit_doses(swarm, name, int(payload))
+        client = connect_raw(name)
+        assert client.receive_payloads_until(payload) == [payload]
+        wait_until(lambda: swarm.count_drops(name) == {"event_gap": 1})
+        client.exchange_ping()
+        disconnect_client(swarm, client)
+
+
 def test_resumes_an_added_filter_without_earlier_commands(swarm, connect_raw, name):
     prefix = f"cells/recorder/+/events/{name}"
     client = connect_raw(name)
@@ -216,6 +233,19 @@ def test_deletes_a_replaced_value_at_an_mqtt_5_bridge(swarm, connect_device, nam
     assert [(item.payload, item.retain) for item in messages] == [(b"", True), (b"PULSE", False)]
 
 
+@known_issue("a bridged broker keeps the value of a deleted cell")
+def test_known_issue_deletes_the_value_of_a_deleted_cell_at_a_bridge(swarm, connect_raw, name):
+    bridge = connect_raw(name, level=BRIDGE_LEVEL)
+    bridge.add_subscription(f"cells/recorder/{name}/events/#", 1)
+    swarm.emit_events(name, ("light", 1))
+    assert bridge.receive_payloads_until("1") == ["1"]
+    swarm.run_command(f"cell delete recorder/{name}")
+    swarm.emit_events(name, ("fan", 2))
+    payloads = bridge.receive_payloads_until("2")
+    check_known_issue(payloads != ["2"], "no empty message has arrived")
+    assert payloads == ["", "2"]
+
+
 def test_cancels_an_unanswered_command_that_a_value_of_its_cell_waits_for(swarm, connect_raw, name):
     client = connect_raw(name, is_clean=True)
     client.add_subscription(f"cells/recorder/{name}/events/#", 2)
@@ -258,6 +288,23 @@ def test_reports_a_cancelled_command_as_unconfirmed_after_its_pubrel(swarm, conn
     swarm.emit_events(name, ("close", "stop"))
     assert connect_raw(name).receive_payloads_until("stop") == ["stop"]
     assert swarm.count_drops(name) == {"unconfirmed": 1}
+
+
+def test_flags_a_resent_command_after_a_gap_of_an_earlier_connection(
+    swarm, connect_device, connect_raw, name
+):
+    client = connect_raw(name)
+    client.add_subscription(f"valve/{name}", 1)
+    swarm.emit_events(name, ("open", 1, ONE_SHOT))
+    assert client.receive_publish().payload == "1"
+    disconnect_client(swarm, client)
+    swarm.emit_events(name, *[("filler", "x" * 8000)] * 10)
+    client = connect_raw(name)
+    wait_until(lambda: swarm.count_drops(name) == {"event_gap": 1})
+    disconnect_client(swarm, client)
+    message = connect_device(client_id=name, clean_start=False).receive_message()
+    assert message.payload == b"1"
+    assert "cell-event-gap" in dict(message.properties.UserProperty)
 
 
 def test_repeats_the_gap_flag_of_a_value_that_was_not_acknowledged(

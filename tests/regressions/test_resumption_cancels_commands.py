@@ -3,6 +3,7 @@
 import time
 
 import pytest
+from known_issues import check_known_issue, known_issue
 from support import ONE_SHOT, pause_nodes, wait_until
 from test_delivery_faults import CLIENT_IDS, find_cell, map_concurrently, store_session
 
@@ -35,6 +36,19 @@ def test_a_queued_command_survives_a_resumption_in_an_outage(swarm, connect_raw)
         time.sleep(max(3, end_time - time.monotonic()))
     for client in clients:
         assert client.receive_payloads_until('"level"') == ['"dose"', '"level"']
+
+
+@known_issue("a value cancels queued commands once it has waited 10 s for an unread record")
+def test_known_issue_a_queued_command_survives_a_resumption_in_a_long_outage(swarm, connect_raw):
+    failed_nodes = swarm.nodes[2:5]
+    name = find_cell(swarm, failed_nodes, keeps_majority=True)
+    close_clients(swarm, store_sessions(connect_raw, name, 2))
+    swarm.emit_events(name, ("dose", 1, ONE_SHOT), ("stop", 2))
+    with pause_nodes(failed_nodes):
+        clients = map_concurrently(connect_raw, CLIENT_IDS)
+        histories = map_concurrently(lambda client: client.receive_payloads_until("2"), clients)
+    assert all(history in [["1", "2"], ["2"]] for history in histories)
+    check_known_issue(["2"] not in histories, f"{histories.count(['2'])} sessions lost the dose")
 
 
 @pytest.mark.parametrize("is_connected", [False, True], ids=["passed", "sent"])

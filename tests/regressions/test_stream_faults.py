@@ -7,6 +7,7 @@ import time
 import urllib.request
 
 from fault_swarm import drop_packets, get_node_flag
+from known_issues import check_known_issue, known_issue
 from raw_client import RawClient
 from support import ONE_SHOT, TIMEOUT_SECONDS, wait_until
 
@@ -48,6 +49,32 @@ def test_a_pattern_that_began_in_an_outage_resumes_without_earlier_commands(swar
             assert expected in read_field(stream, "data")
     status, _ = swarm.send_request("GET", "/v1/events", headers={"Last-Event-ID": "0.zz"})
     assert status == 400
+
+
+def receives_event_after_restore(start_swarm, path, lead_ms):
+    """Resumes from a checkpoint of a swarm whose time is `lead_ms` ahead of the restored one."""
+    source, swarm = start_swarm(), start_swarm()
+    source.run_command("backup", path)
+    swarm.run_command("restore", path)
+    swarm.emit_events("bed", ("open", "missed", ONE_SHOT))
+    with open_pattern_stream(source) as stream:
+        checkpoint = str(int(read_field(stream, "id")) + lead_ms)
+    with open_pattern_stream(swarm, checkpoint) as stream:
+        for line in stream:
+            if line.startswith(b"data: "):
+                return b"missed" in line
+            swarm.emit_events("bed", ("open", "later", ONE_SHOT))
+    raise AssertionError("the stream has ended")
+
+
+def test_a_checkpoint_ahead_of_a_restored_swarm_resumes_at_the_restore(start_swarm, tmp_path):
+    assert receives_event_after_restore(start_swarm, tmp_path / "backup", lead_ms=3_600_000)
+
+
+@known_issue("a restored swarm does not recognize a checkpoint that is at most 10 s ahead of it")
+def test_known_issue_a_near_checkpoint_resumes_at_the_restore(start_swarm, tmp_path):
+    is_received = receives_event_after_restore(start_swarm, tmp_path / "backup", lead_ms=5000)
+    check_known_issue(is_received, "the stream has skipped an event")
 
 
 def has_floating_address():

@@ -30,6 +30,10 @@ pub struct PatternSubscription {
     tokens: FxHashMap<CellName, FencingToken>,
 }
 
+fn parse_cursor(id: &str) -> Result<u64, ClientError> {
+    parse_json(id.split_once('.').map_or(id, |(time, _)| time).as_bytes())
+}
+
 impl Client {
     /// Follows the events of the present and future cells that match `pattern`, or only those named
     /// `event_name`. It starts at the cursor `after`, or else before this method returns.
@@ -39,7 +43,19 @@ impl Client {
         event_name: Option<&str>,
         after: Option<u64>,
     ) -> Result<PatternSubscription, ClientError> {
+        let after = after.map(|time| time.to_string());
         self.open_pattern(paths::EVENTS, EventQuery::new(pattern, event_name), after).await
+    }
+
+    /// Like [`Self::subscribe_to_pattern`], from a [`PatternSubscription::checkpoint`].
+    pub async fn resume_pattern(
+        &self,
+        pattern: &CellPattern,
+        event_name: Option<&str>,
+        checkpoint: &str,
+    ) -> Result<PatternSubscription, ClientError> {
+        let query = EventQuery::new(pattern, event_name);
+        self.open_pattern(paths::EVENTS, query, Some(checkpoint.into())).await
     }
 
     /// Like [`Self::subscribe_to_pattern`], for log lines.
@@ -48,6 +64,7 @@ impl Client {
         pattern: &CellPattern,
         after: Option<u64>,
     ) -> Result<PatternSubscription, ClientError> {
+        let after = after.map(|time| time.to_string());
         self.open_pattern(paths::LOGS, EventQuery::new(pattern, None), after).await
     }
 
@@ -55,11 +72,12 @@ impl Client {
         &self,
         path: &str,
         query: EventQuery,
-        cursor: Option<u64>,
+        last_id: Option<String>,
     ) -> Result<PatternSubscription, ClientError> {
         let query = serde_urlencoded::to_string(query).expect("the query has only text fields");
         let source = EventSource::new(self.clone(), format!("{path}?{query}"));
-        let (last_id, tokens) = (cursor.map(|time| time.to_string()), FxHashMap::default());
+        let cursor = last_id.as_deref().map(parse_cursor).transpose()?;
+        let tokens = FxHashMap::default();
         let mut subscription = PatternSubscription { source, cursor, last_id, tokens };
         // A stream without a cursor starts with a message that holds only an ID.
         while subscription.cursor.is_none() {
@@ -70,7 +88,13 @@ impl Client {
 }
 
 impl PatternSubscription {
-    /// The position to store in order to resume in another process, which repeats recent events.
+    /// The position to store for [`Client::resume_pattern`], which repeats recent events.
+    pub fn checkpoint(&self) -> Option<&str> {
+        self.last_id.as_deref()
+    }
+
+    /// The time in [`Self::checkpoint`]. If the subscription began in an outage, a resumption from this
+    /// time alone can get commands from before its start.
     pub fn cursor(&self) -> Option<u64> {
         self.cursor
     }
@@ -88,8 +112,7 @@ impl PatternSubscription {
         let ServerMessage { event, id, data, delay, .. } =
             self.source.receive_message(self.last_id.as_deref()).await?;
         if let Some(id) = id {
-            let time = id.split_once('.').map_or(&*id, |(time, _)| time);
-            self.cursor = Some(parse_json(time.as_bytes())?);
+            self.cursor = Some(parse_cursor(&id)?);
             self.last_id = Some(id);
         }
         let Some(name) = event else { return Ok(None) };

@@ -392,7 +392,7 @@ impl Control {
     }
 
     /// `recover` can raise the generation of a directory cell and of no user cell.
-    async fn read_directory_generation(&self, deadline: Deadline) -> Result<u64, CellError> {
+    pub async fn read_directory_generation(&self, deadline: Deadline) -> Result<u64, CellError> {
         let read_version = |index| {
             self.submit_operation(CellName::new_directory(index), Operation::GetVersion, deadline)
         };

@@ -137,3 +137,19 @@ impl DropTable {
             .collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counts_the_drops_of_evicted_entries() {
+        let mut table = DropTable::default();
+        for index in 0..1000 {
+            table.record_drop("client", &index.to_string(), &DropReason::new("event_gap", ""));
+        }
+        let drops = table.list_drops();
+        assert_eq!(drops.len(), MAX_ENTRIES_PER_LOSS_REASON + 1);
+        assert_eq!(drops.iter().map(|entry| entry.count).sum::<u64>(), 1000);
+    }
+}

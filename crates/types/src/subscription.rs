@@ -3,14 +3,17 @@
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::mutation::is_mutation_active;
 use crate::{
     CellError, CellId, CellName, CellPattern, ClockInstant, ClockReading, Event, EventAge,
-    EventBatch, EventPosition, EventStream, LocatedBatch, SwarmTime, UnixTime,
+    EventBatch, EventPosition, EventStream, LocatedBatch, SwarmTime, TimelineId, UnixTime,
 };
+
+/// A read from within this time of a [`CalendarStart`] counts as one from that start.
+const MAX_START_OFFSET_MS: u64 = 2000;
 
 /// One reader of updates, such as a connection. It is unique among a node's open subscribers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -87,11 +90,33 @@ pub struct CalendarStart {
     epoch: u64,
     unix_ms: UnixTime,
     instant: ClockInstant,
+    /// Earlier formats lack it. So a start must be the end of each stored value that contains one.
+    #[serde(default, deserialize_with = "decode_optional_outage")]
+    outage: Option<UnmeasuredOutage>,
+}
+
+/// An outage of unknown length that preceded a start. Nodes that were still down at the start may have
+/// run longer, and have given later times to earlier commands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct UnmeasuredOutage {
+    previous_timeline: TimelineId,
+    start_time: SwarmTime,
+}
+
+fn decode_optional_outage<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<UnmeasuredOutage>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or_default())
 }
 
 impl CalendarStart {
     pub fn new(clock: &ClockReading) -> Self {
+        let ended = clock.timelines.bounds.iter().find(|(_, bounds)| bounds.max_us.is_none());
         Self {
+            outage: ended.map(|&(previous_timeline, _)| UnmeasuredOutage {
+                previous_timeline,
+                start_time: clock.swarm_time,
+            }),
             epoch: clock.calendar_epoch,
             unix_ms: clock.calendar.unix_ms,
             instant: clock.get_instant(),
@@ -99,15 +124,32 @@ impl CalendarStart {
     }
 
     /// Removes the events of `page` that precede this start. A one-shot command that cannot be
-    /// ordered against it is replaced with a gap.
-    pub fn remove_earlier_events(self, page: &mut LocatedBatch, clock: &ClockReading) {
+    /// ordered against it is replaced with a gap. `page` has the events from `read_time` on.
+    pub fn remove_earlier_events(
+        self,
+        page: &mut LocatedBatch,
+        read_time: SwarmTime,
+        clock: &ClockReading,
+    ) {
         let host_ages = std::mem::take(&mut page.event_ages);
         let max_start_age_ms = clock
             .get_max_elapsed_ms(self.instant)
             .filter(|_| !is_mutation_active("start_pattern_without_timelines"));
+        let outage = self.outage.filter(|outage| {
+            clock.has_unknown_outage_since(self.instant)
+                && read_time <= outage.start_time.saturating_add(MAX_START_OFFSET_MS)
+        });
         let batch = &mut page.batch;
         for (index, event) in std::mem::take(&mut batch.events).into_iter().enumerate() {
             if self.follows_event(&event, clock) && !self.precedes_command(&event, clock) {
+                continue;
+            }
+            // After a further outage, only its timeline shows that a command may be earlier.
+            if let Some((outage, instant)) = outage.zip(event.emitted_at.as_deref())
+                && instant.get_timeline() == outage.previous_timeline
+            {
+                batch.events.clear();
+                batch.gap = Some(event.token);
                 continue;
             }
             // Either node may be the first to learn of a timeline, or of an outage's length.
@@ -204,4 +246,21 @@ pub enum UpdateKind {
     /// For a pattern: a subscription from [`EventPosition::Since`] this time would repeat every event
     /// that has not been delivered. The first one follows the registration at all live nodes.
     Checkpoint { resume_time: SwarmTime },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Timestamp;
+    use crate::codec::{decode, encode};
+
+    #[test]
+    fn decodes_a_start_of_release_0_4() {
+        let start = CalendarStart::new(&ClockReading::from_timestamp(Timestamp(5_000_000)));
+        let encoded = encode(&(start.epoch, start.unix_ms, start.instant));
+        assert_eq!(decode::<CalendarStart>(&encoded).unwrap(), start);
+        let outage = Some(UnmeasuredOutage { previous_timeline: TimelineId(9), start_time: 7 });
+        let start = CalendarStart { outage, ..start };
+        assert_eq!(decode::<CalendarStart>(&encode(&start)).unwrap(), start);
+    }
 }

@@ -24,6 +24,7 @@ async fn time_in_buffers_counts_toward_the_expiry() {
     subscription.receive_notification().await.unwrap();
     let pattern = "relay/*".parse().unwrap();
     let mut pattern_subscription = client.subscribe_to_pattern(&pattern, None, None).await.unwrap();
+    let checkpoint = pattern_subscription.checkpoint().unwrap().to_owned();
     client.call(&cell, "start", "").await.unwrap();
     tokio::time::sleep(Duration::from_secs(2)).await;
 
@@ -43,4 +44,8 @@ async fn time_in_buffers_counts_toward_the_expiry() {
             assert!(event.expires_in < Some(Duration::from_millis(58_500)));
         }
     }
+
+    let mut resumed = client.resume_pattern(&pattern, Some("fan"), &checkpoint).await.unwrap();
+    let notification = resumed.receive_notification().await.unwrap();
+    assert!(matches!(notification, PatternNotification::Event(_, event) if event.name == "fan"));
 }

@@ -304,7 +304,9 @@ impl DeliveryQueue {
         (number, is_published, stored): (u64, bool, StoredDelivery),
         is_passed: impl Fn(&Delivery) -> bool,
     ) {
-        let delivery = Delivery::from_stored(link, stored);
+        let mut delivery = Delivery::from_stored(link, stored);
+        // Any of the resent commands can be the first delivery of this connection.
+        delivery.follows_gap |= self.has_gap;
         let (is_command, qos) = (delivery.is_command(), delivery.qos);
         let stage = if is_published { Stage::Received } else { Stage::AwaitingResend };
         self.last_number = self.last_number.max(number);

@@ -71,6 +71,8 @@ pub struct Subscriptions {
     start_deadline: Option<Instant>,
     /// See [`EntryKey::RouteRevision`].
     pub route_revision: u64,
+    /// The `route_revision` of the loaded record, until the routes are confirmed.
+    resumed_revision: Option<u64>,
     /// When a filter last lost a route. An earlier event may no longer belong to its topic.
     pub route_removal_time: Option<SwarmTime>,
     /// False while a quorum read of the routes is pending.
@@ -141,6 +143,7 @@ impl Subscriptions {
             unacknowledged_time: None,
             start_deadline: None,
             route_revision: 0,
+            resumed_revision: None,
             route_removal_time: None,
             are_routes_confirmed: true,
             read_time: 0,
@@ -483,6 +486,14 @@ impl Subscriptions {
             self.feeds.push(feed);
         }
         lost_topics.extend(self.remove_unused_feeds(link, previous_feeds));
+        if self.is_loading {
+            self.resumed_revision = Some(self.route_revision);
+        }
+        if let Some(revision) = self.resumed_revision.take_if(|_| self.are_routes_confirmed)
+            && lost_topics.is_empty()
+        {
+            lost_topics = self.list_unrouted_topics(revision);
+        }
         let revision = self.routes.get_event_revision();
         if !self.has_stale_routes() && revision != self.route_revision && self.depends_on_routes() {
             self.route_revision = revision;
@@ -504,6 +515,28 @@ impl Subscriptions {
             };
             removal.revision > revision && filters.iter().any(is_served)
         })
+    }
+
+    /// Returns the topics of the routes that queued commands for a filter, were removed after
+    /// `revision`, and were not added again.
+    fn list_unrouted_topics(&self, revision: u64) -> Vec<String> {
+        let filters = self.filters.decode();
+        let has_lost_queue = |RemovedRoute { route, removal }: &&RemovedRoute| {
+            let had_queue = |filter: &Filter| {
+                filter.options.qos != QoS::AtMostOnce
+                    && filter
+                        .start_time
+                        .is_none_or(|start| start.swarm_time <= removal.time.swarm_time)
+                    && route.topic.match_filter(&filter.text, Captures::default()).is_some()
+            };
+            let is_added_again = self.routes.list_event_routes().any(|other| {
+                (&other.topic, &other.cell, &other.target)
+                    == (&route.topic, &route.cell, &route.target)
+            });
+            removal.revision > revision && !is_added_again && filters.iter().any(had_queue)
+        };
+        let removed_routes = self.routes.removed_routes.iter().filter(has_lost_queue);
+        removed_routes.map(|removed| removed.route.definition.topic.clone()).collect()
     }
 
     /// Returns the topic of a removed route, if that ends a queue of a client that was away.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{CellName, EventStream, Version};
+use cellswarm_types::{CellName, EventStream, SwarmTime, Version};
 
 use crate::subscription::{Notice, Segment};
 
@@ -22,6 +22,11 @@ impl EventGate {
 
     pub fn is_open(&self) -> bool {
         self.is_open
+    }
+
+    /// Returns the time of the oldest withheld event.
+    pub fn get_uncommitted_time(&self) -> Option<SwarmTime> {
+        self.uncommitted.iter().find_map(|segment| Some(segment.events.first()?.swarm_time))
     }
 
     pub fn withhold_segments(&mut self, segments: Vec<Segment>) {

@@ -173,11 +173,11 @@ impl Subscriptions {
         let cell_start = catch_up.calendar_start.as_deref().copied();
         if let Some(start) = self.registry.get_calendar_start(id).or(cell_start) {
             let clock = &context.environment.read_clock();
-            if matches!(catch_up.start, EventPosition::Since(_))
+            if let EventPosition::Since(read_time) = catch_up.start
                 && self.registry.get_cursor(id, cell).is_none()
                 && !is_mutation_active("start_pattern_by_swarm_time")
             {
-                start.remove_earlier_events(&mut page, clock);
+                start.remove_earlier_events(&mut page, read_time, clock);
             } else {
                 let mut host_ages = page.event_ages.into_iter();
                 page.batch

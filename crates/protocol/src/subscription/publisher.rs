@@ -28,6 +28,8 @@ use crate::replica_table::ReplicaTable;
 const MAX_LISTINGS_PER_BATCH: usize = 4;
 /// The listings of all nodes together name at most this many dormant cells, so that a pattern fits its memory.
 const MAX_LISTED_DELETIONS: usize = 32_768;
+/// A host whose event is uncommitted for longer reports its cell, so that no checkpoint passes that event.
+const MAX_COMMIT_DELAY_MS: u64 = 2000;
 
 /// A cell, a stream and a peer. Byte arrays need no padding.
 type InterestKey = ([u8; 8], EventStream, LinkIndex);
@@ -59,11 +61,24 @@ fn announce_host(replica: &Replica, stream: EventStream) -> Option<Notice> {
     gate.create_announcement(&replica.record.header().name, stream).map(Notice::Segment)
 }
 
-/// True if gossip shows the cell's host, or a majority of its replicas, as down.
+/// True if `replica` hosts its cell, and commits its events in time.
+fn can_push_events(context: &Context, replica: &Replica) -> bool {
+    let is_recent = |time: SwarmTime| {
+        context.environment.get_swarm_time().saturating_sub(time) < MAX_COMMIT_DELAY_MS
+    };
+    replica.get_host().is_some_and(|host| {
+        host.event_gate.is_open() && host.event_gate.get_uncommitted_time().is_none_or(is_recent)
+    })
+}
+
+/// True if gossip shows the cell's host, or a majority of its replicas, as down. Also true if this
+/// replica is the last proposer that it knows of, and cannot push: the others then rely on it.
 fn is_unhosted(context: &Context, replica: &Replica) -> bool {
     let RecordHeader { config, promised, .. } = replica.record.header();
     let live_count = config.members.iter().filter(|&&member| context.is_alive(member)).count();
-    (!context.is_alive(promised.proposer) || live_count < config.quorum_size())
+    let is_stalled =
+        promised.proposer == context.local_replica() && !can_push_events(context, replica);
+    (is_stalled || !context.is_alive(promised.proposer) || live_count < config.quorum_size())
         && !is_mutation_active("checkpoint_passes_unhosted_cell")
 }
 

@@ -620,8 +620,43 @@ fn resumed_pattern_gets_the_gap_of_a_dormant_cell_and_wakes_no_older_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a pattern resumes before its start after two outages")]
-fn known_issue_resumed_pattern_gets_an_earlier_one_shot_after_a_second_unmeasured_outage() {
+fn checkpoint_does_not_pass_an_uncommitted_event_while_all_replicas_are_alive() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let mut subscriber = subscribe(&mut cluster, "test/*");
+    cluster.set_filter(|_, _, message| match message {
+        Message::Subscription(_) => Action::Deliver,
+        _ => Action::Drop,
+    });
+    cluster.submit_request(0, create_call(CELL, "emit", "late"));
+    cluster.run_for(10);
+    let max_event_time = cluster.nodes[0].environment.get_swarm_time();
+    subscriber.read_for(&mut cluster, 30_000);
+    let checkpoint = subscriber.updates.iter().rev().find_map(|update| match update {
+        UpdateKind::Checkpoint { resume_time } => Some(*resume_time),
+        _ => None,
+    });
+    assert!(checkpoint.unwrap() <= max_event_time);
+}
+
+#[test]
+fn command_floor_applies_to_other_connections_and_survives_its_eviction() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let mut raise_floor = |client: u128, connection_id, version| {
+        let (client_key, token) = (client.to_be_bytes(), FencingToken { version, index: 0 });
+        let operation = Operation::RaiseCommandFloor { client_key, connection_id, token };
+        let response = cluster.execute_request(0, create_request(CELL, operation)).unwrap();
+        response.decode_body::<FencingToken>().unwrap().version
+    };
+    assert_eq!([raise_floor(0, 1, 5), raise_floor(0, 1, 6), raise_floor(1, 2, 0)], [0; 3]);
+    assert_eq!([raise_floor(0, 2, 0), raise_floor(0, 2, 7), raise_floor(0, 2, 7)], [6; 3]);
+    for client in 1..=1024 {
+        assert_eq!(raise_floor(client, 1, 8), 0);
+    }
+    assert_eq!([raise_floor(0, 3, 0), raise_floor(2000, 3, 0)], [7; 2]);
+}
+
+#[test]
+fn resumed_pattern_gets_no_earlier_one_shot_after_a_second_unmeasured_outage() {
     let mut cluster = ScriptedCluster::with_active_host();
     let lagging_time = cluster.nodes[8].environment.get_swarm_time();
     cluster.nodes.iter_mut().for_each(|node| node.environment.calendar_offset_ms = 60_000);
@@ -635,13 +670,11 @@ fn known_issue_resumed_pattern_gets_an_earlier_one_shot_after_a_second_unmeasure
         calendar_start: Some(CalendarStart::new(&cluster.nodes[8].environment.read_clock())),
         ..create_interest("test/*")
     };
+    emit_one_shot(&mut cluster, "after");
     cluster.nodes.iter_mut().for_each(|node| node.environment.unknown_outage_count = 2);
     let mut subscriber = TestSubscriber::subscribe(&mut cluster, 8, 0, interest);
     subscriber.read_for(&mut cluster, 1000);
-    assert!(
-        !subscriber.list_payloads().contains(&"before".to_owned()),
-        "known issue: a pattern resumes before its start after two outages"
-    );
+    assert_eq!(subscriber.list_payloads(), ["gap", "after"]);
 }
 
 #[test]

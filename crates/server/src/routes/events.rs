@@ -40,6 +40,8 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(EVENT_HEARTBEAT_MS as
 const CHUNK_BYTES: usize = 4 << 10;
 /// A stream's waiting events need no budget up to this size.
 const EXEMPT_BYTES: usize = 4 << 10;
+/// No node that has synchronized its clock lags this far behind a checkpoint of its own swarm.
+const MAX_CHECKPOINT_LEAD_MS: u64 = 10_000;
 
 pub fn create_router() -> ApiRouter {
     ApiRouter::default()
@@ -123,6 +125,9 @@ async fn open_pattern_stream(
         }
     }
     let (start, calendar_start) = match parse_header(headers, LAST_EVENT_ID)? {
+        Some(Checkpoint { resume_time, .. }) if precedes_restore(&caller, resume_time).await? => {
+            (EventPosition::Since(0), None)
+        }
         Some(Checkpoint { resume_time, calendar_start }) => {
             (EventPosition::Since(resume_time), calendar_start)
         }
@@ -138,6 +143,18 @@ async fn open_pattern_stream(
     let cells = CellSelector::Pattern(pattern);
     let interest = Interest { stream, event_name, start, calendar_start, ..Interest::new(cells) };
     Subscription::start_response(caller, interest).await
+}
+
+/// True if `resume_time` can only be from the swarm whose backup this one has restored.
+async fn precedes_restore(caller: &Caller, resume_time: SwarmTime) -> Result<bool, CellError> {
+    let control = &caller.state.control;
+    let is_in_future =
+        || resume_time > control.node().read_clock().swarm_time + MAX_CHECKPOINT_LEAD_MS;
+    if !is_in_future() || control.read_directory_generation(caller.deadline).await? == 0 {
+        return Ok(false);
+    }
+    control.wait_for_clocks().await;
+    Ok(is_in_future() && !may_swarm_time_lag(control))
 }
 
 /// True if the members that are down can be a majority of a cell's replicas. They may have run last, and
