@@ -58,5 +58,6 @@ def test_known_issue_partition_with_the_majority_of_a_cell_runs_the_previous_cod
             status, version = swarm.send_request("POST", f"/v1/cells/{cell}/write", node=side[0])
         assert status in (200, 503)
         if status == 200:
+            assert version in (1, 2)
             check_known_issue(version == 1, "the call ran the code from before the rollback")
             return

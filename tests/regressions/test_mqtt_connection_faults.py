@@ -271,7 +271,9 @@ def test_known_issue_discards_the_will_at_a_reconnection_to_a_cut_off_node(swarm
         client.close_socket()
         deadline = time.monotonic() + 20
         wait_until(lambda: swarm.list_records("wills") or time.monotonic() > deadline)
-        check_known_issue(swarm.list_records("wills") == [], "the discarded will ran")
+        wills = swarm.list_records("wills")
+        assert wills in ([], ["sensor"])
+        check_known_issue(wills == [], "the discarded will ran")
 
 
 @known_issue("a will runs after a DISCONNECT that its failed node has not stored")
@@ -283,4 +285,6 @@ def test_known_issue_discards_the_will_at_a_disconnect_to_a_cut_off_node(swarm, 
         wait_until(lambda: "silent" in swarm.list_records("wills"))
         deadline = time.monotonic() + 20
         wait_until(lambda: len(swarm.list_records("wills")) > 1 or time.monotonic() > deadline)
-        check_known_issue(swarm.list_records("wills") == ["silent"], "the discarded will ran")
+        wills = sorted(swarm.list_records("wills"))
+        assert wills in (["silent"], ["disconnected", "silent"])
+        check_known_issue(wills == ["silent"], "the discarded will ran")
