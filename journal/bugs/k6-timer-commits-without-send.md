@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed for a destination that completes sends. For a stalled one, [the timer commits and the excess send is reported as
+Partly fixed: for a destination that completes sends. For a stalled one, [the timer commits and the excess send is reported as
 failed](full-outbox-blocks-stop.md): with bounded storage, the only alternative is to stop the timer.
 
 ## Found by
@@ -31,3 +31,4 @@ A timer that sends faster than its destination runs is slowed to that rate.
 ## Test
 
 `timer_commits_only_with_its_sends_and_leaves_a_reserve_for_a_final_timer` in `scripted/sends.rs`.
+`known_issue_timer_commits_without_its_send_to_a_stalled_destination` there shows the rest.

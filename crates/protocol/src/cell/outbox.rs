@@ -124,6 +124,16 @@ pub(super) fn format_callback_prefix(destination: &CellName) -> String {
     format!(r#"{{"destination":{},"#, json!(destination))
 }
 
+/// True if `argument` is that of the callback of a send that did not fit into the outbox.
+pub(super) fn is_refusal_argument(argument: &[u8]) -> bool {
+    #[derive(Deserialize)]
+    struct Failure<'a> {
+        error: &'a str,
+    }
+    serde_json::from_slice(argument)
+        .is_ok_and(|Failure { error }| error == ErrorCode::OutboxFull.as_str())
+}
+
 /// The payload and the reply keep their text, so that no number in them is rounded.
 fn format_callback_argument(
     destination: &CellName,

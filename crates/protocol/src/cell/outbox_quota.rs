@@ -33,8 +33,13 @@ pub(super) enum RunKind {
     Send,
     /// Waits, or else commits, and its excess sends fail.
     Timer,
-    /// Like `Timer`, for a callback or a one-shot timer that does not set itself again, such as a
-    /// pump's `stop`. Its reserve is left even if a repeating timer has filled the outbox.
+    /// Like `Timer`. Its reserve lets failed callbacks drain, on which the outbox may depend.
+    Callback,
+    /// The `onError` of a refused send, which makes another send with `onError`. It fails and is retried
+    /// after a delay, because a further refusal would run it again at once.
+    Resend,
+    /// Like `Timer`, for a one-shot timer that does not set itself again, such as a pump's `stop`. Its
+    /// reserve is left even if repeating timers and callbacks have filled the outbox.
     FinalTimer,
 }
 
@@ -45,6 +50,7 @@ impl RunKind {
             Self::Publish { .. } => 150,
             Self::Send => 200,
             Self::Timer => 300,
+            Self::Callback | Self::Resend => 315,
             Self::FinalTimer => 325,
         }
     }

@@ -33,6 +33,10 @@ const MAX_RETRIES_IN_FLIGHT: usize = 128;
 const EXPIRY_SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// A destination is stalled if no send to it completes in this time, which covers a failover.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// At most this much of the time between two scans counts, because the node may have been paused.
+const STALL_SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// From this size, which is below every quota, an outbox is scanned at that interval.
+const MIN_STALL_SCAN_BYTES: usize = 16 << 10;
 
 /// The host's cell during a scan of its outbox.
 #[derive(Clone, Copy)]
@@ -61,6 +65,7 @@ pub(crate) struct OutboxSender {
     next_expiry_scan_at: Timestamp,
     /// The committed version at the last scan of the outbox.
     scanned_version: Option<Version>,
+    scanned_at: Timestamp,
     next_scan_at: Option<Timestamp>,
 }
 
@@ -74,9 +79,13 @@ impl OutboxSender {
     }
 
     pub(super) fn is_destination_stalled(&self, now: Timestamp, destination: CellId) -> bool {
-        self.windows
-            .get(&destination)
-            .is_some_and(|window| now - window.advanced_at >= STALL_TIMEOUT)
+        self.windows.get(&destination).is_some_and(|window| {
+            window.waited_duration + self.get_time_since_scan(now) >= STALL_TIMEOUT
+        })
+    }
+
+    fn get_time_since_scan(&self, now: Timestamp) -> Duration {
+        (now - self.scanned_at).min(STALL_SCAN_INTERVAL)
     }
 
     pub(super) fn is_scan_due(&self, now: Timestamp, committed: Option<Version>) -> bool {
@@ -175,7 +184,8 @@ impl OutboxSender {
     /// Submits the committed sends that may start.
     pub(super) fn scan_outbox(&mut self, context: &mut Context, source: Source) {
         (self.scanned_version, self.next_scan_at) = (source.committed, None);
-        self.drop_removed_sends(context.now, source);
+        self.update_waited_durations(context.now, source);
+        self.drop_removed_sends(source);
         // A later host would see the expired sends again, so no other may take their position yet.
         if self.expired_keys.is_empty()
             && self.expiry_version.is_none_or(|version| source.is_committed(version))
@@ -201,9 +211,23 @@ impl OutboxSender {
         }
     }
 
-    fn drop_removed_sends(&mut self, now: Timestamp, source: Source) {
+    fn update_waited_durations(&mut self, now: Timestamp, source: Source) {
+        let elapsed = self.get_time_since_scan(now);
+        self.scanned_at = now;
+        for window in self.windows.values_mut() {
+            window.waited_duration = match window.sends.front() {
+                // The destination has answered, however long the source's own commit takes.
+                Some((_, SendState::Removed(_))) => Duration::ZERO,
+                _ => window.waited_duration + elapsed,
+            };
+        }
+        if source.value[Section::Outbox].byte_count() >= MIN_STALL_SCAN_BYTES {
+            self.schedule_scan(now + STALL_SCAN_INTERVAL);
+        }
+    }
+
+    fn drop_removed_sends(&mut self, source: Source) {
         self.windows.retain(|&destination, window| {
-            let send_count = window.sends.len();
             window.sends.retain_mut(|(sequence, state)| {
                 // An operator has cancelled the send.
                 let key = OutboxKey { sequence: *sequence, destination };
@@ -214,17 +238,13 @@ impl OutboxSender {
                 }
                 !matches!(*state, SendState::Removed(version) if source.is_committed(version))
             });
-            if window.sends.len() < send_count {
-                window.advanced_at = now;
-            }
             !window.sends.is_empty()
         });
     }
 
     fn fill_windows(&mut self, context: &Context, source: Source) {
         for key in list_outbox_keys(source.value) {
-            let create_window = || SendWindow { advanced_at: context.now, ..SendWindow::default() };
-            let window = self.windows.entry(key.destination).or_insert_with(create_window);
+            let window = self.windows.entry(key.destination).or_default();
             if window.sends.len() == WINDOW_LENGTH || window.contains(key.sequence) {
                 continue;
             }

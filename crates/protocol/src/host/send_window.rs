@@ -37,8 +37,8 @@ pub(super) struct SendWindow {
     /// A version of the destination, and the sequence from which no send had an outcome in it.
     pub since: (Version, u64),
     pub retry_at: Timestamp,
-    /// When a send last left the window, or else when the first one entered it.
-    pub advanced_at: Timestamp,
+    /// How long the window had waited for its destination at the last scan of the outbox.
+    pub waited_duration: Duration,
     /// The number of failed attempts since the last answer, up to [`MAX_RETRY_DELAY_FACTOR`].
     pub failure_count: u32,
 }

@@ -28,6 +28,11 @@ pub fn run_sending_method(
                 (vec![("text".into(), Some(text.into()))], vec![("repeat".into(), Some(timer))]);
             Some(Effects { sends, writes, timers, ..Effects::default() })
         }
+        "resend" => {
+            let send =
+                CellSend { on_error: Some(method.clone()), ..create_send("append_quietly", "r") };
+            Some(Effects { sends: vec![send], ..Effects::default() })
+        }
         "get_curve" => Some(Effects { reply: vec![b'1'; 7000].into(), ..Effects::default() }),
         "send" => Some(Effects { sends: codec::decode(payload).unwrap(), ..Effects::default() }),
         "send_later" => {
@@ -322,6 +327,78 @@ fn stalled_destination_holds_back_no_timer_and_each_excess_send_is_reported() {
     assert_eq!((arguments.len(), event_count), (2, 2));
     heal_network(cluster);
     assert_eq!(read_text(cluster, SINK), "x".repeat(13 * 256));
+}
+
+#[test]
+fn pause_of_the_source_does_not_count_as_a_stall_of_its_destination() {
+    let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
+    let sends = vec![create_send("defer", ""); 128];
+    cluster.call(0, "send_repeatedly", codec::encode(&sends)).unwrap();
+    cluster.run_for(500);
+    for (is_running, duration_ms) in [(false, 6000), (true, 500)] {
+        cluster.nodes.iter_mut().for_each(|node| node.is_running = is_running);
+        cluster.run_for(duration_ms);
+    }
+    assert_eq!((read_text(cluster, CELL).len(), count_pending_sends(cluster)), (3072, 3072));
+}
+
+/// Returns a cluster in which [`SINK`] is stalled, with a timer's whole quota of sends to it.
+fn create_cluster_with_stalled_sink() -> ScriptedCluster {
+    let mut cluster = create_cluster();
+    cluster.isolate_nodes(&[0, 1, 2, 3, 4]);
+    let sends = vec![create_send("append_quietly", "x"); 256];
+    for _ in 0..12 {
+        cluster.call(0, "send_later", codec::encode(&sends)).unwrap();
+        cluster.run_for(500);
+    }
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "known issue: the timer has committed without its send")]
+fn known_issue_timer_commits_without_its_send_to_a_stalled_destination() {
+    let cluster = &mut create_cluster_with_stalled_sink();
+    let sends = codec::encode(&vec![create_send("append_quietly", "y")]);
+    let setting =
+        TimerSetting::new("send_repeatedly", sends.into(), TimerSchedule::Delay { delay_ms: 0 });
+    cluster.call(0, "set_timer", codec::encode(&("repeat", Some(setting)))).unwrap();
+    cluster.run_for(100);
+    let cancellation = create_request(CELL, Operation::CancelTimer { name: "repeat".into() });
+    cluster.execute_request(0, cancellation).unwrap();
+    heal_network(cluster);
+    assert_eq!(
+        read_text(cluster, SINK).matches('y').count(),
+        read_text(cluster, CELL).len(),
+        "known issue: the timer has committed without its send"
+    );
+}
+
+/// Makes `count` callbacks run the method `resend`.
+fn start_resends(cluster: &mut ScriptedCluster, count: usize) {
+    let send = CellSend::new(OTHER_CELL.parse().unwrap(), "append_quietly", Bytes::new());
+    commit_sends(cluster, &vec![CellSend { on_reply: Some("resend".into()), ..send }; count]);
+    cluster.run_for(500);
+}
+
+#[test]
+fn callbacks_leave_a_reserve_for_a_final_timer() {
+    let cluster = &mut create_cluster_with_stalled_sink();
+    start_resends(cluster, 256);
+    let pending_count = count_pending_sends(cluster);
+    cluster.call(0, "send_later", codec::encode(&vec![create_send("append", "off")])).unwrap();
+    cluster.run_for(100);
+    assert_eq!(count_pending_sends(cluster), pending_count + 1);
+}
+
+#[test]
+fn callback_that_repeats_a_refused_send_is_retried_after_a_delay() {
+    let cluster = &mut create_cluster_with_stalled_sink();
+    start_resends(cluster, 256);
+    start_resends(cluster, 1);
+    let firing_count = cluster.sum_statistic(|statistics| statistics.timer_firings_total);
+    assert!(firing_count < 600, "{firing_count} firings");
+    heal_network(cluster);
+    assert_eq!(read_text(cluster, SINK).matches('r').count(), 257);
 }
 
 /// Commits `send_count` sends like the publish `sequence` of an MQTT connection at swarm time 0.

@@ -22,6 +22,7 @@ use super::list_timers;
 use super::order_check::{CheckStep, OrderCheck};
 use super::timer::{Delay, DueTime, FailedFiring, Timer, TimerKind};
 use crate::cell::Transaction;
+use crate::cell::outbox::is_refusal_argument;
 use crate::cell::outbox_quota::RunKind;
 use crate::cell::value_migration::get_withheld_version;
 
@@ -106,6 +107,8 @@ impl Transaction<'_> {
         let footprint = effects.map(Footprint::from_effects).unwrap_or_default();
         let has_output =
             effects.is_ok_and(|effects| !effects.events.is_empty() || !effects.sends.is_empty());
+        let has_error_callback =
+            effects.is_ok_and(|effects| effects.sends.iter().any(|send| send.on_error.is_some()));
         let withheld_version = get_withheld_version(&timer);
         let previous_attempt_count =
             timer.failure.take().map_or(0, |failure| failure.attempt_count);
@@ -131,7 +134,10 @@ impl Transaction<'_> {
         });
         let kind = match timer.kind {
             TimerKind::Delay(_) | TimerKind::At(_) if !sets_itself => RunKind::FinalTimer,
-            TimerKind::Callback(_) => RunKind::FinalTimer,
+            TimerKind::Callback(_) if has_error_callback && is_refusal_argument(&payload) => {
+                RunKind::Resend
+            }
+            TimerKind::Callback(_) => RunKind::Callback,
             _ => RunKind::Timer,
         };
         let Err(error) = self.apply_outcome(outcome, kind, false) else {
