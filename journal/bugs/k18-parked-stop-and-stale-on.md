@@ -51,5 +51,6 @@ timer can show as retrying until the retry that parks it. In [one case](retried-
 `tests/regressions/test_late_timer_retry.py`. In `scripted/timers.rs`: `failed_stop_is_retried_after_an_unrelated_timer`, `failed_start_is_parked_if_it_could_undo_the_later_timer`,
 `timers_that_became_due_in_an_outage_run_before_a_read_of_the_current_values`,
 `failed_stop_is_retried_although_it_writes_a_further_key_or_the_later_timer_changes_nothing`,
+`known_issue_failed_stop_is_parked_by_a_timer_that_writes_the_same_key`,
 `known_issue_failed_stop_is_parked_if_its_event_has_another_name_than_that_of_its_dose` and
 `known_issue_on_without_an_expiry_is_current_after_an_outage_of_unknown_length`.

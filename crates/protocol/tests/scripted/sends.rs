@@ -366,6 +366,7 @@ fn known_issue_timer_commits_without_its_send_to_a_stalled_destination() {
     let cancellation = create_request(CELL, Operation::CancelTimer { name: "repeat".into() });
     cluster.execute_request(0, cancellation).unwrap();
     heal_network(cluster);
+    assert!(read_text(cluster, SINK).matches('y').count() <= read_text(cluster, CELL).len());
     assert_eq!(
         read_text(cluster, SINK).matches('y').count(),
         read_text(cluster, CELL).len(),
@@ -555,6 +556,7 @@ fn known_issue_send_commits_late_if_the_majority_is_lost_during_its_commit() {
     assert!(list_callback_arguments(cluster).is_empty());
     (7..10).for_each(|index| cluster.nodes[index].is_syncing = true);
     cluster.run_for(3000);
+    assert!(matches!(&*read_text(cluster, SINK), "" | "on"));
     assert_eq!(read_text(cluster, SINK), "", "known issue: the send took effect after its expiry");
 }
 
@@ -641,6 +643,7 @@ fn known_issue_burst_of_failed_callbacks_blocks_later_sends_to_their_destination
     sends.push(create_send("append", "off"));
     commit_sends(cluster, &sends);
     cluster.run_for(4000);
+    assert!(matches!(&*read_text(cluster, SINK), "" | "off"));
     assert_eq!(
         read_text(cluster, SINK),
         "off",

@@ -453,6 +453,16 @@ fn backlog_of_delays_does_not_starve_a_repeating_timer() {
     assert!(text.matches('p').count() >= 4 && text.matches('c').count() >= 3, "{text}");
 }
 
+#[test]
+#[should_panic(expected = "known issue: the stop timer is parked")]
+fn known_issue_failed_stop_is_parked_by_a_timer_that_writes_the_same_key() {
+    let cluster = &mut ScriptedCluster::with_active_host();
+    let (dose, stop) =
+        (create_effects("dose", &["all"], &["pump"]), create_effects("first", &["all"], &["pump"]));
+    let is_parked = is_parked_after(cluster, dose, stop, create_effects("report", &["all"], &[]));
+    assert!(!is_parked, "known issue: the stop timer is parked");
+}
+
 fn start_dose(cluster: &mut ScriptedCluster) {
     let timers = [
         (1000, &create_effects("report", &[], &[])),
@@ -482,6 +492,7 @@ fn known_issue_on_without_an_expiry_is_current_after_an_outage_of_unknown_length
     let cluster = &mut ScriptedCluster::with_active_host();
     start_dose(cluster);
     restart_with_stale_timelines(cluster);
+    assert!(matches!(&*read_pump_value(cluster), b"on" | b"off"));
     assert_eq!(
         read_pump_value(cluster),
         "off",
