@@ -149,3 +149,22 @@ pub fn open_store(
     };
     Ok((store, state))
 }
+
+#[cfg(test)]
+mod tests {
+    use cellswarm_storage::MemoryFileSystem;
+
+    use super::*;
+
+    #[test]
+    fn reads_an_evidence_file_that_lacks_the_absent_peers() {
+        let disk = Arc::new(MemoryFileSystem::default());
+        let (store, _) = open_store(disk.clone(), StoreOptions::new(1)).unwrap();
+        let expected = vec![(ReplicaId(7), Observation { boot_id: 8, position: 9 })];
+        let content = codec::encode(&(2_u64, &expected, &expected));
+        StateFile::FirstEvidence.write_content(&store.get_named_files(), &content).unwrap();
+        drop(store);
+        let evidence = open_store(disk, StoreOptions::new(2)).unwrap().1.evidence;
+        assert_eq!((&evidence.direct, &evidence.relayed), (&expected, &expected));
+    }
+}
