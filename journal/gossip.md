@@ -79,7 +79,7 @@ Each row changes one thing in commit e7a9a91, which had three broadcast rounds.
 ## Limits
 
 - If half or more of the members are lost at once, none is evicted until an operator removes some.
-- A retired replica ID takes its name back if its disk returns at its successor's address, or after that
-  one's eviction. Only removal is permanent.
+- A retired replica ID takes its name back if its disk returns at its successor's address, after that
+  one's eviction, or while most members are down. Only removal is permanent.
 - A duplicate name is detected only while the two nodes can reach each other.
 - Removed replica IDs are kept forever, at 8 bytes each.

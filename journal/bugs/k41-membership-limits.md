@@ -2,7 +2,7 @@
 
 ## Status
 
-Partly fixed: the second.
+Partly fixed: the second, while most members are alive.
 
 ## Found by
 
@@ -29,6 +29,8 @@ Only an operator knows the difference, and states it with `decommission --dead` 
 
 A node that starts after it was replaced now exits, unless its successor is evicted or had the same address. It also yields to a
 successor that starts later. Cards that were swapped by mistake can still return at once, in the successor's board or under another name.
+An independent model tester showed that this kept an intact node from restoring a lost majority. Without a majority, it therefore
+still takes the name, after 3 s. That includes an early start after a blackout.
 
 A holder that is cut off cannot be told from a dead one, and a dead one must be replaceable without a command. So the duplicate
 must be accepted. Votes name replica IDs and not nodes, so no answer is wrong.
@@ -40,5 +42,5 @@ A replaced board at another address gets its name back only after the grace peri
 ## Test
 
 `known_issue_lost_majority_is_never_evicted`, `tests/regressions/test_minority_eviction.py`, `replaced_node_leaves_the_name_to_its_stopped_successor`
-and the `known_issue_` test in
+and the `known_issue_` tests in
 `crates/membership/tests/membership/identity.rs`.

@@ -63,8 +63,12 @@ impl Membership {
     }
 
     pub(super) fn has_live_majority(&self) -> bool {
-        let down_count = self.find_down_replicas(|member, _| member.is_in_placement()).len();
-        down_count < self.table.get_live_replicas().len()
+        self.count_down_members() < self.table.get_live_replicas().len()
+    }
+
+    /// Counts the members in placement that are not alive.
+    pub(super) fn count_down_members(&self) -> usize {
+        self.find_down_replicas(|member, _| member.is_in_placement()).len()
     }
 
     fn evict_members(&mut self) {

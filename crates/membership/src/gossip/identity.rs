@@ -7,7 +7,8 @@
 //! reachable member.
 //!
 //! A node that starts after it was replaced also needs its successor to be evicted. Otherwise each
-//! reboot of the successor could cost the swarm the replicas that have moved there.
+//! reboot of the successor could cost the swarm the replicas that have moved there. The exception
+//! is a swarm without a majority, which evicts nobody, and may need the votes of that node.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -21,6 +22,9 @@ use crate::{Liveness, Member, Mode, Profile};
 
 /// Uptimes that differ by less than this count as equal, because messages take time to arrive.
 const UPTIME_TOLERANCE: Duration = Duration::from_millis(100);
+
+/// The time after a start within which gossip shows whether most members are alive.
+const MAJORITY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A reason for which the local node cannot be a member.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -139,9 +143,14 @@ impl Membership {
             }
             Some(ProbeStep::Failure) => {
                 let holder = self.name_conflict.take()?.holder;
-                if self.is_replaced_by(&holder) && holder.liveness != Liveness::Evicted {
+                let is_reserved =
+                    self.is_replaced_by(&holder) && holder.liveness != Liveness::Evicted;
+                // The peers count `holder`, which is down, instead of the local node.
+                if is_reserved && self.count_down_members() + 1 < self.list_live_peers().len() {
                     let name = holder.profile.name;
                     self.fatal_error = Some(MembershipError::Replaced { name, address });
+                } else if is_reserved && self.now - self.start_time < MAJORITY_TIMEOUT {
+                    self.handle_name_conflict(holder);
                 } else {
                     self.supersede_record(&holder);
                 }

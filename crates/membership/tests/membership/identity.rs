@@ -124,6 +124,34 @@ fn replaced_node_returns_after_the_eviction_of_its_successor() {
 }
 
 #[test]
+fn replaced_node_returns_to_a_swarm_without_a_majority() {
+    // In the second case, node 3 completes the majority.
+    for first_index in [4, 6] {
+        let (mut network, _) = create_network_with_stopped_successor(1);
+        (first_index..10).for_each(|index| network.kill_node(index));
+        network.run_for(10 * SECOND);
+        network.start_node(3);
+        network.wait_for_status(15 * SECOND, 3, PeerStatus::Stable);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the replaced node took its name back")]
+fn known_issue_replaced_node_takes_the_name_if_it_returns_early_from_a_blackout() {
+    let (mut network, successor_index) = create_network_with_stopped_successor(1);
+    (4..10).for_each(|index| network.kill_node(index));
+    network.run_for(10 * SECOND);
+    network.start_node(3);
+    network.run_for(10 * SECOND);
+    (4..10).for_each(|index| network.start_node(index));
+    network.run_for(10 * SECOND);
+    network.start_node(successor_index);
+    network.run_for(10 * SECOND);
+    let error = network.get_view(successor_index).get_fatal_error();
+    assert_eq!(error, None, "known issue: the replaced node took its name back");
+}
+
+#[test]
 fn holder_that_was_cut_off_takes_its_name_back_from_a_duplicate() {
     let mut network = Network::new_converged(10, 2);
     network.is_link_up = |from, to| from != 3 && to != 3;
