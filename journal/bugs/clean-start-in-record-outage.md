@@ -2,8 +2,7 @@
 
 ## Status
 
-Partly fixed. The session survives if its client resumes it before the record returns, if the node reaches no
-replica or restarts, or if the node disconnects the client because it is isolated.
+Partly fixed. The other side of a partition can still [resume the session](k15-stale-connect.md).
 
 ## Found by
 
@@ -19,15 +18,15 @@ A connection that ended gave up its claim after 5 s, and only the claim ends the
 
 ## Fix
 
-It keeps waiting if a replica shows a session. Waiting in every case would let one-shot clients use up the node's
-connections during a long outage.
+The node stores the clean start on its disk until the record has it, and announces it to all live nodes. A first fix
+kept the connection waiting if a replica showed a session. That missed restarts, and resumptions during the outage.
 
 ## Cost
 
-None.
+One disk write before the CONNACK.
 
 ## Test
 
 `test_ends_the_session_at_a_clean_start_during_a_long_outage` and
-`test_known_issue_reports_no_session_after_a_clean_start_during_an_outage` in
+`test_reports_no_session_after_a_clean_start_during_an_outage` in
 `tests/regressions/test_mqtt_connection_faults.py`.
