@@ -20,7 +20,7 @@ A *limit* is one that no system with these assumptions avoids. A *feature* is mi
 | C9 | `apply` removes what its section lacks | Intended | |
 | C10 | No atomicity across cells | Feature | |
 | C11 | A copied card without a hardware ID | Limit | |
-| C12 | A restored swarm beside its source | Limit | Restored values' tokens are an open bug |
+| C12 | A restored swarm beside its source | Limit | |
 | C13 | Previous code after a missed deployment | Bug | K20 |
 | C14 | Sessions without their record | Bug | K15 |
 | C15 | Time goes back | Bug | K16 |
@@ -53,7 +53,7 @@ A *limit* is one that no system with these assumptions avoids. A *feature* is mi
 | C52 | Commands beyond a cell's store | Limit of bounded space | |
 | C53, C54 | Clocks that agree on a wrong date; an operator's step back | Limit | |
 | C55 | Unchecked parts of payloads | Feature | T29 |
-| C56 | A node runs without MQTT if the default port is taken | Bug in a default | Not changed |
+| C56 | A node runs without MQTT if the default port is taken | Bug in a default | `doctor` reports it, and the node holds no floating address |
 | C57 | A card gives full control; tokens reach far | Feature; limit | K34 |
 
 ## Contradictions
@@ -64,7 +64,7 @@ A *limit* is one that no system with these assumptions avoids. A *feature* is mi
 | X4 | QoS 2 is enough for "once" | Not possible in a clean session; the README now says so. K13. |
 | X5 | `unavailable` without a majority | K39 for HTTP and the binary protocol. MQTT waits. |
 | X6, X7 | The error classes state the effect | K17 |
-| X8 | A retry within 10 s gets its reply | Holds only within the API's size limits; not changed |
+| X8 | A retry within 10 s gets its reply | Limit of bounded space: it holds within the API's size limits |
 | X9 | Time never goes back | K16. An operator can still set it back. |
 | X10 | Calendar time is right or unverified | Limit, as C53 |
 | X11, X12 | Only timers and failover depend on clocks | Known issues K10 and K15 |
