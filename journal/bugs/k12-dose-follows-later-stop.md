@@ -29,6 +29,7 @@ A broker behind a bridge completes its own QoS 2 exchange with each subscriber, 
 ## Cost
 
 A command that is sent without the record gets one attempt at QoS 1. If the connection ends before the record returns, it is reported as a gap even if it arrived.
+If the connection ends between the write of the floor and the PUBLISH, that command is lost, with the same report.
 
 ## Test
 

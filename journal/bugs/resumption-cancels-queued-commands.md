@@ -36,7 +36,8 @@ forgot the rest. That is from the code; the history was not replayed. It now kee
 
 ## Cost
 
-A value that follows a stored command is up to 10 s late on such a connection, instead of 2 s, and so are the connection's other events, once per outage.
+A value that follows a stored command is up to 10 s late on such a connection, instead of 2 s, even if the client has that command. A first
+version also held the events of other cells, and had one timeout for the whole outage.
 Each read that verifies a waiting command has a second request. A cell stores up to 1,024 floors of about 40 bytes.
 
 ## Test

@@ -6,7 +6,16 @@ import paho.mqtt.client as mqtt
 import pytest
 from known_issues import check_known_issue, known_issue
 from paho.mqtt.packettypes import PacketTypes
-from raw_client import PUBACK, PUBCOMP, PUBREC, PUBREL, SUBACK, decode_publish
+from raw_client import (
+    PUBACK,
+    PUBCOMP,
+    PUBREC,
+    PUBREL,
+    SUBACK,
+    decode_publish,
+    encode_packet,
+    encode_strings,
+)
 from support import (
     ONE_SHOT,
     build_properties,
@@ -15,6 +24,7 @@ from support import (
 )
 
 BRIDGE_LEVEL = 0x84
+UNSUBSCRIBE, UNSUBACK = 0xA2, 0xB0
 for_each_filter = pytest.mark.parametrize("is_pattern", [False, True], ids=["one_cell", "pattern"])
 
 
@@ -107,6 +117,41 @@ def test_reports_a_gap_if_one_of_two_routes_of_a_cell_is_removed(swarm, connect_
         wait_until(lambda: swarm.count_drops(name) == {"event_gap": 1})
         client.exchange_ping()
         disconnect_client(swarm, client)
+
+
+@for_each_filter
+def test_keeps_queued_commands_if_an_overlapping_route_is_added(
+    swarm, connect_raw, name, is_pattern
+):
+    def add_overlapping_route(event, is_pattern):
+        cell = "{id}" if is_pattern else name
+        route = f"{name}-{event} --topic {name}/{cell}/{event} --cell recorder/{cell}"
+        swarm.run_command(f"route add {route} --event {name}-{event}")
+
+    add_overlapping_route("dose", is_pattern)
+    client = connect_raw(name)
+    client.add_subscription(f"{name}/#", 2)
+    disconnect_client(swarm, client)
+    emit_doses(swarm, name, 1)
+    add_overlapping_route("light", not is_pattern)
+    emit_doses(swarm, name, 2)
+    assert connect_raw(name, 1).receive_payloads_until("2") == ["1", "2"]
+
+
+@for_each_filter
+def test_sends_no_replaced_value_at_a_second_subscription(swarm, connect_raw, name, is_pattern):
+    prefix = f"cells/{'+' if is_pattern else 'recorder'}/{name}/events"
+    client = connect_raw(name)
+    for event in ["alarm", "power"]:
+        client.add_subscription(f"{prefix}/{event}", 0)
+    swarm.emit_events(name, ("power", 0))
+    assert client.receive_publish().payload == "0"
+    client.send_bytes(encode_packet(UNSUBSCRIBE, b"\0\1" + encode_strings(f"{prefix}/power")))
+    client.expect_acknowledgement(UNSUBACK)
+    swarm.emit_events(name, ("power", 1), ("power", 2))
+    client.send_subscribe([f"{prefix}/power"], 0)
+    packets = [client.receive_packet() for _ in range(2)]
+    assert [decode_publish(*packet).payload for packet in packets if packet[0] != SUBACK] == ["2"]
 
 
 def test_resumes_an_added_filter_without_earlier_commands(swarm, connect_raw, name):
@@ -244,6 +289,23 @@ def test_known_issue_deletes_the_value_of_a_deleted_cell_at_a_bridge(swarm, conn
     payloads = bridge.receive_payloads_until("2")
     check_known_issue(payloads != ["2"], "no empty message has arrived")
     assert payloads == ["", "2"]
+
+
+@known_issue("a resumed pattern reports a gap for delivered events of a deleted cell")
+def test_known_issue_reports_no_gap_for_a_delivered_value_of_a_deleted_cell(
+    swarm, connect_raw, name
+):
+    client = connect_raw(name)
+    client.add_subscription(f"cells/+/{name}/events/#", 1)
+    swarm.emit_events(name, ("level", 1))
+    assert client.receive_payloads_until("1") == ["1"]
+    swarm.run_command(f"cell delete recorder/{name}")
+    disconnect_client(swarm, client)
+    swarm.emit_events(name, ("level", 2))
+    assert connect_raw(name).receive_payloads_until("2") == ["2"]
+    drops = swarm.count_drops(name)
+    check_known_issue(drops != {"event_gap": 1}, "the session has missed nothing")
+    assert drops == {}
 
 
 def test_cancels_an_unanswered_command_that_a_value_of_its_cell_waits_for(swarm, connect_raw, name):
@@ -385,6 +447,7 @@ def test_keeps_qos_2_after_16_abandoned_commands_in_mqtt_5(swarm, connect_device
 @known_issue("MQTT 3.1.1 commands get one attempt at QoS 1 after 16 abandoned ones")
 def test_known_issue_keeps_qos_2_after_16_abandoned_commands(swarm, connect_device, name):
     qos = receive_qos_after_abandoned_commands(swarm, connect_device, name, mqtt.MQTTv311)
+    assert qos in (1, 2)
     check_known_issue(qos == 2, f"the command has QoS {qos}")
 
 

@@ -38,6 +38,22 @@ def test_a_queued_command_survives_a_resumption_in_an_outage(swarm, connect_raw)
         assert client.receive_payloads_until('"level"') == ['"dose"', '"level"']
 
 
+def test_a_value_that_waits_for_a_command_delays_no_other_cell(swarm, connect_raw):
+    failed_nodes = swarm.nodes[2:5]
+    doser, relay = [find_cell(swarm, failed_nodes, keeps_majority=True) for _ in range(2)]
+    close_clients(swarm, store_sessions(connect_raw, "+", 1))
+    swarm.emit_events(doser, ("dose", 1, ONE_SHOT), ("level", 2))
+    with pause_nodes(failed_nodes):
+        clients = map_concurrently(connect_raw, CLIENT_IDS)
+        swarm.emit_events(relay, ("power", 3))
+        histories = map_concurrently(lambda client: client.receive_payloads_until("3"), clients)
+    assert ["3"] in histories
+    for client, history in zip(clients, histories, strict=True):
+        if "2" not in history:
+            history += client.receive_payloads_until("2")
+        assert [payload for payload in history if payload != "3"] == ["1", "2"]
+
+
 @known_issue("a value cancels queued commands once it has waited 10 s for an unread record")
 def test_known_issue_a_queued_command_survives_a_resumption_in_a_long_outage(swarm, connect_raw):
     failed_nodes = swarm.nodes[2:5]

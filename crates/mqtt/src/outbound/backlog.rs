@@ -1,7 +1,7 @@
 //! Turns the events of one batch into deliveries, as far as their queue has capacity.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::task::Context;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -181,7 +181,12 @@ impl Outbound {
         let matches =
             &match_event(&routes, &self.subscriptions.filters.decode(), cell, &event.name);
         let input = MatchedEvent { feed_index, backlog: &backlog, event, origin, matches };
+        // A pattern can start after commands that the feed of this cell has not read.
+        let feeds = &self.subscriptions.feeds;
+        let is_left_to_cell_feed = feeds[feed_index].is_pattern
+            && feeds.iter().any(|feed| feed.will_read_event(cell.id(), event));
         let is_converted = match event.is_retained {
+            _ if is_left_to_cell_feed => true,
             true => self.convert_value(context, link, &input),
             false => self.convert_command(link, &input),
         };
@@ -233,7 +238,10 @@ impl Outbound {
             && matched.replay_number > topics.get_replay_number(key);
         let is_missed = origin != Origin::Stream
             && event.swarm_time <= self.subscriptions.start_time.swarm_time;
+        let precedes_filter =
+            || matched.starts_after(event, &link.session.server.control.node().read_clock());
         match (topics.get_token(key), origin) {
+            (_, Origin::History) if precedes_filter() => false,
             // An earlier connection may have sent a newer value.
             _ if feed.is_catching_up && is_missed && !is_current => false,
             (Some(token), _) => {
@@ -242,11 +250,7 @@ impl Outbound {
                 token < event.token || (is_replay && (token == event.token || may_be_unrouted))
             }
             (None, Origin::Stream) => true,
-            (None, _) => {
-                let clock = || link.session.server.control.node().read_clock();
-                is_replay
-                    || (feed.is_after_position(event) && !matched.starts_after(event, &clock()))
-            }
+            (None, _) => is_replay || (feed.is_after_position(event) && !precedes_filter()),
         }
     }
 
@@ -264,11 +268,20 @@ impl Outbound {
         let passes_commands = !link.record.is_loaded()
             || self.subscriptions.has_stale_routes()
             || self.skipped_cells.contains(&(backlog.subscription, cell));
-        if passes_commands
-            && matches.iter().any(|matched| self.is_value_due(link, input, matched))
-            && self.poll_passing(context, link, (&backlog.cell, event.token)).is_pending()
+        if passes_commands && matches.iter().any(|matched| self.is_value_due(link, input, matched))
         {
-            return false;
+            match self.poll_passing(context, link, &backlog.cell, event) {
+                Poll::Pending => return false,
+                Poll::Ready(Ok(())) => {}
+                Poll::Ready(Err(deadline)) => {
+                    self.subscriptions.feeds[feed_index].is_behind = true;
+                    self.skipped_cells.insert((backlog.subscription, cell));
+                    let time = self.restart_times.entry(backlog.subscription).or_insert(deadline);
+                    *time = deadline.min(*time);
+                    link.request_wake(deadline);
+                    return true;
+                }
+            }
         }
         for matched in matches {
             let key = build_topic_key(&backlog.cell, &matched.topic);

@@ -4,8 +4,8 @@ use std::num::NonZeroU32;
 
 use cellswarm_node::Subscriber;
 use cellswarm_types::{
-    CalendarStart, CellSelector, Event, EventPosition, FencingToken, Interest, SubscriptionId,
-    SwarmTime,
+    CalendarStart, CellId, CellSelector, Event, EventPosition, FencingToken, Interest,
+    SubscriptionId, SwarmTime,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -120,6 +120,14 @@ impl Feed {
         }
     }
 
+    /// True if this is a lagging feed of `cell` alone, and has yet to read `event`.
+    pub fn will_read_event(&self, cell: CellId, event: &Event) -> bool {
+        (self.is_catching_up || self.is_behind)
+            && self.subscription.selector_id() == cell
+            && self.event_name_hash.is_none_or(|hash| hash == hash_event_name(&event.name))
+            && self.is_after_position(event)
+    }
+
     /// Moves the position of a feed of one cell forward to `token`.
     pub fn advance_position(&mut self, token: FencingToken) {
         let is_earlier =
@@ -132,7 +140,8 @@ impl Feed {
     /// Records that all events up to `cursor`, the end of a batch, are converted.
     pub fn finish_batch(&mut self, cursor: FencingToken) {
         self.advance_position(cursor);
-        if !self.is_pattern {
+        // A feed that is behind may have skipped a current value.
+        if !self.is_pattern && !self.is_behind {
             (self.min_replay_number, self.is_catching_up) = (u32::MAX, false);
         }
     }

@@ -83,8 +83,10 @@ pub struct Outbound {
     skipped_cells: BTreeSet<(SubscriptionId, CellId)>,
     /// The last value that has passed unread commands, by cell and hash of the feed's source.
     passing_values: BTreeMap<(CellId, CellId), FencingToken>,
-    /// From then on, values may pass unread commands.
-    passing_time: Option<Instant>,
+    /// By cell: from then on, the values that were emitted earlier may pass unread commands.
+    passing_times: BTreeMap<CellId, Instant>,
+    /// When each feed that has skipped such a value reads it again.
+    restart_times: BTreeMap<SubscriptionId, Instant>,
     /// Belongs to the first event of `backlog`.
     passing_state: Option<PassingState>,
     /// By cell: a value below this token passes no unread command above the cell's floor.
@@ -105,7 +107,8 @@ impl Outbound {
             route_read: None,
             skipped_cells: BTreeSet::new(),
             passing_values: BTreeMap::new(),
-            passing_time: None,
+            passing_times: BTreeMap::new(),
+            restart_times: BTreeMap::new(),
             passing_state: None,
             next_commands: BTreeMap::new(),
             floors: CommandFloors::new(link),
@@ -251,13 +254,19 @@ impl Outbound {
                     || cells.any(|&(_, cell)| !self.are_commands_stalled(link, Some(cell))))
         };
         let behind = self.subscriptions.feeds.iter().filter(|feed| feed.is_behind);
-        let caught_up = Vec::from_iter(behind.map(|feed| feed.subscription).filter(can_continue));
+        let mut caught_up =
+            Vec::from_iter(behind.map(|feed| feed.subscription).filter(can_continue));
+        caught_up.extend(
+            self.restart_times.extract_if(.., |_, time| *time <= link.now).map(|(id, _)| id),
+        );
         for topic in self.subscriptions.update_feeds(link, &caught_up) {
             let message = "commands may be lost, because a route changed while the client was \
                            away or its node was cut off";
             self.deliveries.report_gap(link, &topic, message);
         }
         self.skipped_cells.retain(|&(id, _)| self.subscriptions.find_feed_index(id).is_some());
+        self.restart_times.retain(|&id, _| self.subscriptions.find_feed_index(id).is_some());
+        self.restart_times.values().for_each(|&time| link.request_wake(time));
         self.reset_passing(link);
     }
 

@@ -6,12 +6,13 @@
 //! if the connection cannot send that command first.
 
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use cellswarm_types::{CellName, Event, EventBatch, EventPosition, FencingToken};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use rmqtt_codec::types::QoS;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::filter::{TopicMatch, match_event};
 use super::queue::{PASSING_TIMEOUT, is_record_stalled};
@@ -20,6 +21,8 @@ use super::{Outbound, read_values};
 use crate::connection::Link;
 use crate::retry::OPERATION_TIMEOUT;
 
+/// The waits of several cells that begin within this time end together.
+const MIN_RESTART_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_TOKEN: FencingToken = FencingToken { version: u64::MAX, index: u16::MAX };
 
 /// The operations have timeouts, because the events of other cells wait for the value.
@@ -31,19 +34,26 @@ pub enum PassingState {
 }
 
 impl Outbound {
-    /// Returns `Ready` once the value `token` of `cell` may be queued.
+    /// Returns `Ready` once `value` may be queued, or with the time until which it must wait.
     pub(super) fn poll_passing(
         &mut self,
         context: &mut Context,
         link: &mut Link,
-        (cell, token): (&CellName, FencingToken),
-    ) -> Poll<()> {
+        cell: &CellName,
+        value: &Event,
+    ) -> Poll<Result<(), Instant>> {
         if link.record.is_loaded() && self.deliveries.waits_for_record(link) {
             // The feed restarts, and reads the skipped commands again.
             self.deliveries.is_record_bypassed = true;
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
+        if let Some(&deadline) = self.passing_times.get(&cell.id()).filter(|&&time| link.now < time)
+            && self.next_commands.get(&cell.id()).is_none_or(|&command| command < value.token)
+        {
+            return Poll::Ready(Err(deadline));
+        }
+        let token = value.token;
         while self.next_commands.get(&cell.id()).is_none_or(|&command| command < token) {
             let state = self.passing_state.get_or_insert_with(|| {
                 let node = link.session.server.control.node().clone();
@@ -60,6 +70,10 @@ impl Outbound {
                     let earlier_count = commands.partition_point(|&command| command < token);
                     let next_command = commands.get(earlier_count).copied().unwrap_or(MAX_TOKEN);
                     if earlier_count > 0 {
+                        let deadline = self.schedule_passing(link, cell, value);
+                        if link.now < deadline {
+                            return Poll::Ready(Err(deadline));
+                        }
                         let (floors, cell) = (self.floors.clone(), cell.clone());
                         let write = Box::pin(async move {
                             _ = timeout(OPERATION_TIMEOUT, floors.raise_floor(&cell, token)).await;
@@ -71,11 +85,6 @@ impl Outbound {
                     next_command
                 }
                 PassingState::RaisingFloor { write, next_command } => {
-                    let time = *self.passing_time.get_or_insert(link.now + PASSING_TIMEOUT);
-                    if link.now < time {
-                        link.request_wake(time);
-                        return Poll::Pending;
-                    }
                     ready!(write.poll_unpin(context));
                     *next_command
                 }
@@ -83,14 +92,31 @@ impl Outbound {
             self.next_commands.insert(cell.id(), next_command);
             self.passing_state = None;
         }
-        Poll::Ready(())
+        Poll::Ready(Ok(()))
+    }
+
+    /// Returns when `value` may pass commands. It shares a wait that had not ended at its emission.
+    fn schedule_passing(&mut self, link: &Link, cell: &CellName, value: &Event) -> Instant {
+        let age_ms = link.session.server.get_swarm_time().saturating_sub(value.swarm_time);
+        if let Some(&deadline) = self.passing_times.get(&cell.id())
+            && link.now - deadline <= Duration::from_millis(age_ms)
+        {
+            return deadline;
+        }
+        let deadline = link.now + PASSING_TIMEOUT;
+        let latest = self.passing_times.values().max().copied();
+        let deadline =
+            latest.filter(|&time| deadline - time < MIN_RESTART_INTERVAL).unwrap_or(deadline);
+        self.passing_times.insert(cell.id(), deadline);
+        deadline
     }
 
     /// Ends the measures against a stall that is over, so that the next one has its own timeout.
     pub(super) fn reset_passing(&mut self, link: &Link) {
         self.deliveries.is_record_bypassed &= is_record_stalled(link);
         if self.skipped_cells.is_empty() && !self.are_commands_stalled(link, None) {
-            (self.passing_time, self.passing_state) = (None, None);
+            self.passing_state = None;
+            self.passing_times.clear();
             self.next_commands.clear();
         }
     }

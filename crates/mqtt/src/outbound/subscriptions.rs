@@ -98,21 +98,12 @@ pub fn format_source_topic(cells: &CellSelector) -> String {
     }
 }
 
-/// Returns the position of a pattern that has yet to catch up on the cell `cells`. A new feed of that
-/// cell would otherwise pass the commands that the pattern has not read.
-fn find_covering_position(
-    sources: &[MergedSource],
-    feeds: &[Feed],
-    cells: &CellSelector,
-) -> Option<EventPosition> {
-    let CellSelector::Cell(cell) = cells else { return None };
-    sources.iter().find_map(|MergedSource { source, .. }| {
-        let CellSelector::Pattern(pattern) = &source.cells else { return None };
-        let id = source.cells.compute_id();
-        let feed = feeds.iter().find(|feed| feed.subscription.selector_id() == id)?;
-        ((feed.is_catching_up || feed.is_behind) && pattern.matches_cell(cell))
-            .then(|| feed.get_position())
-    })
+/// Where an existing pattern continues. A new feed of one of its cells starts no later, or it would pass
+/// the commands that the pattern has not read.
+struct PatternPosition<'a> {
+    pattern: &'a CellPattern,
+    time: SwarmTime,
+    is_lagging: bool,
 }
 
 fn may_overlap(pattern: &CellPattern, cells: &CellSelector) -> bool {
@@ -424,14 +415,24 @@ impl Subscriptions {
         }
         let (sources, mut lost_topics) = (self.merge_sources(&link.session), Vec::new());
         let previous_feeds = std::mem::replace(&mut self.feeds, Vec::with_capacity(sources.len()));
+        let pattern_positions = self.list_pattern_positions(&sources, &previous_feeds);
         for merged in &sources {
             let MergedSource { source, is_replayed, has_new_filter, start_time, .. } = merged;
             let id = source.cells.compute_id();
             let previous = previous_feeds.iter().find(|feed| feed.subscription.selector_id() == id);
             let stored_position = self.stored_positions.remove(&id);
+            let find_covering_time = |must_lag: bool| {
+                let covering = pattern_positions.iter().filter(|position| {
+                    (position.is_lagging || !must_lag)
+                        && may_overlap(position.pattern, &source.cells)
+                });
+                covering.map(|position| position.time).min()
+            };
+            let lower_time = |time| find_covering_time(false).map_or(time, |other| other.min(time));
             // Before the record was loaded, the feed could not know that its filter was older.
             let is_rewound = stored_position.is_some()
-                || (self.is_loading && start_time.swarm_time < self.start_time.swarm_time);
+                || (self.is_loading
+                    && lower_time(start_time.swarm_time) < self.start_time.swarm_time);
             let is_unchanged = |feed: &&Feed| {
                 feed.event_name_hash == source.event_name.as_deref().map(hash_event_name)
                     && !(*is_replayed || *has_new_filter || is_due(feed) || is_rewound)
@@ -455,16 +456,16 @@ impl Subscriptions {
             }
             let position = match known_position {
                 // The feed of the replaced route may have delivered the commands up to `read_time`.
-                None if is_replacement => {
-                    Some(EventPosition::Since(start_time.swarm_time.max(self.read_time + 1)))
-                }
+                None if is_replacement => Some(EventPosition::Since(lower_time(
+                    start_time.swarm_time.max(self.read_time + 1),
+                ))),
                 None if self
                     .unacknowledged_time
                     .is_some_and(|time| time <= start_time.swarm_time) =>
                 {
-                    find_covering_position(&sources, &previous_feeds, &source.cells)
+                    find_covering_time(true).map(EventPosition::Since)
                 }
-                None => Some(EventPosition::Since(start_time.swarm_time)),
+                None => Some(EventPosition::Since(lower_time(start_time.swarm_time))),
                 position => position,
             };
             let calendar_start = self.record_calendar_start(link, merged, position);
@@ -504,6 +505,27 @@ impl Subscriptions {
         (self.is_loading, self.new_filter_time) = (false, None);
         self.change_number = self.change_number.saturating_add(1);
         lost_topics
+    }
+
+    fn list_pattern_positions<'a>(
+        &self,
+        sources: &'a [MergedSource],
+        feeds: &[Feed],
+    ) -> Vec<PatternPosition<'a>> {
+        let find_position = |MergedSource { source, .. }: &'a MergedSource| {
+            let CellSelector::Pattern(pattern) = &source.cells else { return None };
+            let id = source.cells.compute_id();
+            let (position, is_lagging) = match self.stored_positions.get(&id) {
+                Some(&position) => (position, true),
+                None => {
+                    let feed = feeds.iter().find(|feed| feed.subscription.selector_id() == id)?;
+                    (feed.get_position(), feed.is_catching_up || feed.is_behind)
+                }
+            };
+            let EventPosition::Since(time) = position else { return None };
+            Some(PatternPosition { pattern, time, is_lagging })
+        };
+        sources.iter().filter_map(find_position).collect()
     }
 
     /// Returns a route that served a filter, and was removed after `revision`.
