@@ -202,11 +202,11 @@ fn publish_of_a_quiet_connection_passes_the_backlog_of_a_hot_cell() {
         submit_deferred_publishes(&mut cluster, ingress, sender, 1);
         run_slow_handler(&mut cluster, 2);
     }
-    for (sender, ingress) in (2000..2100).zip(&mut ingresses) {
+    for (sender, ingress) in (2000..2100).zip(ingresses.filter(|&ingress| ingress != INGRESS)) {
         submit_deferred_publishes(&mut cluster, ingress, sender, 64);
     }
     run_slow_handler(&mut cluster, 3000);
     let quiet_handle = submit_deferred_publishes(&mut cluster, INGRESS, 3000, 1);
-    run_slow_handler(&mut cluster, 5000);
+    run_slow_handler(&mut cluster, 1200);
     assert_success(&cluster, quiet_handle);
 }
