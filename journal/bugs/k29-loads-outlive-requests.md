@@ -2,7 +2,7 @@
 
 ## Status
 
-Partly fixed. The cause that was traced is fixed. The two largest cases did not recur, so they may have another.
+Partly fixed. The cause that was traced is fixed, and so is the [wait for a PUBACK](k29-starved-connections.md). The two largest cases did not recur, so they may have another.
 
 ## Found by
 

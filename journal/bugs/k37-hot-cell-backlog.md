@@ -25,7 +25,17 @@ That run had one method, and the original one had several.
 
 ## Fix
 
-None. The backlog drains faster only if a message costs fewer bytes or less CPU time.
+None for the backlog itself. Publishes may be neither dropped nor reordered, so it drains faster only if a message costs fewer bytes or less CPU time.
+
+Since [connections take turns](k29-starved-connections.md), fewer messages fail. Each row is one pair of runs, on 30 boards with 2,000 messages/s and 8 s without a majority.
+
+| Cores per board | Latency recovered in: before; after | Errors from 5 s after the heal: before; after |
+| --- | --- | --- |
+| 0.2 | 8.5; 8.0 s | 581; 59 |
+| 0.14 | 20.5; 14.5 s | 4,451; 1,387 |
+| 0.1 | Neither within 32 s | 10,589; 6,849 |
+
+One run of `ballot-fight` on 120 boards with that change failed 20 of 31 checks. It shared its VM with 100 other boards, was late before any fault, and has no control.
 
 ## Cost
 

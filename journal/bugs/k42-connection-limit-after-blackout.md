@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. The limit stays, because the site does worse without it.
+Partly fixed. A node admits as many devices as it had. The limit stays for further ones, because the site does worse without it.
 
 ## Found by
 
@@ -18,7 +18,16 @@ The limit is deliberate, and does not depend on the node's load.
 
 ## Fix
 
-None. Its removal was tried in `blackout` on 100 boards with 17,000 devices, which return over 25 s. Each row is one run of fe338ba on a 32-core VM.
+A node stores the recent peak of its MQTT connections, and its limit starts at that number.
+
+| Limit, on 100 boards with 17,000 devices | Worst answer after a regained majority | Late from 43 s on |
+| --- | --- | --- |
+| 48, and 2 more per second | 4.06, 4.01, 3.82, 4.30 s | 0.78, 1.00, 0.96, 0.99% |
+| 256 (not kept) | 4.64, 4.51, 4.09 s | 1.27, 1.11, 1.16% |
+| 400 (not kept) | 4.49, 5.04 s | 1.26, 1.17% |
+| **The stored peak, and 2 more per second**, beside another run | 4.38, 4.85 s | 1.07, 1.05% |
+
+The removal of the limit was tried in `blackout` on 100 boards with 17,000 devices, which return over 25 s. Each row is one run of fe338ba on a 32-core VM.
 
 | | Most connections of a board | Peak memory | Cells that regained their majority | Late from 43 s on |
 | --- | --- | --- | --- | --- |
@@ -30,8 +39,8 @@ A real fix must move devices off a board that has too many. That was not built.
 
 ## Cost
 
-None.
+Devices spread less evenly: both runs just missed the testbed's limit of 1% for late messages. A node writes a small file when its peak changes by 16.
 
 ## Test
 
-`test_known_issue_idle_node_refuses_devices_after_a_blackout` (tests/regressions).
+`test_node_admits_as_many_devices_as_it_had_before_a_blackout` and `test_known_issue_idle_node_refuses_devices_after_a_blackout` (tests/regressions).
