@@ -54,6 +54,27 @@ def test_a_value_that_waits_for_a_command_delays_no_other_cell(swarm, connect_ra
         assert [payload for payload in history if payload != "3"] == ["1", "2"]
 
 
+def test_commands_wait_for_the_record_again_once_no_value_waits(swarm, connect_raw):
+    failed_nodes = swarm.nodes[2:5]
+    name = find_cell(swarm, failed_nodes, keeps_majority=True)
+    clients = store_sessions(connect_raw, name, 2)
+    with pause_nodes(failed_nodes):
+        swarm.emit_events(name, ("dose", 1, ONE_SHOT), ("level", 2))
+        map_concurrently(lambda client: client.receive_payloads_until("2"), clients)
+        map_concurrently(lambda client: client.exchange_ping(), clients)
+        swarm.emit_events(name, ("dose", 3, ONE_SHOT))
+        # No condition shows that a node withholds the command.
+        time.sleep(1)
+        for client in clients:
+            client.close_socket()
+    swarm.emit_events(name, ("dose", 4, ONE_SHOT))
+    for client in map_concurrently(connect_raw, CLIENT_IDS):
+        assert [payload for payload in client.receive_payloads_until("4") if payload != "2"] == [
+            "3",
+            "4",
+        ]
+
+
 @known_issue("a value cancels queued commands once it has waited 10 s for an unread record")
 def test_known_issue_a_queued_command_survives_a_resumption_in_a_long_outage(swarm, connect_raw):
     failed_nodes = swarm.nodes[2:5]

@@ -308,6 +308,7 @@ impl Outbound {
             }
             self.push_delivery(link, (&backlog.cell, event, origin), matched, Duration::ZERO);
         }
+        self.bypassing_value.take_if(|(other, token)| *other == cell && *token <= event.token);
         let feed = &mut self.subscriptions.feeds[feed_index];
         if feed.is_after_position(event) {
             feed.advance_position(event.token);

@@ -91,6 +91,8 @@ pub struct Outbound {
     passing_state: Option<PassingState>,
     /// By cell: a value below this token passes no unread command above the cell's floor.
     next_commands: BTreeMap<CellId, FencingToken>,
+    /// The value for which a feed has restarted to bypass the record, until it reads that again.
+    bypassing_value: Option<(CellId, FencingToken)>,
     floors: CommandFloors,
     /// Set while this node cannot serve patterns.
     pattern_deadline: Option<Instant>,
@@ -111,6 +113,7 @@ impl Outbound {
             restart_times: BTreeMap::new(),
             passing_state: None,
             next_commands: BTreeMap::new(),
+            bypassing_value: None,
             floors: CommandFloors::new(link),
             pattern_deadline: None,
         }

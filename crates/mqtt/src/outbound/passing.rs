@@ -45,6 +45,7 @@ impl Outbound {
         if link.record.is_loaded() && self.deliveries.waits_for_record(link) {
             // The feed restarts, and reads the skipped commands again.
             self.deliveries.is_record_bypassed = true;
+            self.bypassing_value = Some((cell.id(), value.token));
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
@@ -113,7 +114,10 @@ impl Outbound {
 
     /// Ends the measures against a stall that is over, so that the next one has its own timeout.
     pub(super) fn reset_passing(&mut self, link: &Link) {
-        self.deliveries.is_record_bypassed &= is_record_stalled(link);
+        self.bypassing_value.take_if(|_| !is_record_stalled(link));
+        // A command that bypasses the record cannot be resent, so an idle connection ends the bypass.
+        self.deliveries.is_record_bypassed &=
+            is_record_stalled(link) && (self.has_backlog() || self.bypassing_value.is_some());
         if self.skipped_cells.is_empty() && !self.are_commands_stalled(link, None) {
             self.passing_state = None;
             self.passing_times.clear();
