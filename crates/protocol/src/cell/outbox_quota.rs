@@ -151,7 +151,9 @@ impl Transaction<'_> {
             })
         };
         let code = match kind {
-            RunKind::Timer | RunKind::FinalTimer if !is_draining && can_report_refusals() => {
+            RunKind::Timer | RunKind::Callback | RunKind::FinalTimer
+                if !is_draining && can_report_refusals() =>
+            {
                 let create_refusal =
                     |excess| create_error(ErrorCode::OutboxFull, excess, "this send had no effect");
                 return Ok(excesses
