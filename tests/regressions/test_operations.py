@@ -335,13 +335,19 @@ def test_first_resumption_retries_a_stored_refusal(start_swarm, tmp_path, monkey
           cell.send("doser/peer", "echo", "x".repeat(300), { onReply: "confirm" });
       },
     };"""
+
+    def is_empty(field):
+        status, report = swarm.send_request("GET", "/v1/cells/doser/a")
+        assert status in (200, 429)
+        return status == 200 and not report[field]
+
     swarm.deploy_source("doser", source)
-    while swarm.send_request("POST", "/v1/cells/doser/a/dose")[0] == 200:
-        wait_until(lambda: not swarm.read_json("/v1/cells/doser/a")["outbox_count"])
+    while swarm.send_request("POST", "/v1/cells/doser/a/dose")[0] in (200, 429):
+        wait_until(lambda: is_empty("outbox_count"))
     with spawn_command(swarm, "call", "--all", "doser/a*", "dose", stdout=subprocess.PIPE) as call:
         assert b"outbox_full" in call.communicate()[0]
     swarm.deploy_source("doser", source.replace("throw", "void"))
-    wait_until(lambda: not swarm.read_json("/v1/cells/doser/a")["timers"])
+    wait_until(lambda: is_empty("timers"))
     assert not swarm.run_command("call --all doser/a* dose --resume")["is_duplicate"]
 
 
