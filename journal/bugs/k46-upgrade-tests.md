@@ -2,7 +2,7 @@
 
 ## Status
 
-Partly fixed. The ARM builds were not tried.
+Fixed. The demo has not run on an ARM build.
 
 ## Found by
 
@@ -20,6 +20,8 @@ Nothing built an earlier release.
 
 `scripts/build-previous-release` builds e16c1e6 from the history, and `scripts/test` passes it to the Python tests.
 `rolling_upgrade` still uses one binary, because 0.4.0 has another wire format and so needs a restart of all nodes.
+
+Unoptimized arm64 and armhf builds of f35944c passed `scripts/test-architectures` under qemu.
 
 ## Cost
 
