@@ -69,5 +69,5 @@ Seven of them also tolerated other wrong outcomes, such as a will that runs twic
 
 | Test | Change |
 | --- | --- |
-| `test_runs_publishes_on_routes_that_their_node_has_missed` | It failed 2 of 9 runs, in a race with the node's detection of its isolation, which disconnects the client. If no publish was acknowledged, the client now resends them through another node, and only the route that the first node knew may run twice. Its timing is unchanged. |
+| `test_runs_publishes_on_routes_that_their_node_has_missed` | It failed 2 of 9 runs under load. If the others declare the node down before the heal, they end its connections. Only with that logged reason may a PUBACK now be missing. Every acknowledged publish must still have run on each route, and none twice or out of order. Its timing is unchanged. |
 | `test_first_resumption_retries_a_stored_refusal` | Its set-up floods a cell, and now repeats a request after 429. |

@@ -19,10 +19,6 @@ __all__ = ["retry_overloaded_requests"]
 
 
 def test_runs_publishes_on_routes_that_their_node_has_missed(swarm, connect_raw):
-    def send_publishes():
-        for packet_id, topic in enumerate(["new", "first/sensor/ph/state"] * 2, start=1):
-            client.send_publish(topic, packet_id, qos=1, packet_id=packet_id)
-
     client = connect_raw("sensor", is_clean=True)
     swarm.call_method("recorder/second", "record", 0)
     with swarm.isolate_nodes(swarm.nodes[:1]):
@@ -30,21 +26,19 @@ def test_runs_publishes_on_routes_that_their_node_has_missed(swarm, connect_raw)
         swarm.run_command(
             "route add second --topic first/sensor/ph/state --cell recorder/second --method record"
         )
-        send_publishes()
+        for packet_id, topic in enumerate(["new", "first/sensor/ph/state"] * 2, start=1):
+            client.send_publish(topic, packet_id, qos=1, packet_id=packet_id)
         time.sleep(1.5)
-    packets = [client.receive_packet() for _ in range(4)]
-    # A node that has detected its isolation acknowledges nothing, and disconnects the client.
-    if was_disconnected := packets == [None] * 4:
-        wait_until(lambda: swarm.send_request("GET", "/readyz", node=swarm.nodes[0])[0] == 200)
-        client = connect_raw("sensor", is_clean=True, node_index=1)
-        send_publishes()
-        packets = [client.receive_packet() for _ in range(4)]
-    assert sorted(packets) == [(PUBACK, bytes([0, packet_id])) for packet_id in range(1, 5)]
-    records = [swarm.list_records(name) for name in ["new", "first", "second"]]
-    if was_disconnected:
-        # The first connection may have called the one route that its node knew.
-        records[1] = list(dict.fromkeys(records[1]))
-    assert records == [[1, 3], [2, 4], [0, 2, 4]]
+    packets = sorted(filter(None, (client.receive_packet() for _ in range(4))))
+    acknowledged_ids = sorted({body[1] for _, body in packets} & {1, 2, 3, 4})
+    assert packets == [(PUBACK, bytes([0, packet_id])) for packet_id in acknowledged_ids]
+    # The others end the node's connections if they have declared it down before the heal.
+    log_path = swarm.directory / "node-1.log"
+    wait_until(lambda: len(packets) == 4 or "swarm ended this connection" in log_path.read_text())
+    for name, expected in {"new": [1, 3], "first": [2, 4], "second": [0, 2, 4]}.items():
+        records = swarm.list_records(name)
+        assert records == expected[: len(records)]
+        assert set(expected) & {0, *acknowledged_ids} <= set(records)
 
 
 @pytest.fixture

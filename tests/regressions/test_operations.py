@@ -337,13 +337,20 @@ def test_first_resumption_retries_a_stored_refusal(start_swarm, tmp_path, monkey
     };"""
 
     def is_empty(field):
-        status, report = swarm.send_request("GET", "/v1/cells/doser/a")
+        status, report = swarm.send_request("GET", "/v1/cells/doser/a", headers=headers)
         assert status in (200, 429)
         return status == 200 and not report[field]
 
+    def is_dose_refused():
+        status, body = swarm.send_request("POST", "/v1/cells/doser/a/dose")
+        assert status in (200, 429) or body["error"] == "outbox_full"
+        if status == 200:
+            wait_until(lambda: is_empty("outbox_count"))
+        return status == 422
+
+    headers = {"Cell-Timeout-Ms": "30000"}
     swarm.deploy_source("doser", source)
-    while swarm.send_request("POST", "/v1/cells/doser/a/dose")[0] in (200, 429):
-        wait_until(lambda: is_empty("outbox_count"))
+    wait_until(is_dose_refused)
     with spawn_command(swarm, "call", "--all", "doser/a*", "dose", stdout=subprocess.PIPE) as call:
         assert b"outbox_full" in call.communicate()[0]
     swarm.deploy_source("doser", source.replace("throw", "void"))
