@@ -69,5 +69,5 @@ Seven of them also tolerated other wrong outcomes, such as a will that runs twic
 
 | Test | Change |
 | --- | --- |
-| `test_runs_publishes_on_routes_that_their_node_has_missed` | It failed 2 of 9 runs under load. If the others declare the node down before the heal, they end its connections. Only with that logged reason may a PUBACK now be missing. Every acknowledged publish must still have run on each route, and none twice or out of order. Its timing is unchanged. |
-| `test_first_resumption_retries_a_stored_refusal` | Its set-up floods a cell, and now repeats a request after 429. |
+| `test_runs_publishes_on_routes_that_their_node_has_missed` | It failed 2 of 9 runs under load. If the others declare the node down before the heal, they end its connections. Only with that logged reason may a PUBACK now be missing. Every acknowledged publish must still have run on each route, and none twice or out of order. Its timing is unchanged. A second reader found it **looser**: after such a disconnection it checks no routes. Resending through the same node would restore that. |
+| `test_first_resumption_retries_a_stored_refusal` | It floods a cell, and now repeats a request after 429. A second reader found it as strict. |
