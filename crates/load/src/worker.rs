@@ -93,19 +93,9 @@ impl<T: Target> Worker<T> {
         get_counter: impl AsyncFn(u64) -> Result<u64, Failure>,
     ) -> Result<()> {
         let cells = stream::iter(self.cell_numbers.iter().zip(&self.ledgers)).map(Ok);
-        let success_count = std::cell::Cell::new(0u64);
         let initialize_ledger = async |(&cell_number, ledger): (&u64, &RefCell<Ledger>)| {
-            // The concurrent requests collect at the slowest host, which may refuse most of them.
-            let result = loop {
-                let (deadline, previous_count) =
-                    (Instant::now() + RETRY_TIMEOUT, success_count.get());
-                match retry_until(deadline, async || get_counter(cell_number).await).await {
-                    Err(failure)
-                        if failure.is_transient && success_count.get() > previous_count => {}
-                    result => break result,
-                }
-            };
-            success_count.update(|count| count + 1);
+            let deadline = Instant::now() + RETRY_TIMEOUT;
+            let result = retry_until(deadline, async || get_counter(cell_number).await).await;
             ledger.replace(Ledger::new(
                 result.with_context(|| format!("cannot set up cell {cell_number}"))?,
             ));
