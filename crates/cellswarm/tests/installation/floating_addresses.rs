@@ -5,7 +5,7 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
 use std::process::{Child, Stdio};
-use std::sync::mpsc::{Receiver, channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
 use std::time::{Duration, Instant};
 
 use cellswarm_api::{AddressList, FloatingAddress};
@@ -20,6 +20,7 @@ const TOPIC: &str = "cells/relay/a/events/power";
 const PAHO_SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/installation/relay.py");
 /// The promised 5 s, plus the 1 s for which both clients wait before they reconnect.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(6);
+const RECONNECT_DELAY: Duration = Duration::from_secs(1);
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +59,10 @@ impl Relay {
                 "mosquitto_sub -h {host} -p 1883 --cafile ca.pem -u relay -P $CELLSWARM_TOKEN -q 1 -t {TOPIC}"
             ),
         )
+    }
+
+    fn has_exited(&mut self) -> bool {
+        self.process.try_wait().unwrap().is_some()
     }
 
     /// Returns the time from `start_time` until `command` arrived. Only the previous command may
@@ -162,7 +167,7 @@ fn idle_relays_get_their_command_after_their_board_fails() {
     std::thread::sleep(Duration::from_secs(4));
     let [holder] = list_holders(&site)[..] else { panic!("the address needs one holder") };
     let other_board = (holder + 1) % board_count;
-    let relays = [
+    let mut relays = [
         Relay::start_mosquitto(&site, RELAY_ADDRESS),
         Relay::start(
             &site,
@@ -173,7 +178,7 @@ fn idle_relays_get_their_command_after_their_board_fails() {
     for relay in &relays {
         relay.expect_command(command, Instant::now(), STARTUP_TIMEOUT);
     }
-    let mut deliver_command = |site: &ImagedSite, start_time| {
+    let mut deliver_command = |site: &ImagedSite, relays: &[Relay; 2], start_time| {
         command += 1;
         site.run_command(other_board, &format!("call relay/a set {command}")).unwrap();
         relays.each_ref().map(|relay| relay.expect_command(command, start_time, COMMAND_TIMEOUT))
@@ -199,18 +204,71 @@ fn idle_relays_get_their_command_after_their_board_fails() {
         std::thread::sleep(Duration::from_secs(1));
         let start_time = Instant::now();
         fault.inject(&mut site, holder);
-        let [mosquitto_delay, paho_delay] = deliver_command(&site, start_time);
+        let [mosquitto_delay, paho_delay] = deliver_command(&site, &relays, start_time);
         wait_until(|| matches!(list_holders(&site)[..], [index] if index != holder));
         println!(
             "{fault:?}: mosquitto_sub {mosquitto_delay:.2?}, paho {paho_delay:.2?}, one holder by {:.2?}",
             start_time.elapsed()
         );
         assert_eq!(fetch_certificate(&site), certificate);
+        // The command came on the old connection, just before its reset. The next test shows this
+        // known issue, and that the client survives a handover without it.
+        if fault == Fault::Shutdown && mosquitto_delay < RECONNECT_DELAY && relays[0].has_exited() {
+            relays[0] = Relay::start_mosquitto(&site, RELAY_ADDRESS);
+            relays[0].lines.recv_timeout(COMMAND_TIMEOUT).unwrap();
+        }
 
         fault.undo(&mut site, holder);
         wait_until(|| list_holders(&site) == [holder]);
-        println!("  after the return: {:.2?}", deliver_command(&site, Instant::now()));
+        println!("  after the return: {:.2?}", deliver_command(&site, &relays, Instant::now()));
     }
+}
+
+/// libmosquitto does not reconnect after a failed TLS write, here that of a PUBACK.
+#[test]
+#[ignore = "requires root or a user namespace; scripts/test runs it"]
+#[should_panic(expected = "known issue: mosquitto_sub exited")]
+fn known_issue_mosquitto_exits_if_a_reset_precedes_its_acknowledgement() {
+    let mut site = start_site(5);
+    site.run_command(0, &format!("address add {RELAY_ADDRESS}")).unwrap();
+    // Until every node's hold-down has ended, the preferred holder may not have the address.
+    std::thread::sleep(Duration::from_secs(4));
+    wait_until(|| list_holders(&site).len() == 1);
+    let relay = Relay::start_mosquitto(&site, RELAY_ADDRESS);
+    let expect_command = |command| relay.expect_command(command, Instant::now(), STARTUP_TIMEOUT);
+    let send_command = |site: &ImagedSite, command: u32| {
+        site.run_command(
+            list_holders(site)[0],
+            &format!("call relay/a set {command} --timeout 30"),
+        )
+        .unwrap();
+    };
+    let stop_holder = |site: &mut ImagedSite| {
+        let holder = list_holders(site)[0];
+        Fault::Shutdown.inject(site, holder);
+        wait_until(|| matches!(list_holders(site)[..], [index] if index != holder));
+    };
+    let signal_relay = |site: &ImagedSite, signal: &str| {
+        site.run_script(site.operator_index, &format!("kill -{signal} {}", relay.process.id()))
+            .unwrap();
+    };
+    expect_command(1);
+    stop_holder(&mut site);
+    send_command(&site, 2);
+    expect_command(2);
+
+    signal_relay(&site, "STOP");
+    send_command(&site, 3);
+    wait_until(|| {
+        let script = format!("ss -Htn dst {RELAY_ADDRESS} | grep -qE '^ESTAB +[1-9]'");
+        site.run_script(site.operator_index, &script).is_ok()
+    });
+    stop_holder(&mut site);
+    signal_relay(&site, "CONT");
+    expect_command(3);
+    send_command(&site, 4);
+    let result = relay.lines.recv_timeout(STARTUP_TIMEOUT);
+    assert_ne!(result, Err(RecvTimeoutError::Disconnected), "known issue: mosquitto_sub exited");
 }
 
 #[test]
