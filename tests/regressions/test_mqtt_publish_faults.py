@@ -18,7 +18,11 @@ from support import ONE_SHOT, wait_until
 __all__ = ["retry_overloaded_requests"]
 
 
-def test_runs_publishes_on_routes_that_their_node_has_missed(swarm, connect_raw):
+@pytest.mark.parametrize("waits_for_disconnection", [False, True])
+def test_runs_publishes_on_routes_that_their_node_has_missed(
+    swarm, connect_raw, waits_for_disconnection
+):
+    topics = dict(enumerate(["new", "first/sensor/ph/state"] * 2, start=1))
     client = connect_raw("sensor", is_clean=True)
     swarm.call_method("recorder/second", "record", 0)
     with swarm.isolate_nodes(swarm.nodes[:1]):
@@ -26,19 +30,32 @@ def test_runs_publishes_on_routes_that_their_node_has_missed(swarm, connect_raw)
         swarm.run_command(
             "route add second --topic first/sensor/ph/state --cell recorder/second --method record"
         )
-        for packet_id, topic in enumerate(["new", "first/sensor/ph/state"] * 2, start=1):
+        for packet_id, topic in topics.items():
             client.send_publish(topic, packet_id, qos=1, packet_id=packet_id)
         time.sleep(1.5)
-    packets = sorted(filter(None, (client.receive_packet() for _ in range(4))))
-    acknowledged_ids = sorted({body[1] for _, body in packets} & {1, 2, 3, 4})
-    assert packets == [(PUBACK, bytes([0, packet_id])) for packet_id in acknowledged_ids]
-    # The others end the node's connections if they have declared it down before the heal.
-    log_path = swarm.directory / "node-1.log"
-    wait_until(lambda: len(packets) == 4 or "swarm ended this connection" in log_path.read_text())
+        if waits_for_disconnection:
+            assert client.receive_packet() is None
+    packets = list(filter(None, (client.receive_packet() for _ in topics)))
+    resent_ids = [
+        packet_id for packet_id in topics if (PUBACK, bytes([0, packet_id])) not in packets
+    ]
+    if resent_ids:
+        # The node has detected its isolation, or the others have declared it down before the heal.
+        reasons = ["swarm ended this connection", "reaches no majority"]
+        log_path = swarm.directory / "node-1.log"
+        wait_until(lambda: any(reason in log_path.read_text() for reason in reasons))
+        wait_until(lambda: swarm.send_request("GET", "/readyz", node=swarm.nodes[0])[0] == 200)
+        client = connect_raw("sensor", is_clean=True)
+        for packet_id in resent_ids:
+            client.send_publish(topics[packet_id], packet_id, 1, packet_id, is_duplicate=True)
+        packets += filter(None, (client.receive_packet() for _ in resent_ids))
+    assert sorted(packets) == [(PUBACK, bytes([0, packet_id])) for packet_id in topics]
     for name, expected in {"new": [1, 3], "first": [2, 4], "second": [0, 2, 4]}.items():
+        # Each resend runs once, after a prefix of the originals.
+        resent = [number for number in expected if number in resent_ids]
         records = swarm.list_records(name)
-        assert records == expected[: len(records)]
-        assert set(expected) & {0, *acknowledged_ids} <= set(records)
+        assert records in [expected[:count] + resent for count in range(len(expected) + 1)]
+        assert list(dict.fromkeys(records)) == expected
 
 
 @pytest.fixture
