@@ -7,11 +7,11 @@ import time
 import urllib.request
 
 from fault_swarm import drop_packets, get_node_flag
-from known_issues import check_known_issue, known_issue
 from raw_client import RawClient
 from support import ONE_SHOT, TIMEOUT_SECONDS, wait_until
 
 BOARD_ADDRESS, FLOATING_ADDRESS = "198.18.0.1", "198.18.0.200"
+CHECKPOINT_TIME_BITS = 44
 
 
 def open_pattern_stream(swarm, last_id=None):
@@ -51,15 +51,17 @@ def test_a_pattern_that_began_in_an_outage_resumes_without_earlier_commands(swar
     assert status == 400
 
 
-def receives_event_after_restore(start_swarm, path, lead_ms):
+def receives_event_after_restore(start_swarm, path, lead_ms, has_swarm_tag=True):
     """Resumes from a checkpoint of a swarm whose time is `lead_ms` ahead of the restored one."""
     source, swarm = start_swarm(), start_swarm()
     source.run_command("backup", path)
     swarm.run_command("restore", path)
     swarm.emit_events("bed", ("open", "missed", ONE_SHOT))
     with open_pattern_stream(source) as stream:
-        checkpoint = str(int(read_field(stream, "id")) + lead_ms)
-    with open_pattern_stream(swarm, checkpoint) as stream:
+        checkpoint = int(read_field(stream, "id")) + lead_ms
+    if not has_swarm_tag:
+        checkpoint %= 1 << CHECKPOINT_TIME_BITS
+    with open_pattern_stream(swarm, str(checkpoint)) as stream:
         for line in stream:
             if line.startswith(b"data: "):
                 return b"missed" in line
@@ -68,13 +70,14 @@ def receives_event_after_restore(start_swarm, path, lead_ms):
 
 
 def test_a_checkpoint_ahead_of_a_restored_swarm_resumes_at_the_restore(start_swarm, tmp_path):
-    assert receives_event_after_restore(start_swarm, tmp_path / "backup", lead_ms=3_600_000)
+    """The checkpoint has the form of release 0.4.0."""
+    assert receives_event_after_restore(
+        start_swarm, tmp_path / "backup", lead_ms=3_600_000, has_swarm_tag=False
+    )
 
 
-@known_issue("a restored swarm does not recognize a checkpoint that is at most 10 s ahead of it")
-def test_known_issue_a_near_checkpoint_resumes_at_the_restore(start_swarm, tmp_path):
-    is_received = receives_event_after_restore(start_swarm, tmp_path / "backup", lead_ms=5000)
-    check_known_issue(is_received, "the stream has skipped an event")
+def test_a_near_checkpoint_resumes_at_the_restore(start_swarm, tmp_path):
+    assert receives_event_after_restore(start_swarm, tmp_path / "backup", lead_ms=5000)
 
 
 def has_floating_address():

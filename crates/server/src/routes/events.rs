@@ -42,6 +42,10 @@ const CHUNK_BYTES: usize = 4 << 10;
 const EXEMPT_BYTES: usize = 4 << 10;
 /// No node that has synchronized its clock lags this far behind a checkpoint of its own swarm.
 const MAX_CHECKPOINT_LEAD_MS: u64 = 10_000;
+/// The low bits of a checkpoint's number hold its time, which suffices until the year 2527.
+const CHECKPOINT_TIME_BITS: u32 = 44;
+/// Keeps a checkpoint's number within a signed 64-bit integer, as databases store it.
+const MAX_SWARM_TAG: u64 = i64::MAX as u64 >> CHECKPOINT_TIME_BITS;
 
 pub fn create_router() -> ApiRouter {
     ApiRouter::default()
@@ -125,10 +129,10 @@ async fn open_pattern_stream(
         }
     }
     let (start, calendar_start) = match parse_header(headers, LAST_EVENT_ID)? {
-        Some(Checkpoint { resume_time, .. }) if precedes_restore(&caller, resume_time).await? => {
+        Some(checkpoint) if precedes_restore(&caller, &checkpoint).await? => {
             (EventPosition::Since(0), None)
         }
-        Some(Checkpoint { resume_time, calendar_start }) => {
+        Some(Checkpoint { resume_time, calendar_start, .. }) => {
             (EventPosition::Since(resume_time), calendar_start)
         }
         None => {
@@ -145,9 +149,17 @@ async fn open_pattern_stream(
     Subscription::start_response(caller, interest).await
 }
 
-/// True if `resume_time` can only be from the swarm whose backup this one has restored.
-async fn precedes_restore(caller: &Caller, resume_time: SwarmTime) -> Result<bool, CellError> {
-    let control = &caller.state.control;
+/// Returns a value from 1 to [`MAX_SWARM_TAG`].
+fn compute_swarm_tag(control: &Control) -> Result<u64, CellError> {
+    Ok(control.get_genesis()?.swarm_id % MAX_SWARM_TAG + 1)
+}
+
+/// True if `checkpoint` can only be from another swarm, such as the source of a restored backup.
+async fn precedes_restore(caller: &Caller, checkpoint: &Checkpoint) -> Result<bool, CellError> {
+    let (control, &Checkpoint { swarm_tag, resume_time, .. }) = (&caller.state.control, checkpoint);
+    if ![0, compute_swarm_tag(control)?].contains(&swarm_tag) {
+        return Ok(true);
+    }
     let is_in_future =
         || resume_time > control.node().read_clock().swarm_time + MAX_CHECKPOINT_LEAD_MS;
     if !is_in_future() || control.read_directory_generation(caller.deadline).await? == 0 {
@@ -166,8 +178,11 @@ fn may_swarm_time_lag(control: &Control) -> bool {
     control.get_genesis().is_ok_and(|genesis| missing.count() > genesis.replica_count / 2)
 }
 
-/// The `id` of a pattern stream: `resume_time`, followed by a dot and `calendar_start` if it has one.
+/// The `id` of a pattern stream: a number, followed by a dot and `calendar_start` if it has one.
+/// `swarm_tag` and `resume_time` share the number, because Rust programs store a cursor as a `u64`.
 struct Checkpoint {
+    /// Identifies the swarm whose time `resume_time` is. It is 0 in a checkpoint of release 0.4.0.
+    swarm_tag: u64,
     resume_time: SwarmTime,
     /// Set if `resume_time` alone cannot exclude the events from before the stream began.
     calendar_start: Option<CalendarStart>,
@@ -175,7 +190,7 @@ struct Checkpoint {
 
 impl fmt::Display for Checkpoint {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}", self.resume_time)?;
+        write!(formatter, "{}", (self.swarm_tag << CHECKPOINT_TIME_BITS) | self.resume_time)?;
         self.calendar_start
             .map_or(Ok(()), |start| write!(formatter, ".{}", hex::encode(encode(&start))))
     }
@@ -189,8 +204,10 @@ impl FromStr for Checkpoint {
         let (time, suffix) =
             text.split_once('.').map_or((text, None), |(time, suffix)| (time, Some(suffix)));
         let parse_start = |suffix| decode(&hex::decode(suffix).ok()?).ok();
+        let number: u64 = time.parse().or(Err(ERROR))?;
         Ok(Self {
-            resume_time: time.parse().or(Err(ERROR))?,
+            swarm_tag: number >> CHECKPOINT_TIME_BITS,
+            resume_time: number % (1 << CHECKPOINT_TIME_BITS),
             calendar_start: suffix.map(|suffix| parse_start(suffix).ok_or(ERROR)).transpose()?,
         })
     }
@@ -220,6 +237,7 @@ struct Subscription {
     caller: Caller,
     subscriber: Subscriber,
     format: StreamFormat,
+    swarm_tag: u64,
     calendar_start: Option<CalendarStart>,
     messages: VecDeque<Message>,
     /// The memory of `messages`.
@@ -248,6 +266,7 @@ impl Subscription {
         let budget = caller.credential.memory.responses.clone();
         let reservation = budget.create_reservation(EXEMPT_BYTES);
         let mut subscription = Self {
+            swarm_tag: compute_swarm_tag(&caller.state.control)?,
             caller,
             subscriber,
             format,
@@ -273,7 +292,8 @@ impl Subscription {
     }
 
     fn format_checkpoint(&self, resume_time: SwarmTime) -> String {
-        format_position(Checkpoint { resume_time, calendar_start: self.calendar_start })
+        let &Self { swarm_tag, calendar_start, .. } = self;
+        format_position(Checkpoint { swarm_tag, resume_time, calendar_start })
     }
 
     /// Returns once no later event can be missed.
