@@ -2,7 +2,7 @@
 
 ## Status
 
-Partly fixed. The deletion of a cell is open.
+Fixed. A bridge without a session does not learn, through a filter across cells, of a deletion from before its SUBSCRIBE.
 
 ## Found by
 
@@ -20,13 +20,19 @@ Only the bridge flag of MQTT 3.1.1 made a node delete retained messages. A delet
 
 A client that subscribes with both No Local and Retain As Published, as Mosquitto does, counts as a bridge.
 
-Left to try: give a value that a deletion ends a new token, and make subscribers read the cell. That token would also cancel the commands
-in flight on its topic, and could hide the fallback of another name there, so it was not built.
+A deletion pushes the names and tokens of the values that it ends, and every read returns all ended values, in case that push is lost.
+A connection remembers the token of each message that its broker retains, and deletes the message when that token or a later one has ended.
+A value that ends while it is queued is sent without RETAIN.
+
+Giving an ended value a new token was rejected. That token would also cancel the commands in flight on its topic, and could hide the
+fallback of another name there.
 
 ## Cost
 
-Any other client with both options also gets the empty messages.
+Any other client with both options also gets the empty messages. A bridge takes 40 bytes instead of 16 for each of up to 16,384 topics.
 
 ## Test
 
-`test_deletes_a_replaced_value_at_an_mqtt_5_bridge` and `test_known_issue_deletes_the_value_of_a_deleted_cell_at_a_bridge` in `tests/mqtt/test_delivery.py`.
+`test_deletes_a_replaced_value_at_an_mqtt_5_bridge`, `test_deletes_the_value_of_a_deleted_cell_at_a_bridge` and
+`test_deletes_a_value_whose_cell_was_deleted_while_its_bridge_was_away` in `tests/mqtt/test_delivery.py`;
+`subscriber_learns_of_a_value_that_a_deletion_has_ended` in the scripted suite.

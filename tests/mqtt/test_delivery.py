@@ -278,17 +278,40 @@ def test_deletes_a_replaced_value_at_an_mqtt_5_bridge(swarm, connect_device, nam
     assert [(item.payload, item.retain) for item in messages] == [(b"", True), (b"PULSE", False)]
 
 
-@known_issue("a bridged broker keeps the value of a deleted cell")
-def test_known_issue_deletes_the_value_of_a_deleted_cell_at_a_bridge(swarm, connect_raw, name):
+@pytest.mark.parametrize("type_filter", ["recorder", "+"])
+def test_deletes_the_value_of_a_deleted_cell_at_a_bridge(swarm, connect_raw, name, type_filter):
+    bridge, relay = connect_raw(name, level=BRIDGE_LEVEL), connect_raw(f"{name}-relay")
+    for client in [bridge, relay]:
+        client.add_subscription(f"cells/{type_filter}/{name}/events/#", 1)
+    for value in ["1", "2"]:
+        swarm.emit_events(name, ("light", int(value)))
+        assert receive_retained_payload(bridge) == value
+        swarm.run_command(f"cell delete recorder/{name}")
+        assert receive_retained_payload(bridge) == ""
+    swarm.emit_events(name, ("fan", 3))
+    assert bridge.receive_payloads_until("3") == ["3"]
+    assert relay.receive_payloads_until("3") == ["1", "2", "3"]
+    assert swarm.count_drops(name) == {}
+
+
+def receive_retained_payload(client):
+    first_byte, body = client.receive_packet()
+    assert first_byte & 1, body
+    return decode_publish(first_byte, body).payload
+
+
+@pytest.mark.parametrize("qos", [0, 1])
+def test_deletes_a_value_whose_cell_was_deleted_while_its_bridge_was_away(
+    swarm, connect_raw, name, qos
+):
     bridge = connect_raw(name, level=BRIDGE_LEVEL)
-    bridge.add_subscription(f"cells/recorder/{name}/events/#", 1)
+    bridge.add_subscription(f"cells/+/{name}/events/#", qos)
     swarm.emit_events(name, ("light", 1))
     assert bridge.receive_payloads_until("1") == ["1"]
+    disconnect_client(swarm, bridge)
     swarm.run_command(f"cell delete recorder/{name}")
-    swarm.emit_events(name, ("fan", 2))
-    payloads = bridge.receive_payloads_until("2")
-    check_known_issue(payloads != ["2"], "no empty message has arrived")
-    assert payloads == ["", "2"]
+
+    assert receive_retained_payload(connect_raw(name, level=BRIDGE_LEVEL)) == ""
 
 
 @known_issue("a resumed pattern reports a gap for delivered events of a deleted cell")

@@ -93,25 +93,22 @@ impl Outbound {
         last_values
     }
 
-    /// Deletes a bridge's retained messages on the topics whose values ended before this connection.
+    /// Deletes a bridge's retained messages on the topics whose values have ended.
     fn clear_ended_values(
         &mut self,
         link: &mut Link,
         batch: &EventBatch,
         last_values: &BTreeMap<TopicKey, FencingToken>,
     ) {
-        for value in batch.current_values.iter().flat_map(|_| &batch.ended_values) {
+        for value in &batch.ended_values {
             let Subscriptions { routes, filters, .. } = &self.subscriptions;
             for TopicMatch { topic, .. } in
                 match_event(routes, &filters.decode(), &batch.cell, &value.name)
             {
                 let (key, topics) =
                     (build_topic_key(&batch.cell, &topic), &mut self.deliveries.topics);
-                if last_values.get(&key) == Some(&value.token)
-                    && is_deliverable_topic(&topic)
-                    && topics.get_retained_state(key).is_none()
-                {
-                    topics.clear_retained_message(link, key, &topic);
+                if last_values.get(&key) == Some(&value.token) && is_deliverable_topic(&topic) {
+                    topics.end_retained_value(link, key, &topic, value.token);
                 }
             }
         }

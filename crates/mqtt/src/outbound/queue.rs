@@ -659,9 +659,10 @@ impl DeliveryQueue {
         if *stage == Stage::Received {
             link.packets.queue_packet(Packet::PublishRelease(create_release(*packet_id)));
         } else {
-            let publish = delivery.build_publish(link, *packet_id, *stage == Stage::AwaitingResend);
+            let mut publish =
+                delivery.build_publish(link, *packet_id, *stage == Stage::AwaitingResend);
             if is_bridge {
-                self.topics.update_retained_message(link, *key, delivery, &publish);
+                self.topics.update_retained_message(link, *key, delivery, &mut publish);
             }
             if !link.packets.queue_packet(publish) {
                 let message = "the event exceeds the client's Maximum Packet Size";

@@ -36,6 +36,15 @@ impl MqttServer {
     }
 }
 
+/// The retained message of one topic at a bridged broker.
+#[derive(Clone, Copy)]
+struct RetainedState {
+    is_retained: bool,
+    cell: CellId,
+    /// That of the retained value. Without one, the values of `cell` up to this token have ended.
+    token: FencingToken,
+}
+
 #[derive(Default)]
 pub struct Topics {
     /// With the `replay_number` for which the topic last got its current value.
@@ -44,8 +53,8 @@ pub struct Topics {
     fallbacks: BTreeMap<u64, (Instant, Box<Delivery>)>,
     due_times: BTreeSet<(Instant, TopicKey)>,
     fallback_bytes: usize,
-    /// Whether a bridged broker has a retained message, by hash of the topic.
-    retained_states: BTreeMap<u64, bool>,
+    /// By hash of the topic.
+    retained_states: BTreeMap<u64, RetainedState>,
 }
 
 impl Topics {
@@ -117,53 +126,74 @@ impl Topics {
         }
     }
 
-    /// Returns whether the bridged broker has a retained message on the topic `key`, if that is known.
-    pub fn get_retained_state(&self, (_, topic_hash): TopicKey) -> Option<bool> {
-        self.retained_states.get(&topic_hash).copied()
-    }
-
-    fn set_retained_state(&mut self, key @ (_, topic_hash): TopicKey, is_retained: bool) {
+    fn set_retained_state(&mut self, key: TopicKey, token: FencingToken, is_retained: bool) {
+        let (cell, topic_hash) = key;
         if self.retained_states.len() < MAX_RETAINED_STATE_COUNT
-            || self.get_retained_state(key).is_some()
+            || self.retained_states.contains_key(&topic_hash)
         {
-            self.retained_states.insert(topic_hash, is_retained);
+            self.retained_states.insert(topic_hash, RetainedState { is_retained, cell, token });
         }
     }
 
     /// Call it before `publish` of `delivery` goes to a bridge. A message without RETAIN would leave the
     /// value that it replaces in place (MQTT-3.3.1-12). A topic that has only commands is never cleared.
+    /// A value that has ended while it was queued loses its RETAIN flag.
     pub fn update_retained_message(
         &mut self,
         link: &mut Link,
         key: TopicKey,
         delivery: &Delivery,
-        publish: &Publish,
+        publish: &mut Publish,
     ) {
-        if publish.retain {
-            self.set_retained_state(key, true);
-        } else if self.get_retained_state(key).unwrap_or(!delivery.is_command()) {
-            self.clear_retained_message(link, key, &delivery.topic);
+        let (state, token) = (self.retained_states.get(&key.1), delivery.event.token);
+        if state
+            .is_some_and(|state| !state.is_retained && state.cell == key.0 && token <= state.token)
+        {
+            publish.retain = false;
+        } else if publish.retain {
+            self.set_retained_state(key, token, true);
+        } else if state.map_or(!delivery.is_command(), |state| state.is_retained) {
+            clear_retained_message(link, &delivery.topic);
+            // The value of `delivery` has not ended, so a later SUBSCRIBE gets it with RETAIN.
+            self.set_retained_state(key, FencingToken::default(), false);
         }
     }
 
-    /// An empty retained publish deletes the retained message (MQTT-3.3.1-10).
-    pub fn clear_retained_message(&mut self, link: &mut Link, key: TopicKey, topic: &str) {
-        link.packets.queue_packet(Publish {
-            dup: false,
-            retain: true,
-            qos: QoS::AtMostOnce,
-            topic: topic.into(),
-            packet_id: None,
-            payload: Bytes::new(),
-            properties: None,
-        });
-        self.set_retained_state(key, false);
+    /// Deletes the bridged broker's message on `topic`, unless it follows the ended value `token`.
+    pub fn end_retained_value(
+        &mut self,
+        link: &mut Link,
+        key: TopicKey,
+        topic: &str,
+        token: FencingToken,
+    ) {
+        let state = self.retained_states.get(&key.1);
+        if state.is_some_and(|state| state.cell == key.0 && token < state.token) {
+            return;
+        }
+        if state.is_none_or(|state| state.is_retained) {
+            clear_retained_message(link, topic);
+        }
+        self.set_retained_state(key, token, false);
     }
 
     pub fn count_bytes(&self) -> usize {
         self.tokens.len() * size_of::<(TopicKey, FencingToken, SwarmTime, u32)>()
             + self.fallbacks.len() * size_of::<([(Instant, TopicKey); 2], Delivery)>()
             + self.fallback_bytes
-            + self.retained_states.len() * size_of::<(u64, bool)>()
+            + self.retained_states.len() * size_of::<(u64, RetainedState)>()
     }
+}
+
+/// An empty retained publish deletes the retained message (MQTT-3.3.1-10).
+fn clear_retained_message(link: &mut Link, topic: &str) {
+    link.packets.queue_packet(Publish {
+        dup: false,
+        retain: true,
+        qos: QoS::AtMostOnce,
+        topic: topic.into(),
+        packet_id: None,
+        payload: Bytes::new(),
+        properties: None,
+    });
 }

@@ -10,14 +10,14 @@ use std::ops::Bound;
 use bytes::Bytes;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellError, ClockInstant, CurrentValues, EmittedEvent, Event, EventBatch, EventPosition,
-    EventStream, Expiry, FencingToken, LocatedBatch, SwarmTime, Version, get_generation,
-    get_generation_start,
+    CellError, ClockInstant, CurrentValues, EmittedEvent, EndedValue, Event, EventBatch,
+    EventPosition, EventStream, Expiry, FencingToken, LocatedBatch, SwarmTime, Version,
+    get_generation, get_generation_start,
 };
 
 use super::event_buffer::{EVENTS, EventBuffer, LOGS, build_token_key};
 use super::{MetadataKey, Transaction};
-use crate::subscription::Segment;
+use crate::subscription::{Deletion, Segment};
 
 pub(super) fn decode_event(entry: &[u8]) -> Event {
     Event::decode_entry(entry).expect("events are written or validated by this module")
@@ -46,9 +46,12 @@ impl Transaction<'_> {
         for buffer in [EVENTS, LOGS] {
             self.drop_events_before(&buffer, FencingToken::at_end_of(self.base_version));
         }
-        for Event { name, payload, fallback, is_fallback, .. } in self.list_current_values() {
+        let mut ended_values = Vec::new();
+        for Event { token, name, payload, fallback, is_fallback, .. } in self.list_current_values()
+        {
             let Some(payload) = fallback.or(is_fallback.then_some(payload)) else {
                 self.end_current_value(&name);
+                ended_values.push(EndedValue { name, token });
                 continue;
             };
             // A new token carries the fallback past the cursors of the connected subscribers.
@@ -56,6 +59,10 @@ impl Transaction<'_> {
             let event = Event { is_fallback: true, ..event };
             self.supersede_current_value(&event);
             self.append_event(&EVENTS, event);
+        }
+        if !ended_values.is_empty() {
+            let deletion = Deletion { version: self.new_version, ended_values };
+            self.open_segment(&EVENTS).deletion = Some(deletion.into());
         }
     }
 
@@ -109,11 +116,9 @@ impl Transaction<'_> {
             CurrentValues::AfterGap => gap.is_some(),
             CurrentValues::Always => true,
         };
-        let ended_values = self.list_ended_values().filter(|value| match start {
-            _ if current_values == CurrentValues::Never => false,
-            EventPosition::After(token) => includes_current_values || value.token > token,
-            EventPosition::Now | EventPosition::Since(_) => true,
-        });
+        // A deletion that the reader has missed can have ended values from before `start`.
+        let ended_values =
+            self.list_ended_values().filter(|_| current_values != CurrentValues::Never);
         Ok(LocatedBatch {
             event_ages: events.iter().map(|event| event.get_age(&self.clock)).collect(),
             replicas: self.header.config.members.clone(),
@@ -174,7 +179,13 @@ impl Transaction<'_> {
     }
 
     fn create_segment(&self, stream: EventStream, base_version: Version) -> Segment {
-        Segment { cell: self.name.clone(), stream, base_version, events: Vec::new() }
+        Segment {
+            cell: self.name.clone(),
+            stream,
+            base_version,
+            events: Vec::new(),
+            deletion: None,
+        }
     }
 
     /// Returns the token and time of the newest event of `buffer`, even if that has been dropped.

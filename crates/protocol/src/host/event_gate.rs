@@ -41,6 +41,7 @@ impl EventGate {
             stream,
             base_version,
             events: Vec::new(),
+            deletion: None,
         })
     }
 

@@ -56,7 +56,7 @@ impl Subscriptions {
     ) {
         let now = context.now;
         let Some(filter) = self.registry.get_filter(id) else { return };
-        let EventBatch { cell, events, cursor: end, .. } = &batch.value;
+        let EventBatch { cell, events, ended_values, cursor: end, .. } = &batch.value;
         match self.registry.get_cursor(id, cell.id()) {
             Some(cursor) if end.version <= cursor => {}
             Some(cursor)
@@ -64,7 +64,9 @@ impl Subscriptions {
                     && !has_undated_expiry(context, &batch.value) =>
             {
                 self.registry.set_cursor(id, cell.id(), Some(end.version));
-                if events.iter().any(|event| filter.matches_name(&event.name)) {
+                if events.iter().any(|event| filter.matches_name(&event.name))
+                    || ended_values.iter().any(|value| filter.matches_ended_value(value))
+                {
                     self.queues.push_batch(QueuedBatch {
                         subscription: id,
                         filter,
@@ -243,11 +245,10 @@ impl Subscriptions {
         }
         if cursor.is_some() && batch.gap.is_none() {
             batch.current_values = None;
-            batch.ended_values.retain(|value| Some(value.token.version) > cursor);
         }
         self.registry.set_cursor(id, cell, Some(batch.cursor.version));
         batch.events.retain(|event| filter.matches_name(&event.name));
-        batch.ended_values.retain(|value| filter.matches_name(&value.name));
+        batch.ended_values.retain(|value| filter.matches_ended_value(value));
         batch.expired_commands.retain(|command| filter.matches_name(&command.name));
         let is_empty = batch.events.is_empty()
             && batch.ended_values.is_empty()

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use cellswarm_types::{
-    CellId, CellName, CellPattern, Event, EventStream, Priority, ReplicaId, SubscriptionId,
-    SwarmTime, Version,
+    CellId, CellName, CellPattern, EndedValue, Event, EventStream, Priority, ReplicaId,
+    SubscriptionId, SwarmTime, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -100,10 +100,20 @@ pub(crate) struct Segment {
     /// No earlier event has a higher version.
     pub base_version: Version,
     pub events: Vec<Event>,
+    pub deletion: Option<Box<Deletion>>,
+}
+
+/// A deletion of a cell that has ended values. They have no fallback, so no event reports that.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Deletion {
+    pub version: Version,
+    pub ended_values: Vec<EndedValue>,
 }
 
 impl Segment {
     pub fn get_end_version(&self) -> Version {
-        self.events.last().map_or(self.base_version, |event| event.token.version)
+        let deletion_version = self.deletion.as_ref().map(|deletion| deletion.version);
+        let event_version = self.events.last().map(|event| event.token.version);
+        deletion_version.max(event_version).unwrap_or(self.base_version)
     }
 }

@@ -35,7 +35,7 @@ use cellswarm_types::{
 use link::Link;
 use links::LinkIndex;
 pub use message::SubscriptionMessage;
-pub(crate) use message::{Notice, Segment};
+pub(crate) use message::{Deletion, Notice, Segment};
 use publisher::Publisher;
 use queues::Queues;
 use registry::{CellSubscription, Filter, Registry};
@@ -226,9 +226,10 @@ impl Subscriptions {
 
     fn handle_segment(&mut self, context: &Context, link: LinkIndex, segment: Segment) {
         let cursor = FencingToken::at_end_of(segment.get_end_version());
-        let Segment { cell, stream, base_version, events } = segment;
-        let batch =
-            self.queues.share_batch(EventBatch { events, ..EventBatch::new(cell.clone(), cursor) });
+        let Segment { cell, stream, base_version, events, deletion } = segment;
+        let ended_values = deletion.map(|deletion| deletion.ended_values).unwrap_or_default();
+        let batch = EventBatch { events, ended_values, ..EventBatch::new(cell.clone(), cursor) };
+        let batch = self.queues.share_batch(batch);
         let &Link { peer: host, ref channel, .. } = self.registry.links.get(link);
         let mut ids =
             self.registry.list_matching_patterns(&cell, Some(stream), channel.listed_pattern);

@@ -91,7 +91,11 @@ impl QueuedBatch {
             cell: cell.clone(),
             events: select_events(&events[first_index..]),
             current_values: current_values.as_deref().map(select_events),
-            ended_values: ended_values.clone(),
+            ended_values: ended_values
+                .iter()
+                .filter(|value| self.filter.matches_ended_value(value))
+                .cloned()
+                .collect(),
             expired_commands: expired_commands.clone(),
             cancellation_horizon: *cancellation_horizon,
             gap: *gap,

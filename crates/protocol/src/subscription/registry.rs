@@ -9,8 +9,8 @@ use std::ops::Bound;
 
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::{
-    CalendarStart, CellId, CellName, CellPattern, EventPosition, EventStream, Interest, PeerStatus,
-    ReplicaId, SubscriberId, SubscriptionId, SwarmTime, Timestamp, Version,
+    CalendarStart, CellId, CellName, CellPattern, EndedValue, EventPosition, EventStream, Interest,
+    PeerStatus, ReplicaId, SubscriberId, SubscriptionId, SwarmTime, Timestamp, Version,
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -51,6 +51,10 @@ impl Filter {
 
     pub fn matches_name(&self, event_name: &str) -> bool {
         self.event_name_hash == [0; 6] || self.event_name_hash == hash_event_name(event_name)
+    }
+
+    pub fn matches_ended_value(&self, value: &EndedValue) -> bool {
+        self.includes_current_values && self.matches_name(&value.name)
     }
 }
 

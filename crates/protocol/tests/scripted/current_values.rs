@@ -44,6 +44,36 @@ fn restart_after_unknown_outage(cluster: &mut ScriptedCluster) {
 }
 
 #[test]
+fn subscriber_learns_of_a_value_that_a_deletion_has_ended() {
+    for (cells, is_push_lost) in [(CELL, false), (CELL, true), ("test/*", false), ("test/*", true)]
+    {
+        let mut cluster = ScriptedCluster::with_active_host();
+        emit(&mut cluster, create_event("light", "on")).unwrap();
+        let interest = Interest { includes_current_values: true, ..create_interest(cells) };
+        let mut subscriber = TestSubscriber::subscribe(&mut cluster, 8, 0, interest);
+        subscriber.read_for(&mut cluster, 1000);
+        let token = read_batch(&mut cluster, EventPosition::Now).current_values.unwrap()[0].token;
+        if is_push_lost {
+            cluster.isolate_nodes(&[8]);
+        }
+        let deletion = create_request(CELL, Operation::Delete { is_forced: false });
+        cluster.execute_request(0, deletion).unwrap();
+        if is_push_lost {
+            cluster.restart_node(0);
+            cluster.isolate_nodes(&[]);
+        }
+        subscriber.read_for(&mut cluster, if is_push_lost { 20_000 } else { 100 });
+        let ended_value = subscriber.list_batches().find_map(|batch| batch.ended_values.first());
+        assert_eq!(
+            ended_value,
+            Some(&EndedValue { name: "light".into(), token }),
+            "{cells} {is_push_lost}"
+        );
+        assert!(subscriber.list_batches().all(|batch| batch.gap.is_none()));
+    }
+}
+
+#[test]
 fn one_shot_event_supersedes_the_retained_one() {
     let mut cluster = ScriptedCluster::new();
     emit(&mut cluster, create_event("pump", "on")).unwrap();
