@@ -16,6 +16,7 @@ use cellswarm_types::{CALENDAR_TOLERANCE_MS, CalendarTime, MAX_ROUTINE_STEP_MS, 
 use expression::Expression;
 pub use expression::validate_cron;
 pub use local_time::LocalTime;
+use local_time::find_first_instance_end;
 use serde::{Deserialize, Serialize};
 pub use text::{format_unix_time, parse_past_time};
 
@@ -77,7 +78,9 @@ impl CronSchedule {
             }
             (time > self.next.local_time).then(|| time.resolve_occurrence(zone, self.next.unix_ms))
         });
-        Some(latest.unwrap_or(self.next))
+        // The search in local time misses the later minutes of an hour that now repeats.
+        let earlier = find_first_instance_end(now, zone).and_then(|time| self.find_last_due(time));
+        Some(latest.max(earlier).unwrap_or(self.next))
     }
 
     /// Records one firing for `next` and every other occurrence that is due.
@@ -95,12 +98,22 @@ impl CronSchedule {
         let is_new_zone = *self.basis.zone != *now.zone;
         if is_long_step
             || self.basis.unix_ms.saturating_sub(now.unix_ms) > MAX_ROUTINE_STEP_MS
-            || is_new_zone && expression.matches_every_hour()
             || is_mutation_active("repeat_calendar_timer")
         {
             self.last_fired = None;
         }
-        if is_new_zone {
+        if is_new_zone && expression.matches_every_hour() {
+            let convert_time = |time| LocalTime::from_unix_time(time, &now.zone);
+            let fired_time =
+                self.last_fired.map(|time| time.resolve_occurrence(&self.basis.zone, 0).unix_ms);
+            self.last_fired = fired_time.map(convert_time);
+            if self.next.unix_ms <= now.unix_ms {
+                self.next.local_time = convert_time(self.next.unix_ms);
+            } else {
+                let start_time = now.unix_ms.max(fired_time.unwrap_or(0));
+                self.next = expression.find_occurrence(local_now, &now.zone, start_time);
+            }
+        } else if is_new_zone {
             let next = expression.find_next(self.last_fired.unwrap_or(local_now).max(local_now));
             self.next = next.min(self.next.local_time).resolve_occurrence(&now.zone, now.unix_ms);
         } else if self.last_fired.is_none() {

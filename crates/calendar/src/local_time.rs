@@ -54,6 +54,13 @@ pub(crate) fn find_next_transition(time: UnixTime, zone: &str) -> Option<UnixTim
     Some(get_zone(zone).following(start).next()?.timestamp().as_millisecond() as UnixTime)
 }
 
+/// If the local time of `time` occurs for the second time, returns the last instant before the step back.
+pub(crate) fn find_first_instance_end(time: UnixTime, zone: &str) -> Option<UnixTime> {
+    let first_instance = LocalTime::from_unix_time(time, zone).resolve_occurrence(zone, 0);
+    let transition = find_next_transition(first_instance.unix_ms, zone)?;
+    (transition <= time).then(|| transition - 1)
+}
+
 /// The site's zone was validated when it was set.
 fn get_zone(name: &str) -> TimeZone {
     find_time_zone(name).unwrap_or(TimeZone::UTC)

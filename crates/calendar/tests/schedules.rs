@@ -139,6 +139,40 @@ fn hourly_schedule_continues_through_a_zone_change() {
 }
 
 #[test]
+fn zone_change_neither_repeats_nor_omits_an_hourly_occurrence() {
+    for zone in [ZONE, "America/New_York"] {
+        for is_step_first in [false, true] {
+            let mut timer = TestTimer::new("0 * * * *", "UTC", "01-01T09:30");
+            timer.assert_firings("01-01T10:05", &["01-01T10:00"]);
+            for is_step in [is_step_first, !is_step_first] {
+                if is_step {
+                    timer.now.unix_ms -= 30 * 60_000;
+                } else {
+                    timer.now.zone = zone.into();
+                }
+                timer.schedule.reschedule(&timer.now, false);
+            }
+            timer.assert_firings("01-01T11:30", &["01-01T11:00"]);
+        }
+        let mut overdue_timer = TestTimer::new("0 * * * *", "UTC", "01-01T09:30");
+        overdue_timer.now.unix_ms = parse_time("01-01T10:10");
+        overdue_timer.now.zone = zone.into();
+        overdue_timer.assert_firings("01-01T11:30", &["01-01T10:10", "01-01T11:00"]);
+    }
+}
+
+#[test]
+fn last_due_time_can_be_in_the_first_instance_of_the_repeated_hour() {
+    for expression in ["20 * * * *", "20 1,2 * * *"] {
+        let timer = TestTimer::new(expression, ZONE, "10-30T23:17");
+        for now in ["10-31T01:00", "10-31T01:02"] {
+            let last_due = timer.schedule.find_last_due(parse_time(now)).unwrap();
+            assert_eq!(last_due.unix_ms, parse_time("10-31T00:20"), "{expression} at {now}");
+        }
+    }
+}
+
+#[test]
 fn refuses_expressions_that_are_malformed_or_never_match() {
     for expression in ["0 6 * * *", "*/5 * * * * *", "0 0 29 2 *", "0 6 * * MON-FRI", "@daily"] {
         assert_eq!(validate_cron(expression), Ok(()));
