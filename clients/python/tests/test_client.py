@@ -19,7 +19,7 @@ from cellswarm import Client, Gap, Message, MessageId
 
 @contextmanager
 def serve_mock(handle_request):
-    methods = {"do_GET": handle_request, "do_POST": handle_request}
+    methods = dict.fromkeys(["do_GET", "do_POST", "do_PUT"], handle_request)
     handler_class = type("Handler", (BaseHTTPRequestHandler,), methods)
     with ThreadingHTTPServer(("127.0.0.1", 0), handler_class) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
@@ -214,6 +214,16 @@ def test_outcome_stays_unknown_until_the_cell_settles_it(code):
     with serve_mock(refuse_call) as url, pytest.raises(cellswarm.OutcomeUnknownError) as raised:
         Client(url, "token", timeout=0.5).send_message(message)
     assert raised.value.code in (code, "unavailable")
+
+
+def test_unanswered_deployment_has_an_unknown_outcome():
+    with serve_mock(lambda handler: None) as url, Client(url, "token", timeout=1) as client:
+        with pytest.raises(cellswarm.OutcomeUnknownError) as raised:
+            client.deploy_type("a", b"export default {};")
+        assert raised.value.message is None
+        with pytest.raises(cellswarm.UnavailableError) as raised:
+            client.get_json("/v1/members")
+        assert raised.type is cellswarm.UnavailableError
 
 
 def test_first_attempt_of_a_new_message_is_no_duplicate():

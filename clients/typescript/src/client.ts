@@ -140,9 +140,19 @@ export class Client {
     return this.#requestJson("GET", path);
   }
 
-  #requestJson<T>(method: string, path: string, body?: Payload): Promise<T> {
-    const request = { method, path, body, deadline: this.#createDeadline() };
-    return this.#dispatcher.sendRequest(request, (response) => response.json() as Promise<T>);
+  async #requestJson<T>(method: string, path: string, body?: Payload): Promise<T> {
+    const request: ApiRequest = { method, path, body, deadline: this.#createDeadline() };
+    try {
+      return await this.#dispatcher.sendRequest(
+        request,
+        (response) => response.json() as Promise<T>,
+      );
+    } catch (error) {
+      const isUnknown = method !== "GET" && request.hasUnknownOutcome;
+      if (isUnknown && error instanceof CellswarmError)
+        throw new OutcomeUnknownError(error, undefined);
+      throw error;
+    }
   }
 
   #createDeadline(): number {

@@ -42,11 +42,14 @@ export class OverloadedError extends CellswarmError {}
 /** No node produced an answer before the timeout. */
 export class UnavailableError extends CellswarmError {}
 
-/** The message may have taken effect. Pass `pendingMessage` to `Client.sendMessage` to find out. */
-export class OutcomeUnknownError extends UnavailableError {
+/**
+ * The message may have taken effect. Pass `pendingMessage` to `Client.sendMessage` to find out.
+ * After `Client.deployType`, it is undefined.
+ */
+export class OutcomeUnknownError<Pending = Message> extends UnavailableError {
   constructor(
     cause: CellswarmError,
-    readonly pendingMessage: Message,
+    readonly pendingMessage: Pending,
   ) {
     super(cause.details, { cause });
   }

@@ -239,6 +239,13 @@ test("an outcome stays unknown until the cell settles it", async (context) => {
   }
 });
 
+test("an unanswered deployment has an unknown outcome", async (context) => {
+  const url = await serveMock(context, (_, response) => response.destroy());
+  const mockClient = new Client(url, "token", { timeoutMs: 500 });
+  await assert.rejects(mockClient.deployType("a", "{}"), { name: "OutcomeUnknownError" });
+  await assert.rejects(mockClient.getJson("/v1/members"), { name: "UnavailableError" });
+});
+
 test("a first attempt is no duplicate, and a reply that is not JSON is an error", async (context) => {
   const url = await serveMock(context, ({ method }, response) =>
     response

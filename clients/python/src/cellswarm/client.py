@@ -136,7 +136,12 @@ class Client:
 
     def _request_json(self, method: str, path: str, body: bytes | None) -> Any:
         request = Request(method, path, self._create_deadline(), body=body)
-        return json.loads(self._dispatcher.send_request(request).body)
+        try:
+            return json.loads(self._dispatcher.send_request(request).body)
+        except CellswarmError as error:
+            if method != "GET" and request.has_unknown_outcome:
+                raise OutcomeUnknownError(error, None) from error
+            raise
 
     def _create_deadline(self) -> float:
         return time.monotonic() + self._timeout

@@ -54,11 +54,14 @@ class UnavailableError(CellswarmError):
 
 
 class OutcomeUnknownError(UnavailableError):
-    """The message may have taken effect. Pass `message` to `Client.send_message` to find out."""
+    """The message may have taken effect. Pass `message` to `Client.send_message` to find out.
 
-    def __init__(self, cause: CellswarmError, message: Message) -> None:
+    After `Client.deploy_type`, `message` is `None`.
+    """
+
+    def __init__(self, cause: CellswarmError, message: Message | None) -> None:
         super().__init__(cause.code, cause.text, cause.details)
-        self.message = replace(message, has_unknown_outcome=True)
+        self.message: Message | Any = message and replace(message, has_unknown_outcome=True)
 
 
 _CLASS_BY_CODE: dict[str, type[CellswarmError]] = {
