@@ -89,6 +89,9 @@ pub struct KeyRotationRequest {
 pub struct KeyRotationStatus {
     /// False while the old key is still accepted. Repeating the request resumes the rotation.
     pub is_complete: bool,
+    /// True if the key was already the swarm's only key. Omitted if false.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unchanged: bool,
     /// The members that did not confirm the last step.
     pub unconfirmed_members: Vec<String>,
 }

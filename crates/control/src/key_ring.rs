@@ -140,6 +140,7 @@ impl Control {
         deadline: Deadline,
     ) -> Result<KeyRotationStatus, CellError> {
         self.update_key_ring(key, deadline, |ring| ring.add_key(key)).await?;
+        let is_unchanged = self.get_key_ring().list_keys() == [key.clone()];
         let mut unconfirmed_members =
             self.update_key_ring(key, deadline, |ring| ring.promote_key(key)).await?;
         let is_complete = is_forced
@@ -149,7 +150,7 @@ impl Control {
             unconfirmed_members =
                 self.update_key_ring(key, deadline, |ring| ring.secondaries.clear()).await?;
         }
-        Ok(KeyRotationStatus { is_complete, unconfirmed_members })
+        Ok(KeyRotationStatus { is_complete, is_unchanged, unconfirmed_members })
     }
 
     /// Runs one step of the rotation to `key`, and returns the members that did not confirm it.

@@ -59,10 +59,20 @@ pub async fn run(Arguments { action, output }: Arguments) -> Result<()> {
 async fn rotate_key(arguments: RotateArguments, output: OutputArguments) -> Result<()> {
     let client = arguments.connection.create_client()?;
     let path = &arguments.new_key_file;
-    let key_file = if path.exists() { KeyFile::load(path)? } else { KeyFile::create(path)? };
+    let has_key_file = path.exists();
+    let key_file = if has_key_file { KeyFile::load(path)? } else { KeyFile::create(path)? };
     let request = KeyRotationRequest { key: key_file.key.to_text(), force: arguments.force };
     let result = client.send_json(Method::PUT, paths::KEY, &request).await;
     let status: KeyRotationStatus = result.context("the rotation did not finish")?;
+    // With a new file, only an earlier attempt of this request can have installed the key.
+    if has_key_file && status.is_unchanged {
+        let message = format!(
+            "no key was retired: {} was already the swarm's only key. To rotate again, pass a file that does not exist",
+            path.display()
+        );
+        ensure!(!arguments.force, message);
+        return output.print_result(&status, |_| message.clone());
+    }
     output.print_result(&status, |status| {
         let old_key_state = if status.is_complete { "retired" } else { "still accepted" };
         let summary = format!("The swarm uses {}. The old key is {old_key_state}.", path.display());

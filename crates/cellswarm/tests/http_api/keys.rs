@@ -93,6 +93,9 @@ async fn excludes_the_old_key_after_a_forced_rotation() {
     swarm.cluster.nodes[2].kill_process();
     let status = swarm.run_command("key rotate new.key --force").unwrap();
     assert_eq!(status, json!({"is_complete": true, "unconfirmed_members": ["node-3"]}));
+    let error = swarm.run_command("key rotate new.key --force").unwrap_err();
+    assert_contains(&error, "no key was retired");
+    assert_eq!(swarm.run_command("key rotate new.key").unwrap()["is_unchanged"], true);
 
     restart_with_old_key(&mut swarm, 2, &old_key, "/healthz");
     swarm.build_call(2, "kv/a/add", ADD_ONE).send().expect_error(503, "unavailable");
