@@ -108,8 +108,12 @@ impl SequenceLease {
         &self.sender.name
     }
 
-    /// Returns a new ID of the same sender and cell, with `since` at `version` or above.
+    /// Returns a new ID of the same sender and cell, with `since` at `version` or above. After a
+    /// restore, `version` can be below the cached one, which it then replaces.
     pub fn renumber_message(&self, version: Version) -> Self {
+        if let Some(counter) = self.sender.counters.lock().cells.get_mut(&self.cell) {
+            counter.version = version;
+        }
         self.sender.lease_sequence(self.cell, version)
     }
 }
@@ -150,6 +154,13 @@ mod tests {
             sender.lease_sequence(CELL, 5).observed_version = version;
         }
         assert_eq!(sender.try_lease_sequence(CELL).unwrap().message_id.since, Some(9));
+    }
+
+    #[test]
+    fn renumbering_replaces_a_version_above_that_of_the_cell() {
+        let sender = Sender::new(10);
+        assert_eq!(sender.lease_sequence(CELL, 9).renumber_message(4).message_id.since, Some(4));
+        assert_eq!(sender.try_lease_sequence(CELL).unwrap().message_id.since, Some(4));
     }
 
     #[test]
