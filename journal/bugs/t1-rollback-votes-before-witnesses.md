@@ -40,9 +40,20 @@ a witness that was alive at its stop, or for a peer with a later observation of 
 An independent model tester showed that this delayed a failover by 25 s, if the node itself had been cut off before its stop.
 The long wait therefore ends when most witnesses answer, and does not apply to a node that reached too few others for a quorum.
 
+Those two exceptions lost a write again: five of nine nodes were down, returned first, and counted as most witnesses. So did
+a power loss right after the write, because witnesses without stored evidence ended the wait. The long wait is now per cell, and has
+neither exception. A restarted replica abstains if the cell's members that were down form a majority with it, until another
+member returns. Only a cell that had already lost its majority can wait, and `/readyz` does not.
+
+Both versions of the 30 s wait broke the simulator's limit of 15 s for a cell whose only faulty nodes are a minority
+(seed 164428081197828). The timeout is therefore 10 s once every witness outside the cell has answered.
+
+Requiring a fourth replica in every majority with a restarted one would need no stored list, and would close the second case below.
+It was rejected, because three replicas that return from a blackout could then not answer within 5 s.
+
 Two cases remain. Each has a twin with an intact disk, in which the three nodes have the same disks and get the same messages:
 
-- All evidence is unreachable for over 30 s. In the twin the other boards never return, and the cell must answer.
+- All evidence is unreachable for over 30 s, or 10 s if only the cell's other holders have it. In the twin the other boards never return, and the cell must answer.
 - The disk returns to a state from before its node missed the lagging replicas (about 3 s after their failure), and they
   have no later observation of it. The twin is a blackout after which three replicas return, and must answer within 5 s.
 
@@ -52,10 +63,11 @@ A node that learns of its rollback after the check logs an error, which says tha
 
 A node that restarts while one of those members is down, and not yet evicted, votes up to 2.4 s later, and `/readyz` waits
 too. Each node sends one request and one reply of up to 1 KB a second. If a cell's only current replica restarts, and
-all nodes that ran with it stay down, the cell returns after 30 s instead of 3 s.
+the other two current ones stay down, the cell returns after 10 to 30 s instead of 3 s.
 
 ## Test
 
 `rolled_back_replica_waits_for_late_witnesses`, `relayed_evidence_reveals_a_rollback_while_the_witnesses_are_paused`
 and `cell_returns_with_three_of_seven_nodes` in `tools/simulator/tests/simulation/disks.rs`. That file also has
-`rolled_back_replica_waits_for_a_witness_of_its_previous_boot`, and the two `known_issue_rollback_is_missed` tests.
+`rolled_back_replica_waits_for_a_witness_of_its_previous_boot`, `rolled_back_replica_waits_for_a_holder_although_most_witnesses_answer`,
+`write_survives_a_rollback_without_evidence_if_a_holder_returns_in_time` and the two `known_issue_rollback_is_missed` tests.

@@ -60,6 +60,12 @@ pub trait Environment: Engine {
         false
     }
 
+    /// True if this node has restarted, and must not vote in a cell with `members` until another
+    /// holder of that cell's last writes has returned.
+    fn awaits_holder(&self, _members: &[ReplicaId]) -> bool {
+        false
+    }
+
     /// Also answers for the local replica.
     fn get_peer_status(&self, peer: ReplicaId) -> PeerStatus;
 

@@ -14,6 +14,7 @@ use cellswarm_types::{
 use crate::disk::DiskQueue;
 use crate::handshake::LocalState;
 use crate::message::CATALOG_VERSION_TAG;
+use crate::quorum_check::QuorumCheck;
 use crate::witness::encode_watermark;
 
 use crate::{DiskHealth, Event};
@@ -33,6 +34,7 @@ pub(crate) struct Context<E> {
     /// many members as the genesis record.
     pub has_member_table: bool,
     pub disk: DiskQueue,
+    pub quorum_check: QuorumCheck,
     /// How long the oldest input of the batch has waited for the driver.
     pub input_delay: Duration,
     pub events: VecDeque<Event>,
@@ -186,6 +188,10 @@ impl<E: Engine> Environment for Context<E> {
         } else {
             self.local.witnesses.is_verifying_disk(replica)
         }
+    }
+
+    fn awaits_holder(&self, members: &[ReplicaId]) -> bool {
+        self.quorum_check.awaits_holder(members, self.local.now)
     }
 
     fn get_peer_status(&self, peer: ReplicaId) -> PeerStatus {

@@ -13,7 +13,7 @@ mod disk;
 mod event;
 mod handshake;
 mod message;
-
+mod quorum_check;
 mod runtime;
 mod startup;
 mod witness;

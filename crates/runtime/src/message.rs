@@ -31,8 +31,17 @@ pub(crate) enum RuntimeMessage {
     Clock(ClockMessage),
     EvidenceRequest,
     /// The sender's latest observations of the receiver and of the receiver's witnesses.
-    /// Each comes with the replica's liveness in the sender's member table.
-    Evidence(Vec<(ReplicaId, Observation, Liveness)>),
+    Evidence(Vec<EvidenceEntry>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct EvidenceEntry {
+    pub replica: ReplicaId,
+    pub observation: Observation,
+    /// False if another node relayed `observation` to the sender.
+    pub is_direct: bool,
+    /// In the sender's member table.
+    pub liveness: Liveness,
 }
 
 impl RuntimeMessage {

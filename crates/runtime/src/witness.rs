@@ -126,6 +126,17 @@ impl WitnessTable {
         record.map_or([None; 2], |record| [record.observation, record.relayed_observation])
     }
 
+    pub fn get_latest_observation(&self, peer: ReplicaId) -> Option<Observation> {
+        self.get_observations(peer).into_iter().flatten().max()
+    }
+
+    /// Returns the peers that have had a handshake with this boot, and have passed their own check.
+    pub fn list_verified_peers(&self) -> impl Iterator<Item = ReplicaId> {
+        let is_verified =
+            |record: &PeerRecord| record.session_boot_id.is_some() && !record.is_verifying_disk;
+        self.peers.iter().filter(move |(_, record)| is_verified(record)).map(|(&peer, _)| peer)
+    }
+
     pub fn encode_evidence(&self, sequence: u64) -> Vec<u8> {
         let records = self.peers.iter();
         let relayed =

@@ -188,7 +188,7 @@ impl Replica {
     ) {
         use RegisterMessage::*;
         let own_epoch = self.record.config().epoch;
-        if self.is_frozen() && epoch <= own_epoch && !matches!(message, Moved(_)) {
+        if self.must_abstain(context) && epoch <= own_epoch && !matches!(message, Moved(_)) {
             return;
         }
         if self.record.is_damaged()
@@ -380,9 +380,13 @@ impl Replica {
         self.record.header().promised == Ballot::FROZEN
     }
 
+    fn must_abstain(&self, context: &Context) -> bool {
+        self.is_frozen() || context.environment.awaits_holder(&self.record.config().members)
+    }
+
     fn can_propose(&self, context: &Context) -> bool {
         context.environment.is_disk_healthy()
-            && !self.is_frozen()
+            && !self.must_abstain(context)
             && !self.record.is_damaged()
             && self.successor.is_none()
     }

@@ -31,7 +31,7 @@ use crate::clock::NodeClock;
 use crate::context::Context;
 use crate::disk::DiskQueue;
 use crate::handshake::LocalState;
-
+use crate::quorum_check::QuorumCheck;
 use crate::witness::WitnessTable;
 use crate::{CallId, Event, IncomingCall, PeerCall, Settings, Statistics, StopReason, StoredState};
 use genesis::GenesisState;
@@ -71,6 +71,9 @@ impl<E: Engine> Runtime<E> {
         let StoredState { recovered, genesis, members, observations, evidence, clock } = stored;
         let files = FileSchedule::new(evidence.sequence);
         let absent_peers = evidence.absent_peers.clone();
+        let witnesses = WitnessTable::new(observations.peers, evidence);
+        let quorum_check =
+            QuorumCheck::new(recovered.replica, absent_peers, &recovered.cells, &witnesses);
         let Settings {
             profile,
             key,
@@ -97,7 +100,7 @@ impl<E: Engine> Runtime<E> {
                 synced_position: recovered.position,
                 swarm_id: observations.swarm_id,
                 is_initialized: false,
-                witnesses: WitnessTable::new(observations.peers, evidence),
+                witnesses,
                 // A new replica ID has no votes to forget.
                 is_disk_verified: recovered.origin != Origin::Existing,
                 stop_reason: None,
@@ -107,10 +110,10 @@ impl<E: Engine> Runtime<E> {
             has_member_table: members.is_some(),
             membership: Membership::new(now, membership_settings, members)?,
             disk: DiskQueue::new(recovered.position),
+            quorum_check,
             input_delay: Duration::ZERO,
             events: VecDeque::new(),
         };
-        let rollback_check = RollbackCheck::new(&context.membership, &absent_peers);
         let mut runtime = Self {
             context,
             protocol: None,
@@ -123,7 +126,7 @@ impl<E: Engine> Runtime<E> {
             ),
             gossip: GossipState::default(),
             files,
-            rollback_check,
+            rollback_check: RollbackCheck::default(),
             rng,
             next_timeout: now,
         };

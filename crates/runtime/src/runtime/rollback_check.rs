@@ -10,8 +10,7 @@
 //! has answered or has missed many requests. Otherwise it could form a majority with replicas that
 //! lack its lost writes, before the one peer that knows of them has answered.
 //!
-//! The peers that were absent at the end of its previous boot lack both those writes and the
-//! evidence. While only such peers answer, the node therefore waits much longer.
+//! [`crate::quorum_check`] extends that wait in the cells whose other replicas are known to lag.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,8 +20,7 @@ use cellswarm_types::{Engine, Priority, ReplicaId, Timestamp};
 use rand::seq::IndexedRandom;
 
 use super::Runtime;
-use crate::message::RuntimeMessage;
-use crate::witness::Observation;
+use crate::message::{EvidenceEntry, RuntimeMessage};
 
 /// The observations of this many replicas fit into one datagram.
 const MAX_WITNESS_COUNT: usize = 32;
@@ -30,8 +28,6 @@ const CHECK_ROUND_INTERVAL: Duration = Duration::from_millis(200);
 /// The check counts rounds instead of time, so that a pause of this node does not shorten it.
 /// Their 2.4 s leave time for a takeover within the 5 s of a failover.
 const MAX_ROUND_COUNT: u32 = 12;
-/// 30 s. It applies only while every recent witness, and half of all witnesses, are silent.
-const MAX_EXTENDED_ROUND_COUNT: u32 = 150;
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -39,23 +35,8 @@ pub(super) struct RollbackCheck {
     answered: BTreeSet<ReplicaId>,
     /// For each witness that a peer has named. A rolled-back member table can lack some of them.
     round_limits: BTreeMap<ReplicaId, u32>,
-    /// The witnesses that were alive at the end of the previous boot, if any member was not.
-    /// Cleared when one of them answers, or when a peer proves a later contact with one.
-    recent_witnesses: BTreeSet<ReplicaId>,
     round_count: u32,
     next_round_time: Timestamp,
-}
-
-impl RollbackCheck {
-    pub fn new(membership: &Membership, absent_peers: &[ReplicaId]) -> Self {
-        if absent_peers.is_empty() {
-            return Self::default();
-        }
-        let witnesses = list_witnesses(membership, membership.get_local_member().profile.replica);
-        let replicas = witnesses.into_iter().map(|member| member.profile.replica);
-        let recent_witnesses = replicas.filter(|replica| !absent_peers.contains(replica)).collect();
-        Self { recent_witnesses, ..Self::default() }
-    }
 }
 
 /// Returns how many rounds to wait for a witness that has `liveness` at a peer. The time for which
@@ -87,22 +68,43 @@ impl<E: Engine> Runtime<E> {
     pub(super) fn advance_rollback_check(&mut self) -> Timestamp {
         let now = self.context.local.now;
         if now >= self.rollback_check.next_round_time {
-            let (peers, interval) = if self.try_finish_rollback_check() {
+            // A node that starts before its switch must keep waiting.
+            let has_live_peer = !self.context.membership.list_live_peers().is_empty();
+            let (witnesses, interval) = if self.try_finish_rollback_check() {
                 (Vec::from_iter(self.choose_live_witness()), EXCHANGE_INTERVAL)
             } else {
-                // A node that starts before its switch must keep waiting.
-                let has_live_peer = !self.context.membership.list_live_peers().is_empty();
                 self.rollback_check.round_count += u32::from(has_live_peer);
                 let witnesses = self.list_silent_witnesses();
                 (witnesses.into_iter().map(|(replica, _)| replica).collect(), CHECK_ROUND_INTERVAL)
             };
             self.rollback_check.next_round_time = now + interval;
+            let mut peers = self.advance_quorum_check(interval * u32::from(has_live_peer));
+            peers.retain(|peer| !witnesses.contains(peer));
             let message = RuntimeMessage::EvidenceRequest.encode();
-            for peer in peers {
+            for peer in witnesses.into_iter().chain(peers) {
                 self.context.send_to_peer(peer, Priority::Control, 0, &message);
             }
         }
         self.rollback_check.next_round_time
+    }
+
+    /// Returns the holders for which a cell waits.
+    fn advance_quorum_check(&mut self, interval: Duration) -> BTreeSet<ReplicaId> {
+        let (local, check) = (&self.context.local, &mut self.context.quorum_check);
+        let had_waiting_cells = check.has_waiting_cells();
+        // A retired replica ID never returns, and its node keeps the evidence.
+        let returned_peers = local.witnesses.list_verified_peers().flat_map(|peer| {
+            let member = self.context.membership.get_member(peer);
+            member.into_iter().flat_map(|member| &member.retired_replicas).copied().chain([peer])
+        });
+        let holders = check.advance(local.now, interval, returned_peers, || {
+            let witnesses = list_witnesses(&self.context.membership, self.context.replica);
+            witnesses.iter().map(|member| member.profile.replica).collect()
+        });
+        if had_waiting_cells {
+            self.record_absent_peers();
+        }
+        holders
     }
 
     /// Until the check ends, the list of the previous boot stays stored, for a further restart.
@@ -111,48 +113,37 @@ impl<E: Engine> Runtime<E> {
             let members = self.context.membership.list_members();
             let absent =
                 members.filter(|member| !member.is_alive() && member.mode != Mode::Removed);
-            let mut replicas = Vec::from_iter(absent.map(|member| member.profile.replica));
-            // A node that reaches too few others for any quorum takes part in no commit.
-            let replica_count =
-                self.genesis.record.as_ref().map_or(0, |genesis| genesis.replica_count);
-            if self.context.membership.list_live_peers().len() < replica_count / 2 {
-                replicas.clear();
-            }
+            let down_peers = absent.map(|member| member.profile.replica).collect();
+            let replicas = self.context.quorum_check.merge_absent_peers(down_peers);
             self.context.local.witnesses.set_absent_peers(replicas);
         }
     }
 
     pub(super) fn send_evidence(&mut self, peer: ReplicaId) {
         let table = &self.context.local.witnesses;
+        let create_entry = |replica, observation, liveness| {
+            let [direct, _] = table.get_observations(replica);
+            EvidenceEntry { replica, observation, is_direct: direct == Some(observation), liveness }
+        };
         let get_latest = |member: &Member| {
             let replica = member.profile.replica;
-            let observation = table.get_observations(replica).into_iter().flatten().max()?;
-            Some((replica, observation, member.liveness))
+            Some(create_entry(replica, table.get_latest_observation(replica)?, member.liveness))
         };
-        let of_peer = table
-            .get_observations(peer)
-            .into_iter()
-            .flatten()
-            .map(|own| (peer, own, Liveness::Alive));
+        let own_observations = table.get_observations(peer).into_iter().flatten();
+        let of_peer = own_observations.map(|own| create_entry(peer, own, Liveness::Alive));
         let of_witnesses = list_witnesses(&self.context.membership, peer).into_iter();
         let observations = of_peer.chain(of_witnesses.filter_map(get_latest)).collect();
         let message = RuntimeMessage::Evidence(observations).encode();
         self.context.send_to_peer(peer, Priority::Control, 0, &message);
     }
 
-    pub(super) fn handle_evidence(
-        &mut self,
-        peer: ReplicaId,
-        observations: Vec<(ReplicaId, Observation, Liveness)>,
-    ) {
+    pub(super) fn handle_evidence(&mut self, peer: ReplicaId, entries: Vec<EvidenceEntry>) {
         let (local, check) = (&mut self.context.local, &mut self.rollback_check);
-        for (replica, observation, liveness) in observations {
+        for EvidenceEntry { replica, observation, is_direct, liveness } in entries {
             if replica != self.context.replica {
-                let known = local.witnesses.get_observations(replica).into_iter().flatten().max();
-                if check.recent_witnesses.contains(&replica)
-                    && known.is_some_and(|known| known < observation)
-                {
-                    check.recent_witnesses.clear();
+                if is_direct {
+                    let quorum_check = &mut self.context.quorum_check;
+                    quorum_check.record_direct_observation(local.now, peer, replica, observation);
                 }
                 local.witnesses.record_relayed_observation(replica, observation);
                 if !local.is_disk_verified {
@@ -165,9 +156,6 @@ impl<E: Engine> Runtime<E> {
         }
         if !local.is_disk_verified {
             check.answered.insert(peer);
-            if check.recent_witnesses.contains(&peer) {
-                check.recent_witnesses.clear();
-            }
             self.try_finish_rollback_check();
         }
     }
@@ -179,8 +167,7 @@ impl<E: Engine> Runtime<E> {
         }
         let witnesses = self.list_silent_witnesses();
         let silent_count = witnesses.iter().filter(|(_, is_evicted)| !is_evicted).count();
-        let RollbackCheck { answered, round_limits, recent_witnesses, round_count, .. } =
-            &self.rollback_check;
+        let RollbackCheck { answered, round_limits, round_count, .. } = &self.rollback_check;
         let is_complete = self.context.has_member_table
             && silent_count == 0
             && (witnesses.is_empty() || !answered.is_empty());
@@ -191,14 +178,7 @@ impl<E: Engine> Runtime<E> {
         let has_verified_peer = self.context.has_member_table
             && answered.iter().any(|&peer| !self.context.local.witnesses.is_verifying_disk(peer));
         let limit = witnesses.iter().map(get_limit).max().filter(|_| has_verified_peer);
-        // If most witnesses were absent and now answer, this node was the one that was cut off.
-        let lacks_recent_witness = answered.len() <= silent_count
-            && witnesses.iter().any(|(replica, _)| recent_witnesses.contains(replica));
-        let max_round_count = match lacks_recent_witness {
-            true => MAX_EXTENDED_ROUND_COUNT,
-            false => limit.unwrap_or(MAX_ROUND_COUNT),
-        };
-        if !is_complete && *round_count < max_round_count {
+        if !is_complete && *round_count < limit.unwrap_or(MAX_ROUND_COUNT) {
             return false;
         }
         if silent_count > 0 {

@@ -230,6 +230,76 @@ fn rolled_back_replica_waits_for_a_witness_of_its_previous_boot() {
     }
 }
 
+/// Most nodes fail before the write and return first, so most witnesses answer without evidence.
+#[test]
+fn rolled_back_replica_waits_for_a_holder_although_most_witnesses_answer() {
+    for (node_count, restarts_twice) in [(9, false), (9, true), (40, false)] {
+        let (mut simulation, members @ [first, second, rolled_back, fourth, fifth]) =
+            start_swarm_with(Parameters { node_count, ..Parameters::default() });
+        let mut early_nodes = simulation.list_other_nodes(&members);
+        let witnesses = Vec::from_iter(early_nodes.pop());
+        for &node in early_nodes.iter().chain(&members[3..]) {
+            simulation.crash_node(node, Crash::PowerLoss);
+        }
+        simulation.run_for(15 * SECOND);
+        let image = simulation.clone_disk(rolled_back);
+        append_element(&mut simulation, first, 2);
+        simulation.run_for(2 * SECOND);
+        members[..3].iter().for_each(|&node| simulation.crash_node(node, Crash::PowerLoss));
+        simulation.replace_disk(rolled_back, image);
+        let (holders, lagging) = ([first, second], [fourth, fifth]);
+        let mut rollback = HiddenRollback { simulation, holders, rolled_back, lagging, witnesses };
+        rollback.set_witnesses_paused(true);
+        early_nodes.iter().for_each(|&node| rollback.simulation.start_node(node));
+        rollback.start_lagging_replicas();
+        if restarts_twice {
+            rollback.start_rolled_back_replica(10 * SECOND);
+            rollback.simulation.crash_node(rolled_back, Crash::PowerLoss);
+        }
+        rollback.start_rolled_back_replica(10 * SECOND);
+        rollback.verify_write_survives();
+    }
+}
+
+/// The power loss follows the write at once, so no node has stored evidence of it.
+#[test]
+fn write_survives_a_rollback_without_evidence_if_a_holder_returns_in_time() {
+    for seed in 0..4 {
+        let (mut simulation, members @ [first, second, rolled_back, fourth, fifth]) =
+            start_swarm_with(Parameters { seed, node_count: 7, ..Parameters::default() });
+        members[3..].iter().for_each(|&node| simulation.crash_node(node, Crash::PowerLoss));
+        simulation.run_for(15 * SECOND);
+        let image = simulation.clone_disk(rolled_back);
+        append_element(&mut simulation, first, 2);
+        let witnesses = simulation.list_other_nodes(&members);
+        for &node in witnesses.iter().chain(&members[..3]) {
+            simulation.crash_node(node, Crash::PowerLoss);
+        }
+        simulation.replace_disk(rolled_back, image);
+        witnesses.iter().for_each(|&node| simulation.start_node(node));
+        let (holders, lagging) = ([first, second], [fourth, fifth]);
+        let mut rollback = HiddenRollback { simulation, holders, rolled_back, lagging, witnesses };
+        rollback.start_lagging_replicas();
+        rollback.start_rolled_back_replica(7 * SECOND);
+        rollback.verify_write_survives();
+    }
+}
+
+#[test]
+fn cell_returns_within_15_seconds_if_only_its_other_holders_stay_down() {
+    for node_count in [5, 7] {
+        let (mut simulation, members) =
+            start_swarm_with::<5>(Parameters { node_count, ..Parameters::default() });
+        members[3..].iter().for_each(|&node| simulation.crash_node(node, Crash::PowerLoss));
+        simulation.run_for(15 * SECOND);
+        members[..3].iter().for_each(|&node| simulation.crash_node(node, Crash::PowerLoss));
+        members[2..].iter().for_each(|&node| simulation.start_node(node));
+        simulation.run_for(10 * SECOND);
+        require_failover(&mut simulation, members[3], &[get_scripted_cell()]);
+        simulation.verify_run();
+    }
+}
+
 /// Keeps every node with evidence silent for `duration` after the start of the rolled-back node.
 fn check_rollback_without_evidence(image_delay: Duration, duration: Duration) {
     let mut rollback = HiddenRollback::with_image_delay(0, image_delay);
