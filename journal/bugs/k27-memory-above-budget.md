@@ -2,7 +2,7 @@
 
 ## Status
 
-Partly fixed. A node now releases memory near its limit, but several floods at once still reach it.
+Partly fixed. Combined floods no longer reach the limit. A full node still accepts replicas, and the kernel's socket buffers are not charged.
 
 ## Found by
 
@@ -42,12 +42,28 @@ The table counts the runs of 25 s in which the kernel killed a process, in the d
 At those kills the node itself had 43 to 53 MiB, and script processes and the kernel the rest. On that VM all
 processes had the same OOM score adjustment, so the kernel selected the node and not a script process.
 
+Heap profiles of seven floods over 3,220 connections then showed what was still uncharged or unbounded:
+
+| Holder | MiB | Change |
+| --- | --- | --- |
+| The state of a TLS handshake, 9 KiB in each new connection before its charge, even without TLS | 15 | Only a handshake allocates it, after the charge. |
+| The buffers of HTTP clients whose calls were refused | 16 | An exhausted node closes a connection with its 429. |
+| Uncommitted deltas, which were limited only per cell. The outcome of a worker also passed the delay of an exhausted node. | 12 | Beyond 4 MiB, a large outcome is discarded, and its call runs again later. |
+| Two script processes, which grow between two samples | 16 | Each counts as at least 8 MiB toward exhaustion. |
+| Reads ahead of throttled MQTT connections, 4 KiB each | Not measured | An exhausted node reads 256 bytes at a time. |
+
+Exhaustion also lasts at least 2 s, because each dip had restored the full ceilings. Side by side, the kernel killed
+a process of 50b47cc in 6 of 6 runs within 3 s, and none in 6 runs of 15 s with these changes. Their anonymous and
+kernel memory peaked at 46 to 53 MiB. That is a measured margin: the ceilings still add up to more than the limit.
+
 ## Cost
 
-An exhausted node loads more values from disk, and refuses new HTTP clients while it has over about 60 of them or
-400 devices.
+An exhausted node loads more values from disk, and refuses new HTTP clients [without `admin`](exhausted-node-refuses-operator.md) while it has over about 60 of them or
+400 devices. A node with scripts is exhausted 6 to 12 MiB earlier. In a burst of large writes, a handler can run twice for its one effect.
 
 ## Test
 
 `node_releases_memory_before_its_cgroup_kills_it` (http_api), and
-`known_issue_full_node_takes_the_replicas_of_other_hosts` (scripted). The combined floods have no test.
+`known_issue_full_node_takes_the_replicas_of_other_hosts` (scripted).
+Also `node_stays_within_its_memory_limit_during_combined_floods` and `connections_that_send_nothing_take_little_memory`
+(http_api), and `uncommitted_deltas_of_many_cells_are_limited_and_delay_no_small_write` (scripted).

@@ -84,6 +84,10 @@ impl Credential {
         self.is_revoked.load(Relaxed)
     }
 
+    pub fn is_admin(&self) -> bool {
+        self.grant.scopes.contains(&Scope::Admin)
+    }
+
     /// Returns true if the token can change nothing.
     pub fn is_read_only(&self) -> bool {
         self.grant.scopes.iter().all(|&scope| scope == Scope::Read)

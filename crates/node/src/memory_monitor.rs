@@ -22,6 +22,10 @@ const VOLATILE_GROWTH_BYTES: u64 = 2 << 20;
 const VOLATILE_SAMPLE_INTERVAL: Duration = Duration::from_millis(15);
 /// The part of the limit for the executable, the kernel, and the work that was admitted before exhaustion.
 const EXHAUSTION_MARGIN_BYTES: u64 = 20 << 20;
+/// A run adds megabytes to its process between two samples, so exhaustion assumes this much for each child.
+const MIN_RESERVED_CHILD_BYTES: u64 = 8 << 20;
+/// Otherwise each short dip would restore the full ceilings, and a flood would fill them within one sample.
+const MIN_EXHAUSTION_DURATION: Duration = Duration::from_secs(2);
 
 /// Global, because memory belongs to the process.
 static IS_UNDER_PRESSURE: AtomicBool = AtomicBool::new(false);
@@ -77,6 +81,7 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
     };
     let exhaustion_bytes = limit_bytes.max(NODE_BYTES as u64) - EXHAUSTION_MARGIN_BYTES;
     let (mut volatility_end_time, mut release_time) = (Instant::now(), Instant::now());
+    let mut exhaustion_end_time = Instant::now();
     let (mut collapse, mut previous_bytes) = (None, measure_anonymous_bytes("self"));
     while let Ok(replica_count) = publish_state().await {
         let extra_table_bytes = (replica_count.map_or(0, |(count, _)| count) * replica_bytes)
@@ -88,15 +93,20 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
             collapse =
                 Some(spawn_blocking(|| collapse_into_huge_pages(measure_anonymous_bytes("self"))));
         }
-        let (survey_time, mut child_bytes) = (Instant::now(), measure_child_processes());
+        let (survey_time, mut children) = (Instant::now(), measure_child_processes());
         while survey_time.elapsed() < SURVEY_INTERVAL {
             let is_volatile = Instant::now() < volatility_end_time;
             if is_volatile {
-                child_bytes = measure_child_processes();
+                children = measure_child_processes();
             }
-            let used_bytes = child_bytes + measure_anonymous_bytes("self");
-            let (is_exhausted, is_under_pressure) =
-                (used_bytes > exhaustion_bytes, used_bytes > threshold_bytes.min(exhaustion_bytes));
+            let used_bytes = children.iter().sum::<u64>() + measure_anonymous_bytes("self");
+            let reserved_bytes: u64 =
+                children.iter().map(|&bytes| MIN_RESERVED_CHILD_BYTES.saturating_sub(bytes)).sum();
+            if used_bytes + reserved_bytes > exhaustion_bytes {
+                exhaustion_end_time = Instant::now() + MIN_EXHAUSTION_DURATION;
+            }
+            let is_exhausted = Instant::now() < exhaustion_end_time;
+            let is_under_pressure = is_exhausted || used_bytes > threshold_bytes;
             let has_pressure_changed =
                 IS_UNDER_PRESSURE.swap(is_under_pressure, Relaxed) != is_under_pressure;
             if has_pressure_changed {
@@ -127,11 +137,12 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
     }
 }
 
-fn measure_child_processes() -> u64 {
+/// Returns the bytes of each.
+fn measure_child_processes() -> Vec<u64> {
     let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
     let lists =
         threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok());
-    lists.map(|pids| pids.split_whitespace().map(measure_anonymous_bytes).sum::<u64>()).sum()
+    Vec::from_iter(lists).join(" ").split_whitespace().map(measure_anonymous_bytes).collect()
 }
 
 fn measure_anonymous_bytes(pid: &str) -> u64 {

@@ -113,6 +113,8 @@ pub(crate) struct NodeState {
     pub resident_cells: VecDeque<CellId>,
     /// The length of the replies that wait for a commit or a confirmation.
     pub withheld_answer_bytes: usize,
+    /// The length of the hosts' uncommitted deltas, and of those that running handlers have reserved.
+    pub uncommitted_delta_bytes: usize,
     /// From the engine, after the last run that sent something.
     pub catalog_revision: u64,
     pub latest_backup: BackupNumber,

@@ -42,6 +42,8 @@ struct Entry {
     value_bytes: u32,
     /// The size with which the host's answers are counted in `withheld_answer_bytes`.
     answer_bytes: u32,
+    /// The size with which the host's deltas are counted in `uncommitted_delta_bytes`.
+    delta_bytes: u32,
     is_in_eviction_queue: bool,
     /// How often the value has passed through the eviction queue since the last request.
     idle_pass_count: u8,
@@ -57,6 +59,7 @@ impl Entry {
             scheduled_at: None,
             value_bytes: 0,
             answer_bytes: 0,
+            delta_bytes: 0,
             is_in_eviction_queue: false,
             idle_pass_count: u8::MAX,
             is_announced: false,
@@ -78,6 +81,10 @@ impl Entry {
         context.node.withheld_answer_bytes += answer_bytes;
         context.node.withheld_answer_bytes -= self.answer_bytes as usize;
         (self.value_bytes, self.answer_bytes) = (value_bytes as u32, answer_bytes as u32);
+        let delta_bytes = self.replica.get_host().map_or(0, Host::count_delta_bytes);
+        context.node.uncommitted_delta_bytes += delta_bytes;
+        context.node.uncommitted_delta_bytes -= self.delta_bytes as usize;
+        self.delta_bytes = delta_bytes as u32;
         if value_bytes > 0 && !std::mem::replace(&mut self.is_in_eviction_queue, true) {
             context.node.resident_cells.push_back(self.replica.record.cell);
         }

@@ -19,6 +19,7 @@ use cellswarm_floating::TrackedSocket;
 use cellswarm_node::{is_memory_exhausted, is_under_memory_pressure};
 use cellswarm_types::memory::{BYTES_PER_TLS_SESSION, CONNECTION_BYTES, MEAN_BYTES_PER_CONNECTION};
 use cellswarm_types::{Charge, Quota};
+use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
@@ -48,6 +49,8 @@ const SPARE_CONNECTION_COUNT: usize = 128;
 const PRESSURE_DIVISOR: usize = 4;
 /// While memory is exhausted, this leaves about 60 HTTP connections or 700 devices.
 const EXHAUSTED_CONNECTION_BYTES: usize = 3 << 20;
+/// This many connections with an `admin` token are admitted despite memory pressure.
+const MAX_OPERATOR_CONNECTIONS: usize = 32;
 const RESERVED_FILE_DESCRIPTORS: u64 = 256;
 /// The record type of a handshake (RFC 8446, section 5.1).
 const TLS_HANDSHAKE_BYTE: u8 = 22;
@@ -61,22 +64,34 @@ pub enum Admission {
     Unencrypted,
     /// The protocol must report overload and close the connection.
     OverLimit,
+    /// Like `OverLimit`, unless [`ConnectionLimit::try_admit_operator`] succeeds.
+    UnderPressure,
 }
 
 pub struct ConnectionLimit {
     pub max_connections: usize,
     accepted: Arc<Semaphore>,
     refused: Arc<Semaphore>,
+    operators: Quota,
     memory: Quota,
     max_bytes: usize,
     unauthenticated: UnauthenticatedConnections,
 }
 
 /// What a connection holds of the [`ConnectionLimit`].
-struct ConnectionPermit {
+pub struct ConnectionPermit {
     admission: Admission,
     _slot: OwnedSemaphorePermit,
+    /// The memory that the connection needs. It is known once its first byte has arrived.
+    byte_count: usize,
     _memory: Option<Charge>,
+    _operator_slot: Option<Charge>,
+}
+
+impl ConnectionPermit {
+    fn new(admission: Admission, _slot: OwnedSemaphorePermit) -> Self {
+        Self { admission, _slot, byte_count: 0, _memory: None, _operator_slot: None }
+    }
 }
 
 impl ConnectionLimit {
@@ -98,6 +113,7 @@ impl ConnectionLimit {
             max_connections,
             accepted: Arc::new(Semaphore::new(max_connections)),
             refused: Arc::new(Semaphore::new(MAX_REFUSED_CONNECTIONS)),
+            operators: Quota::default(),
             memory: Quota::default(),
             unauthenticated: UnauthenticatedConnections::default(),
             max_bytes: CONNECTION_BYTES
@@ -111,16 +127,14 @@ impl ConnectionLimit {
 
     fn acquire_permit(&self) -> Option<ConnectionPermit> {
         match self.accepted.clone().try_acquire_owned() {
-            Ok(_slot) => {
-                Some(ConnectionPermit { admission: Admission::Accepted, _slot, _memory: None })
-            }
+            Ok(_slot) => Some(ConnectionPermit::new(Admission::Accepted, _slot)),
             Err(_) => self.acquire_refusal_permit(),
         }
     }
 
     fn acquire_refusal_permit(&self) -> Option<ConnectionPermit> {
         let _slot = self.refused.clone().try_acquire_owned().ok()?;
-        Some(ConnectionPermit { admission: Admission::OverLimit, _slot, _memory: None })
+        Some(ConnectionPermit::new(Admission::OverLimit, _slot))
     }
 
     /// Adds a slot and `byte_count` to `permit`. Returns false, with nothing changed, if either is lacking.
@@ -132,9 +146,25 @@ impl ConnectionLimit {
             return false;
         }
         let divisor = if is_under_memory_pressure() { PRESSURE_DIVISOR } else { 1 };
-        let limit = self.max_bytes / divisor - SPARE_CONNECTION_COUNT * byte_count;
+        self.try_complete_permit(permit, byte_count, self.max_bytes / divisor)
+    }
+
+    /// Admits a connection of [`Admission::UnderPressure`] that has presented an `admin` token.
+    pub fn try_admit_operator(&self, permit: &mut ConnectionPermit) -> bool {
+        permit._operator_slot = self.operators.try_charge_amount(1, MAX_OPERATOR_CONNECTIONS);
+        permit._operator_slot.is_some()
+            && self.try_complete_permit(permit, permit.byte_count, self.max_bytes)
+    }
+
+    fn try_complete_permit(
+        &self,
+        permit: &mut ConnectionPermit,
+        byte_count: usize,
+        max_bytes: usize,
+    ) -> bool {
+        let limit = max_bytes - SPARE_CONNECTION_COUNT * byte_count;
         let Some(charge) = self.memory.try_charge_amount(byte_count, limit) else { return false };
-        if permit.admission == Admission::OverLimit {
+        if permit.admission != Admission::Accepted {
             let Ok(slot) = self.accepted.clone().try_acquire_owned() else { return false };
             permit._slot = slot;
         }
@@ -179,13 +209,20 @@ pub async fn accept_connections<F: Future<Output = ()> + Send>(
                 return;
             };
             let admission = match (&transport.0, permit.admission) {
-                (Either::Left(_), Admission::Accepted) if requires_tls => Admission::Unencrypted,
+                (Either::Left(_), Admission::Accepted | Admission::UnderPressure)
+                    if requires_tls =>
+                {
+                    Admission::Unencrypted
+                }
                 _ => permit.admission,
             };
             let connections = task_state.control.client_connections();
             let transport = connections.track_socket(transport, local_address, client_address);
-            let stream =
-                ClientStream { transport, registration: registration.into(), _permit: permit };
+            let stream = ClientStream {
+                transport,
+                registration: registration.into(),
+                permit: Arc::new(permit.into()),
+            };
             serve_connection(stream, admission).await;
         };
         limit.unauthenticated.register_connection(|registration| {
@@ -223,10 +260,13 @@ async fn complete_permit(
         {
             // Closing a refused connection would free neither a slot nor memory.
             registration.remove_entry();
-            return match permit.admission {
-                Admission::OverLimit => Some(permit),
-                _ => limit.acquire_refusal_permit(),
-            };
+            if permit.admission != Admission::OverLimit {
+                permit = limit.acquire_refusal_permit()?;
+            }
+            if is_under_memory_pressure() {
+                (permit.admission, permit.byte_count) = (Admission::UnderPressure, byte_count);
+            }
+            break;
         }
     }
     Some(permit)
@@ -261,8 +301,10 @@ async fn open_transport(
     }
     let local_address = socket.local_addr()?.ip().to_canonical();
     let seeds = state.control.list_authority_seeds();
+    // Without the box, a connection would hold these 9 KiB before it is charged, even without TLS.
     let mut stream =
-        state.tls.accept_stream(socket, seeds, local_address, &state.handshake_throttle).await?;
+        Box::pin(state.tls.accept_stream(socket, seeds, local_address, &state.handshake_throttle))
+            .await?;
     stream.get_mut().1.set_buffer_limit(Some(MAX_UNSENT_TLS_BYTES));
     SockRef::from(stream.get_ref().0).set_linger(Some(Duration::ZERO))?;
     Ok((Transport(Either::Right(Box::new(stream))), permit))
@@ -296,7 +338,7 @@ impl AsRawFd for Transport {
 pub struct ClientStream {
     transport: TrackedSocket<Transport>,
     pub registration: Arc<Registration>,
-    _permit: ConnectionPermit,
+    pub permit: Arc<Mutex<ConnectionPermit>>,
 }
 
 impl cellswarm_mqtt::ByteStream for ClientStream {

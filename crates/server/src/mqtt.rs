@@ -76,7 +76,7 @@ pub async fn serve_mqtt(listener: TcpListener, state: Arc<ServerState>, allow_pl
                 Admission::Accepted if is_at_limit => Some(Refusal::OverLimit),
                 Admission::Accepted => None,
                 Admission::Unencrypted => Some(Refusal::Unencrypted),
-                Admission::OverLimit => Some(Refusal::OverLimit),
+                Admission::OverLimit | Admission::UnderPressure => Some(Refusal::OverLimit),
             };
             let charge = connections.charge_amount(refusal.is_none().into());
             let limit = &state.connection_limit;

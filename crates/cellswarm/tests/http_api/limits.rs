@@ -26,7 +26,7 @@ fn connect_with_small_segments(swarm: &Swarm, node_index: usize) -> TcpStream {
 }
 
 /// `request_line` is `METHOD PATH`.
-fn format_request_head(token: &str, request_line: &str, body_bytes: usize) -> String {
+pub fn format_request_head(token: &str, request_line: &str, body_bytes: usize) -> String {
     format!(
         "{request_line} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n\
          Content-Length: {body_bytes}\r\n\r\n"

@@ -15,6 +15,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
+use cellswarm_node::is_memory_exhausted;
 pub use close_reason::CloseReason;
 use rmqtt_codec::error::DecodeError;
 use rmqtt_codec::types::{Publish, QoS};
@@ -313,8 +314,9 @@ impl PacketStream {
     /// Reads until `byte_count` bytes are buffered. Returns false if the stream ends before that.
     fn poll_fill(&mut self, context: &mut Context, byte_count: usize) -> Poll<bool> {
         while self.received.len() < byte_count {
-            let min_bytes =
-                if self.was_last_read_full { BULK_READ_BYTES } else { IDLE_BUFFER_BYTES };
+            // No budget covers this buffer, and a throttled connection keeps it.
+            let is_bulk_read = self.was_last_read_full && !is_memory_exhausted();
+            let min_bytes = if is_bulk_read { BULK_READ_BYTES } else { IDLE_BUFFER_BYTES };
             let read_limit = min_bytes.max(byte_count - self.received.len());
             self.received.reserve(read_limit);
             let mut buffer = (&mut self.received).limit(read_limit);

@@ -105,6 +105,8 @@ pub(crate) struct Host {
     peak_answer_bytes: u32,
     /// Since when the next reply has waited for memory.
     reply_waiting_since: Option<Timestamp>,
+    /// Nonzero while the next call must run again, because the node had no memory for this much of effects.
+    expected_delta_bytes: u32,
     pub event_gate: EventGate,
     handover: Option<Handover>,
 }
@@ -137,6 +139,7 @@ impl Host {
             was_last_job_timer: false,
             peak_answer_bytes: 0,
             reply_waiting_since: None,
+            expected_delta_bytes: 0,
             event_gate: EventGate::new(adopted.version),
             handover: None,
         }
@@ -228,6 +231,11 @@ impl Host {
         let held_outcome =
             self.deferred_job.as_ref().and_then(|deferred| deferred.outcome.as_ref());
         self.gate.byte_count() + held_outcome.map_or(0, RunOutcome::estimate_memory_bytes)
+    }
+
+    pub fn count_delta_bytes(&self) -> usize {
+        let reserved_bytes = self.deferred_job.as_ref().map_or(0, |_| self.expected_delta_bytes);
+        self.replication.count_uncommitted_bytes() + reserved_bytes as usize
     }
 
     /// Returns why this host can no longer serve its cell, if that is so.

@@ -128,3 +128,46 @@ fn large_reply_is_not_starved_by_cells_with_shorter_ones() {
     assert_eq!(result.map(|result| result.unwrap().body.len()), Some(500_000));
     assert!(answer_counts.iter().all(|&count| count >= 5), "{answer_counts:?}");
 }
+
+#[test]
+fn uncommitted_deltas_of_many_cells_are_limited_and_delay_no_small_write() {
+    const VALUE_BYTES: usize = 200_000;
+    let mut cluster = ScriptedCluster::with_active_host();
+    let cells = Vec::from_iter((0..60).map(|index| format!("test/{index}")));
+    for cell in &cells {
+        cluster.execute_request(0, create_call(cell, "append", "a")).unwrap();
+    }
+    let handles = Vec::from_iter(
+        cells.iter().map(|cell| cluster.submit_request(0, create_call(cell, "defer", ""))),
+    );
+    let finish_runs = |cluster: &mut ScriptedCluster| {
+        cluster.run_for(5);
+        for run_id in std::mem::take(&mut cluster.nodes[0].environment.deferred_run_ids) {
+            let write = ("large".into(), Some(Bytes::from(vec![1; VALUE_BYTES])));
+            let effects = Effects { writes: [write].into_iter().collect(), ..Effects::default() };
+            let node = &mut cluster.nodes[0];
+            let outcome = RunOutcome::new(1, Ok(effects));
+            node.protocol.handle_run_outcome(&mut node.environment, run_id, outcome);
+            cluster.run_for(1);
+        }
+    };
+    cluster.set_filter(|_, _, message| match message {
+        Message::Register { cell, .. } if *cell == create_call(CELL, "", "").cell.id() => {
+            Action::Deliver
+        }
+        _ => Action::Delay,
+    });
+    let initial_count = cluster.sum_statistic(|statistics| statistics.writes_total);
+    finish_runs(&mut cluster);
+    let write_count = cluster.sum_statistic(|statistics| statistics.writes_total) - initial_count;
+    assert!((1..=22).contains(&write_count), "{write_count} large deltas are uncommitted");
+    let (ingress, write) = cluster.submit_request(0, create_call(CELL, "append", "b"));
+    cluster.run_for(10);
+    assert!(cluster.nodes[ingress].environment.results[&write].is_ok());
+
+    cluster.isolate_nodes(&[]);
+    (0..100).for_each(|_| finish_runs(&mut cluster));
+    handles.into_iter().for_each(|handle| drop(cluster.wait_for_result(handle).unwrap()));
+    let write_count = cluster.sum_statistic(|statistics| statistics.writes_total) - initial_count;
+    assert_eq!(write_count as usize, cells.len() + 1);
+}

@@ -6,9 +6,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Router;
-use axum::http::Request;
+use axum::http::header::CONNECTION;
+use axum::http::{HeaderValue, Request, StatusCode};
 use axum::response::IntoResponse;
 use cellswarm_api::paths;
+use cellswarm_node::is_memory_exhausted;
 use cellswarm_types::ErrorCode;
 use cellswarm_types::memory::BYTES_PER_HTTP_CALL;
 use hyper::body::Incoming;
@@ -56,10 +58,13 @@ async fn serve_connection(
     state: Arc<ServerState>,
 ) {
     let (state, registration) = (&*state, stream.registration.clone());
+    let refusal_permit = (admission == Admission::UnderPressure).then(|| stream.permit.clone());
     let service = service_fn(|request: Request<Incoming>| {
         let start_time = Instant::now();
-        let (mut request, owner) =
-            (request.map(DrainingBody::new), RequestOwner::new(registration.clone()));
+        let (mut request, owner) = (
+            request.map(DrainingBody::new),
+            RequestOwner::new(registration.clone(), refusal_permit.clone()),
+        );
         request.extensions_mut().insert(owner.clone());
         let routed = check_admission(admission, request.uri().path(), state)
             .map(|()| router.clone().call(request));
@@ -71,7 +76,10 @@ async fn serve_connection(
                 }
                 Err(ApiError(error)) => Err(error),
             };
-            let response = result.map_err(ApiError).into_response();
+            let mut response = result.map_err(ApiError).into_response();
+            if must_close_connection(admission, response.status()) {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
             state.metrics.record_response(response.status(), start_time.elapsed());
             Ok::<_, Infallible>(response)
         }
@@ -82,7 +90,6 @@ async fn serve_connection(
         .max_buf_size(MAX_BUFFER_BYTES)
         // Otherwise hyper copies each body into a buffer that is not charged and never shrinks.
         .writev(true)
-        .keep_alive(admission == Admission::Accepted)
         .auto_date_header(false)
         .title_case_headers(true)
         .serve_connection(TokioIo::new(stream), service);
@@ -93,21 +100,34 @@ async fn serve_connection(
     }
 }
 
+pub(super) fn create_connection_limit_error(state: &ServerState) -> ApiError {
+    ApiError::new(
+        ErrorCode::Overloaded,
+        format!(
+            "this node has reached its limit of {} connections, or of their memory; retry \
+                 through another node",
+            state.connection_limit.max_connections
+        ),
+    )
+}
+
 fn check_admission(admission: Admission, path: &str, state: &ServerState) -> ApiResult<()> {
     match admission {
-        Admission::OverLimit => Err(ApiError::new(
-            ErrorCode::Overloaded,
-            format!(
-                "this node has reached its limit of {} connections, or of their memory; retry \
-                 through another node",
-                state.connection_limit.max_connections
-            ),
-        )),
+        Admission::OverLimit => Err(create_connection_limit_error(state)),
         Admission::Unencrypted if !CLEAR_TEXT_PATHS.contains(&path) => Err(ApiError::new(
             ErrorCode::Forbidden,
             "plain HTTP is accepted only on loopback; use https:// on this port with the certificate \
              from `cellswarm key export-ca`, or start the node with --allow-plain-http",
         )),
         _ => Ok(()),
+    }
+}
+
+/// A refused client would keep its buffers, which are the largest part of a flooded node's memory.
+fn must_close_connection(admission: Admission, status: StatusCode) -> bool {
+    match status {
+        StatusCode::SWITCHING_PROTOCOLS => false,
+        StatusCode::TOO_MANY_REQUESTS if is_memory_exhausted() => true,
+        _ => admission != Admission::Accepted,
     }
 }

@@ -13,10 +13,13 @@ use cellswarm_api::Scope;
 use cellswarm_api::headers::{self, DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS};
 use cellswarm_control::{ClientMemory, Control, Credential, Deadline, Resource, build_message_id};
 use cellswarm_types::{CellName, ErrorCode, MessageId};
+use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 
+use super::connection::create_connection_limit_error;
 use super::{ApiError, ApiResult};
+use crate::listener::ConnectionPermit;
 use crate::state::ServerState;
 use crate::unauthenticated::Registration;
 
@@ -27,11 +30,16 @@ const ACCESS_TOKEN_PREFIX: &str = "access_token=";
 pub(super) struct RequestOwner {
     credential: Arc<OnceLock<Arc<Credential>>>,
     registration: Arc<Registration>,
+    /// Present if the connection is refused unless its token has the `admin` scope.
+    refusal_permit: Option<Arc<Mutex<ConnectionPermit>>>,
 }
 
 impl RequestOwner {
-    pub fn new(registration: Arc<Registration>) -> Self {
-        Self { credential: Arc::default(), registration }
+    pub fn new(
+        registration: Arc<Registration>,
+        refusal_permit: Option<Arc<Mutex<ConnectionPermit>>>,
+    ) -> Self {
+        Self { credential: Arc::default(), registration, refusal_permit }
     }
 
     fn record_authentication(&self, credential: &Arc<Credential>) {
@@ -88,7 +96,14 @@ impl FromRequestParts<Arc<ServerState>> for Caller {
             .or_else(|error| find_event_source_token(parts).ok_or(error))?;
         let deadline = parse_deadline(&parts.headers)?;
         let credential = state.control.authenticate(token, deadline).await?;
-        RequestOwner::from_extensions(&parts.extensions).record_authentication(&credential);
+        let owner = RequestOwner::from_extensions(&parts.extensions);
+        if let Some(permit) = &owner.refusal_permit
+            && !(credential.is_admin()
+                && state.connection_limit.try_admit_operator(&mut permit.lock()))
+        {
+            return Err(create_connection_limit_error(state));
+        }
+        owner.record_authentication(&credential);
         Ok(Self { state: state.clone(), credential, deadline })
     }
 }
