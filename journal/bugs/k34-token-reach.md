@@ -25,6 +25,10 @@ None. Each part was compared with the manual of 0.4.0, which states it, and prog
 token deploys sends to other types, scrapers have no token, `send_failed` names its destination, and a partition keeps serving.
 Closing one needs a new feature: a list of permitted destinations, a token for metrics, or a key for backups.
 
+By reading, an HTTP or binary call that a cut-off node has admitted can commit after the heal, within its timeout, although its token
+was revoked meanwhile. `revoke` names that node. A submitted call cannot be withdrawn, so the node would have to read the cell first, as it does for
+[publishes](t15-stale-routes-drop-publish.md). That was not built: the same token still works on every cell with a majority on that side.
+
 ## Cost
 
 None.

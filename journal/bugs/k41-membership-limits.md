@@ -30,7 +30,8 @@ Only an operator knows the difference, and states it with `decommission --dead` 
 A node that starts after it was replaced now exits, unless its successor is evicted or had the same address. It also yields to a
 successor that starts later. Cards that were swapped by mistake can still return at once, in the successor's board or under another name.
 An independent model tester showed that this kept an intact node from restoring a lost majority. Without a majority, it therefore
-still takes the name, after 3 s. That includes an early start after a blackout.
+still takes the name, after 3 s. That includes an early start after a blackout, and a start on the small side of a partition. A successor that kept running
+gets the name back at the heal (`running_successor_keeps_the_name_that_a_replaced_node_took_in_a_minority`).
 
 A holder that is cut off cannot be told from a dead one, and a dead one must be replaceable without a command. So the duplicate
 must be accepted. Votes name replica IDs and not nodes, so no answer is wrong.

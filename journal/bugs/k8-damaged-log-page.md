@@ -26,6 +26,10 @@ and retires the replica ID if any fails. A running node that finds damage reopen
 Continuing past the gap was rejected: it needs a second copy of each commit's cell IDs, and a way to relearn a lost promise.
 A page that is newer than the manifest, which is written every second, counts as a torn tail.
 
+The same parity could repair a snapshot page or an unreadable one. It was not built: the manual of 0.4.0 promises that a node retires after
+such damage, and [another fix](t10-unreadable-sector.md) exists to keep that promise. Voting on with the undamaged cells would break it too.
+Any parity also has a limit, beyond which three damaged nodes need `recover`, which reads their retired files.
+
 ## Cost
 
 Each manifest write has one more page, and two during a checkpoint: about 0.35 GB a day on a busy node, by calculation.

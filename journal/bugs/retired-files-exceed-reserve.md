@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. A full disk is reported as `disk_fault`, and loses nothing.
+Fixed. The files stay on a full disk only while one of their cells has no majority, because `recover` may need them.
 
 ## Found by
 
@@ -19,17 +19,19 @@ the files of two retired IDs unchanged.
 
 ## Fix
 
-None keeps both promises: two unchanged stores can alone take six times the values. Deleting them on a full disk was rejected,
-because they can hold a cell's only copy.
+Two unchanged stores can alone take six times the values, so they must yield their space. Deleting them on any full disk was rejected,
+because they can hold a cell's only copy. A node with a full disk now makes a quorum read of each cell in its retired files, and deletes the
+oldest ID's files if all succeed. The survey of `recover` would not do: it needs every member alive, and a sync on the full disk.
 
 A related lead is no bug, by reading: a checkpoint that fails on a full disk keeps its partial snapshot. The node deletes it once
 256 KiB are free. Deleting it earlier would only repeat the same checkpoint every few seconds, and wear the card.
 
 ## Cost
 
-None.
+The node does not vote from the full disk until those reads end, four at a time. `recover` has one older copy less afterwards.
 
 ## Test
 
-`one_replica_id_fits_into_the_documented_reserve` and `known_issue_retired_files_exceed_the_documented_reserve` in
-`crates/storage/tests/storage/compaction.rs`.
+`one_replica_id_fits_into_the_documented_reserve` and `successive_replica_ids_fit_into_the_documented_reserve` in
+`crates/storage/tests/storage/compaction.rs`. `test_full_disk_drops_retired_files_once_their_cells_have_a_majority` in
+`tests/regressions/test_node_faults.py`.

@@ -1,13 +1,18 @@
 """A damaged disk, a taken port or a partition of one node does not mislead the others."""
 
+import contextlib
+import ctypes
 import json
+import shutil
 import socket
+import subprocess
 from pathlib import Path
 
 from fault_swarm import get_node_flag
 from support import wait_until
 
 PAGE_BYTES = 4096
+CLONE_NEWNS = 0x20000
 
 
 def list_members(swarm, node):
@@ -43,6 +48,55 @@ def test_cells_stay_available_after_damage_to_one_log_page_on_a_majority(start_s
     swarm.restart_nodes(stopped)
     wait_until(lambda: swarm.send_request("POST", "/v1/cells/recorder/a/list") == (200, [1, 2]))
     assert [member["replica_id"] for member in list_members(swarm, None)] == expected_ids
+
+
+@contextlib.contextmanager
+def mount_small_disk(directory):
+    """Moves the files of `directory` to a tmpfs, which only this thread and new processes see."""
+    contents = {path: path.read_bytes() for path in directory.iterdir()}
+    assert ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0
+    subprocess.check_call(["mount", "--make-rprivate", "/"])
+    subprocess.check_call(["mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", directory])
+    try:
+        for path, content in contents.items():
+            path.write_bytes(content)
+        yield
+    finally:
+        subprocess.check_call(["umount", "--lazy", directory])
+
+
+def test_full_disk_drops_retired_files_once_their_cells_have_a_majority(start_swarm):
+    swarm = start_swarm()
+    swarm.deploy_source(
+        "note", 'export default { put(cell, text) { cell.state.put("a", text); } };'
+    )
+    for index in range(60):
+        swarm.call_method("note/a", "put", f"{index:02}" * 20_000)
+    swarm.call_method("recorder/a", "record", 1)
+    node, stopped = swarm.nodes[0], swarm.nodes[1:3]
+    retired_log, log_path = find_log(node), swarm.directory / f"{node['name']}.log"
+    directory = retired_log.parent
+    swarm.kill_nodes([node, *stopped])
+    with mount_small_disk(directory):
+        node["command"] += ["--copied-data", "retire"]
+        swarm.restart_nodes([node])
+        wait_until(lambda: swarm.send_request("GET", "/healthz", node=node)[0] == 200)
+        with contextlib.suppress(OSError):
+            (directory / "filler").write_bytes(bytes(shutil.disk_usage(directory).total))
+        wait_until(lambda: "keeping the files of retired" in log_path.read_text())
+        assert retired_log.exists()
+
+        swarm.restart_nodes(stopped)
+        wait_until(lambda: not retired_log.exists())
+        request = json.dumps({"nodes": [node["name"] for node in stopped]})
+        wait_until(
+            lambda: (
+                swarm.send_request("POST", "/v1/stop-check", request)[1].get("blocking_cell_count")
+                == 0
+            )
+        )
+        swarm.kill_nodes(stopped)
+        wait_until(lambda: swarm.send_request("POST", "/v1/cells/recorder/a/list") == (200, [1]))
 
 
 def test_stop_check_permits_no_stop_in_a_minority(swarm):

@@ -9,7 +9,7 @@ use cellswarm_engine::TypeRegistry;
 use cellswarm_membership::{Genesis, Member, Mode};
 use cellswarm_protocol::{OfferedCall, OverloadPolicy, ReplicaSummary, Screening};
 use cellswarm_runtime::PeerCall;
-use cellswarm_storage::{NamedFiles, StorageResult, StorageStatistics};
+use cellswarm_storage::{NamedFiles, RetiredStore, StorageResult, StorageStatistics};
 use cellswarm_transport::SwarmKey;
 use cellswarm_types::{
     CellError, CellId, CellResult, ClockReading, ErrorCode, Priority, ReplicaId, Request,
@@ -171,6 +171,17 @@ impl NodeHandle {
     pub fn may_be_isolated(&self) -> bool {
         let state = self.shared.lock_state();
         state.majority_margin <= state.catalog_knowledge.1.silent_peer_count
+    }
+
+    pub fn get_oldest_retired_replica(&self) -> Option<ReplicaId> {
+        self.shared.lock_state().retired_replicas.last().copied()
+    }
+
+    /// Deletes the files of the retired `replica`. Blocks on the disk.
+    pub fn remove_retired_store(&self, replica: ReplicaId) -> StorageResult<()> {
+        RetiredStore::remove_files(self.shared.file_system.clone(), replica)?;
+        self.shared.lock_state().retired_replicas.retain(|&retired| retired != replica);
+        Ok(())
     }
 
     pub fn raise_catalog_version(&self, version: u64) {

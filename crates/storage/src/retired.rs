@@ -13,7 +13,7 @@ use cellswarm_types::{CellId, LogPosition, RecordHeader, ReplicaId, Value};
 
 use crate::chain::{CellState, Chain, ChainPart};
 use crate::directory::Directory;
-use crate::file_name::{get_log_name, get_snapshot_name};
+use crate::file_name::{get_log_name, get_snapshot_name, parse_replica};
 use crate::manifest::Manifest;
 use crate::segment::{Segment, SegmentDescriptor};
 use crate::snapshot::{Snapshot, SnapshotDescriptor};
@@ -55,6 +55,14 @@ impl RetiredStore {
             }
         }
         Ok(store)
+    }
+
+    /// Deletes the files of the retired `replica`. After an interruption, the rest opens like a
+    /// damaged store.
+    pub fn remove_files(file_system: Arc<dyn FileSystem>, replica: ReplicaId) -> StorageResult<()> {
+        let directory = Directory::new(file_system, 1);
+        directory.remove_files(|name| parse_replica(name) == Some(replica))?;
+        directory.sync_entries()
     }
 
     /// Returns the cells with a readable record or tombstone, in ascending order.

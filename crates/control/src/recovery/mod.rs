@@ -34,5 +34,6 @@ impl Control {
         self.register_service(Self::handle_cell_freeze);
         self.register_service(Self::handle_copy_fetch);
         self.register_service(Self::handle_cell_installation);
+        tokio::spawn(self.clone().reclaim_retired_space());
     }
 }

@@ -1,15 +1,28 @@
 //! The readable records of this node's retired replica IDs.
+//!
+//! # Invariant
+//!
+//! Their files are deleted only if the disk is full, and a majority of each of their cells has just
+//! answered. Otherwise they may hold the only copy from which `recover` can continue.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use cellswarm_node::{NodeHandle, run_blocking};
+use cellswarm_node::{DiskHealth, NodeHandle, run_blocking};
 use cellswarm_storage::{RetiredStore, StorageError, StorageResult, tolerate_corruption};
-use cellswarm_types::{CellError, CellId, ErrorCode, RecordHeader, ReplicaId, Value};
+use cellswarm_types::{CellError, CellId, ErrorCode, Operation, RecordHeader, ReplicaId, Value};
+use futures_util::stream::{self, TryStreamExt};
 use tokio::sync::Mutex;
+
+use crate::{Control, Deadline};
 
 /// Building the index reads every retired file, so the steps of a run share it for this long.
 const CACHE_LIFETIME: Duration = Duration::from_secs(120);
+const DISK_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A failed attempt to delete the files doubles the next interval, up to this limit.
+const MAX_RECLAIM_INTERVAL: Duration = Duration::from_secs(300);
+const CELL_READ_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_CONCURRENT_CELL_READS: usize = 4;
 
 pub(super) struct RetiredRecords {
     /// The node's replica ID when the files were read.
@@ -73,6 +86,47 @@ impl RetiredCache {
     }
 }
 
+impl Control {
+    pub(super) async fn reclaim_retired_space(self: Arc<Self>) {
+        let mut interval = DISK_POLL_INTERVAL;
+        loop {
+            tokio::time::sleep(interval).await;
+            interval = match self.remove_retired_store_if_full().await {
+                Ok(()) => DISK_POLL_INTERVAL,
+                Err(error) => {
+                    tracing::warn!(%error, "keeping the files of retired replica IDs on a full disk");
+                    MAX_RECLAIM_INTERVAL.min(2 * interval)
+                }
+            };
+        }
+    }
+
+    /// Deletes the oldest store, so that the indexes of the others stay valid.
+    async fn remove_retired_store_if_full(&self) -> Result<(), CellError> {
+        let Some(replica) = self.node.get_oldest_retired_replica() else { return Ok(()) };
+        let statistics = self.node.get_statistics().await;
+        if !statistics.is_ok_and(|statistics| statistics.runtime.disk_health == DiskHealth::Full) {
+            return Ok(());
+        }
+        // The open files of `RetiredCache` would keep their space in use.
+        let node = self.node.clone();
+        let read_headers =
+            move || RetiredRecords::read_headers(&node).map(|records| records.headers);
+        let headers = run_blocking(read_headers).await.map_err(convert_storage_error)?;
+        let read_cell = |(_, header): (usize, RecordHeader)| async move {
+            let deadline = Deadline::after(CELL_READ_TIMEOUT);
+            self.submit_operation(header.name, Operation::GetVersion, deadline).await.map(drop)
+        };
+        let headers = stream::iter(headers.into_iter().map(Ok));
+        headers.try_for_each_concurrent(MAX_CONCURRENT_CELL_READS, read_cell).await?;
+        let node = self.node.clone();
+        let result = run_blocking(move || node.remove_retired_store(replica)).await;
+        result.map_err(convert_storage_error)?;
+        tracing::warn!(%replica, "deleted the files of a retired replica ID, because the disk is full");
+        Ok(())
+    }
+}
+
 fn convert_storage_error(error: StorageError) -> CellError {
-    ErrorCode::Unavailable.with_message(format!("cannot read the retired records: {error}"))
+    ErrorCode::Unavailable.with_message(format!("cannot access the retired records: {error}"))
 }

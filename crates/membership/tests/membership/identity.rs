@@ -152,6 +152,26 @@ fn known_issue_replaced_node_takes_the_name_if_it_returns_early_from_a_blackout(
 }
 
 #[test]
+fn running_successor_keeps_the_name_that_a_replaced_node_took_in_a_minority() {
+    for seed in 0..5 {
+        let mut network = Network::new_converged(10, seed);
+        network.kill_node(3);
+        let successor_index = network.add_node("node-3");
+        network.wait_for_status(10 * SECOND, successor_index, PeerStatus::Stable);
+        network.run_for(10 * SECOND);
+        network.is_link_up = |from, to| (from <= 3) == (to <= 3);
+        network.run_for(10 * SECOND);
+        network.start_node(3);
+        network.run_for(20 * SECOND);
+        network.is_link_up = |_, _| true;
+        network.wait_for_status(30 * SECOND, successor_index, PeerStatus::Stable);
+        network.run_for(10 * SECOND);
+        assert!(network.get_view(3).get_fatal_error().is_some(), "seed {seed}");
+        assert_eq!(network.get_view(successor_index).get_fatal_error(), None, "seed {seed}");
+    }
+}
+
+#[test]
 fn holder_that_was_cut_off_takes_its_name_back_from_a_duplicate() {
     let mut network = Network::new_converged(10, 2);
     network.is_link_up = |from, to| from != 3 && to != 3;
