@@ -18,9 +18,9 @@ Values must not depend on the record, and the order was kept only within a topic
 
 ## Fix
 
-The connection sends the command first if it can. Otherwise the value passes after 10 s, and the command is cancelled and reported as a gap. In both cases
-the connection first stores a floor in the cell, which later connections read before they send a waiting command. The floor is there because that cell has a
-majority whenever a value can be read; any other cell would add a dependency. If the write fails for 5 s, the value goes out without it.
+The connection sends the command first, with the [delivery log](resumption-cancels-queued-commands.md) of its cell in place of the record. If it cannot, the value
+passes after a timeout, and the command is cancelled and reported as a gap. The connection first stores a *floor* in the cell, which later connections read before
+they send a command. If that write fails too, the value goes out without it: withholding it would leave a relay on, and no majority remains that could store the decision.
 
 The first fix cancelled after 2 s, which [lost doses](resumption-cancels-queued-commands.md).
 
@@ -28,8 +28,7 @@ A broker behind a bridge completes its own QoS 2 exchange with each subscriber, 
 
 ## Cost
 
-A command that is sent without the record gets one attempt at QoS 1. If the connection ends before the record returns, it is reported as a gap even if it arrived.
-If the connection ends between the write of the floor and the PUBLISH, that command is lost, with the same report.
+That of the delivery log.
 
 ## Test
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed once the connection has been idle. Until then, the commands of all its cells get one attempt.
+Fixed.
 
 ## Found by
 
@@ -18,13 +18,14 @@ The connection bypassed its record until that returned.
 
 ## Fix
 
-The bypass ends when the client has acknowledged everything. Limiting it to one cell would let the waiting commands of other cells fill the queue,
-and withhold the value.
+A command that bypasses the record keeps its QoS and its resend, because the delivery log of its cell stores the exchange.
+The first fix only ended the bypass once the connection was idle.
 
 ## Cost
 
-None.
+That of the delivery log.
 
 ## Test
 
+`test_an_exchange_that_the_record_lacks_continues_on_the_next_connection` and
 `test_commands_wait_for_the_record_again_once_no_value_waits` in `tests/regressions/test_resumption_cancels_commands.py`.

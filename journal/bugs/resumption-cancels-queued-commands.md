@@ -2,8 +2,8 @@
 
 ## Status
 
-Fixed for a client that stays connected, and for a reconnection after which the record returns within 10 s. In a longer outage, a value
-still cancels the commands that it passes on a new connection, with a report.
+Fixed, unless the command's state is unknown: no replica of the record answers at CONNECT, release 0.4.0 has emitted the command, or the
+cell has evicted its delivery. A value then cancels the command after 3 s, with a report.
 
 ## Found by
 
@@ -22,24 +22,26 @@ passes. That also applies to the replay of a current value, and 2 s is less than
 
 ## Fix
 
-- A connection that has loaded its record knows what the client has. It now sends the stalled commands before the value. It first stores a
-  *floor* in their cell, which keeps every other connection of the client from sending them again.
-- A connection without its record reads the cell. A value that passes no stored command goes out at once. Any other waits for 10 s, twice the limit of a failover.
+Each cell stores a *delivery log* for each persistent client: the packet ID and stage of its open exchanges, and the last completed command of each topic.
+A connection writes it beside the record, before each PUBLISH and PUBREL. So the log shows that a command is unsent, or how its exchange continues.
+
+- If a value waits for a command whose record is unavailable, the log alone suffices. The command keeps its QoS and its resend.
+- A connection without its record takes the filters' starts and the positions from the newest replica that answers. It queues the commands that
+  precede a value, and skips those that the log shows as completed.
 - A persistent session that does not answer a command for 10 s is disconnected, and gets it at its resumption. Before, a value cancelled it.
 
-No fix exists for the longer outage while only the record knows which commands were delivered. The new connection cannot tell a delivered dose from a
-waiting one, so sending it can repeat it. Sending it after the value reorders them, and withholding the value leaves a relay on. Storing every delivery
-in its cell too would double the writes of each command, and was not built.
+The first fix wrote to the cell only during an outage. A new connection then could not tell a delivered dose from a waiting one, so a value waited
+10 s for either, and cancelled it. A replica's copy cannot replace the log, because it may lack the last writes.
 
 The 36 unreported commands were on 4 topics, of 35 for that client. A node's table of drops kept the last 32 pairs of client and topic for each reason, and
 forgot the rest. That is from the code; the history was not replayed. It now keeps 256 for `event_gap` and `unconfirmed`, and sums all evicted entries in one.
 
 ## Cost
 
-A value that follows a stored command is up to 10 s late on such a connection, instead of 2 s, even if the client has that command. A first
-version also held the events of other cells, and had one timeout for the whole outage.
-Each read that verifies a waiting command has a second request. A cell stores up to 1,024 floors of about 40 bytes.
+A command of a persistent session adds up to three writes to its cell at QoS 2, and two at QoS 1. They raise the cell's version, and wait in its queue.
+A burst shares them. A command that has just reached its node now waits for a failover of its cell.
+A cell stores up to 1,024 deliveries of about 55 bytes.
 
 ## Test
 
-`tests/regressions/test_resumption_cancels_commands.py`, and `test_resends_an_unanswered_command_that_a_value_waits_for_after_a_disconnection` in `tests/mqtt/test_delivery.py`.
+`tests/regressions/test_resumption_cancels_commands.py`, `delivery_log_*` in the scripted suite, and `test_resends_an_unanswered_command_that_a_value_waits_for_after_a_disconnection` in `tests/mqtt/test_delivery.py`.

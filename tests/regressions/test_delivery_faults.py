@@ -151,14 +151,10 @@ def test_a_record_outage_loses_no_value_and_reorders_no_command(swarm, connect_r
         # The last of these values are still in the node when the records return.
         swarm.emit_events(name, *[("level", int(level)) for level in levels])
     swarm.emit_events(name, ("dose", -1, ONE_SHOT))
-    cancelled_count = histories.count(["-2"])
-    assert histories[: len(CLIENT_IDS)] == [["-3", "-2"]] * len(CLIENT_IDS)
-    assert cancelled_count > 0
-    assert histories.count(["-3", "-2"]) == len(clients) - cancelled_count
-    wait_until(lambda: count_gaps(swarm) >= cancelled_count)
+    assert histories == [["-3", "-2"]] * len(clients)
     for client in clients:
         assert client.receive_payloads_until("-1") == [*levels, "-1"]
-    assert count_gaps(swarm) == cancelled_count
+    assert count_gaps(swarm) == 0
 
 
 def test_commands_of_a_cell_without_a_majority_delay_no_others(swarm, connect_raw):

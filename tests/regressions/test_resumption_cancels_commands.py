@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from known_issues import check_known_issue, known_issue
+from raw_client import PUBREC, PUBREL
 from support import ONE_SHOT, pause_nodes, wait_until
 from test_delivery_faults import CLIENT_IDS, find_cell, map_concurrently, store_session
 
@@ -22,6 +22,13 @@ def close_clients(swarm, clients):
     for client in clients:
         client.close_socket()
     wait_until(lambda: swarm.read_metric("connections") == 0)
+
+
+def expect_payloads(clients, *payloads):
+    histories = map_concurrently(
+        lambda client: client.receive_payloads_until(payloads[-1]), clients
+    )
+    assert histories == [list(payloads)] * len(clients)
 
 
 def test_a_queued_command_survives_a_resumption_in_an_outage(swarm, connect_raw):
@@ -75,20 +82,43 @@ def test_commands_wait_for_the_record_again_once_no_value_waits(swarm, connect_r
         ]
 
 
-@known_issue("a value cancels queued commands once it has waited 10 s for an unread record")
-def test_known_issue_a_queued_command_survives_a_resumption_in_a_long_outage(swarm, connect_raw):
+def test_a_queued_command_survives_a_resumption_in_a_long_outage(swarm, connect_raw):
     failed_nodes = swarm.nodes[2:5]
     name = find_cell(swarm, failed_nodes, keeps_majority=True)
-    close_clients(swarm, store_sessions(connect_raw, name, 2))
-    swarm.emit_events(name, ("dose", 1, ONE_SHOT), ("stop", 2))
+    swarm.emit_events(name, ("flush", "before the SUBSCRIBE", ONE_SHOT))
+    clients = store_sessions(connect_raw, name, 2)
+    swarm.emit_events(name, ("dose", 0, ONE_SHOT))
+    expect_payloads(clients, "0")
+    close_clients(swarm, clients)
+    doses = range(100, 120)
+    swarm.emit_events(name, *[("dose", dose, ONE_SHOT) for dose in doses], ("stop", 2))
     with pause_nodes(failed_nodes):
         clients = map_concurrently(connect_raw, CLIENT_IDS)
-        histories = map_concurrently(lambda client: client.receive_payloads_until("2"), clients)
-    assert all(history in [["1", "2"], ["2"]] for history in histories)
-    check_known_issue(["2"] not in histories, f"{histories.count(['2'])} sessions lost the dose")
+        assert swarm.read_metric("provisional_connections_total") > 0
+        expect_payloads(clients, *map(str, doses), "2")
+        swarm.emit_events(name, ("dose", 3, ONE_SHOT), ("stop", 4), ("dose", 5, ONE_SHOT))
+    swarm.emit_events(name, ("dose", 6, ONE_SHOT))
+    expect_payloads(clients, "3", "4", "5", "6")
+    assert swarm.count_drops(name) == {}
 
 
-@pytest.mark.parametrize("is_connected", [False, True], ids=["passed", "sent"])
+def test_a_value_does_not_wait_for_a_delivered_command(swarm, connect_raw):
+    failed_nodes = swarm.nodes[2:5]
+    doser = find_cell(swarm, failed_nodes, keeps_majority=True)
+    clients = store_sessions(connect_raw, doser, 2)
+    swarm.emit_events(doser, ("dose", 1, ONE_SHOT))
+    expect_payloads(clients, "1")
+    close_clients(swarm, clients)
+    with pause_nodes(failed_nodes):
+        clients = map_concurrently(connect_raw, CLIENT_IDS)
+        assert swarm.read_metric("provisional_connections_total") > 0
+        swarm.emit_events(doser, ("stop", 2))
+        start_time = time.monotonic()
+        expect_payloads(clients, "2")
+        assert time.monotonic() - start_time < OUTAGE_SECONDS
+
+
+@pytest.mark.parametrize("is_connected", [False, True], ids=["resumed", "connected"])
 def test_no_command_follows_a_later_value_of_an_earlier_connection(
     swarm, connect_raw, is_connected
 ):
@@ -100,16 +130,45 @@ def test_no_command_follows_a_later_value_of_an_earlier_connection(
     with pause_nodes(failed_nodes):
         swarm.emit_events(name, ("dose", 1, ONE_SHOT), ("stop", 2))
         clients = clients if is_connected else map_concurrently(connect_raw, CLIENT_IDS)
-        histories = map_concurrently(lambda client: client.receive_payloads_until("2"), clients)
+        expect_payloads(clients, "1", "2")
         swarm.kill_nodes(swarm.nodes[:1])
-    passed_count = histories.count(["2"])
-    assert histories.count(["1", "2"]) == len(clients) - passed_count
-    assert (passed_count == 0) == is_connected
     swarm.emit_events(name, ("dose", 3, ONE_SHOT))
+    expect_payloads(map_concurrently(lambda id: connect_raw(id, 1), CLIENT_IDS), "2", "3")
+    assert swarm.count_drops(name) == {}
 
-    def resume_session(client_id):
-        return connect_raw(client_id, 1).receive_payloads_until("3")
 
-    assert map_concurrently(resume_session, CLIENT_IDS) == [["2", "3"]] * len(clients)
-    assert swarm.read_metric("event_gaps_total", 1) >= passed_count
-    assert swarm.count_drops(name)["event_gap"] == swarm.read_metric("event_gaps_total", 1)
+@pytest.mark.parametrize("is_outage_over", [False, True], ids=["in_outage", "after_outage"])
+def test_an_exchange_that_the_record_lacks_continues_on_the_next_connection(
+    swarm, connect_raw, is_outage_over
+):
+    def interrupt_exchange(index):
+        """Loses the PUBLISH, the PUBREC or the PUBCOMP. Returns the IDs that the client holds."""
+        dose = clients[index].receive_publish()
+        assert (dose.payload, dose.qos) == ("1", 2)
+        if index % 3 == 2:
+            clients[index].send_acknowledgement(PUBREC, dose.packet_id)
+            clients[index].expect_acknowledgement(PUBREL, dose.packet_id)
+        clients[index].close_socket()
+        return [dose.packet_id] if index % 3 == 1 else []
+
+    def resume_session(index):
+        client = connect_raw(CLIENT_IDS[index], 1)
+        payloads = client.receive_payloads_until("2", unreleased_ids=held_ids[index])
+        assert payloads == (["2"] if index % 3 else ["1", "2"])
+        return client
+
+    failed_nodes, indexes = swarm.nodes[2:5], range(len(CLIENT_IDS))
+    name = find_cell(swarm, failed_nodes, keeps_majority=True)
+    clients = store_sessions(connect_raw, name, 2)
+    with pause_nodes(failed_nodes):
+        swarm.emit_events(name, ("dose", 1, ONE_SHOT), ("stop", 2))
+        held_ids = map_concurrently(interrupt_exchange, indexes)
+        if is_outage_over:
+            swarm.kill_nodes(swarm.nodes[:1])
+        else:
+            clients = map_concurrently(resume_session, indexes)
+    if is_outage_over:
+        clients = map_concurrently(resume_session, indexes)
+    swarm.emit_events(name, ("dose", 3, ONE_SHOT))
+    expect_payloads(clients, "3")
+    assert swarm.count_drops(name) == {}

@@ -141,7 +141,7 @@ impl Connection {
         link.session.server.metrics.connections.inc();
         let outbound = provisional_filters.map(|filters| {
             let mut outbound = Box::new(Outbound::new(&link));
-            outbound.subscriptions.load_provisional_filters(filters);
+            outbound.load_session_copy(filters);
             outbound
         });
         let has_unknown_filters =
@@ -218,6 +218,7 @@ impl Connection {
                 outbound.deliveries.send_fallbacks(&mut link, true);
             }
             outbound.store_positions(&mut link);
+            outbound.store_completions();
         }
         drop(output_memory);
         termination.close_connection(&mut link, publishes, result.err()).await;

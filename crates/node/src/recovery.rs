@@ -84,6 +84,14 @@ impl NodeHandle {
         .await
     }
 
+    /// Returns the ID of the value of `cell` that this node has accepted.
+    pub async fn get_value_id(&self, cell: CellId) -> Option<cellswarm_types::ValueId> {
+        let job = self.run_job(move |EventLoop { runtime, .. }| {
+            runtime.access_protocol(|protocol, _| protocol.get_value_id(cell)).ok()?.0
+        });
+        job.await.ok()?
+    }
+
     /// Opens the files of this node's earlier replica IDs. Blocks on the disk.
     pub fn open_retired_stores(&self) -> Vec<StorageResult<RetiredStore>> {
         let replicas = self.shared.lock_state().retired_replicas.clone();

@@ -233,6 +233,11 @@ impl Protocol {
         loaded_value
     }
 
+    /// Returns the ID of the value of `cell` that this replica has accepted.
+    pub fn get_value_id(&self, cell: CellId) -> Option<cellswarm_types::ValueId> {
+        Some(self.components.replicas.get(cell)?.record.header().accepted)
+    }
+
     /// For `recover`: returns the records and tombstones of the cells for which `is_selected` holds.
     pub fn list_stored_cells(
         &self,

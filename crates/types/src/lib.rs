@@ -5,6 +5,7 @@
 
 mod clock;
 pub mod codec;
+mod delivery_log;
 mod delta;
 mod error;
 mod event;
@@ -31,6 +32,7 @@ mod time;
 mod value;
 
 pub use clock::*;
+pub use delivery_log::*;
 pub use delta::*;
 pub use error::*;
 pub use event::*;

@@ -7,9 +7,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BackupNumber, CellError, CellId, CellName, Config, CurrentValues, DeploymentNumber, ErrorCode,
-    ErrorRecord, Event, EventPosition, EventStream, FencingToken, KeyState, MessageId, ReplicaId,
-    SendAttempt, SwarmTime, TimerDescription, Version, codec,
+    BackupNumber, CellError, CellId, CellName, CommandDelivery, Config, CurrentValues,
+    DeploymentNumber, ErrorCode, ErrorRecord, Event, EventPosition, EventStream, FencingToken,
+    KeyState, MessageId, ReplicaId, SendAttempt, SwarmTime, TimerDescription, Version, codec,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,9 +79,14 @@ pub enum Operation {
     RaiseGeneration { generation: u64 },
     /// Starts the timers and sends that a restore has suspended.
     Resume,
-    /// Records that one connection of an MQTT client has sent or passed the commands up to `token`.
-    /// Returns the highest such [`FencingToken`] of the client's other connections.
-    RaiseCommandFloor { client_key: [u8; 16], connection_id: u64, token: FencingToken },
+    /// Records that one connection of an MQTT client has cancelled its undelivered commands up to
+    /// `token`, and merges `deliveries` into the client's [`crate::DeliveryLog`]. Returns that log.
+    RaiseCommandFloor {
+        client_key: [u8; 16],
+        connection_id: u64,
+        token: FencingToken,
+        deliveries: Box<[CommandDelivery]>,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -26,7 +26,13 @@ fn locate_bit(packet_id: NonZeroU16) -> (u16, u128) {
 
 impl AbandonedIds {
     pub fn load_page(&mut self, page_index: u16, page: u128) {
-        self.0.insert(page_index, page);
+        *self.0.entry(page_index).or_default() |= page;
+    }
+
+    /// Adds `packet_id` without a write of the record.
+    pub fn load_id(&mut self, packet_id: NonZeroU16) {
+        let (page_index, mask) = locate_bit(packet_id);
+        self.load_page(page_index, mask);
     }
 
     pub fn contains(&self, packet_id: NonZeroU16) -> bool {

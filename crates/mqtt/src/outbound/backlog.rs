@@ -28,7 +28,7 @@ const MAX_COMMIT_DELAY_MS: u64 = 5000;
 const MAX_OLD_VALUE_COUNT: usize = 256;
 
 #[derive(Clone, Copy, PartialEq)]
-enum Origin {
+pub enum Origin {
     /// The event continues the feed's stream.
     Stream,
     /// The feed read it from the cell's stored events, at its start or after a gap.
@@ -353,6 +353,7 @@ impl Outbound {
             let last_token = self.deliveries.topics.get_token(key);
             let Subscriptions { routes, filters, .. } = &self.subscriptions;
             if last_token == Some(event.token)
+                || self.is_command_resolved(key, event.token)
                 || self.cursors.contains_command(key, event)
                 || (may_be_earlier
                     && matched.starts_after(event, &clock)
@@ -392,7 +393,7 @@ impl Outbound {
         true
     }
 
-    fn push_delivery(
+    pub(super) fn push_delivery(
         &mut self,
         link: &mut Link,
         (cell, event, origin): (&CellName, &Event, Origin),
@@ -420,6 +421,7 @@ impl Outbound {
             qos: matched.qos,
             expiry_time: compute_expiry_time(link, event),
             has_retain_flag: origin == Origin::CurrentValue || matched.retains_as_published,
+            retains_as_published: matched.retains_as_published,
             follows_gap: false,
         };
         self.deliveries.push_delivery(link, delivery, age);

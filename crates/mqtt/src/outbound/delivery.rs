@@ -23,6 +23,8 @@ pub struct Delivery {
     pub expiry_time: Option<Instant>,
     /// True if a retained event gets the RETAIN flag.
     pub has_retain_flag: bool,
+    /// True if its fallback gets the RETAIN flag, although that is no replay.
+    pub retains_as_published: bool,
     pub follows_gap: bool,
 }
 
@@ -37,7 +39,16 @@ impl Delivery {
         let (cell, topic, event, qos, has_retain_flag, follows_gap) = stored;
         let event = Event::from(event);
         let expiry_time = compute_expiry_time(link, &event);
-        Self { cell, topic, event, qos, expiry_time, has_retain_flag, follows_gap }
+        Self {
+            cell,
+            topic,
+            event,
+            qos,
+            expiry_time,
+            has_retain_flag,
+            retains_as_published: false,
+            follows_gap,
+        }
     }
 
     /// Only commands are stored, and they have no fallback.

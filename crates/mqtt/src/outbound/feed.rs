@@ -50,6 +50,14 @@ pub struct Feed {
     pub is_behind: bool,
 }
 
+pub fn follows_position(event: &Event, position: EventPosition) -> bool {
+    match position {
+        EventPosition::Now => false,
+        EventPosition::After(token) => event.token > token,
+        EventPosition::Since(time) => event.swarm_time >= time,
+    }
+}
+
 pub fn subscribe_source(
     subscriber: &mut Subscriber,
     source: &Source,
@@ -113,11 +121,7 @@ impl Feed {
     }
 
     pub fn is_after_position(&self, event: &Event) -> bool {
-        match self.get_position() {
-            EventPosition::Now => false,
-            EventPosition::After(token) => event.token > token,
-            EventPosition::Since(time) => event.swarm_time >= time,
-        }
+        follows_position(event, self.get_position())
     }
 
     /// True if this is a lagging feed of `cell` alone, and has yet to read `event`.

@@ -24,7 +24,7 @@ pub struct FilterOptions {
 }
 
 /// This format is stored. An entry of release 0.4.0 ends after `options`.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct StoredFilter {
     pub options: FilterOptions,
     pub start_time: Option<StartTime>,

@@ -1,14 +1,16 @@
-//! Stores in a cell which of its commands a connection has sent or passed without its session's record.
+//! Stores in a cell which of its commands a connection has sent, or has cancelled without its record.
 //!
 //! # Invariant
 //!
-//! The floor commits before the packet that needs it is sent. Every connection reads it before it sends
-//! a command that has waited. That needs only the cell's majority, as the command itself does.
+//! Each change commits before the packet that needs it is sent, and every connection reads the result
+//! before it sends a command. That needs only the cell's majority, as the command itself does.
 
 use std::sync::Arc;
 
 use cellswarm_control::Deadline;
-use cellswarm_types::{CellError, CellName, ErrorCode, FencingToken, Operation};
+use cellswarm_types::{
+    CellError, CellName, CommandDelivery, DeliveryLog, ErrorCode, FencingToken, Operation,
+};
 
 use crate::connection::Link;
 use crate::retry::{OPERATION_TIMEOUT, retry_transient};
@@ -28,21 +30,27 @@ impl CommandFloors {
         Self { session, connection_id: rand::random() }
     }
 
-    /// Returns the floor of the client's other connections. The default `token` only reads that.
-    pub async fn raise_floor(
+    /// Raises the floor to `token`, and returns the client's log after a merge of `deliveries`.
+    pub async fn update_log(
         &self,
         cell: &CellName,
         token: FencingToken,
-    ) -> Result<FencingToken, CellError> {
-        let Some(session) = &self.session else { return Ok(FencingToken::default()) };
+        deliveries: &[CommandDelivery],
+    ) -> Result<DeliveryLog, CellError> {
+        let Some(session) = &self.session else { return Ok(DeliveryLog::default()) };
         let (client_key, connection_id) = (session.client_key.0, self.connection_id);
         let submit_operation = || {
-            let operation = Operation::RaiseCommandFloor { client_key, connection_id, token };
+            let operation = Operation::RaiseCommandFloor {
+                client_key,
+                connection_id,
+                token,
+                deliveries: deliveries.into(),
+            };
             let deadline = Deadline::after(OPERATION_TIMEOUT);
             session.server.control.submit_operation(cell.clone(), operation, deadline)
         };
         match retry_transient(submit_operation).await {
-            Err(error) if error.code == ErrorCode::UnknownCell => Ok(FencingToken::default()),
+            Err(error) if error.code == ErrorCode::UnknownCell => Ok(DeliveryLog::default()),
             result => result?.decode_body(),
         }
     }

@@ -16,11 +16,13 @@ mod filter_list;
 mod floors;
 mod passing;
 mod queue;
+mod session_copy;
 mod subscriptions;
 mod topics;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -28,12 +30,13 @@ use backlog::Backlog;
 use bytes::Bytes;
 use cellswarm_node::NodeHandle;
 use cellswarm_types::{
-    CellError, CellId, CellName, CellSelector, Event, EventBatch, EventPosition, FencingToken,
-    SubscriptionId, SwarmTime, Update, UpdateKind,
+    CellError, CellId, CellName, CellSelector, CommandDelivery, DeliveryLog, Event, EventBatch,
+    EventPosition, FencingToken, SubscriptionId, SwarmTime, Update, UpdateKind,
 };
 use cursors::Cursors;
+use delivery::Delivery;
 use feed::{Feed, FeedState, subscribe_source};
-pub use filter::{FilterOptions, StoredFilter};
+pub use filter::StoredFilter;
 use filter::{Source, match_event, was_routed};
 use floors::CommandFloors;
 use futures_util::FutureExt;
@@ -41,10 +44,13 @@ use futures_util::future::BoxFuture;
 use passing::PassingState;
 use queue::{DeliveryQueue, STALL_TIMEOUT};
 use rmqtt_codec::v5::{DisconnectReasonCode, Subscribe, Unsubscribe};
+pub use session_copy::SessionCopy;
 use subscriptions::Subscriptions;
 use tokio::time::Instant;
+use topics::{TopicKey, build_topic_key};
 
 use crate::connection::Link;
+use crate::retry::OPERATION_TIMEOUT;
 use crate::session_store::{EntryKey, decode_value};
 use crate::wire::CloseReason;
 
@@ -63,13 +69,14 @@ struct RouteRead {
     read: BoxFuture<'static, ()>,
 }
 
-/// A read that shows whether waiting commands of `cell` are cancelled.
+/// An update of the delivery log of `cell`, and a read that shows whether its waiting commands are cancelled.
 struct Verification {
     cell: CellName,
     /// The token to which `read` raises the floor of `cell`.
     floor: FencingToken,
-    /// Returns the floor of the client's other connections, and the values.
-    read: BoxFuture<'static, Result<(FencingToken, EventBatch), CellError>>,
+    updates: Vec<CommandDelivery>,
+    /// Returns the values only if an entry of the queue has asked for them.
+    read: BoxFuture<'static, Result<(DeliveryLog, Option<EventBatch>), CellError>>,
 }
 
 pub struct Outbound {
@@ -93,6 +100,8 @@ pub struct Outbound {
     next_commands: BTreeMap<CellId, FencingToken>,
     /// The value for which a feed has restarted to bypass the record, until it reads that again.
     bypassing_value: Option<(CellId, FencingToken)>,
+    /// By topic: the commands that were queued, reported or found complete before the record was loaded.
+    resolved_commands: BTreeMap<TopicKey, RangeInclusive<FencingToken>>,
     floors: CommandFloors,
     /// Set while this node cannot serve patterns.
     pattern_deadline: Option<Instant>,
@@ -114,9 +123,28 @@ impl Outbound {
             passing_state: None,
             next_commands: BTreeMap::new(),
             bypassing_value: None,
+            resolved_commands: BTreeMap::new(),
             floors: CommandFloors::new(link),
             pattern_deadline: None,
         }
+    }
+
+    pub fn load_session_copy(&mut self, copy: Box<SessionCopy>) {
+        let DeliveryQueue { abandoned_ids, resent_ids, .. } = &mut self.deliveries;
+        copy.abandoned_pages.iter().for_each(|&(index, page)| abandoned_ids.load_page(index, page));
+        copy.resent_pages.iter().for_each(|&(index, page)| resent_ids.load_page(index, page));
+        copy.packet_ids.values().for_each(|&packet_id| resent_ids.load_id(packet_id));
+        self.subscriptions.load_provisional_filters(copy);
+    }
+
+    fn is_command_resolved(&self, key: TopicKey, token: FencingToken) -> bool {
+        self.resolved_commands.get(&key).is_some_and(|tokens| tokens.contains(&token))
+    }
+
+    /// Returns the token of the last value of `cell` that has passed unread commands.
+    fn get_passing_value(&self, cell: CellId) -> Option<FencingToken> {
+        let values = self.passing_values.range((cell, CellId(0))..=(cell, CellId(u64::MAX)));
+        values.map(|(_, &token)| token).max()
     }
 
     pub fn load_entries(
@@ -152,13 +180,24 @@ impl Outbound {
         }
         deliveries.sort_by_key(|(_, (number, ..))| Reverse(*number));
         for (packet_id, stored) in deliveries {
-            self.deliveries.load_delivery(link, packet_id, stored, |command| {
-                let cell = command.cell.id();
-                let mut values =
-                    self.passing_values.range((cell, CellId(0))..=(cell, CellId(u64::MAX)));
-                values.any(|(_, &token)| token > command.event.token)
-            });
+            let (number, is_published, stored) = stored;
+            let delivery = Delivery::from_stored(link, stored);
+            let (key, token) =
+                (build_topic_key(&delivery.cell, &delivery.topic), delivery.event.token);
+            if self.is_command_resolved(key, token) {
+                link.record.delete_entry(EntryKey::Delivery(packet_id));
+            } else {
+                let is_passed = self.get_passing_value(key.0) > Some(token);
+                self.deliveries.load_delivery(
+                    link,
+                    packet_id,
+                    (number, is_published, delivery),
+                    is_passed,
+                );
+            }
         }
+        self.passing_state = None;
+        self.next_commands.clear();
         self.subscriptions.load_filters(filters);
         self.start_route_read(link);
         Ok(())
@@ -167,6 +206,17 @@ impl Outbound {
     pub fn store_positions(&self, link: &mut Link) {
         for feed in self.subscriptions.feeds.iter().filter(|feed| feed.state != FeedState::New) {
             self.subscriptions.store_position(feed, &mut link.record);
+        }
+    }
+
+    /// Completes the delivery logs after the connection has ended, so that no acknowledged command
+    /// is sent again.
+    pub fn store_completions(&self) {
+        for cell in self.deliveries.list_completed_cells() {
+            let (floors, updates) = (self.floors.clone(), self.deliveries.list_log_updates(&cell));
+            tokio::spawn(tokio::time::timeout(OPERATION_TIMEOUT, async move {
+                floors.update_log(&cell, FencingToken::default(), &updates).await
+            }));
         }
     }
 
@@ -204,6 +254,7 @@ impl Outbound {
             + self.cursors.count_bytes()
             + self.skipped_cells.len() * size_of::<(SubscriptionId, CellId)>()
             + self.passing_values.len() * size_of::<(CellId, CellId, FencingToken)>()
+            + self.resolved_commands.len() * size_of::<(TopicKey, RangeInclusive<FencingToken>)>()
             + self.deliveries.count_bytes()
     }
 
@@ -404,16 +455,24 @@ impl Outbound {
         context: &mut Context,
         link: &mut Link,
     ) -> Result<(), CellError> {
-        for (cell, floor) in std::mem::take(&mut self.deliveries.unverified_cells) {
+        let unverified = std::mem::take(&mut self.deliveries.unverified_cells).into_iter();
+        let unlogged = self.deliveries.list_unlogged_cells().into_iter().map(|cell| (cell, None));
+        for (cell, floor) in unverified.map(|(cell, floor)| (cell, Some(floor))).chain(unlogged) {
             if self.verifications.iter().all(|verification| verification.cell != cell) {
                 let node = link.session.server.control.node().clone();
-                let (floors, name) = (self.floors.clone(), cell.clone());
+                let (reads_values, floor) = (floor.is_some(), floor.unwrap_or_default());
+                let updates = self.deliveries.list_log_updates(&cell);
+                let (floors, name, deliveries) =
+                    (self.floors.clone(), cell.clone(), updates.clone());
                 let read = async move {
-                    let inherited_floor = floors.raise_floor(&name, floor).await?;
-                    Ok((inherited_floor, read_values(node, name, EventPosition::Now).await?))
+                    let log = floors.update_log(&name, floor, &deliveries).await?;
+                    if !reads_values {
+                        return Ok((log, None));
+                    }
+                    Ok((log, Some(read_values(node, name, EventPosition::Now).await?)))
                 };
                 self.deliveries.start_verification(link, &cell);
-                self.verifications.push(Verification { cell, floor, read: read.boxed() });
+                self.verifications.push(Verification { cell, floor, updates, read: read.boxed() });
             }
         }
         // Only the current routes show which values cancel a command.
@@ -421,16 +480,17 @@ impl Outbound {
             return Ok(());
         }
         for mut verification in std::mem::take(&mut self.verifications) {
-            let Poll::Ready((inherited_floor, batch)) = verification.read.poll_unpin(context)?
-            else {
+            let Poll::Ready((log, batch)) = verification.read.poll_unpin(context)? else {
                 self.verifications.push(verification);
                 continue;
             };
-            let last_values = self.cancel_commands(link, &batch);
-            self.deliveries.apply_floor(link, &batch.cell, inherited_floor);
-            self.discard_unrouted_commands(link, &batch.cell);
-            self.deliveries.mark_verified(link, &batch.cell, verification.floor);
-            self.queue_earlier_values(link, &batch, &last_values);
+            self.deliveries.apply_log(link, &verification.cell, &verification.updates, &log);
+            if let Some(batch) = batch {
+                let last_values = self.cancel_commands(link, &batch);
+                self.discard_unrouted_commands(link, &batch.cell);
+                self.deliveries.mark_verified(link, &batch.cell, verification.floor);
+                self.queue_earlier_values(link, &batch, &last_values);
+            }
             context.waker().wake_by_ref();
         }
         Ok(())

@@ -1,24 +1,34 @@
-//! Decides when a value may pass commands of its cell that the connection could not queue.
+//! Lets a value continue although its feed has skipped earlier commands of its cell.
 //!
 //! # Invariant
 //!
-//! A value waits only if such a command may exist. It passes only after [`PASSING_TIMEOUT`], and only
-//! if the connection cannot send that command first.
+//! Those commands are queued before the value, without the record, if the cell's delivery log shows their
+//! state. The value waits only for any other command, and cancels it after a timeout.
 
+use std::collections::VecDeque;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use cellswarm_types::{CellName, Event, EventBatch, EventPosition, FencingToken};
+use cellswarm_types::{
+    CellName, CellSelector, CommandDelivery, DeliveryLog, DeliveryStage, Event, EventBatch,
+    EventPosition, FencingToken,
+};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use rmqtt_codec::types::QoS;
 use tokio::time::{Instant, timeout};
 
-use super::filter::{TopicMatch, match_event};
-use super::queue::{PASSING_TIMEOUT, is_record_stalled};
-use super::topics::build_topic_key;
+use super::backlog::Origin;
+use super::feed::follows_position;
+use super::filter::{Filter, Source, match_event, resolve_sources, was_routed};
+use super::queue::{
+    PASSING_TIMEOUT, STALL_TIMEOUT, create_cancellation_reason, create_expiry_reason,
+    is_record_stalled,
+};
+use super::topics::{TopicKey, build_topic_key};
 use super::{Outbound, read_values};
 use crate::connection::Link;
+use crate::drops::DropReason;
 use crate::retry::OPERATION_TIMEOUT;
 
 /// The waits of several cells that begin within this time end together.
@@ -27,10 +37,32 @@ const MAX_TOKEN: FencingToken = FencingToken { version: u64::MAX, index: u16::MA
 
 /// The operations have timeouts, because the events of other cells wait for the value.
 pub enum PassingState {
-    /// Reads the stored events of the cell.
-    Reading(BoxFuture<'static, Option<EventBatch>>),
-    /// Raises the floor of the cell, once [`PASSING_TIMEOUT`] has elapsed.
-    RaisingFloor { write: BoxFuture<'static, ()>, next_command: FencingToken },
+    /// Reads the stored events and the delivery log of the cell.
+    Reading(BoxFuture<'static, Option<(EventBatch, DeliveryLog)>>),
+    /// Raises the floor of the cell if `write` is set, and then queues the commands of `plan`.
+    Queuing { write: Option<BoxFuture<'static, ()>>, plan: Box<PassingPlan> },
+}
+
+/// What must happen to the skipped commands that precede one value.
+pub struct PassingPlan {
+    /// The last one that may be undelivered, but cannot be sent.
+    floor: Option<FencingToken>,
+    /// The later ones, in token order.
+    commands: VecDeque<SkippedCommand>,
+    /// The first command that follows the value.
+    next_command: FencingToken,
+}
+
+/// One command on one topic.
+struct SkippedCommand {
+    event: Event,
+    topic: String,
+    logged: Option<CommandDelivery>,
+    drop_reason: Option<DropReason>,
+}
+
+fn is_completed(delivery: CommandDelivery) -> bool {
+    delivery.stage == DeliveryStage::Completed
 }
 
 impl Outbound {
@@ -56,44 +88,119 @@ impl Outbound {
         }
         let token = value.token;
         while self.next_commands.get(&cell.id()).is_none_or(|&command| command < token) {
-            let state = self.passing_state.get_or_insert_with(|| {
-                let node = link.session.server.control.node().clone();
-                let start = EventPosition::After(FencingToken::default());
-                let read = timeout(OPERATION_TIMEOUT, read_values(node, cell.clone(), start));
-                PassingState::Reading(async { read.await.ok()?.ok() }.boxed())
-            });
-            let next_command = match state {
-                PassingState::Reading(read) => {
-                    let commands = match ready!(read.poll_unpin(context)) {
-                        Some(batch) => self.list_pending_commands(link, &batch),
-                        None => vec![FencingToken::default(), token],
-                    };
-                    let earlier_count = commands.partition_point(|&command| command < token);
-                    let next_command = commands.get(earlier_count).copied().unwrap_or(MAX_TOKEN);
-                    if earlier_count > 0 {
-                        let deadline = self.schedule_passing(link, cell, value);
-                        if link.now < deadline {
-                            return Poll::Ready(Err(deadline));
-                        }
-                        let (floors, cell) = (self.floors.clone(), cell.clone());
-                        let write = Box::pin(async move {
-                            _ = timeout(OPERATION_TIMEOUT, floors.raise_floor(&cell, token)).await;
-                        });
-                        self.passing_state =
-                            Some(PassingState::RaisingFloor { write, next_command });
-                        continue;
-                    }
-                    next_command
-                }
-                PassingState::RaisingFloor { write, next_command } => {
-                    ready!(write.poll_unpin(context));
-                    *next_command
-                }
-            };
-            self.next_commands.insert(cell.id(), next_command);
-            self.passing_state = None;
+            let mut state =
+                self.passing_state.take().unwrap_or_else(|| self.start_read(link, cell));
+            let result = self.poll_passing_state(context, link, (cell, value), &mut state);
+            self.passing_state = result.is_pending().then_some(state);
+            self.next_commands.insert(cell.id(), ready!(result)?);
         }
         Poll::Ready(Ok(()))
+    }
+
+    fn start_read(&self, link: &Link, cell: &CellName) -> PassingState {
+        let node = link.session.server.control.node().clone();
+        let (floors, cell, token) = (self.floors.clone(), cell.clone(), FencingToken::default());
+        let read = timeout(OPERATION_TIMEOUT, async move {
+            let batch = read_values(node, cell.clone(), EventPosition::After(token)).await.ok()?;
+            Some((batch, floors.update_log(&cell, token, &[]).await.ok()?))
+        });
+        PassingState::Reading(async { read.await.ok()? }.boxed())
+    }
+
+    /// Returns the first command that follows `value`, or the time until which `value` must wait.
+    fn poll_passing_state(
+        &mut self,
+        context: &mut Context,
+        link: &mut Link,
+        (cell, value): (&CellName, &Event),
+        state: &mut PassingState,
+    ) -> Poll<Result<FencingToken, Instant>> {
+        loop {
+            let plan = match state {
+                PassingState::Reading(read) => ready!(read.poll_unpin(context))
+                    .map(|(batch, log)| self.plan_passing(link, &batch, &log, value.token)),
+                PassingState::Queuing { write, plan } => {
+                    if let Some(pending) = write {
+                        ready!(pending.poll_unpin(context));
+                        *write = None;
+                    }
+                    let command_count = plan.commands.len();
+                    if self.queue_skipped_commands(link, cell, &mut plan.commands) {
+                        return Poll::Ready(Ok(plan.next_command));
+                    } else if self.can_queue_skipped_commands(link, cell) {
+                        if plan.commands.len() < command_count {
+                            context.waker().wake_by_ref();
+                        }
+                        return Poll::Pending;
+                    }
+                    None
+                }
+            };
+            let plan = plan.unwrap_or_else(|| PassingPlan {
+                floor: Some(value.token),
+                commands: VecDeque::new(),
+                next_command: value.token,
+            });
+            let mut write = None;
+            if let Some(floor) = plan.floor {
+                let deadline = self.schedule_passing(link, cell, value);
+                if link.now < deadline {
+                    return Poll::Ready(Err(deadline));
+                }
+                // A range must not grow across a cancelled command, which its feed has yet to report.
+                self.resolved_commands.retain(|(other, _), _| *other != cell.id());
+                let (floors, cell) = (self.floors.clone(), cell.clone());
+                let update = async move { floors.update_log(&cell, floor, &[]).await };
+                write = Some(timeout(OPERATION_TIMEOUT, update).map(drop).boxed());
+            }
+            *state = PassingState::Queuing { write, plan: plan.into() };
+        }
+    }
+
+    fn can_queue_skipped_commands(&self, link: &Link, cell: &CellName) -> bool {
+        !link.record.is_loaded()
+            && !self.deliveries.is_exhausted
+            && !self.deliveries.is_cell_stalled(cell.id(), link.now)
+    }
+
+    /// Returns false if the queue has no capacity for the rest of `commands`.
+    fn queue_skipped_commands(
+        &mut self,
+        link: &mut Link,
+        cell: &CellName,
+        commands: &mut VecDeque<SkippedCommand>,
+    ) -> bool {
+        let (routes, filters) =
+            (self.subscriptions.routes.clone(), self.subscriptions.filters.decode());
+        while let Some(SkippedCommand { event, topic, logged, drop_reason }) = commands.front() {
+            let key = build_topic_key(cell, topic);
+            let matches = match_event(&routes, &filters, cell, &event.name);
+            match (matches.iter().find(|matched| matched.topic == *topic), drop_reason) {
+                (None, _) => {}
+                _ if logged.is_some_and(is_completed) => {}
+                (Some(matched), Some(reason)) => {
+                    let exchange = logged.filter(|_| matched.qos == QoS::ExactlyOnce);
+                    self.deliveries.discard_logged_command(link, topic, exchange, reason)
+                }
+                _ if !self.deliveries.has_capacity(link, event) => {
+                    self.deliveries.is_exhausted |= self.deliveries.is_stalled(link.now);
+                    return false;
+                }
+                (Some(matched), None) => {
+                    self.deliveries.topics.raise_token(key, event);
+                    self.push_delivery(
+                        link,
+                        (cell, event, Origin::History),
+                        matched,
+                        Duration::MAX,
+                    );
+                }
+            }
+            let tokens = self.resolved_commands.entry(key).or_insert(event.token..=event.token);
+            *tokens = *tokens.start()..=event.token;
+            commands.pop_front();
+        }
+        true
     }
 
     /// Returns when `value` may pass commands. It shares a wait that had not ended at its emission.
@@ -104,10 +211,13 @@ impl Outbound {
         {
             return deadline;
         }
-        let deadline = link.now + PASSING_TIMEOUT;
-        let latest = self.passing_times.values().max().copied();
+        // CONNACK has already waited for a record that is not loaded.
         let deadline =
-            latest.filter(|&time| deadline - time < MIN_RESTART_INTERVAL).unwrap_or(deadline);
+            link.now + if link.record.is_loaded() { PASSING_TIMEOUT } else { STALL_TIMEOUT };
+        let latest = self.passing_times.values().max().copied();
+        let deadline = latest
+            .filter(|&time| time <= deadline && deadline - time < MIN_RESTART_INTERVAL)
+            .unwrap_or(deadline);
         self.passing_times.insert(cell.id(), deadline);
         deadline
     }
@@ -115,34 +225,132 @@ impl Outbound {
     /// Ends the measures against a stall that is over, so that the next one has its own timeout.
     pub(super) fn reset_passing(&mut self, link: &Link) {
         self.bypassing_value.take_if(|_| !is_record_stalled(link));
-        // A command that bypasses the record cannot be resent, so an idle connection ends the bypass.
+        // Commands wait for the record again once no value waits for them.
         self.deliveries.is_record_bypassed &=
             is_record_stalled(link) && (self.has_backlog() || self.bypassing_value.is_some());
         if self.skipped_cells.is_empty() && !self.are_commands_stalled(link, None) {
             self.passing_state = None;
             self.passing_times.clear();
             self.next_commands.clear();
+            if self.subscriptions.feeds.iter().all(|feed| !feed.is_catching_up && !feed.is_behind) {
+                self.resolved_commands.clear();
+            }
         }
     }
 
-    /// Returns the tokens of the commands of `batch` that may be waiting for the session, in order.
-    fn list_pending_commands(&mut self, link: &mut Link, batch: &EventBatch) -> Vec<FencingToken> {
-        let last_values = self.cancel_commands(link, batch);
-        let subscriptions = &self.subscriptions;
-        let are_topics_known = !subscriptions.has_stale_routes()
-            && (link.record.is_loaded() || subscriptions.has_replica_filters);
-        let filters = subscriptions.filters.decode();
-        let is_pending = |command: &&Event| {
-            let matches = match_event(&subscriptions.routes, &filters, &batch.cell, &command.name);
-            let is_waiting = |matched: &TopicMatch| {
-                let key = build_topic_key(&batch.cell, &matched.topic);
-                last_values.get(&key) < Some(&command.token)
-                    && (matched.qos != QoS::AtMostOnce
-                        || command.swarm_time >= subscriptions.start_time.swarm_time)
-            };
-            matches.iter().any(is_waiting) || (matches.is_empty() && !are_topics_known)
+    /// Returns the filters, with their starts in the replica's copy of the record.
+    fn list_stored_filters(&self) -> Vec<Filter> {
+        let mut filters = self.subscriptions.filters.decode();
+        for filter in &mut filters {
+            if let Some(copy) = &self.subscriptions.session_copy
+                && let Some(stored) = copy.filters.get(&*filter.text)
+                && stored.options.qos.min(filter.options.qos) != QoS::AtMostOnce
+            {
+                filter.start_time = stored.start_time;
+            }
+        }
+        filters
+    }
+
+    /// Returns the positions of the feeds of `cell` in the replica's copy of the record.
+    fn list_stored_positions(&self, link: &Link, cell: &CellName) -> Vec<Option<EventPosition>> {
+        let Some(copy) = &self.subscriptions.session_copy else { return Vec::new() };
+        let sources = copy.filters.keys().flat_map(|text| {
+            resolve_sources(&self.subscriptions.routes, &link.session.credential, text)
+                .unwrap_or_default()
+        });
+        let sources = sources.filter(|Source { cells, .. }| match cells {
+            CellSelector::Cell(name) => name == cell,
+            CellSelector::Pattern(pattern) => pattern.matches_cell(cell),
+        });
+        sources.map(|source| copy.positions.get(&source.cells.compute_id()).copied()).collect()
+    }
+
+    /// `batch` has all stored events of the cell.
+    fn plan_passing(
+        &mut self,
+        link: &mut Link,
+        batch: &EventBatch,
+        log: &DeliveryLog,
+        value: FencingToken,
+    ) -> PassingPlan {
+        let (last_values, cell) = (self.cancel_commands(link, batch), &batch.cell);
+        let (routes, copy) = (&self.subscriptions.routes, self.subscriptions.session_copy.as_ref());
+        let are_topics_known = !self.subscriptions.has_stale_routes()
+            && (link.record.is_loaded()
+                || copy.is_some_and(|copy| copy.route_revision <= routes.revision));
+        let (filters, positions) =
+            (self.list_stored_filters(), self.list_stored_positions(link, cell));
+        let clock = link.session.server.control.node().read_clock();
+        let min_token = self.get_passing_value(cell.id()).unwrap_or_default().max(log.floor);
+        let is_handled = |key: TopicKey, token| {
+            token <= min_token
+                || self.is_command_resolved(key, token)
+                || self.deliveries.topics.get_token(key) >= Some(token)
         };
-        let commands = batch.events.iter().filter(|event| !event.is_retained);
-        commands.filter(is_pending).map(|command| command.token).collect()
+        let is_finished_in_copy = |key, event: &Event| {
+            let has_passed = |position| !follows_position(event, position);
+            !positions.is_empty()
+                && positions.iter().all(|position| position.is_some_and(has_passed))
+                && copy.is_some_and(|copy| !copy.packet_ids.contains_key(&(key, event.token)))
+        };
+        let completed = log.deliveries.iter().filter(|&&delivery| is_completed(delivery));
+        let last_completed = completed.map(|delivery| delivery.token).max();
+        let stored = batch.events.iter().filter(|event| !event.is_retained);
+        let mut events = Vec::from_iter(stored.map(|event| (event, false)));
+        events.extend(batch.expired_commands.iter().map(|event| (event, true)));
+        events.sort_by_key(|(event, _)| event.token);
+        let earlier_count = events.partition_point(|(event, _)| event.token < value);
+        let next_command = events.get(earlier_count).map_or(MAX_TOKEN, |(event, _)| event.token);
+        // Only the record has the payload of a command that the cell has dropped.
+        let dropped =
+            copy.into_iter().flat_map(|copy| copy.packet_ids.keys()).filter(|&&(key, token)| {
+                key.0 == cell.id()
+                    && token < value
+                    && !is_handled(key, token)
+                    && last_values.get(&key) < Some(&token)
+                    && !log.find_delivery(key.1, token).is_some_and(is_completed)
+                    && events.iter().all(|(event, _)| event.token != token)
+            });
+        let (mut floor, mut commands) = (dropped.map(|&(_, token)| token).max(), VecDeque::new());
+        for &(event, is_expired) in &events[..earlier_count] {
+            let token = event.token;
+            // An earlier connection has sent the commands of the cell in order.
+            let may_be_waiting = !is_expired && last_completed < Some(token) && min_token < token;
+            let matches = match_event(routes, &filters, cell, &event.name);
+            if matches.is_empty() && !are_topics_known && may_be_waiting {
+                floor = floor.max(Some(token));
+            }
+            for matched in matches {
+                let key = build_topic_key(cell, &matched.topic);
+                if is_handled(key, token) || is_finished_in_copy(key, event) {
+                    continue;
+                }
+                let logged = log.find_delivery(key.1, token);
+                let drop_reason = match is_expired {
+                    true => Some(create_expiry_reason()),
+                    false => {
+                        (last_values.get(&key) > Some(&token)).then(create_cancellation_reason)
+                    }
+                };
+                let is_subscribed = !matched.starts_after(event, &clock)
+                    || was_routed(routes, &filters, (cell, event), &matched.topic, &clock);
+                let needs_delivery = drop_reason.is_none() && !logged.is_some_and(is_completed);
+                let is_state_known = logged.is_some_and(is_completed)
+                    || token > log.horizon.max(batch.cancellation_horizon);
+                if !is_subscribed {
+                    let may_be_stored = !are_topics_known && matched.qos != QoS::AtMostOnce;
+                    floor = floor
+                        .max((may_be_stored && needs_delivery && may_be_waiting).then_some(token));
+                } else if is_state_known && self.can_queue_skipped_commands(link, cell) {
+                    let (event, topic) = (event.clone(), matched.topic);
+                    commands.push_back(SkippedCommand { event, topic, logged, drop_reason });
+                } else if needs_delivery {
+                    floor = floor.max(Some(token));
+                }
+            }
+        }
+        commands.retain(|command| Some(command.event.token) > floor);
+        PassingPlan { floor, commands, next_command }
     }
 }

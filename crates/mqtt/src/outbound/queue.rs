@@ -2,25 +2,27 @@
 //!
 //! # Invariants
 //!
-//! A *tracked* command is in the session's record before its PUBLISH is sent, and is marked as
-//! received there before its PUBREL is sent, so any node can continue its exchange. Nothing is sent,
-//! resent or released after its expiry or cancellation, because some clients act only on the PUBREL.
-//! Deliveries of one cell keep their order. If a value waits for a command whose record is stalled, the
-//! floor in its cell replaces the record. Any other stalled command that a value must pass is discarded,
-//! and reported as a gap.
+//! A *tracked* command is in the session's record and in the delivery log of its cell before its PUBLISH
+//! is sent, and is marked as received in both before its PUBREL is sent, so any node can continue its
+//! exchange. Nothing is sent, resent or released after its expiry or cancellation, because some clients
+//! act only on the PUBREL. Deliveries of one cell keep their order. If a value waits for a command whose
+//! record is unavailable, the delivery log alone suffices. Any other stalled command that a value must
+//! pass is discarded, and reported as a gap.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU16;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellswarm_types::{CellId, CellName, Event, FencingToken};
+use cellswarm_types::{
+    CellId, CellName, CommandDelivery, DeliveryLog, DeliveryStage, Event, FencingToken,
+};
 use rmqtt_codec::types::QoS;
 use rmqtt_codec::v5::{Packet, PublishAck2, PublishAck2Reason};
 use tokio::time::Instant;
 
 use super::abandoned_ids::AbandonedIds;
-use super::delivery::{Delivery, StoredDelivery};
+use super::delivery::Delivery;
 use super::topics::{TopicKey, Topics, build_topic_key};
 use crate::connection::Link;
 use crate::drops::DropReason;
@@ -53,6 +55,8 @@ const VERSION_3_RECEIVE_MAXIMUM: usize = 20;
 const MAX_UNUSABLE_ID_COUNT: usize = 8192;
 /// The limit on commands whose outcome is unknown if the connection ends.
 const MAX_SINGLE_ATTEMPT_COUNT: usize = 4;
+/// The limit on acknowledged commands that wait for their delivery logs.
+const MAX_COMPLETION_COUNT: usize = 1024;
 /// Tracked commands use the packet IDs from here up, so other deliveries need not know the record.
 const MIN_TRACKED_ID: u16 = 0x8000;
 const PASSED_COMMAND_MESSAGE: &str =
@@ -87,6 +91,10 @@ struct Entry {
     may_be_released: bool,
     /// True if a retained event follows this command on its topic.
     is_superseded: bool,
+    /// True if the exchange depends only on the delivery log, and no longer waits for `revision`.
+    is_unrecorded: bool,
+    /// True if the delivery log has the current result of [`Self::build_log_update`].
+    is_logged: bool,
     /// The next packet waits for it.
     revision: Revision,
     queue_time: Instant,
@@ -109,6 +117,43 @@ impl Entry {
             let is_published = self.stage == Stage::Received || self.is_single_attempt;
             let stored = (self.number, is_published, self.delivery.to_stored());
             self.revision = record.put_entry(EntryKey::Delivery(self.packet_id), &stored);
+            self.is_logged = false;
+        }
+    }
+
+    fn bypass_record(&mut self) {
+        self.is_logged &= std::mem::replace(&mut self.is_unrecorded, true);
+    }
+
+    fn waits_for_log(&self) -> bool {
+        self.is_tracked() && !self.is_logged && self.stage != Stage::Delivered
+    }
+
+    fn build_log_update(&self) -> CommandDelivery {
+        let stage = if self.is_single_attempt {
+            DeliveryStage::PublishedOnce
+        } else if self.delivery.qos == QoS::ExactlyOnce && self.stage >= Stage::Received {
+            DeliveryStage::Released
+        } else {
+            DeliveryStage::Published
+        };
+        let Self { key: (_, topic_hash), packet_id, is_unrecorded, .. } = *self;
+        CommandDelivery {
+            topic_hash,
+            token: self.delivery.event.token,
+            packet_id,
+            stage,
+            is_unrecorded,
+        }
+    }
+
+    /// Continues the exchange that another connection has started for this command.
+    fn resume_exchange(&mut self, stage: DeliveryStage) {
+        self.may_be_released = stage == DeliveryStage::Released;
+        self.stage = if self.may_be_released { Stage::Received } else { Stage::AwaitingResend };
+        self.is_loaded = true;
+        if std::mem::take(&mut self.is_single_attempt) || self.may_be_released {
+            self.delivery.qos = QoS::ExactlyOnce;
         }
     }
 
@@ -132,6 +177,8 @@ impl Entry {
 #[derive(Default)]
 pub struct DeliveryQueue {
     entries: Vec<Entry>,
+    /// The acknowledged commands that are still open in their delivery logs. Their IDs are not reused.
+    completions: Vec<(CellName, CommandDelivery)>,
     pub topics: Topics,
     pub abandoned_ids: AbandonedIds,
     pub resent_ids: AbandonedIds,
@@ -140,7 +187,7 @@ pub struct DeliveryQueue {
     pub unverified_cells: Vec<(CellName, FencingToken)>,
     /// MQTT 5 has no bridge flag. A bridge subscribes with No Local and Retain As Published instead.
     pub is_version_5_bridge: bool,
-    /// True while commands wait for the floors of their cells instead of the stalled record.
+    /// True while commands wait only for their delivery logs, and not for the stalled record.
     pub is_record_bypassed: bool,
     /// True if a value waits for a command that the client may answer only on a new connection.
     pub needs_reconnection: bool,
@@ -193,6 +240,13 @@ fn record_gap(link: &mut Link, topic: &str, message: &str) -> Revision {
     link.record.put_entry(EntryKey::Gap, &true)
 }
 
+fn insert_resent_id(ids: &mut AbandonedIds, record: &mut RecordWriter, packet_id: NonZeroU16) {
+    if ids.count_ids() >= MAX_UNUSABLE_ID_COUNT {
+        ids.remove_first_page(record, EntryKey::ResentIds);
+    }
+    ids.insert(record, EntryKey::ResentIds, packet_id);
+}
+
 fn count_exchanges<'a>(entries: impl Iterator<Item = &'a Entry>) -> usize {
     entries
         .filter(|entry| entry.is_single_attempt || entry.delivery.qos == QoS::ExactlyOnce)
@@ -231,7 +285,8 @@ impl DeliveryQueue {
         };
         has_room(active.clone(), 1)
             && has_room(entries.clone(), STALLED_CAPACITY_FACTOR)
-            && (event.is_retained || has_exchange_room())
+            && (event.is_retained
+                || (has_exchange_room() && self.completions.len() < MAX_COMPLETION_COUNT))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -255,6 +310,7 @@ impl DeliveryQueue {
         let entry_bytes = self.entries.iter().map(|entry| entry.delivery.count_heap_bytes());
         self.entries.capacity() * size_of::<Entry>()
             + entry_bytes.sum::<usize>()
+            + self.completions.capacity() * size_of::<(CellName, CommandDelivery)>()
             + self.gap_cells.len() * size_of::<CellId>()
             + self.topics.count_bytes()
     }
@@ -275,6 +331,7 @@ impl DeliveryQueue {
         let wait_time = link.now + MAX_DELAY.saturating_sub(age);
         let mut entry = Entry {
             is_single_attempt,
+            is_unrecorded: is_tracked && (self.is_record_bypassed || !link.record.is_loaded()),
             wait_time,
             verified_until: wait_time,
             ..self.create_entry(link, delivery, is_tracked)
@@ -301,10 +358,9 @@ impl DeliveryQueue {
         &mut self,
         link: &mut Link,
         packet_id: NonZeroU16,
-        (number, is_published, stored): (u64, bool, StoredDelivery),
-        is_passed: impl Fn(&Delivery) -> bool,
+        (number, is_published, mut delivery): (u64, bool, Delivery),
+        is_passed: bool,
     ) {
-        let mut delivery = Delivery::from_stored(link, stored);
         // Any of the resent commands can be the first delivery of this connection.
         delivery.follows_gap |= self.has_gap;
         let (is_command, qos) = (delivery.is_command(), delivery.qos);
@@ -312,18 +368,22 @@ impl DeliveryQueue {
         self.last_number = self.last_number.max(number);
         let entry = Entry { is_loaded: true, ..self.create_entry(link, delivery, true) };
         let entry = Entry { number, packet_id, stage, may_be_released: is_published, ..entry };
-        self.entries.insert(0, entry);
+        // This connection may have queued earlier events of the cell without the record.
+        let (cell, token) = (entry.key.0, entry.delivery.event.token);
+        let is_earlier = |other: &Entry| other.key.0 == cell && other.delivery.event.token < token;
+        let index = self.entries.iter().rposition(is_earlier).map_or(0, |index| index + 1);
+        self.entries.insert(index, entry);
         if !is_command {
             // Disk format 3 also stored values.
-            self.remove_entry(&mut link.record, 0);
-        } else if !is_deliverable_topic(&self.entries[0].delivery.topic) {
+            self.remove_entry(&mut link.record, index);
+        } else if !is_deliverable_topic(&self.entries[index].delivery.topic) {
             // Release 0.4.0 stored topics with noncharacters.
-            self.discard_entry(link, 0, create_invalid_topic_reason());
+            self.discard_entry(link, index, create_invalid_topic_reason());
         } else if is_published && qos != QoS::ExactlyOnce {
-            self.discard_entry(link, 0, create_unconfirmed_reason());
-        } else if is_passed(&self.entries[0].delivery) {
-            let (cell, topic) = (self.entries[0].key.0, self.entries[0].delivery.topic.clone());
-            self.remove_entry(&mut link.record, 0);
+            self.discard_entry(link, index, create_unconfirmed_reason());
+        } else if is_passed {
+            let topic = self.entries[index].delivery.topic.clone();
+            self.remove_entry(&mut link.record, index);
             self.report_passed_command(link, cell, &topic);
         }
     }
@@ -347,10 +407,126 @@ impl DeliveryQueue {
         self.discard_commands(link, cell, message, |entry| entry.delivery.event.token < horizon);
     }
 
-    /// Discards the commands of `cell` up to the `floor` of the client's other connections, as a gap.
-    pub fn apply_floor(&mut self, link: &mut Link, cell: &CellName, floor: FencingToken) {
-        let is_below_floor = |entry: &Entry| entry.delivery.event.token <= floor;
+    pub fn list_completed_cells(&self) -> BTreeSet<CellName> {
+        self.completions.iter().map(|(cell, _)| cell.clone()).collect()
+    }
+
+    /// Returns the cells whose delivery logs lack a change, unless a verification is in progress.
+    pub fn list_unlogged_cells(&self) -> Vec<CellName> {
+        let entries = self.entries.iter().filter(|entry| entry.waits_for_log());
+        let cells = entries.map(|entry| &entry.delivery.cell);
+        let mut cells = Vec::from_iter(cells.chain(self.completions.iter().map(|(cell, _)| cell)));
+        cells.dedup();
+        cells
+            .into_iter()
+            .filter(|cell| !self.stall_times.contains_key(&cell.id()))
+            .cloned()
+            .collect()
+    }
+
+    /// Returns all open exchanges of `cell`, and its completions.
+    pub fn list_log_updates(&self, cell: &CellName) -> Vec<CommandDelivery> {
+        let open =
+            self.entries.iter().filter(|entry| entry.is_tracked() && entry.delivery.cell == *cell);
+        let completed = self.completions.iter().filter(|(other, _)| other == cell);
+        open.map(Entry::build_log_update).chain(completed.map(|&(_, update)| update)).collect()
+    }
+
+    /// Ends a verification of `cell`, which has merged `updates` into `log`.
+    pub fn apply_log(
+        &mut self,
+        link: &mut Link,
+        cell: &CellName,
+        updates: &[CommandDelivery],
+        log: &DeliveryLog,
+    ) {
+        self.stall_times.remove(&cell.id());
+        (self.progress_time, self.is_exhausted) = (Some(link.now), false);
+        self.completions.retain(|(other, update)| other != cell || !updates.contains(update));
+        self.completions.shrink_to_fit();
+        for index in (0..self.entries.len()).rev() {
+            let entry = &mut self.entries[index];
+            let update = entry.build_log_update();
+            if entry.waits_for_log() && entry.delivery.cell == *cell && updates.contains(&update) {
+                entry.is_logged = true;
+                if let Some(logged) = log.find_delivery(update.topic_hash, update.token) {
+                    self.adopt_logged_state(link, index, logged, log.floor);
+                }
+            }
+        }
+        let is_below_floor = |entry: &Entry| entry.delivery.event.token <= log.floor;
         self.discard_commands(link, cell, BELOW_FLOOR_MESSAGE, is_below_floor);
+        // The client may hold the PUBLISH of such an exchange, although its command is never queued again.
+        for logged in log.deliveries.iter().filter(|logged| logged.is_unrecorded) {
+            if logged.stage != DeliveryStage::Completed
+                && updates.iter().all(|update| update.packet_id != logged.packet_id)
+                && !self.resent_ids.contains(logged.packet_id)
+            {
+                insert_resent_id(&mut self.resent_ids, &mut link.record, logged.packet_id);
+            }
+        }
+    }
+
+    /// Applies what another connection has done with the command at `index`.
+    fn adopt_logged_state(
+        &mut self,
+        link: &mut Link,
+        index: usize,
+        logged: CommandDelivery,
+        floor: FencingToken,
+    ) {
+        let entry = &mut self.entries[index];
+        let own = entry.build_log_update();
+        let has_sent_publish = entry.stage >= Stage::AwaitingReceipt && !entry.may_be_released;
+        if has_sent_publish || (logged.packet_id, logged.stage) == (own.packet_id, own.stage) {
+            return;
+        }
+        // A recorded exchange that the loaded record lacks has never started.
+        let may_be_sent = logged.is_unrecorded || entry.is_unrecorded || entry.is_loaded;
+        match logged.stage {
+            // The floor may have cancelled it before that later command.
+            DeliveryStage::Completed if logged.token > own.token && own.token <= floor => {}
+            DeliveryStage::Completed => {
+                entry.stage = Stage::Delivered;
+                self.remove_entry(&mut link.record, index);
+            }
+            DeliveryStage::PublishedOnce if may_be_sent => {
+                self.discard_entry(link, index, create_unconfirmed_reason())
+            }
+            stage => {
+                link.record.delete_entry(EntryKey::Delivery(entry.packet_id));
+                entry.packet_id = logged.packet_id;
+                if stage == DeliveryStage::PublishedOnce {
+                    (entry.delivery.qos, entry.is_single_attempt) = (QoS::AtLeastOnce, true);
+                } else if may_be_sent || stage == DeliveryStage::Released {
+                    entry.resume_exchange(stage);
+                }
+                entry.store_state(&mut link.record);
+            }
+        }
+    }
+
+    /// Reports a command that is not queued. An earlier connection may have opened its QoS 2 `exchange`.
+    pub fn discard_logged_command(
+        &mut self,
+        link: &mut Link,
+        topic: &str,
+        exchange: Option<CommandDelivery>,
+        reason: &DropReason,
+    ) {
+        match exchange.map(|exchange| exchange.stage) {
+            None | Some(DeliveryStage::Published) => {
+                link.session.record_skipped_delivery(topic, reason)
+            }
+            Some(_) => link.session.record_skipped_delivery(topic, &create_unconfirmed_reason()),
+        }
+        // `resent_ids` has the open exchanges of the replica's copy of the record.
+        if let Some(CommandDelivery { packet_id, stage, is_unrecorded, .. }) = exchange
+            && stage != DeliveryStage::PublishedOnce
+            && (is_unrecorded || self.resent_ids.contains(packet_id))
+        {
+            self.abandoned_ids.insert(&mut link.record, EntryKey::AbandonedIds, packet_id);
+        }
     }
 
     /// Discards the commands of `cell` that an earlier connection has queued, if `has_lost_route`.
@@ -419,7 +595,8 @@ impl DeliveryQueue {
     /// True if the commands of stalled cells may be what keeps the queue from advancing.
     pub fn is_stalled(&self, now: Instant) -> bool {
         self.progress_time.is_some_and(|time| time + STALL_TIMEOUT <= now)
-            && self.entries.iter().any(|entry| self.is_cell_stalled(entry.key.0, now))
+            && (self.completions.len() >= MAX_COMPLETION_COUNT
+                || self.entries.iter().any(|entry| self.is_cell_stalled(entry.key.0, now)))
     }
 
     /// Requests a poll at the next time at which the record, a cell, the queue or reading stalls.
@@ -435,21 +612,13 @@ impl DeliveryQueue {
         }
     }
 
-    /// The commands up to the committed `floor` no longer wait for the record.
-    pub fn mark_verified(&mut self, link: &mut Link, cell: &CellName, floor: FencingToken) {
-        self.stall_times.remove(&cell.id());
-        (self.progress_time, self.is_exhausted) = (Some(link.now), false);
+    /// The values up to the committed `floor` no longer wait for the record.
+    pub fn mark_verified(&mut self, link: &Link, cell: &CellName, floor: FencingToken) {
         for entry in self.entries.iter_mut().filter(|entry| entry.delivery.cell == *cell) {
             entry.verified_until = link.now + MAX_DELAY;
-            if entry.delivery.event.token > floor || link.record.is_committed(entry.revision) {
-                continue;
+            if !entry.delivery.is_command() && entry.delivery.event.token <= floor {
+                entry.revision = Revision::default();
             }
-            // No other connection could complete a QoS 2 exchange that the record lacks.
-            if entry.stage == Stage::Unsent && entry.delivery.qos == QoS::ExactlyOnce {
-                (entry.delivery.qos, entry.is_single_attempt) = (QoS::AtLeastOnce, true);
-                entry.store_state(&mut link.record);
-            }
-            entry.revision = Revision::default();
         }
     }
 
@@ -469,7 +638,13 @@ impl DeliveryQueue {
 
     /// Removes an entry that has arrived. Only that proves that the client knows of a gap.
     fn complete_entry(&mut self, record: &mut RecordWriter, index: usize) {
-        self.entries[index].stage = Stage::Delivered;
+        let entry = &mut self.entries[index];
+        entry.stage = Stage::Delivered;
+        if entry.is_tracked() {
+            let update =
+                CommandDelivery { stage: DeliveryStage::Completed, ..entry.build_log_update() };
+            self.completions.push((entry.delivery.cell.clone(), update));
+        }
         if std::mem::take(&mut self.entries[index].delivery.follows_gap)
             && !self.has_gap
             && self.entries.iter().all(|entry| !entry.delivery.follows_gap)
@@ -491,6 +666,8 @@ impl DeliveryQueue {
                 return self.entries[index].store_state(&mut link.record);
             }
             None if !link.record.is_loaded() || self.abandoned_ids.contains(packet_id) => return,
+            // It may belong to an exchange that only a delivery log has.
+            None if packet_id.get() >= MIN_TRACKED_ID && link.record.is_persistent() => return,
             None => PublishAck2Reason::PacketIdNotFound,
         };
         let release = PublishAck2 { reason_code, ..create_release(packet_id) };
@@ -544,6 +721,9 @@ impl DeliveryQueue {
         if !entry.delivery.is_command() && has_unread_acknowledgements(link) {
             entry.delivery.qos = QoS::AtMostOnce;
         }
+        if self.is_record_bypassed && entry.is_tracked() {
+            entry.bypass_record();
+        }
         let (entry, now) = (&self.entries[index], link.now);
         let lacks_window = entry.stage < Stage::AwaitingReceipt
             && entry.delivery.qos != QoS::AtMostOnce
@@ -557,22 +737,23 @@ impl DeliveryQueue {
         }
         let is_command = entry.delivery.is_command();
         // A value has a revision if it has passed a command. It must not wait for two outages to end.
-        let needs_floor = !link.record.is_committed(entry.revision)
-            && (is_command || !is_record_stalled(link) || !self.is_cell_stalled(entry.key.0, now));
-        let can_raise_floor = || match is_command {
-            true => self.is_record_bypassed && !self.has_max_unacknowledged_commands(),
-            false => is_record_stalled(link),
+        let is_committed = entry.is_unrecorded || link.record.is_committed(entry.revision);
+        let needs_floor = !is_command && !is_committed && is_record_stalled(link);
+        let is_verified = match is_command {
+            true => now < entry.verified_until,
+            false => !needs_floor || self.is_cell_stalled(entry.key.0, now),
         };
-        let is_verified = !needs_floor && (!is_command || now < entry.verified_until);
         let is_blocked = entry.stage == Stage::AwaitingReceipt
-            || (needs_floor && !can_raise_floor())
+            || (!is_committed && !needs_floor)
             || self.entries[..index].iter().any(|earlier| earlier.blocks_entry(entry));
         if !is_blocked && !lacks_window {
-            if is_verified {
+            if !is_verified {
+                let floor =
+                    if needs_floor { entry.delivery.event.token } else { Default::default() };
+                self.unverified_cells.push((entry.delivery.cell.clone(), floor));
+            } else if !entry.waits_for_log() {
                 return Ok(true);
             }
-            let floor = if needs_floor { entry.delivery.event.token } else { Default::default() };
-            self.unverified_cells.push((entry.delivery.cell.clone(), floor));
         } else if !is_blocked && !entry.delivery.is_command() && self.has_unreleased_exchange(now) {
             // Exchanges that wait for the record or for a cell must not keep a value from the client.
             self.entries[index].delivery.qos = QoS::AtMostOnce;
@@ -584,18 +765,13 @@ impl DeliveryQueue {
         Ok(false)
     }
 
-    fn has_max_unacknowledged_commands(&self) -> bool {
-        let commands = self.entries.iter().filter(|entry| entry.delivery.is_command());
-        commands.filter(|entry| entry.stage == Stage::Delivered).count() >= MAX_SINGLE_ATTEMPT_COUNT
-    }
-
     fn has_unreleased_exchange(&self, now: Instant) -> bool {
         let is_late = |entry: &Entry| entry.queue_time + MAX_DELAY <= now;
         self.entries.iter().any(|entry| entry.stage == Stage::Received && is_late(entry))
     }
 
     /// Discards the entry at `index` if it is a stalled command that a value of its cell waits for,
-    /// unless the floor of its cell or a new connection can still deliver it.
+    /// unless its delivery log or a new connection can still deliver it.
     fn discard_stalled_command(&mut self, link: &mut Link, index: usize) {
         let entry = &self.entries[index];
         let is_waiting_value = |later: &Entry| {
@@ -607,14 +783,15 @@ impl DeliveryQueue {
         let Some(offset) = offset.filter(|_| entry.delivery.is_command()) else { return };
         let value_time = self.entries[index + offset].queue_time;
         let is_uncommitted = !link.record.is_committed(entry.revision);
-        if is_uncommitted && self.waits_for_record(link) {
+        if is_uncommitted && link.record.is_loaded() && self.waits_for_record(link) {
             self.is_record_bypassed = true;
             return link.request_wake(link.now);
         }
-        let waits_for_client = entry.stage == Stage::AwaitingReceipt
-            || (is_uncommitted
-                && self.is_record_bypassed
-                && self.has_max_unacknowledged_commands());
+        if is_uncommitted && !entry.is_unrecorded && link.record.is_unavailable(link.now) {
+            self.entries[index].bypass_record();
+            return link.request_wake(link.now);
+        }
+        let waits_for_client = entry.stage == Stage::AwaitingReceipt;
         let lacks_window = || {
             entry.stage < Stage::AwaitingReceipt
                 && !self.has_free_window(link)
@@ -671,10 +848,7 @@ impl DeliveryQueue {
             link.session.server.metrics.deliveries.inc();
             if delivery.qos == QoS::ExactlyOnce {
                 if *stage == Stage::AwaitingResend {
-                    if self.resent_ids.count_ids() >= MAX_UNUSABLE_ID_COUNT {
-                        self.resent_ids.remove_first_page(&mut link.record, EntryKey::ResentIds);
-                    }
-                    self.resent_ids.insert(&mut link.record, EntryKey::ResentIds, *packet_id);
+                    insert_resent_id(&mut self.resent_ids, &mut link.record, *packet_id);
                 }
                 (*stage, *progress_time) = (Stage::AwaitingReceipt, link.now);
                 return;
@@ -721,7 +895,7 @@ impl DeliveryQueue {
         self.last_number += 1;
         Entry {
             key: build_topic_key(&delivery.cell, &delivery.topic),
-            packet_id: self.allocate_packet_id(is_tracked),
+            packet_id: self.allocate_packet_id(link, is_tracked),
             number: self.last_number,
             payload_bytes: delivery.event.payload.len(),
             delivery,
@@ -730,6 +904,8 @@ impl DeliveryQueue {
             is_loaded: false,
             may_be_released: false,
             is_superseded: false,
+            is_unrecorded: false,
+            is_logged: false,
             revision: Revision::default(),
             queue_time: link.now,
             progress_time: link.now,
@@ -738,18 +914,19 @@ impl DeliveryQueue {
         }
     }
 
-    fn allocate_packet_id(&mut self, is_tracked: bool) -> NonZeroU16 {
+    fn allocate_packet_id(&mut self, link: &Link, is_tracked: bool) -> NonZeroU16 {
         let first_id = if is_tracked { MIN_TRACKED_ID } else { 1 };
         let mut offset = *self.last_id_offset.get_or_insert_with(rand::random);
         loop {
             offset = offset.wrapping_add(1) % (MIN_TRACKED_ID - 1);
             // Reusing the IDs bounds the number of keys that wait for a stalled record.
-            if !self.is_record_bypassed {
+            if !is_record_stalled(link) {
                 self.last_id_offset = Some(offset);
             }
             let packet_id = NonZeroU16::new(first_id + offset).expect("first_id is positive");
             if !self.abandoned_ids.contains(packet_id)
                 && !self.resent_ids.contains(packet_id)
+                && self.completions.iter().all(|(_, update)| update.packet_id != packet_id)
                 && self.entries.iter().all(|entry| entry.packet_id != packet_id)
             {
                 return packet_id;

@@ -23,6 +23,7 @@ use tokio::time::Instant;
 use super::feed::{Feed, FeedState, hash_event_name};
 use super::filter::{Filter, FilterOptions, Source, StoredFilter, resolve_sources};
 use super::filter_list::FilterList;
+use super::session_copy::SessionCopy;
 use crate::connection::Link;
 use crate::drops::DropReason;
 use crate::pattern::{Captures, is_valid_filter};
@@ -56,8 +57,8 @@ pub struct Subscriptions {
     pub subscriber: Subscriber,
     pub routes: Arc<RouteTable>,
     pub filters: FilterList,
-    /// True if some replica has supplied the stored filters before the record was loaded.
-    pub has_replica_filters: bool,
+    /// What a replica has supplied, until the record is loaded.
+    pub session_copy: Option<Box<SessionCopy>>,
     pub feeds: Vec<Feed>,
     /// Of the feeds that resume from a time, by hash of the source.
     pub calendar_starts: BTreeMap<CellId, CalendarStart>,
@@ -126,7 +127,7 @@ impl Subscriptions {
             subscriber: session.server.control.node().create_subscriber(),
             routes: session.server.get_routes(),
             filters: FilterList::default(),
-            has_replica_filters: false,
+            session_copy: None,
             feeds: Vec::new(),
             calendar_starts: BTreeMap::new(),
             start_time: read_start_time(session),
@@ -298,6 +299,9 @@ impl Subscriptions {
         if was_present || (!link.record.is_loaded() && is_valid_filter(text)) {
             self.revision = link.record.delete_entry(EntryKey::Filter(text.into()));
         }
+        if let Some(copy) = &mut self.session_copy {
+            copy.filters.remove(text);
+        }
         self.has_changes |= was_present;
         if was_present {
             UnsubscribeAckReason::Success
@@ -307,16 +311,18 @@ impl Subscriptions {
     }
 
     /// Adds filters from one replica of a record that is not loaded.
-    pub fn load_provisional_filters(&mut self, stored: Vec<(String, FilterOptions)>) {
+    pub fn load_provisional_filters(&mut self, copy: Box<SessionCopy>) {
         let start_time = Some(self.start_time);
-        let add_start = |(text, options)| (text, StoredFilter { options, start_time });
-        self.replace_provisional_filters(stored.into_iter().map(add_start).collect(), true);
-        self.has_replica_filters = true;
+        let filters = copy.filters.iter();
+        let filters =
+            filters.map(|(text, &stored)| (text.clone(), StoredFilter { start_time, ..stored }));
+        self.replace_provisional_filters(filters.collect(), true);
+        self.session_copy = Some(copy);
     }
 
     pub fn load_filters(&mut self, stored: Vec<(String, StoredFilter)>) {
         self.replace_provisional_filters(stored, false);
-        self.is_loading = true;
+        (self.is_loading, self.session_copy) = (true, None);
     }
 
     /// A resumed session gets all current values, because the record does not tell which of them the

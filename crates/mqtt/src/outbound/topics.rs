@@ -101,6 +101,7 @@ impl Topics {
             && let Some(mut fallback) = delivered.create_fallback()
         {
             fallback.follows_gap = false;
+            fallback.has_retain_flag = fallback.retains_as_published;
             self.fallback_bytes += fallback.count_heap_bytes();
             self.due_times.insert((due_time, key));
             self.fallbacks.insert(key.1, (due_time, fallback.into()));

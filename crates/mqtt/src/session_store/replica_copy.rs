@@ -2,26 +2,27 @@
 //!
 //! # Invariant
 //!
-//! Such a copy may be stale or uncommitted. It selects only which current values a client gets until
-//! its record is loaded, and never shows that a session is absent.
+//! Such a copy may be stale or uncommitted. It selects a client's filters only until its record is
+//! loaded, and never shows that a session is absent.
 
 use std::time::Duration;
 
-use cellswarm_types::Section;
+use cellswarm_types::{Section, ValueId};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::{ClientKey, EntryKey, KeyKind, Owner, decode_value, encode_value, get_shard_cell};
+use super::{ClientKey, KeyKind, Owner, decode_value, encode_value, get_shard_cell};
 use crate::MqttServer;
-use crate::outbound::FilterOptions;
+use crate::outbound::SessionCopy;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub type StoredFilters = Vec<(String, FilterOptions)>;
+pub type StoredFilters = Box<SessionCopy>;
 
 #[derive(Serialize, Deserialize)]
 pub struct ReplicaCopy {
+    value_id: Option<ValueId>,
     owner: Owner,
     filters: StoredFilters,
 }
@@ -33,14 +34,11 @@ pub async fn read_local_copy(server: &MqttServer, client_key: ClientKey) -> Opti
     let owner: Owner =
         decode_value(state.get(&encode_value(&(KeyKind::Owner, client_key)))?).ok()?;
     let prefix = encode_value(&(KeyKind::Entry, client_key, owner.session_id));
-    let decode_filter = |(key, entry): (&[u8], &[u8])| match decode_value(&key[prefix.len()..]) {
-        Ok(EntryKey::Filter(text)) => Some((text, decode_value(entry).ok()?)),
-        _ => None,
-    };
-    Some(ReplicaCopy {
-        owner,
-        filters: state.scan_prefix(&prefix).filter_map(decode_filter).collect(),
-    })
+    let mut filters = StoredFilters::default();
+    for (key, entry) in state.scan_prefix(&prefix) {
+        filters.add_entry(decode_value(&key[prefix.len()..]).ok()?, entry).ok()?;
+    }
+    Some(ReplicaCopy { value_id: server.control.node().get_value_id(cell).await, owner, filters })
 }
 
 impl ReplicaCopy {
@@ -58,6 +56,6 @@ impl MqttServer {
             .into_iter()
             .map(|replica| self.query_replica_copy(replica, client_key, READ_TIMEOUT));
         let copies = join_all(reads).await.into_iter().flatten();
-        copies.max_by_key(|copy| (copy.owner.epoch, copy.filters.len()))
+        copies.max_by_key(|copy| (copy.owner.epoch, copy.value_id))
     }
 }

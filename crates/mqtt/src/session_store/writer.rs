@@ -17,7 +17,7 @@ use futures_util::future::BoxFuture;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
-use super::{Claim, EntryKey, Owner, Record, encode_value};
+use super::{Claim, EntryKey, Owner, Record, decode_value, encode_value};
 use crate::outbound::StoredFilter;
 use crate::retry::retry_transient;
 
@@ -34,7 +34,7 @@ pub struct Revision(u64);
 
 pub enum RecordEvent {
     /// The stored entries, without those that this connection has changed in the meantime.
-    /// A filter that it has subscribed to again is merged with the stored one.
+    /// A filter that it has subscribed to again is merged with the stored one, as is a page of IDs.
     Loaded(Vec<(EntryKey, Bytes)>),
     Committed,
     /// See [`RecordWriter::is_over_quota`].
@@ -210,6 +210,14 @@ impl RecordWriter {
                         {
                             *stored = StoredFilter::merge_entries(stored, change);
                             *change = stored.clone();
+                            true
+                        }
+                        (
+                            Some(Some(change)),
+                            EntryKey::AbandonedIds(_) | EntryKey::ResentIds(_),
+                        ) => {
+                            let decode_page = |entry| decode_value::<u128>(entry).unwrap_or(0);
+                            *change = encode_value(&(decode_page(stored) | decode_page(change)));
                             true
                         }
                         (change, _) => change.is_none(),

@@ -1,5 +1,5 @@
 //! The *command floor* of an MQTT client: no other connection of it may send the commands up to that
-//! token. A connection raises it while its session's record has no majority.
+//! token. A connection raises it when a value passes a command that its record cannot cancel.
 //!
 //! # Invariant
 //!

@@ -52,6 +52,9 @@ pub(super) fn build_token_key(token: FencingToken) -> Vec<u8> {
 
 impl Transaction<'_> {
     pub(super) fn store_event(&mut self, buffer: &EventBuffer, event: &Event) {
+        if !event.is_retained {
+            self.start_delivery_logs(event.token);
+        }
         let mut key = build_token_key(event.token);
         if !event.is_retained && !is_mutation_active("store_events_in_one_share") {
             key.extend((xxh3_64(event.name.as_bytes()) as u32).to_be_bytes());

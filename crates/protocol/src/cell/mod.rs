@@ -10,6 +10,7 @@ mod command_floors;
 mod current_values;
 mod deduplication;
 pub(crate) mod deletion;
+mod delivery_log;
 pub(crate) mod directory;
 pub(crate) mod error_log;
 mod event_buffer;
@@ -79,6 +80,10 @@ enum MetadataKey {
     CommandFloor = 28,
     /// The highest token of an evicted command floor.
     CommandFloorHorizon = 29,
+    /// The first byte of the key of a command's delivery. Its client, topic and token follow.
+    CommandDelivery = 60,
+    /// The delivery logs are complete above this token. Absent until the cell emits a command.
+    DeliveryHorizon = 61,
     /// The first byte of the key of each error record.
     Errors = 16,
     /// The number of keys of [`Section::Senders`] that are blocks of replies.

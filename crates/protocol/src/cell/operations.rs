@@ -91,8 +91,9 @@ impl Transaction<'_> {
             Operation::ReadEvents { stream, start, current_values } => {
                 self.read_events(*stream, *start, *current_values).map(encode_body)
             }
-            Operation::RaiseCommandFloor { client_key, connection_id, token } => {
-                Ok(encode_body(self.raise_command_floor(client_key, *connection_id, *token)))
+            Operation::RaiseCommandFloor { client_key, connection_id, token, deliveries } => {
+                let floor = self.raise_command_floor(client_key, *connection_id, *token);
+                Ok(encode_body(self.update_delivery_log(client_key, floor, deliveries)))
             }
             Operation::GetVersion => Ok(Bytes::new()),
             Operation::Inspect => Ok(encode_body(self.describe_cell())),

@@ -47,6 +47,7 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
                 LastDroppedLog,
                 CancellationHorizon,
                 CommandFloorHorizon,
+                DeliveryHorizon,
             ]) || key.starts_with(&[EndedValue as u8]) =>
         {
             decode::<FencingToken>(entry).is_ok()
@@ -62,6 +63,9 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
         }
         Section::Metadata if key.starts_with(&[CommandFloor as u8]) => {
             decode::<super::command_floors::CommandFloor>(entry).is_ok()
+        }
+        Section::Metadata if key.starts_with(&[CommandDelivery as u8]) => {
+            decode::<cellswarm_types::CommandDelivery>(entry).is_ok()
         }
         Section::Metadata if is_error_key(key) => decode::<ErrorRecord>(entry).is_ok(),
         Section::Metadata => decode::<u64>(entry).is_ok(),

@@ -643,9 +643,14 @@ fn command_floor_applies_to_other_connections_and_survives_its_eviction() {
     let mut cluster = ScriptedCluster::with_active_host();
     let mut raise_floor = |client: u128, connection_id, version| {
         let (client_key, token) = (client.to_be_bytes(), FencingToken { version, index: 0 });
-        let operation = Operation::RaiseCommandFloor { client_key, connection_id, token };
+        let operation = Operation::RaiseCommandFloor {
+            client_key,
+            connection_id,
+            token,
+            deliveries: [].into(),
+        };
         let response = cluster.execute_request(0, create_request(CELL, operation)).unwrap();
-        response.decode_body::<FencingToken>().unwrap().version
+        response.decode_body::<DeliveryLog>().unwrap().floor.version
     };
     assert_eq!([raise_floor(0, 1, 5), raise_floor(0, 1, 6), raise_floor(1, 2, 0)], [0; 3]);
     assert_eq!([raise_floor(0, 2, 0), raise_floor(0, 2, 7), raise_floor(0, 2, 7)], [6; 3]);
@@ -653,6 +658,62 @@ fn command_floor_applies_to_other_connections_and_survives_its_eviction() {
         assert_eq!(raise_floor(client, 1, 8), 0);
     }
     assert_eq!([raise_floor(0, 3, 0), raise_floor(2000, 3, 0)], [7; 2]);
+}
+
+fn create_delivery(version: u64, packet_id: u16, stage: DeliveryStage) -> CommandDelivery {
+    let (token, packet_id) = (FencingToken { version, index: 0 }, packet_id.try_into().unwrap());
+    CommandDelivery { topic_hash: 1, token, packet_id, stage, is_unrecorded: false }
+}
+
+fn update_log(
+    cluster: &mut ScriptedCluster,
+    client: u128,
+    deliveries: &[CommandDelivery],
+) -> DeliveryLog {
+    let operation = Operation::RaiseCommandFloor {
+        client_key: client.to_be_bytes(),
+        connection_id: 1,
+        token: FencingToken::default(),
+        deliveries: deliveries.into(),
+    };
+    cluster.execute_request(0, create_request(CELL, operation)).unwrap().decode_body().unwrap()
+}
+
+#[test]
+fn delivery_log_keeps_the_first_packet_id_and_ignores_late_updates() {
+    use DeliveryStage::{Completed, Published, Released};
+    let mut cluster = ScriptedCluster::with_active_host();
+    let mut merge = |updates: &[_]| update_log(&mut cluster, 0, updates).deliveries;
+    let (first, second) = (create_delivery(5, 1, Published), create_delivery(6, 2, Published));
+    assert_eq!(merge(&[first, second]), [first, second]);
+    assert_eq!(merge(&[create_delivery(5, 9, Published)]), [first, second]);
+    let (released, completed) = (create_delivery(5, 1, Released), create_delivery(6, 2, Completed));
+    assert_eq!(merge(&[released, completed]), [released, completed]);
+    assert_eq!(merge(&[first, second]), [released, completed]);
+    let last = create_delivery(7, 3, Completed);
+    assert_eq!(merge(&[create_delivery(5, 1, Completed), last]), [last]);
+    assert_eq!(merge(&[first, second]), [last]);
+}
+
+#[test]
+fn delivery_log_horizon_covers_unlogged_and_evicted_commands() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let initial_horizon = update_log(&mut cluster, 0, &[]).horizon;
+    assert!(initial_horizon.version > 0);
+    emit_one_shot(&mut cluster, "dose");
+    let unrecorded =
+        CommandDelivery { is_unrecorded: true, ..create_delivery(50, 1, DeliveryStage::Released) };
+    assert_eq!(update_log(&mut cluster, 0, &[unrecorded]).horizon, initial_horizon);
+    for client in 1..=1024 {
+        update_log(
+            &mut cluster,
+            client.into(),
+            &[create_delivery(100 + client, 1, DeliveryStage::Completed)],
+        );
+    }
+    let log = update_log(&mut cluster, 1, &[]);
+    assert_eq!((log.deliveries.len(), log.horizon.version, log.floor.version), (0, 101, 0));
+    assert_eq!(update_log(&mut cluster, 0, &[]).deliveries, [unrecorded]);
 }
 
 #[test]
