@@ -2,7 +2,7 @@
 
 ## Status
 
-Open.
+Fixed: the status no longer denies an effect.
 
 ## Found by
 
@@ -19,14 +19,17 @@ The outcome of a message is stored in its cell, which `node_full` refuses to cre
 
 ## Fix
 
-None keeps the other guarantees. Storing each refusal, in a cell or in the directory, takes memory without limit on a swarm that has none, and
-would refuse the retry of an MQTT publish for ever. Answering `unavailable` would hide the cause. The status speaks for its own
-attempt, and the client libraries report an unknown outcome if an earlier one was unanswered.
+A request with a message ID gets `node_full` with the status 503, which means an unknown outcome. A node cannot tell a first attempt
+from one whose predecessor is still in transit. A request without an ID has no other attempt, and keeps 507.
+
+Storing each refusal, in a cell or in the directory, was rejected: it takes memory without limit on a swarm that has none, and
+would refuse the retry of an MQTT publish for ever. The code `unavailable` would hide the cause.
 
 ## Cost
 
-None.
+A raw HTTP client that sends message IDs must read the error code to recognize a full node. The client libraries read only the code, and
+report an unknown outcome if an earlier attempt was unanswered.
 
 ## Test
 
-`known_issue_copy_of_a_message_runs_after_node_full` in `scripted/memory.rs`.
+`test_node_full_leaves_the_outcome_of_a_message_with_an_id_unknown` in `tests/regressions/test_creation.py`.

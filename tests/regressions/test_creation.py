@@ -1,5 +1,6 @@
 """Requests that meet a cell before its creation."""
 
+import itertools
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -66,3 +67,23 @@ def test_a_cell_that_a_restored_timer_creates_has_the_new_generation(start_swarm
     for index in indexes:
         wait_until(partial(get_version, index))
         assert get_version(index) >> GENERATION_SHIFT == 1
+
+
+def test_node_full_leaves_the_outcome_of_a_message_with_an_id_unknown(start_swarm):
+    swarm = start_swarm("--memory-mib=64")
+
+    def fill_swarm(prefix):
+        for index in itertools.count():
+            path = f"/v1/cells/recorder/{prefix}-{index}/record"
+            status, body = swarm.send_request("POST", path, "1")
+            if status not in (200, 429, 503):
+                return path, status, body["error"]
+
+    with ThreadPoolExecutor(32) as executor:
+        results = list(executor.map(fill_swarm, range(32)))
+    assert {result[1:] for result in results} == {(507, "node_full")}
+    headers = {"Cell-Sender": "panel", "Cell-Sequence": "1", "Cell-Timeout-Ms": "30000"}
+    status = 429
+    while status == 429:
+        status, body = swarm.send_request("POST", results[0][0], "1", headers)
+    assert (status, body["error"]) == (503, "node_full")

@@ -72,21 +72,6 @@ fn full_node_refuses_new_cells_and_serves_existing_ones() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a copy of the refused message has run")]
-fn known_issue_copy_of_a_message_runs_after_node_full() {
-    let mut cluster = ScriptedCluster::with_active_host();
-    let protocol = &mut cluster.nodes[0].protocol;
-    let max_replica_count = Some(protocol.count_stored_cells());
-    protocol.set_memory_state(MemoryState { max_replica_count, is_under_pressure: false });
-    let mut call = create_call(OTHER_CELL, "append", "x");
-    call.message_id = Some(cellswarm_types::MessageId::new(cellswarm_types::SenderId(1), 1));
-    assert_eq!(get_text(cluster.execute_request(9, call.clone())), Err(ErrorCode::NodeFull));
-    cluster.nodes[0].protocol.set_memory_state(MemoryState::default());
-    let result = cluster.execute_request(8, call);
-    assert!(result.is_err(), "known issue: a copy of the refused message has run");
-}
-
-#[test]
 #[should_panic(expected = "known issue: a full node takes further replicas")]
 fn known_issue_full_node_takes_the_replicas_of_other_hosts() {
     let mut cluster = ScriptedCluster::with_active_host();

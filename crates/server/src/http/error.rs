@@ -1,8 +1,10 @@
 //! Converts errors to responses. Every failure of the API passes through [`ApiError`].
 
 use axum::Json;
+use axum::extract::Request;
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
+use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use cellswarm_api::{ErrorBody, headers};
 use cellswarm_types::{CellError, ErrorCode};
@@ -30,6 +32,17 @@ impl From<CellError> for ApiError {
 
 pub fn to_status_code(code: ErrorCode) -> StatusCode {
     StatusCode::from_u16(code.to_http_status()).expect("each code has a valid status")
+}
+
+/// Gives `node_full` the status 503 if `request` has a message ID. No cell stores that refusal, so an
+/// earlier attempt that is still in transit can run later.
+pub async fn mark_unknown_outcome(request: Request, next: Next) -> Response {
+    let has_message_id = request.headers().contains_key(headers::SENDER);
+    let mut response = next.run(request).await;
+    if has_message_id && response.status() == to_status_code(ErrorCode::NodeFull) {
+        *response.status_mut() = to_status_code(ErrorCode::Unavailable);
+    }
+    response
 }
 
 impl IntoResponse for ApiError {

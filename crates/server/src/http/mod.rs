@@ -10,7 +10,7 @@ mod response_budget;
 pub use body::{JsonBody, LimitedBody};
 pub use connection::serve_http;
 pub use cors::{create_cors_layer, parse_origin};
-pub use error::{ApiError, ApiResult, to_status_code};
+pub use error::{ApiError, ApiResult, mark_unknown_outcome, to_status_code};
 pub use extractors::{
     Caller, CellPath, PathSegment, QueryString, parse_bearer_token, parse_deadline, parse_header,
     parse_message_id,

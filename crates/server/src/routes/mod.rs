@@ -31,7 +31,7 @@ use cellswarm_api::paths;
 use cellswarm_types::ErrorCode;
 use utoipa_axum::router::OpenApiRouter;
 
-use crate::http::{ApiError, create_cors_layer};
+use crate::http::{ApiError, create_cors_layer, mark_unknown_outcome};
 use crate::state::ServerState;
 
 pub type ApiRouter = OpenApiRouter<Arc<ServerState>>;
@@ -66,6 +66,7 @@ pub fn create_router(state: Arc<ServerState>, allowed_origins: Vec<String>) -> R
         .method_not_allowed_fallback(async |method, uri| {
             refuse_route(ErrorCode::MethodNotAllowed, method, uri)
         })
+        .layer(axum::middleware::from_fn(mark_unknown_outcome))
         .layer(create_cors_layer(state.control.clone(), allowed_origins))
         .with_state(state)
 }
