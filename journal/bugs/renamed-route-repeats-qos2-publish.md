@@ -20,7 +20,7 @@ The sender of the message ID was a hash of the route's name.
 
 It is a hash of the method and the field. A receipt of 0.4.0 is recognized by its shorter encoding, and keeps the
 old sender. A device's own message IDs are still deduplicated under the route's name, because cells store them that
-way.
+way. [Other changes of a route](replaced-route-repeats-qos2-publish.md) have their own entry.
 
 ## Cost
 

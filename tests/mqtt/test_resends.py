@@ -12,6 +12,7 @@ from raw_client import (
     encode_connect,
     encode_publish,
 )
+from support import wait_until
 from version_5_client import Version5Client
 
 HANDLER_ERROR, RECEIVE_MAXIMUM_EXCEEDED = 0x83, 0x93
@@ -122,6 +123,27 @@ def test_recognizes_a_qos_2_resend_after_its_routes_are_renamed(swarm, connect_r
         for route_name in route_names:
             swarm.run_command("route remove", route_name)
         assert swarm.list_records(name) == [5, 5]
+
+
+@pytest.mark.parametrize("change", ["field", "map", "cell", "name"])
+def test_recognizes_a_qos_2_resend_after_its_route_is_replaced(swarm, connect_raw, name, change):
+    # The sender of a device's own message ID depends on the name of the route.
+    template, suffix = ("{sender}/{sequence}", "sensor/1") if change == "name" else ("dose", "dose")
+    route = {"name": name, "cell": name, "field": "/a", "map": "0=0"}
+    replacement = {"name": f"{name}-new", "cell": f"{name}-new", "field": "/b", "map": "5=6"}
+    topic, payload = f"{name}/{suffix}", '{"a": 5, "b": 6}'
+    for node_index in range(3):
+        swarm.run_command(
+            f"route add {route['name']} --topic {name}/{template} --cell recorder/{route['cell']} "
+            f"--method record --field {route['field']} --map {route['map']}"
+        )
+        client = connect_raw(name, node_index)
+        client.send_publish(topic, payload, qos=2, is_duplicate=node_index > 0)
+        client.expect_acknowledgement(PUBREC)
+        swarm.run_command("route remove", route["name"])
+        assert [swarm.list_records(cell) for cell in [name, f"{name}-new"]] == [[5], []]
+        route[change] = replacement[change]
+    wait_until(lambda: swarm.count_drops(name) == {"already_applied": 2})
 
 
 @pytest.mark.parametrize("count", [1, 600])

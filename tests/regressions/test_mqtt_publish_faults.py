@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import os
+import select
 import threading
 import time
 
@@ -276,6 +277,35 @@ def test_runs_publishes_after_one_that_gains_a_route_while_it_waits(swarm, conne
     client.expect_acknowledgement(PUBACK)
     records = [swarm.list_records(name) for name in [healthy_name, unavailable_name, "log"]]
     assert records == [["ON", "OFF"], [7], [7]]
+
+
+def test_runs_a_qos_2_resend_on_a_replaced_route_if_its_original_has_not_run(swarm, connect_raw):
+    def has_record_majority(client):
+        client.send_publish(f"cells/recorder/{healthy_name}/emit", "[]", qos=2, packet_id=9)
+        return bool(select.select([client.socket], [], [], 2)[0])
+
+    with pause_majority(swarm, includes_catalog=False) as (unavailable_name, healthy_name):
+        replace_route(swarm, unavailable_name)
+        swarm.run_command(
+            f"route add log --topic dose --cell recorder/{healthy_name} --method record"
+        )
+        for client_id in map(str, itertools.count()):
+            if has_record_majority(client := connect_raw(client_id, -1)):
+                break
+        # A stalled cell gets at most 64 calls, so the node does not submit the one after them.
+        for packet_id in range(100, 165):
+            client.send_publish(f"cells/recorder/{unavailable_name}/emit", "[]", 1, packet_id)
+        client.send_publish(f"cells/recorder/{healthy_name}/emit", "[]", qos=1, packet_id=2)
+        client.expect_acknowledgement(PUBREC, 9)
+        client.expect_acknowledgement(PUBACK, 2)
+        client.send_publish("dose", 7, qos=2)
+        wait_until(lambda: swarm.list_records(healthy_name))
+        client = connect_raw(client_id, -1)
+    replace_route(swarm, "new")
+    client.send_publish("dose", 7, qos=2, is_duplicate=True)
+    client.expect_acknowledgement(PUBREC)
+    records = [swarm.list_records(name) for name in [unavailable_name, "new", healthy_name]]
+    assert records == [[], [7], [7]]
 
 
 def test_runs_publishes_after_an_unknown_method_while_the_catalog_is_unavailable(

@@ -21,6 +21,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::Instant;
 
 use super::MAX_BLOCKING_TIME;
+use super::call_list::{CallIdentity, CallList, fence_call, is_fenced};
 use super::resolution::{CallPosition, ResolvedCall, RouteHash};
 use super::window::CallWindow;
 use crate::drops::DropReason;
@@ -45,6 +46,8 @@ pub enum CallState {
     Ready(Revision),
     /// Its next result is that of a probe.
     Probing,
+    /// Its next result is that of the fence of the last of its `replaced_calls`.
+    Fencing,
     InFlight,
     Delayed(Instant),
 }
@@ -71,6 +74,16 @@ struct PendingCall {
     /// When the last attempt started.
     submit_time: Instant,
     probe_state: ProbeState,
+    /// The calls of an earlier connection that must be fenced before this one is submitted.
+    replaced_calls: Vec<CallIdentity>,
+}
+
+impl PendingCall {
+    /// Returns `None` for a call that is read-only, or that no other connection can repeat.
+    fn get_identity(&self) -> Option<CallIdentity> {
+        let message_id = self.ordered_cell.and(self.call.request.original_id.as_deref())?;
+        Some(CallIdentity { cell: self.call.request.cell.clone(), message_id: *message_id })
+    }
 }
 
 #[derive(Default)]
@@ -162,22 +175,41 @@ impl CallQueue {
             was_submitted: false,
             submit_time: start_time,
             probe_state: ProbeState::Absent,
+            replaced_calls: Vec::new(),
         });
         Ok(())
     }
 
-    /// Lets the calls in `sequences` start at `revision`. `build_id` maps a route hash to an ID.
+    /// Returns the identities of the calls in `sequences`. `build_id` maps a route hash to an ID.
     pub fn assign_message_ids(
         &mut self,
         sequences: &std::ops::Range<u64>,
-        revision: Revision,
         build_id: impl Fn(RouteHash) -> MessageId,
+    ) -> Vec<CallIdentity> {
+        let assign_id = |pending: &mut PendingCall| {
+            let ResolvedCall { request, route_hash } = &mut pending.call;
+            request.original_id.get_or_insert_with(|| build_id(*route_hash).into());
+            pending.get_identity()
+        };
+        let calls = self.calls.iter_mut().filter(|pending| sequences.contains(&pending.sequence));
+        calls.filter_map(assign_id).collect()
+    }
+
+    /// Lets the calls in `sequences` start at `revision`. Each substitute in `call_list` first fences
+    /// `replaced_calls`.
+    pub fn release_calls(
+        &mut self,
+        sequences: &std::ops::Range<u64>,
+        revision: Revision,
+        call_list: &CallList,
+        replaced_calls: &[CallIdentity],
     ) {
         for pending in self.calls.iter_mut().filter(|pending| sequences.contains(&pending.sequence))
         {
-            let ResolvedCall { request, route_hash } = &mut pending.call;
-            request.original_id.get_or_insert_with(|| build_id(*route_hash).into());
             pending.state = CallState::Ready(revision);
+            if pending.get_identity().is_some_and(|identity| call_list.is_substitute(&identity)) {
+                pending.replaced_calls = replaced_calls.to_vec();
+            }
         }
     }
 
@@ -247,6 +279,12 @@ impl CallQueue {
         {
             return self.start_probe(session, index);
         }
+        if let Some(replaced) = self.calls[index].replaced_calls.last().cloned() {
+            // A withdrawal could leave the publish with only the fenced call.
+            (self.calls[index].state, self.calls[index].was_submitted) = (CallState::Fencing, true);
+            let node = session.server.control.node().clone();
+            return self.spawn_request(sequence, async move { fence_call(&node, replaced).await });
+        }
         let request = call.build_request(session.client_key, position);
         let (results, _) = self.results.get_or_insert_with(unbounded_channel);
         session.server.control.node().submit_tagged_waiting(
@@ -265,14 +303,23 @@ impl CallQueue {
         let pending = &mut self.calls[index];
         pending.state = CallState::Probing;
         let (sequence, cell) = (pending.sequence, pending.call.request.cell.clone());
-        let (results, _) = self.results.get_or_insert_with(unbounded_channel);
-        let (server, results) = (session.server.clone(), results.clone());
+        let server = session.server.clone();
+        self.spawn_request(sequence, async move {
+            server.confirm_catalog_at_cell(cell, Deadline::after(CALL_TIMEOUT)).await
+        });
+    }
+
+    /// Makes the result of `request` the next result of the call `sequence`.
+    fn spawn_request(
+        &mut self,
+        sequence: u64,
+        request: impl Future<Output = CellResult> + Send + 'static,
+    ) {
+        let results = self.results.get_or_insert_with(unbounded_channel).0.clone();
         tokio::spawn(async move {
             tokio::select! {
                 () = results.closed() => {}
-                result = server.confirm_catalog_at_cell(cell, Deadline::after(CALL_TIMEOUT)) => {
-                    _ = results.send((sequence, result));
-                }
+                result = request => drop(results.send((sequence, result))),
             }
         });
     }
@@ -318,6 +365,9 @@ impl CallQueue {
                 (pending.state, pending.retry_count) = (CallState::Ready(Revision::default()), 0);
                 Ok(Outcomes::new())
             }
+            result if self.calls[index].state == CallState::Fencing => {
+                Ok(self.handle_fence_result(index, result, now))
+            }
             Err(CellError {
                 code: ErrorCode::SequenceExpired | ErrorCode::SequenceReused,
                 sequence: Some(details),
@@ -334,6 +384,16 @@ impl CallQueue {
             result => Ok([(sequence, self.complete_call(index, result, now))].into()),
         }
         .into()
+    }
+
+    fn handle_fence_result(&mut self, index: usize, result: CellResult, now: Instant) -> Outcomes {
+        let pending = &mut self.calls[index];
+        if !is_fenced(&result) {
+            return [(pending.sequence, self.complete_call(index, result, now))].into();
+        }
+        pending.replaced_calls.pop();
+        (pending.state, pending.retry_count) = (CallState::Ready(Revision::default()), 0);
+        Outcomes::new()
     }
 
     fn handle_transient_error(&mut self, index: usize, error: CellError, now: Instant) -> Outcomes {
@@ -403,6 +463,14 @@ impl CallQueue {
                 })
             }
             Ok(_) => Ok(()),
+            // A receipt's ID belongs to one publish, so only a route can have changed the operation.
+            Err(error)
+                if error.code == ErrorCode::SequenceReused
+                    && (!has_device_id || pending.state == CallState::Fencing) =>
+            {
+                let message = "the original of this resend was handled before its route changed";
+                Err(ErrorCode::AlreadyApplied.with_message(message).into())
+            }
             Err(error) => Err(error.into()),
         }
     }

@@ -8,6 +8,7 @@
 //!
 //! A publish that calls nothing is acknowledged only after a quorum read has confirmed the catalog.
 
+mod call_list;
 mod call_order;
 mod calls;
 mod read_ahead;
@@ -114,6 +115,8 @@ struct PendingPublish {
     may_have_stale_routes: bool,
     route_state: RouteState,
     needs_receipt: bool,
+    /// True if it has gained routes after the calls of its earlier routes had ended.
+    has_earlier_calls: bool,
     /// Set once the failure of a QoS 2 publish is in the record's next batch.
     failure_revision: Option<Revision>,
     byte_count: usize,
@@ -686,6 +689,7 @@ impl PublishQueue {
             may_have_stale_routes: link.session.server.may_have_stale_catalog(),
             route_state,
             needs_receipt,
+            has_earlier_calls: had_calls,
             failure_revision: None,
         };
         for (call, sequence) in calls.into_iter().zip(sequences) {
@@ -733,7 +737,7 @@ impl PublishQueue {
     fn store_receipts(&mut self, link: &mut Link) {
         for pending in self.pending.iter_mut().filter(|pending| pending.needs_receipt) {
             pending.needs_receipt = false;
-            let PendingPublish { publish, sequences, progress, .. } = pending;
+            let PendingPublish { publish, sequences, progress, has_earlier_calls, .. } = pending;
             if let Some(reason) = self.receipts.get_failure_reason(publish) {
                 self.calls.remove_calls(sequences);
                 *progress = Progress {
@@ -747,18 +751,32 @@ impl PublishQueue {
                 continue;
             }
             let packet_id = publish.packet_id.expect("a QoS 2 publish has a packet ID");
-            let receipt =
-                Receipt::new(publish, sequences.start, link.session.server.get_swarm_time());
             // A client that was told of no session may have discarded its packet IDs.
             let may_be_resent =
                 publish.dup || self.is_session_present || progress.receipt_revision.is_some();
-            let (receipt, revision) =
-                self.receipts.store_receipt(&mut link.record, packet_id, receipt, may_be_resent);
+            let mut receipt = match self.receipts.find_receipt(publish) {
+                Some(stored) if may_be_resent => stored.clone(),
+                _ => Receipt::new(publish, sequences.start, link.session.server.get_swarm_time()),
+            };
+            let calls = self.calls.assign_message_ids(sequences, |route_hash| {
+                self.receipts.build_message_id(&receipt, link.session.client_key, route_hash)
+            });
+            let mut replaced_calls = Vec::new();
+            if !*has_earlier_calls {
+                match receipt.shares_connection(sequences.start) {
+                    // This connection has withdrawn the listed calls before their submission.
+                    true => receipt.calls = Default::default(),
+                    false => replaced_calls = receipt.calls.list_replaced_calls(&calls),
+                }
+            }
+            if !publish.topic.starts_with(RESERVED_TOPIC_PREFIX) {
+                receipt.calls.add_calls(calls, !replaced_calls.is_empty());
+            }
+            let revision =
+                self.receipts.store_receipt(&mut link.record, packet_id, receipt.clone());
             let revision = revision.max(progress.receipt_revision.unwrap_or_default());
             progress.receipt_revision = Some(revision);
-            self.calls.assign_message_ids(sequences, revision, |route_hash| {
-                self.receipts.build_message_id(receipt, link.session.client_key, route_hash)
-            });
+            self.calls.release_calls(sequences, revision, &receipt.calls, &replaced_calls);
         }
     }
 

@@ -20,9 +20,11 @@ use rmqtt_codec::v5::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::call_list::CallList;
 use super::resolution::{RouteHash, convert_to_seconds};
 use super::{MAX_PENDING_PUBLISHES, hash_content};
 use crate::drops::DropReason;
+use crate::epoch::ConnectionEpoch;
 use crate::session_store::{ClientKey, EntryKey, RecordWriter, Revision, decode_value};
 use crate::wire::{CloseReason, PacketStream, create_release};
 
@@ -34,8 +36,9 @@ const MAX_FAILURE_COUNT: usize = MAX_PENDING_PUBLISHES.get() as usize;
 const MAX_FAILURE_MESSAGE_COUNT: usize = 16;
 const MAX_FAILURE_MESSAGE_BYTES: usize = 256;
 
-/// An entry of the record holds it, and then an `Option<Failure>`, which release 0.4.0 lacks.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// An entry of the record holds it, an `Option<Failure>`, and without a failure `calls`. Release 0.4.0
+/// has only the first.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Receipt {
     content_hash: u32,
     sequence: u64,
@@ -43,11 +46,24 @@ pub struct Receipt {
     /// True if release 0.4.0 has stored it, whose message IDs depend on the names of routes.
     #[serde(skip)]
     is_legacy: bool,
+    #[serde(skip)]
+    pub calls: CallList,
 }
 
 impl Receipt {
     pub fn new(publish: &Publish, sequence: u64, issue_time: SwarmTime) -> Self {
-        Self { content_hash: hash_content(publish), sequence, issue_time, is_legacy: false }
+        Self {
+            content_hash: hash_content(publish),
+            sequence,
+            issue_time,
+            is_legacy: false,
+            calls: CallList::default(),
+        }
+    }
+
+    /// True if the connection that owns `sequence` has created this receipt.
+    pub fn shares_connection(&self, sequence: u64) -> bool {
+        ConnectionEpoch::from_sequence(self.sequence) == ConnectionEpoch::from_sequence(sequence)
     }
 }
 
@@ -91,7 +107,11 @@ impl Receipts {
                 let position = AckPosition::EarlierConnection;
                 self.failures.insert(packet_id, FailedReceipt { receipt, failure, position });
             }
-            Ok((receipt, None)) => _ = self.stored.insert(packet_id, receipt),
+            Ok((receipt, None)) => {
+                let calls = decode_value::<(Receipt, Option<Failure>, CallList)>(entry);
+                let calls = calls.map(|(.., calls)| calls).unwrap_or_default();
+                self.stored.insert(packet_id, Receipt { calls, ..receipt });
+            }
             Err(_) => {
                 self.stored.insert(packet_id, Receipt { is_legacy: true, ..decode_value(entry)? });
             }
@@ -133,28 +153,30 @@ impl Receipts {
         Some(DropReason { code, ..DropReason::new("duplicate", message) })
     }
 
-    /// Stores `receipt`, unless `may_be_resent` and an earlier connection stored one for the publish.
+    /// Returns the receipt of the original, if `publish` can be a resend.
+    pub fn find_receipt(&self, publish: &Publish) -> Option<&Receipt> {
+        let stored = self.stored.get(&publish.packet_id?)?;
+        (stored.content_hash == hash_content(publish)).then_some(stored)
+    }
+
+    /// Writes nothing if `packet_id` already has `receipt`.
     pub fn store_receipt(
         &mut self,
         record: &mut RecordWriter,
         packet_id: NonZeroU16,
         receipt: Receipt,
-        may_be_resent: bool,
-    ) -> (Receipt, Revision) {
-        match self.stored.get(&packet_id) {
-            Some(&stored) if may_be_resent && stored.content_hash == receipt.content_hash => {
-                (stored, Revision::default())
-            }
-            _ => {
-                self.failures.remove(&packet_id);
-                self.stored.insert(packet_id, receipt);
-                let key = EntryKey::Receipt(packet_id);
-                match receipt.is_legacy {
-                    true => (receipt, record.put_entry(key, &receipt)),
-                    false => (receipt, record.put_entry(key, &(receipt, None::<Failure>))),
-                }
-            }
+    ) -> Revision {
+        if self.stored.get(&packet_id) == Some(&receipt) {
+            return Revision::default();
         }
+        let key = EntryKey::Receipt(packet_id);
+        let revision = match receipt.is_legacy {
+            true => record.put_entry(key, &receipt),
+            false => record.put_entry(key, &(&receipt, None::<Failure>, &receipt.calls)),
+        };
+        self.failures.remove(&packet_id);
+        self.stored.insert(packet_id, receipt);
+        revision
     }
 
     /// Replaces the receipt of `packet_id`. Its PUBREC must wait for the returned revision.
@@ -169,7 +191,7 @@ impl Receipts {
         let message_end = reason.message.floor_char_boundary(MAX_FAILURE_MESSAGE_BYTES);
         let message = reason.message[..if has_room { message_end } else { 0 }].into();
         let failure = Failure { reason_code: reason.code.into(), message };
-        let revision = record.put_entry(EntryKey::Receipt(packet_id), &(receipt, Some(&failure)));
+        let revision = record.put_entry(EntryKey::Receipt(packet_id), &(&receipt, Some(&failure)));
         self.stored.remove(&packet_id);
         let position = AckPosition::Unsent;
         self.failures.insert(packet_id, FailedReceipt { receipt, failure, position });
@@ -205,7 +227,7 @@ impl Receipts {
 
     pub fn build_message_id(
         &self,
-        receipt: Receipt,
+        receipt: &Receipt,
         client_key: ClientKey,
         route_hash: RouteHash,
     ) -> MessageId {
@@ -264,7 +286,7 @@ impl Receipts {
     pub fn restore_uncompleted(&mut self, record: &mut RecordWriter) {
         for (packet_id, _, _, receipt) in std::mem::take(&mut self.completions) {
             if let Some(receipt) = receipt.filter(|_| !self.received_ids.contains_key(&packet_id)) {
-                self.store_receipt(record, packet_id, receipt, false);
+                self.store_receipt(record, packet_id, receipt);
             }
         }
     }

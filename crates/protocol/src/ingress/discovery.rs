@@ -35,7 +35,9 @@ const MAX_BROADCASTING_NODES: u64 = 20;
 /// True if `request` creates its cell. A write with a client's message ID must store its outcome
 /// even if that is `unknown_cell`, or another of its attempts could take effect later.
 fn needs_cell(request: &Request) -> bool {
-    let has_client_id = request.message_id.is_some_and(|id| id.kind == SenderKind::Client);
+    let has_client_id = request
+        .message_id
+        .is_some_and(|id| matches!(id.kind, SenderKind::Client | SenderKind::Session { .. }));
     request.operation.creates_cell() || (request.operation.needs_message_id() && has_client_id)
 }
 
