@@ -31,10 +31,10 @@ A node that accepts a connection without its record stores it on its disk until 
 all live nodes. No node resumes a session whose last connection precedes a known clean start. For 15 s after a member
 returns, a resumption also asks the record's replicas and the previous node, in case it missed the announcement.
 
-A clean start at a cut-off node sends nothing to the other side, which must resume sessions while a node is down. The
-only alternative is to refuse clients without their record, including a relay whose own cell is healthy. For the same
-reason, a node that knows nothing of a client reports a session, and disconnects the client if there proves to be
-none.
+Two promises conflict for a clean start at a cut-off node. That node cannot tell the partition from a failure of the other nodes, in which
+a client must connect within 3 s without its record. The other side cannot tell it from a failure of that node before the CONNECT, after which the
+session must resume on any node. For the same reason, a node that knows nothing of a client reports a session, and disconnects the client if
+there proves to be none.
 
 ## Cost
 

@@ -23,8 +23,10 @@ fixed header.
 ## Fix
 
 Such a DISCONNECT goes to the node's disk after 250 ms, and is kept beside a later connection until the record has
-it. The node also announces it to all live nodes, so it survives the node's failure. A node that reaches no other looks
-like one that failed before the DISCONNECT, whose wills must run.
+it. The node also announces it to all live nodes, so it survives the node's failure.
+
+The other nodes get the same messages whether a node fails just before a DISCONNECT, or is cut off or fails just after it. In the first execution
+the will must run, and in the second it must not. MQTT has no answer to a DISCONNECT that the node could delay or refuse.
 
 A publish above Receive Maximum disconnects with 0x93. A PUBLISH that is too large loses its user properties before
 it is dropped.

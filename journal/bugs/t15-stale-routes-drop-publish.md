@@ -31,9 +31,17 @@ that counts as down carries the sender's catalog version, so the answer reveals 
 and resolves the publish again. A will does the same. Waiting for any peer's acknowledgement is not enough: two nodes
 that are cut off together confirm each other.
 
-If the cell answers within the cut-off side, that side sees the same messages whether or not a route has changed. It
-would have to refuse routed publishes in every partition, although their cells have a majority. A route that was only
-removed still applies to a waiting publish, which may be older than the removal.
+A route that was only removed still applies to a waiting publish, which may be older than the removal.
+
+Two cases remain. In each, a node reaches a cell's majority but not the catalog's, and gets the same messages in two executions:
+
+| The publish | The other nodes are down | They are cut off, and have changed a route |
+| --- | --- | --- |
+| Matches a known route | It must run: a cell with a majority answers, and needs no read of the catalog. | It must not run: a route applies to every node. |
+| Matches none | It must be acknowledged, so that later publishes pass it in the client's window. | It must not be: an acknowledgement follows the commit. |
+
+The other side could refuse the change instead. It would have to do so whenever three nodes are down, and at 300 boards that is common.
+Storing unrouted publishes for later would still acknowledge them before their commit, and reorder them.
 
 ## Cost
 

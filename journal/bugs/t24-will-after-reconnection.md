@@ -35,8 +35,9 @@ A repeat of the history showed one more path. If a client proved to have no sess
 and the Will Delay, and ran as soon as no later connection was open. It now settles through the record like any other, and
 an open later connection discards a will for good.
 
-To the larger side of a partition, a reconnection on the other side looks like a failed node whose clients are gone.
-It must run their wills. A will can also commit just after a CONNACK, if it was submitted before it.
+Two promises conflict for a reconnection to a cut-off node. That node cannot tell the partition from a failure of the other nodes, in which
+a client must connect within 3 s without its record. The other side gets the same messages as if the client had not reconnected, and must then
+run the will. A will can also commit just after a CONNACK, if it was submitted before it.
 
 ## Cost
 
