@@ -192,7 +192,10 @@ impl Host {
             held_bytes: self.gate.byte_count(),
             next_bytes: (self.peak_answer_bytes as usize).clamp(1, WITHHELD_REPLY_BYTES / 4),
         };
-        let free_bytes = WITHHELD_REPLY_BYTES.saturating_sub(context.node.withheld_answer_bytes);
+        // The step releases this host's finished run, which can alone exceed the budget.
+        let outcome_bytes = self.count_answer_bytes() - demand.held_bytes;
+        let used_bytes = context.node.withheld_answer_bytes.saturating_sub(outcome_bytes);
+        let free_bytes = WITHHELD_REPLY_BYTES.saturating_sub(used_bytes);
         let is_admitted =
             context.node.scheduler.reply_memory.try_admit_reply(context.now, demand, free_bytes);
         // A load or a deferred run follows with a further attempt, which keeps the cell's position.

@@ -90,6 +90,29 @@ fn outcomes_of_deferred_runs_are_not_held_beyond_the_budget() {
     handles.into_iter().for_each(|handle| drop(cluster.wait_for_result(handle).unwrap()));
 }
 
+#[test]
+fn deferred_outcome_above_the_reply_budget_commits() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let cells = ["test/0", "test/1", "test/2"];
+    for cell in cells {
+        cluster.execute_request(0, create_call(cell, "append", "a")).unwrap();
+    }
+    let handles = cells.map(|cell| cluster.submit_request(0, create_call(cell, "defer", "")));
+    for _ in 0..50 {
+        cluster.run_for(20);
+        let node = &mut cluster.nodes[0];
+        for run_id in std::mem::take(&mut node.environment.deferred_run_ids) {
+            let create_write =
+                |index: u16| (index.to_be_bytes().to_vec().into(), Some(Bytes::new()));
+            let writes = (0..16_000).map(create_write).collect();
+            let outcome = RunOutcome::new(1, Ok(Effects { writes, ..Effects::default() }));
+            assert!(outcome.estimate_memory_bytes() > WITHHELD_REPLY_BYTES);
+            node.protocol.handle_run_outcome(&mut node.environment, run_id, outcome);
+        }
+    }
+    handles.into_iter().for_each(|handle| drop(cluster.wait_for_result(handle).unwrap()));
+}
+
 /// Each busy cell gets its next read as soon as it has answered, and only half of them fit the memory.
 #[test]
 fn large_reply_is_not_starved_by_cells_with_shorter_ones() {
