@@ -174,12 +174,17 @@ pub(crate) struct ConnectionMirror {
 }
 
 impl ConnectionMirror {
-    pub fn apply_page(&mut self, page: ConnectionPage) {
-        if page.is_restart {
+    /// Returns the connections of the peer's previous process, if `page` is from a new one.
+    pub fn apply_page(&mut self, page: ConnectionPage) -> Vec<Connection> {
+        let mut orphans = Vec::new();
+        if page.cursor.registry_id != self.cursor.registry_id {
+            orphans = std::mem::take(&mut self.connections);
+        } else if page.is_restart {
             self.connections = Vec::new();
         }
         (self.cursor, self.is_behind) = (page.cursor, page.connections.len() == MAX_PAGE_LENGTH);
         self.connections.extend(page.connections);
+        orphans
     }
 
     pub fn list_connections(&self, address: Ipv4Addr) -> impl Iterator<Item = Connection> {

@@ -65,6 +65,9 @@ struct AddressState {
     announcement_count: usize,
     /// The connections that the last move has orphaned.
     orphans: Vec<Connection>,
+    /// The connections of a holder's previous process. They become `orphans` once the address has
+    /// a holder again, whose kernel can reset them.
+    restart_orphans: Vec<Connection>,
     /// True if a probe since the last [`Election::advance`] came from another holder.
     has_other_holder: bool,
     /// The predecessors that have held the address, and have not been seen to release it.
@@ -247,7 +250,11 @@ impl Election {
                 self.quorum.peer_loss_time = Some(now);
             }
         }
-        state.record_result(now, reply);
+        for connection in state.record_result(now, reply) {
+            if let Some(state) = self.addresses.get_mut(connection.server.ip()) {
+                state.restart_orphans.push(connection);
+            }
+        }
     }
 
     pub fn handle_quorum_result(&mut self, now: Instant, has_quorum: bool) {
@@ -298,6 +305,12 @@ impl Election {
                     self.adopt_orphans_of_failed_holders(now, address, state)
                 }
                 _ => {}
+            }
+            let is_held =
+                state.renewal_time.is_some() || verdict == Some(Verdict::HeldByPredecessor);
+            if is_held && !state.restart_orphans.is_empty() {
+                state.orphans.extend(std::mem::take(&mut state.restart_orphans));
+                state.start_announcements(now);
             }
             state.append_due_changes(now, address, &mut output.changes);
             is_holder |= state.renewal_time.is_some();

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-use crate::connections::{ConnectionCursor, ConnectionMirror, ConnectionPage};
+use crate::connections::{Connection, ConnectionCursor, ConnectionMirror, ConnectionPage};
 use crate::timing::MAX_EVIDENCE_AGE;
 
 /// The IPv4 subnet of an Ethernet or Wi-Fi interface.
@@ -104,10 +104,14 @@ impl PeerState {
         (self.probe_time, self.is_probe_pending) = (None, false);
     }
 
-    pub fn record_result(&mut self, now: Instant, mut reply: Option<ProbeReply>) {
-        if let Some(page) = reply.as_mut().and_then(|reply| reply.connections.take()) {
-            self.mirror.apply_page(page);
-        }
+    /// Returns the connections that a restart of the peer has orphaned.
+    pub fn record_result(
+        &mut self,
+        now: Instant,
+        mut reply: Option<ProbeReply>,
+    ) -> Vec<Connection> {
+        let page = reply.as_mut().and_then(|reply| reply.connections.take());
         (self.result, self.is_probe_pending) = (Some((now, reply)), false);
+        page.map(|page| self.mirror.apply_page(page)).unwrap_or_default()
     }
 }

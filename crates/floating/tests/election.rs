@@ -26,9 +26,20 @@ struct Node {
     cut_off_count: usize,
 }
 
+impl Node {
+    fn new(now: Instant, index: usize, pool: &[Ipv4Addr], candidates: &[Candidate]) -> Self {
+        let (name, connections) = (candidates[index].name.clone(), ConnectionRegistry::default());
+        let mut election = Election::new(now, name, connections.clone(), index as u64);
+        election.set_configuration(now, pool.into(), candidates.into());
+        election.set_subnets(vec![SUBNET]);
+        Self { election, connections, side: Some(0), timeouts: Vec::new(), cut_off_count: 0 }
+    }
+}
+
 struct Site {
     now: Instant,
     nodes: Vec<Node>,
+    candidates: Vec<Candidate>,
     pool: Vec<Ipv4Addr>,
     tickled_ports: Vec<u16>,
     probe_count: usize,
@@ -46,22 +57,16 @@ impl Site {
             is_alive: true,
         };
         let candidates: Vec<_> = (0..NODE_COUNT).map(create_candidate).collect();
-        let create_node = |candidate: &Candidate| {
-            let connections = ConnectionRegistry::default();
-            let mut election = Election::new(
-                now,
-                candidate.name.clone(),
-                connections.clone(),
-                candidate.replica.0,
-            );
-            election.set_configuration(now, pool.clone(), candidates.clone());
-            election.set_subnets(vec![SUBNET]);
-            Node { election, connections, side: Some(0), timeouts: Vec::new(), cut_off_count: 0 }
-        };
-        let nodes = candidates.iter().map(create_node).collect();
-        let mut site = Self { now, nodes, pool, tickled_ports: Vec::new(), probe_count: 0 };
+        let nodes =
+            (0..NODE_COUNT).map(|index| Node::new(now, index, &pool, &candidates)).collect();
+        let mut site =
+            Self { now, nodes, candidates, pool, tickled_ports: Vec::new(), probe_count: 0 };
         site.run_for(HOLD_DOWN_DURATION + Duration::from_secs(1));
         site
+    }
+
+    fn restart_node(&mut self, index: usize) {
+        self.nodes[index] = Node::new(self.now, index, &self.pool, &self.candidates);
     }
 
     fn run_for(&mut self, duration: Duration) {
@@ -241,6 +246,34 @@ fn tickles_the_connections_of_a_holder_that_fails_as_the_preferred_node_returns(
         site.nodes[holder].side = None;
         site.run_for(Duration::from_secs(3));
         assert!(site.tickled_ports.contains(&7), "step_count={step_count}");
+    }
+}
+
+#[test]
+fn tickles_the_connections_of_a_holder_that_restarts_while_no_majority_exists() {
+    for quorum_delay in [Duration::ZERO, 2 * HOLD_DOWN_DURATION] {
+        let mut site = Site::start();
+        let (address, holder) = (site.pool[0], site.expect_single_holders()[0]);
+        site.nodes[holder].side = None;
+        site.run_for(Duration::from_secs(2));
+        let standby = site.expect_single_holders()[0];
+        site.nodes[holder].side = Some(0);
+        site.run_for(3 * HOLD_DOWN_DURATION);
+        let client = ([198, 18, 0, 9], 7).into();
+        let _socket =
+            site.nodes[holder].connections.track_socket(-1, (address, 1883).into(), client);
+        site.run_for(Duration::from_secs(1));
+
+        site.nodes.iter_mut().for_each(|node| node.side = None);
+        site.nodes[standby].side = Some(0);
+        site.run_for(Duration::from_secs(8));
+        site.restart_node(holder);
+        site.run_for(Duration::from_secs(1) + quorum_delay);
+        (0..NODE_COUNT)
+            .filter(|index| ![holder, standby].contains(index))
+            .for_each(|index| site.restart_node(index));
+        site.run_for(3 * HOLD_DOWN_DURATION);
+        assert!(site.tickled_ports.contains(&7), "quorum_delay={quorum_delay:?}");
     }
 }
 
