@@ -347,12 +347,24 @@ impl cellswarm_mqtt::ByteStream for ClientStream {
     }
 
     fn get_input_age(&self) -> Duration {
-        #[cfg(target_os = "linux")]
-        if let Some(age) = cellswarm_api::tcp::read_input_age(self.transport.get_ref()) {
-            return age;
-        }
-        Duration::ZERO
+        get_input_age(self.as_raw_fd())
     }
+}
+
+impl AsRawFd for ClientStream {
+    fn as_raw_fd(&self) -> RawFd {
+        self.transport.get_ref().as_raw_fd()
+    }
+}
+
+/// Returns the time since the kernel last received data on `socket`, or zero if that is unknown.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub fn get_input_age(socket: RawFd) -> Duration {
+    #[cfg(target_os = "linux")]
+    if let Some(age) = cellswarm_api::tcp::read_input_age(&socket) {
+        return age;
+    }
+    Duration::ZERO
 }
 
 impl AsyncRead for ClientStream {

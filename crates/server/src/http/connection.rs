@@ -1,13 +1,14 @@
 //! Serves HTTP/1.1 on each accepted connection.
 
 use std::convert::Infallible;
+use std::os::fd::AsRawFd;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::http::header::CONNECTION;
-use axum::http::{HeaderValue, Request, StatusCode};
+use axum::http::{HeaderValue, Method, Request, StatusCode};
 use axum::response::IntoResponse;
 use cellswarm_api::paths;
 use cellswarm_node::is_memory_exhausted;
@@ -21,10 +22,10 @@ use tokio::net::TcpListener;
 use tower_service::Service;
 
 use super::body::DrainingBody;
-use super::extractors::RequestOwner;
+use super::extractors::{RequestAge, RequestOwner};
 use super::response_budget::reserve_response;
 use super::{ApiError, ApiResult};
-use crate::listener::{Admission, ClientStream, accept_connections};
+use crate::listener::{Admission, ClientStream, accept_connections, get_input_age};
 use crate::state::ServerState;
 
 /// Limits the idle time before a request plus the time to receive its headers.
@@ -59,6 +60,7 @@ async fn serve_connection(
 ) {
     let (state, registration) = (&*state, stream.registration.clone());
     let refusal_permit = (admission == Admission::UnderPressure).then(|| stream.permit.clone());
+    let socket = stream.as_raw_fd();
     let service = service_fn(|request: Request<Incoming>| {
         let start_time = Instant::now();
         let (mut request, owner) = (
@@ -66,6 +68,9 @@ async fn serve_connection(
             RequestOwner::new(registration.clone(), refusal_permit.clone()),
         );
         request.extensions_mut().insert(owner.clone());
+        if matches!(*request.method(), Method::PUT | Method::DELETE) {
+            request.extensions_mut().insert(RequestAge(get_input_age(socket)));
+        }
         let routed = check_admission(admission, request.uri().path(), state)
             .map(|()| router.clone().call(request));
         async move {

@@ -94,7 +94,7 @@ impl FromRequestParts<Arc<ServerState>> for Caller {
     async fn from_request_parts(parts: &mut Parts, state: &Arc<ServerState>) -> ApiResult<Self> {
         let token = parse_bearer_token(&parts.headers)
             .or_else(|error| find_event_source_token(parts).ok_or(error))?;
-        let deadline = parse_deadline(&parts.headers)?;
+        let deadline = parse_deadline(&parts.headers, &parts.extensions)?;
         let credential = state.control.authenticate(token, deadline).await?;
         let owner = RequestOwner::from_extensions(&parts.extensions);
         if let Some(permit) = &owner.refusal_permit
@@ -204,9 +204,25 @@ fn find_event_source_token(parts: &Parts) -> Option<&str> {
     parts.uri.query()?.split('&').find_map(|pair| pair.strip_prefix(ACCESS_TOKEN_PREFIX))
 }
 
-pub fn parse_deadline(headers: &HeaderMap) -> ApiResult<Deadline> {
+/// The time that a `PUT` or `DELETE` spent in the kernel's buffer, as during a pause of this
+/// process. After the timeout its client repeats it elsewhere, so it could undo a later write.
+#[derive(Clone)]
+pub(super) struct RequestAge(pub Duration);
+
+pub fn parse_deadline(headers: &HeaderMap, extensions: &Extensions) -> ApiResult<Deadline> {
+    let age = extensions.get().map_or(Duration::ZERO, |&RequestAge(age)| age);
     match parse_header(headers, headers::TIMEOUT_MS)?.unwrap_or(DEFAULT_TIMEOUT_MS) {
-        timeout_ms @ 1..=MAX_TIMEOUT_MS => Ok(Deadline::after(Duration::from_millis(timeout_ms))),
+        timeout_ms @ 1..=MAX_TIMEOUT_MS => Duration::from_millis(timeout_ms)
+            .checked_sub(age)
+            .map(Deadline::after)
+            .ok_or_else(|| {
+                ApiError::new(
+                    ErrorCode::Unavailable,
+                    format!(
+                        "this node read the request after its timeout of {timeout_ms} ms; retry"
+                    ),
+                )
+            }),
         timeout_ms => Err(ApiError::new_invalid(format!(
             "header Cell-Timeout-Ms is {timeout_ms}, but must be 1 to {MAX_TIMEOUT_MS}"
         ))),

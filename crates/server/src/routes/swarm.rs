@@ -56,7 +56,7 @@ async fn initialize_swarm(
     request: Request,
 ) -> ApiResult<Json<InitResponse>> {
     state.control.authenticate_key_holder(parse_bearer_token(request.headers())?)?;
-    let deadline = parse_deadline(request.headers())?;
+    let deadline = parse_deadline(request.headers(), request.extensions())?;
     let JsonBody(request) = JsonBody::<InitRequest>::from_request(request, &state).await?;
     Ok(Json(state.control.initialize_swarm(&request, deadline).await?))
 }

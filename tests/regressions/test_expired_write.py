@@ -1,0 +1,28 @@
+"""A write whose timeout passes in a paused node's socket must not undo a later one."""
+
+import contextlib
+import http.client
+import time
+from urllib.parse import urlsplit
+
+from support import pause_nodes
+
+TIMEOUT_SECONDS = 1
+
+
+def test_refuses_a_mode_change_that_expired_during_a_pause(swarm):
+    paused_node, target_node = swarm.nodes[:2]
+    headers = {
+        "Authorization": f"Bearer {swarm.token}",
+        "Cell-Timeout-Ms": str(1000 * TIMEOUT_SECONDS),
+    }
+    path = f"/v1/members/{target_node['name']}/mode"
+    address = urlsplit(paused_node["url"]).netloc
+    with contextlib.closing(http.client.HTTPConnection(address, timeout=60)) as connection:
+        with pause_nodes([paused_node]):
+            connection.request("PUT", path, '{"mode": "draining"}', headers)
+            time.sleep(TIMEOUT_SECONDS + 0.2)
+        response = connection.getresponse()
+        assert (response.status, b"after its timeout" in response.read()) == (503, True)
+    members = swarm.select_node(target_node).read_json("/v1/members")["members"]
+    assert "draining" not in [member["status"] for member in members]
