@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::NodeSettings;
-use crate::http::serve_http;
+use crate::http::{parse_origin, serve_http};
 use crate::logging::start_logging;
 use crate::mqtt::{bind_mqtt_listener, serve_mqtt};
 use crate::routes::create_router;
@@ -113,7 +113,11 @@ async fn serve_clients(
         address_task.stop_signal.cancelled_owned(),
         move || mqtt.clone().send_fallbacks_early(),
     ));
-    let router = create_router(state.clone(), settings.allow_origin);
+    // A dashboard that was opened by one of these names continues through this node.
+    let port = http_listener.local_addr()?.port();
+    let format_origin = |name| parse_origin(&format!("https://{name}:{port}")).ok();
+    let named_origins = settings.tls_name.iter().filter_map(format_origin);
+    let router = create_router(state.clone(), named_origins.chain(settings.allow_origin).collect());
     serve_http(http_listener, router, state, settings.allow_plain_http).await;
     Ok(())
 }
