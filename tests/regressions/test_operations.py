@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import hashlib
+import http.client
 import http.server
 import json
 import select
@@ -371,3 +372,26 @@ def test_node_loads_new_code_while_its_module_file_hangs(start_swarm):
         call = ("POST", "/v1/cells/farm/absent/getCounts", None, LONG_TIMEOUT, node)
         assert swarm.send_request(*call) == (200, [0, 0])
         assert fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "the node did not open it"
+
+
+def test_apply_deploys_a_new_method_before_the_type_that_sends_to_it(swarm, tmp_path):
+    swarm.deploy_source("valve", "export default { close() {} };")
+    source = 'export default { dose(cell) { cell.send("valve/a", "openValve"); } };'
+    (tmp_path / "bed.ts").write_text(source)
+    (tmp_path / "valve.ts").write_text("export default { close() {}, openValve() {} };")
+    path = tmp_path / "site.toml"
+    path.write_text('[routes]\n[types]\nbed = "bed.ts"\nvalve = "valve.ts"\n')
+    with spawn_command(swarm, "apply", path, stdout=subprocess.PIPE, text=True) as process:
+        output, _ = process.communicate()
+        assert process.returncode == 0
+    assert output.index("type valve") < output.index("type bed")
+
+
+def test_allows_the_origin_of_a_dashboard_that_was_opened_by_a_tls_name(start_swarm):
+    address = urlsplit(start_swarm("--tls-name=farm.example").nodes[0]["url"])
+    for name, is_allowed in [("farm.example", True), ("other.example", False)]:
+        with contextlib.closing(http.client.HTTPConnection(address.netloc)) as connection:
+            origin = f"https://{name}:{address.port}"
+            connection.request("GET", "/healthz", headers={"Origin": origin})
+            header = connection.getresponse().getheader("Access-Control-Allow-Origin")
+            assert (header == origin) == is_allowed

@@ -85,6 +85,7 @@ impl Plan {
         let mut plan = Self::default();
         plan.compare_time_zone(client, file).await?;
         let type_removals = plan.compare_types(client, file, force).await?;
+        plan.sort_deployments();
         plan.compare_routes(client, file).await?;
         plan.changes.retain(|change| change.old != change.new);
         plan.check_catalog_space(client, file).await?;
@@ -129,6 +130,29 @@ impl Plan {
             });
         }
         Ok(())
+    }
+
+    /// Moves each deployment behind those that add a method whose name and type are in its module, because it
+    /// may send to that method. In a cycle, the first type by name precedes the others.
+    fn sort_deployments(&mut self) {
+        let depends_on = |source: &Change, destination: &Change| {
+            let Some(name) = destination.subject.strip_prefix("type ") else { return false };
+            let old_methods = self.old_methods_by_type.get(name).map_or(&[][..], Vec::as_slice);
+            let module = source.body.as_deref().unwrap_or_default();
+            let contains_name =
+                |name: &str| module.windows(name.len()).any(|bytes| bytes == name.as_bytes());
+            let is_added = |new: &&MethodInfo| old_methods.iter().all(|old| old.name != new.name);
+            let mut added_methods = self.methods_by_type[name].iter().filter(is_added);
+            source.subject != destination.subject
+                && contains_name(name)
+                && added_methods.any(|method| contains_name(&method.name))
+        };
+        let mut pending = std::mem::take(&mut self.changes);
+        while !pending.is_empty() {
+            let is_ready = |source| !pending.iter().any(|other| depends_on(source, other));
+            let index = pending.iter().position(is_ready).unwrap_or(0);
+            self.changes.push(pending.remove(index));
+        }
     }
 
     /// Returns the removals.

@@ -1,0 +1,30 @@
+# `apply` deployed a type before the new method that it sends to
+
+## Status
+
+Partly fixed. It is open for two types that send to each other's new methods, and for computed names.
+
+## Found by
+
+An independent model tester of the operator's tools.
+
+## Symptom
+
+The sends between the two deployments failed with `unknown_method`, and were reported as failed.
+
+## Cause
+
+Types were deployed in the order of their names.
+
+## Fix
+
+A type follows each type whose name and new method are in its module. A cycle needs one catalog change for several
+types, which the API lacks.
+
+## Cost
+
+None.
+
+## Test
+
+`test_apply_deploys_a_new_method_before_the_type_that_sends_to_it`.
