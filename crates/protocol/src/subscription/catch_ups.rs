@@ -55,7 +55,6 @@ pub(super) struct CatchUp {
     /// The start of the first of the reads that have failed in a row.
     pub failing_since: Option<Timestamp>,
     pub is_reported_unavailable: bool,
-    created_at: Timestamp,
     pub state: State,
 }
 
@@ -101,15 +100,14 @@ impl CatchUps {
         self.entries.remove(&key);
     }
 
-    pub fn get_max_age(&self, now: Timestamp, id: SubscriptionId) -> Duration {
-        let entries = self.entries.range(get_key_range(id));
-        entries.map(|(_, catch_up)| now - catch_up.created_at).max().unwrap_or_default()
+    pub fn contains_subscription(&self, id: SubscriptionId) -> bool {
+        self.entries.range(get_key_range(id)).next().is_some()
     }
 
     /// Queues a read, unless one is queued, running or paused.
     pub fn request_read(
         &mut self,
-        now: Timestamp,
+        _now: Timestamp,
         id: SubscriptionId,
         name: &CellName,
     ) -> &mut CatchUp {
@@ -124,7 +122,6 @@ impl CatchUps {
             timeline_deadline: None,
             failing_since: None,
             is_reported_unavailable: false,
-            created_at: now,
             state: State::AwaitingRetry,
         });
         if catch_up.state == State::AwaitingRetry {

@@ -23,8 +23,6 @@ use crate::context::Context;
 /// A checkpoint stays this far behind the clock, which covers the takeover of a cell whose host
 /// failed before it pushed an event.
 const CHECKPOINT_LAG: Duration = Duration::from_secs(20);
-/// Checkpoints stop advancing while a catch-up is older than this.
-const MAX_CATCH_UP_AGE: Duration = Duration::from_secs(5);
 /// Patterns are unavailable after this node has not reached a live member for this long.
 const PARTITION_TIMEOUT: Duration = Duration::from_secs(10);
 /// An entry of `cursors` or `unread_cells`, with its spare capacity.
@@ -310,8 +308,9 @@ impl Subscriptions {
                     Some(time) if context.now - subscription.available_since < CHECKPOINT_LAG => {
                         time
                     }
+                    // Even a read that has just begun can return events of any age.
                     Some(time)
-                        if self.catch_ups.get_max_age(context.now, id) > MAX_CATCH_UP_AGE
+                        if self.catch_ups.contains_subscription(id)
                             || subscription.unread_cells.len() > 0 =>
                     {
                         time

@@ -296,6 +296,31 @@ fn checkpoint_does_not_pass_an_event_of_a_cell_without_live_replicas() {
     check_resumption_after_failures(5);
 }
 
+#[test]
+fn checkpoint_does_not_pass_evicted_events_while_they_are_read() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let mut subscriber = subscribe(&mut cluster, "test/*");
+    emit_one_shot(&mut cluster, "dose");
+    let max_event_time = cluster.nodes[0].environment.get_swarm_time();
+    for _ in 0..50 {
+        submit_burst(&mut cluster, 0..250, 400);
+        cluster.run_for(600);
+    }
+    cluster.set_filter(|_, to, message| match message {
+        Message::Subscription(_) => Action::Deliver,
+        _ if to == 8 => Action::Drop,
+        _ => Action::Deliver,
+    });
+    subscriber.read_for(&mut cluster, 3000);
+    assert!(subscriber.list_payloads().is_empty());
+    assert!(get_resume_time(&subscriber) <= max_event_time);
+
+    cluster.set_filter(|_, _, _| Action::Deliver);
+    subscriber.read_for(&mut cluster, 8000);
+    assert_eq!(subscriber.list_payloads()[..2], ["gap", "dose"]);
+    assert!(get_resume_time(&subscriber) > max_event_time);
+}
+
 fn get_resume_time(subscriber: &TestSubscriber) -> SwarmTime {
     let mut times = subscriber.updates.iter().filter_map(|update| match update {
         UpdateKind::Checkpoint { resume_time } => Some(*resume_time),
