@@ -27,4 +27,5 @@ None.
 
 ## Test
 
-`test_apply_deploys_a_new_method_before_the_type_that_sends_to_it`.
+`test_apply_deploys_a_new_method_before_the_type_that_sends_to_it`, and
+`test_known_issue_apply_fails_a_send_between_mutually_dependent_types`.

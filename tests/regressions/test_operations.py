@@ -20,6 +20,7 @@ from urllib.parse import urlsplit
 import pytest
 from dev_cluster import BINARY
 from fault_swarm import get_node_flag
+from known_issues import check_known_issue, known_issue
 from support import pause_nodes, wait_until
 
 FARM_SOURCE = """export const readOnly = ["getCounts"];
@@ -395,3 +396,28 @@ def test_allows_the_origin_of_a_dashboard_that_was_opened_by_a_tls_name(start_sw
             connection.request("GET", "/healthz", headers={"Origin": origin})
             header = connection.getresponse().getheader("Access-Control-Allow-Origin")
             assert (header == origin) == is_allowed
+
+
+@known_issue("apply cannot deploy two types in one step")
+def test_known_issue_apply_fails_a_send_between_mutually_dependent_types(swarm, tmp_path):
+    for name, other_name in [("bed", "valve"), ("valve", "bed")]:
+        swarm.deploy_source(name, "export default { dose() {} };")
+        send = f'cell.send("{other_name}/a", "receive")'
+        source = f"export default {{ receive() {{}}, dose(cell) {{ {send}; }} }};"
+        (tmp_path / f"{name}.ts").write_text(source)
+    path = tmp_path / "site.toml"
+    path.write_text('[routes]\n[types]\nbed = "bed.ts"\nvalve = "valve.ts"\n')
+    with run_truncating_proxy(swarm, b"PUT /v1/types/valve?") as (url, has_truncated):
+        command = [BINARY, "apply", path, "--url", url, "--token", swarm.token, "--timeout=60"]
+        with subprocess.Popen(command) as process:
+            try:
+                wait_until(lambda: has_truncated() or process.poll() == 0)
+            finally:
+                process.kill()
+    # Only the new `bed` has `receive`, and it sends to that of `valve`.
+    statuses = [
+        swarm.send_request("POST", f"/v1/cells/{name}/a/receive", headers=LONG_TIMEOUT)[0]
+        for name in ["bed", "valve"]
+    ]
+    assert statuses in ([200, 200], [200, 404])
+    check_known_issue(statuses == [200, 200], "bed sends to a method that valve lacks")
