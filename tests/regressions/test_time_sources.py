@@ -36,3 +36,30 @@ def test_former_time_source_returns_with_a_wrong_clock(start_swarm):
     swarm.find_recorder(lambda replicas: replicas[0] is former_source)
     for node in swarm.nodes:
         assert abs(get_time_status(node)["unix_ms"] / 1000 - time.time()) < 3600
+
+
+def test_cron_timer_that_is_set_again_does_not_repeat_a_fired_time(swarm):
+    source = """const schedule = (cell, name) => cell.setTimer(name, { cron: "30 2 * * *" });
+    const record = (cell, name) => cell.state.put("log", [...cell.state.get("log") ?? [], name]);
+    export default {
+      schedule,
+      dose: (cell) => record(cell, "dose"),
+      marker: (cell) => record(cell, "marker"),
+      getLog: (cell) => cell.state.get("log") ?? [],
+      getTime: () => new Date().toISOString(),
+    };"""
+
+    def set_time(text):
+        swarm.run_command(f"time set 2027-10-31T{text}:00Z --force")
+        wait_until(lambda: f"10-31T{text[:4]}" in swarm.call_method("feeder/a", "getTime"))
+
+    swarm.deploy_source("feeder", source)
+    # Its local time 02:30 occurs at 00:30 and at 01:30 UTC.
+    swarm.run_command("time zone Europe/Amsterdam")
+    for hour, names in [("00", ["dose"]), ("01", ["dose", "marker"])]:
+        set_time(f"{hour}:11")
+        for name in names:
+            swarm.call_method("feeder/a", "schedule", name)
+        set_time(f"{hour}:41")
+        wait_until(lambda name=name: name in swarm.call_method("feeder/a", "getLog"))
+    assert swarm.call_method("feeder/a", "getLog") == ["dose", "marker"]

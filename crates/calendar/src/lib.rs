@@ -63,6 +63,19 @@ impl CronSchedule {
         Self { expression, next, basis: ScheduleBasis::new(now), last_fired: None }
     }
 
+    /// Keeps the progress of the schedule that this one replaces, so that a time does not fire twice.
+    pub fn inherit_progress(&mut self, mut previous: Self, now: &CalendarTime) {
+        if previous.expression != self.expression {
+            return;
+        }
+        if previous.basis.is_obsolete(now) {
+            previous.reschedule(now, false);
+        }
+        if previous.last_fired.is_some() {
+            (self.next, self.last_fired) = (self.next.max(previous.next), previous.last_fired);
+        }
+    }
+
     /// Returns the latest occurrence at or before `now` that has not fired.
     pub fn find_last_due(&self, now: UnixTime) -> Option<Occurrence> {
         if now < self.next.unix_ms {

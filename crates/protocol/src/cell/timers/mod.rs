@@ -82,7 +82,12 @@ impl Transaction<'_> {
         let Some(TimerSetting { method, payload, schedule, retries_always }) = setting else {
             return self.set(Section::Timers, name.as_bytes(), None);
         };
-        let kind = TimerKind::new(schedule, &self.clock);
+        let mut kind = TimerKind::new(schedule, &self.clock);
+        if let TimerKind::Cron(schedule) = &mut kind
+            && let Ok(Timer { kind: TimerKind::Cron(previous), .. }) = self.get_timer(name)
+        {
+            schedule.inherit_progress(*previous, &self.clock.calendar);
+        }
         let mut timer = Timer::new(kind, self.new_version, retries_always);
         if let Some(condition) = condition.filter(|_| timer.is_one_shot() && !retries_always) {
             timer.retry_condition = condition.clone();
