@@ -1,8 +1,8 @@
-# A deleted cell gives a false gap to a resumed pattern
+# A deleted cell gave a false gap to a resumed pattern
 
 ## Status
 
-Open.
+Fixed. If the record lacks the delivery, because the node failed first or the limits below were exceeded, the session still gets a gap.
 
 ## Found by
 
@@ -14,17 +14,20 @@ A wildcard session got a cell's only event, the cell was deleted, and the sessio
 
 ## Cause
 
-A pattern resumes 20 s or more before its last event. A deleted cell keeps only the token and time of its last dropped event, and a session's record
-does not show which values it got.
+A pattern resumes 20 s or more before its last event. A deleted cell kept only the token and time of its last dropped event, and a session's record
+did not show which values it got.
 
 ## Fix
 
-None. Storing each delivered value would make values depend on the record. Not reading such cells [loses their commands silently](deleted-cell-loses-events-without-gap.md), which is worse.
+A deletion stores the last token of each event name, and a read returns those with its gap. A subscription to another name gets no gap. A wildcard
+session stores the last tokens of its 128 newest topics: after a deletion, with its position, and when its connection ends. No value waits for that
+write. Not reading deleted cells would [lose their commands silently](deleted-cell-loses-events-without-gap.md).
 
 ## Cost
 
-None.
+A deleted cell keeps up to 64 names. The record of a wildcard session grows by up to 4 KiB.
 
 ## Test
 
-`test_known_issue_reports_no_gap_for_a_delivered_value_of_a_deleted_cell` in `tests/mqtt/test_delivery.py`.
+`test_reports_no_gap_for_a_delivered_value_of_a_deleted_cell` and `test_reports_a_gap_for_a_missed_event_of_a_deleted_cell` in
+`tests/mqtt/test_delivery.py`.

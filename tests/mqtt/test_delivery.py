@@ -314,21 +314,123 @@ def test_deletes_a_value_whose_cell_was_deleted_while_its_bridge_was_away(
     assert receive_retained_payload(connect_raw(name, level=BRIDGE_LEVEL)) == ""
 
 
-@known_issue("a resumed pattern reports a gap for delivered events of a deleted cell")
-def test_known_issue_reports_no_gap_for_a_delivered_value_of_a_deleted_cell(
-    swarm, connect_raw, name
+@pytest.mark.parametrize("is_connected", [False, True], ids=["away", "connected"])
+@pytest.mark.parametrize("event", ["level", "#"])
+def test_reports_no_gap_for_a_delivered_value_of_a_deleted_cell(
+    swarm, connect_raw, name, is_connected, event
 ):
     client = connect_raw(name)
-    client.add_subscription(f"cells/+/{name}/events/#", 1)
-    swarm.emit_events(name, ("level", 1))
-    assert client.receive_payloads_until("1") == ["1"]
+    client.add_subscription(f"cells/+/{name}/events/{event}", 1)
+    swarm.emit_events(name, ("level", 1), ("other", 0))
+    client.receive_payloads_until("1" if event == "level" else "0")
+    if not is_connected:
+        disconnect_client(swarm, client)
     swarm.run_command(f"cell delete recorder/{name}")
     disconnect_client(swarm, client)
     swarm.emit_events(name, ("level", 2))
     assert connect_raw(name).receive_payloads_until("2") == ["2"]
-    drops = swarm.count_drops(name)
-    check_known_issue(drops != {"event_gap": 1}, "the session has missed nothing")
-    assert drops == {}
+    assert swarm.count_drops(name) == {}
+
+
+@pytest.mark.parametrize("options", [{}, ONE_SHOT], ids=["value", "command"])
+def test_reports_a_gap_for_a_missed_event_of_a_deleted_cell(swarm, connect_raw, name, options):
+    client = connect_raw(name)
+    client.add_subscription(f"cells/+/{name}/events/#", 1)
+    swarm.emit_events(name, ("alarm", 1, options))
+    assert client.receive_payloads_until("1") == ["1"]
+    disconnect_client(swarm, client)
+    swarm.emit_events(name, ("alarm", "missed", options))
+    swarm.run_command(f"cell delete recorder/{name}")
+    swarm.emit_events(name, ("level", 2))
+    assert connect_raw(name).receive_payloads_until("2") == ["2"]
+    assert swarm.count_drops(name) == {"event_gap": 1}
+
+
+def test_does_not_flag_the_fallback_of_a_replayed_value_as_retained(swarm, connect_raw, name):
+    client = connect_raw(name)
+    swarm.emit_events(name, ("pump", 1, {"expiresInMs": 3000, "fallback": 0}))
+    client.add_subscription(f"cells/recorder/{name}/events/pump", 0)
+    packets = [client.receive_packet() for _ in range(2)]
+    assert [decode_publish(*packet).payload for packet in packets] == ["1", "0"]
+    assert [first_byte & 1 for first_byte, _ in packets] == [1, 0]
+
+
+@for_each_filter
+def test_keeps_the_commands_of_a_slow_client_whose_route_is_added_again(
+    swarm, connect_raw, name, is_pattern
+):
+    add_route(swarm, name, "dose")
+    client = connect_raw(name)
+    client.add_subscription(f"{name}/{'+' if is_pattern else name}/#", 2)
+    emit_doses(swarm, name, *range(20))
+    client.reader.peek()
+    swarm.run_command(f"route remove {name}-dose")
+    wait_until(lambda: swarm.count_drops(name) == {"event_gap": 1})
+    emit_doses(swarm, name, "without a route")
+    add_route(swarm, name, "dose")
+    emit_doses(swarm, name, 20)
+    assert client.receive_payloads_until("20") == [str(dose) for dose in range(21)]
+
+
+def test_keeps_the_waiting_commands_of_a_pattern_when_a_filter_is_added(swarm, connect_raw, name):
+    cells = [f"{name}-{index}" for index in range(500)]
+    client = connect_raw(name)
+    client.add_subscription(f"cells/recorder/+/events/{name}", 2)
+    for index, cell in enumerate(cells):
+        swarm.emit_events(cell, (name, index, ONE_SHOT))
+    held_ids = [client.receive_publish().packet_id for _ in range(16)]
+    client.send_subscribe([f"cells/recorder/{cell}/events/alarm" for cell in cells[::10]], 2)
+    for index, cell in enumerate(cells[::10]):
+        swarm.emit_events(cell, (name, 500 + index, ONE_SHOT))
+    for packet_id in held_ids:
+        client.send_acknowledgement(PUBREC, packet_id)
+    assert len(set(receive_commands(client, 550 - 16))) == 550 - 16
+    assert swarm.count_drops(name) == {}
+
+
+def test_keeps_the_commands_of_a_pattern_when_a_filter_of_one_cell_is_removed(
+    swarm, connect_raw, name
+):
+    cells = [f"{name}-{index}" for index in range(6)]
+    filters = [f"cells/recorder/{cell}/events/{name}" for cell in cells]
+    client = connect_raw(name)
+    client.send_subscribe([*filters, *(f"cells/+/{cell}/events/{name}" for cell in cells)], 2)
+    assert client.receive_packet()[0] == SUBACK
+    disconnect_client(swarm, client)
+    for index, cell in enumerate(cells):
+        swarm.emit_events(cell, *[(name, 20 * index + dose, ONE_SHOT) for dose in range(20)])
+    client = connect_raw(name)
+    client.reader.peek()
+    client.send_subscribe(filters, 2)
+    payloads = receive_commands(client, 20)
+    client.send_bytes(encode_packet(UNSUBSCRIBE, b"\0\1" + encode_strings(*filters)))
+    assert sorted(map(int, payloads + receive_commands(client, 100))) == list(range(120))
+
+
+def test_keeps_the_order_of_a_cell_while_a_pattern_is_added(swarm, connect_raw, name):
+    for cell in [f"{name}-{index}" for index in range(20)]:
+        client = connect_raw(cell)
+        for event in ["dose", "power"]:
+            client.add_subscription(f"cells/recorder/{cell}/events/{event}", 2)
+        swarm.emit_events(cell, ("dose", 0, ONE_SHOT))
+        assert client.receive_payloads_until("0") == ["0"]
+        client.send_subscribe([f"cells/+/{cell}/events/alarm"], 2)
+        swarm.emit_events(cell, ("dose", 1, ONE_SHOT), ("power", 2))
+        assert receive_commands(client, 2) == ["1", "2"]
+
+
+def receive_commands(client, count):
+    """Returns the payloads of the next `count` publishes, and ignores SUBACK and UNSUBACK."""
+    payloads = []
+    while len(payloads) < count:
+        first_byte, body = client.receive_packet()
+        if first_byte == PUBREL:
+            client.send_bytes(encode_packet(PUBCOMP, body))
+        elif first_byte not in (SUBACK, UNSUBACK):
+            publish = decode_publish(first_byte, body)
+            payloads.append(publish.payload)
+            client.send_acknowledgement([PUBACK, PUBREC][publish.qos - 1], publish.packet_id)
+    return payloads
 
 
 def test_cancels_an_unanswered_command_that_a_value_of_its_cell_waits_for(swarm, connect_raw, name):

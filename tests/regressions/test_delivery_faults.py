@@ -5,11 +5,21 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from fault_swarm import cut_links
-from raw_client import PUBCOMP, PUBREC, PUBREL, SUBACK, decode_publish
+from raw_client import (
+    PUBCOMP,
+    PUBREC,
+    PUBREL,
+    SUBACK,
+    RawClient,
+    decode_publish,
+    encode_packet,
+    encode_strings,
+)
 from support import ONE_SHOT, pause_nodes, wait_until
 
 # Two sevenths of the session records have a replica on each of three nodes.
 CLIENT_IDS = [f"device-{index}" for index in range(40)]
+UNSUBSCRIBE, UNSUBACK = 0xA2, 0xB0
 
 
 def map_concurrently(function, items):
@@ -174,3 +184,33 @@ def test_commands_of_a_cell_without_a_majority_delay_no_others(swarm, connect_ra
         assert client.receive_payloads_until("109") == [str(value) for value in range(100, 110)]
     payloads = client.receive_payloads_until("29", unreleased_ids=held_ids)
     assert payloads == [str(value) for value in range(16, 30)]
+
+
+def test_an_unsuback_waits_until_the_record_has_lost_the_filter(swarm, connect_raw):
+    old_filter, new_filter = [f"cells/recorder/{name}/events/dose" for name in "ab"]
+    client = store_session(connect_raw, "doser", old_filter, 2)
+    with pause_nodes(swarm.nodes[1:]):
+        client.send_bytes(encode_packet(UNSUBSCRIBE, b"\0\1" + encode_strings(old_filter)))
+        # No condition shows that the node withholds the UNSUBACK.
+        time.sleep(2)
+        client.exchange_ping()
+    client.expect_acknowledgement(UNSUBACK)
+    swarm.kill_nodes(swarm.nodes[:1])
+    client = store_session(connect_raw, "doser", new_filter, 2, node_index=1)
+    for dose, name in enumerate("ab"):
+        swarm.emit_events(name, ("dose", dose, ONE_SHOT))
+    assert client.receive_payloads_until("1") == ["1"]
+
+
+def test_a_subscriber_of_one_cell_gets_its_restored_value(start_swarm, tmp_path):
+    source = start_swarm()
+    source.emit_events("bed", ("light", 1))
+    source.run_command("backup", tmp_path / "site.backup")
+    source.kill_nodes(source.nodes)
+    swarm = start_swarm()
+    client = RawClient(swarm.get_port(0))
+    client.open_session(swarm.token, "relay")
+    client.add_subscription("cells/recorder/bed/events/light", 1)
+    swarm.run_command("restore", tmp_path / "site.backup")
+    assert client.receive_payloads_until("1") == ["1"]
+    client.close_socket()

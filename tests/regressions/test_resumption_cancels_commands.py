@@ -3,7 +3,8 @@
 import time
 
 import pytest
-from raw_client import PUBREC, PUBREL
+from known_issues import check_known_issue, known_issue
+from raw_client import PUBLISH, PUBREC, PUBREL
 from support import ONE_SHOT, pause_nodes, wait_until
 from test_delivery_faults import CLIENT_IDS, find_cell, map_concurrently, store_session
 
@@ -48,17 +49,18 @@ def test_a_queued_command_survives_a_resumption_in_an_outage(swarm, connect_raw)
 def test_a_value_that_waits_for_a_command_delays_no_other_cell(swarm, connect_raw):
     failed_nodes = swarm.nodes[2:5]
     doser, relay = [find_cell(swarm, failed_nodes, keeps_majority=True) for _ in range(2)]
-    close_clients(swarm, store_sessions(connect_raw, "+", 1))
+    close_clients(swarm, store_sessions(connect_raw, "+", 2))
     swarm.emit_events(doser, ("dose", 1, ONE_SHOT), ("level", 2))
     with pause_nodes(failed_nodes):
         clients = map_concurrently(connect_raw, CLIENT_IDS)
+        assert swarm.read_metric("provisional_connections_total") > 0
+        doses = [client.receive_publish() for client in clients]
+        assert {dose.payload for dose in doses} == {"1"}
         swarm.emit_events(relay, ("power", 3))
-        histories = map_concurrently(lambda client: client.receive_payloads_until("3"), clients)
-    assert ["3"] in histories
-    for client, history in zip(clients, histories, strict=True):
-        if "2" not in history:
-            history += client.receive_payloads_until("2")
-        assert [payload for payload in history if payload != "3"] == ["1", "2"]
+        expect_payloads(clients, "3")
+        for client, dose in zip(clients, doses, strict=True):
+            client.send_acknowledgement(PUBREC, dose.packet_id)
+        expect_payloads(clients, "2")
 
 
 def test_commands_wait_for_the_record_again_once_no_value_waits(swarm, connect_raw):
@@ -172,3 +174,27 @@ def test_an_exchange_that_the_record_lacks_continues_on_the_next_connection(
     swarm.emit_events(name, ("dose", 3, ONE_SHOT))
     expect_payloads(clients, "3")
     assert swarm.count_drops(name) == {}
+
+
+@known_issue("a command follows a later value if its cell and its record both lose their majority")
+def test_known_issue_no_command_follows_a_later_value_after_a_double_failure(swarm, connect_raw):
+    def receive_stop(index):
+        clients[index].send_acknowledgement(PUBREC, packet_ids[index])
+        assert clients[index].receive_publish().payload == "2"
+
+    failed_nodes = swarm.nodes[2:5]
+    name = find_cell(swarm, failed_nodes, keeps_majority=False)
+    clients = store_sessions(connect_raw, name, 2)
+    swarm.emit_events(name, ("dose", 1, ONE_SHOT), ("stop", 2))
+    packet_ids = [client.receive_publish().packet_id for client in clients]
+    swarm.kill_nodes(failed_nodes)
+    map_concurrently(receive_stop, range(len(clients)))
+    swarm.kill_nodes(swarm.nodes[:1])
+    swarm.restart_nodes(failed_nodes)
+    first_bytes = map_concurrently(
+        lambda client_id: connect_raw(client_id, 1).receive_packet()[0], CLIENT_IDS
+    )
+    # The first packet is the retained value at QoS 1, or else continues the exchange of the dose.
+    late_count = len(first_bytes) - first_bytes.count(PUBLISH | 3)
+    assert set(first_bytes) <= {PUBLISH | 3, PUBLISH | 12, PUBREL}
+    check_known_issue(late_count == 0, f"{late_count} sessions got the dose after the stop")

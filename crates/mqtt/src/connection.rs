@@ -325,7 +325,8 @@ impl Connection {
             let is_filter_starting =
                 |outbound: &Outbound| outbound.subscriptions.is_filter_starting(self.link.now);
             if (header.is_subscription_change() && self.is_subscription_queue_full())
-                || (header.is_publish() && self.outbound.as_deref().is_some_and(is_filter_starting))
+                || ((header.is_publish() || header.is_unsubscribe())
+                    && self.outbound.as_deref().is_some_and(is_filter_starting))
             {
                 return Ok(ReadState::Throttled);
             }

@@ -249,6 +249,14 @@ pub struct EndedValue {
     pub token: FencingToken,
 }
 
+/// The last event of one name that a deletion of its cell has dropped. This format is stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeletedEvent {
+    pub name: String,
+    pub token: FencingToken,
+    pub swarm_time: SwarmTime,
+}
+
 /// The next part of one cell's stream.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EventBatch {
@@ -270,6 +278,8 @@ pub struct EventBatch {
     /// Set if the reader has missed events that are no longer stored. None of them has a higher
     /// token. Members of `events` may have lower ones, because each name has its own share of storage.
     pub gap: Option<FencingToken>,
+    /// Unless empty, has the last event of each name in `gap`, which only deletions have caused.
+    pub deleted_events: Vec<DeletedEvent>,
     /// The token after which the stream continues.
     pub cursor: FencingToken,
 }
@@ -294,6 +304,7 @@ impl EventBatch {
             expired_commands: Vec::new(),
             cancellation_horizon: FencingToken::default(),
             gap: None,
+            deleted_events: Vec::new(),
             cursor,
         }
     }

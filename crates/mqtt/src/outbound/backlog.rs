@@ -5,7 +5,10 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellswarm_types::{CellName, Event, EventBatch, FencingToken, SubscriptionId, SwarmTime};
+use cellswarm_types::{
+    CellName, DeletedEvent, Event, EventBatch, EventPosition, FencingToken, SubscriptionId,
+    SwarmTime,
+};
 use rmqtt_codec::types::QoS;
 
 use super::Outbound;
@@ -114,24 +117,46 @@ impl Outbound {
         }
     }
 
+    /// A feed can start at a time that precedes events which the client has.
+    fn has_missed_events(&self, feed_index: usize, batch: &EventBatch) -> bool {
+        let Subscriptions { feeds, routes, filters, .. } = &self.subscriptions;
+        let (feed, cell, topics) = (&feeds[feed_index], &batch.cell, &self.deliveries.topics);
+        let Some(gap) = batch.gap else { return false };
+        if !matches!(feed.get_position(), EventPosition::Since(_)) {
+            return true;
+        } else if self.cursors.has_reached(feed, cell.id(), gap)
+            || (!feed.is_catching_up && topics.has_reached(cell.id(), gap))
+        {
+            return false;
+        }
+        let is_missed = |&DeletedEvent { ref name, token, swarm_time }: &DeletedEvent| {
+            match_event(routes, &filters.decode(), cell, name).iter().any(|matched| {
+                let key = build_topic_key(cell, &matched.topic);
+                let stored_token = self.delivered_events.get(&key).map(|&(token, _)| token);
+                matched.start_time.is_none_or(|start| start.swarm_time <= swarm_time)
+                    && topics.get_token(key).max(stored_token) < Some(token)
+                    && !self.cursors.contains_command(key, name, token)
+            })
+        };
+        batch.deleted_events.is_empty() || batch.deleted_events.iter().any(is_missed)
+    }
+
     pub(super) fn handle_batch(&mut self, link: &mut Link, feed_index: usize, batch: EventBatch) {
+        self.has_unstored_deletion |=
+            batch.current_values.is_none() && !batch.ended_values.is_empty();
         let last_values = self.cancel_commands(link, &batch);
         if self.deliveries.is_bridge(link) && link.session.credential.covers_cell(&batch.cell) {
             self.clear_ended_values(link, &batch, &last_values);
         }
-        let EventBatch { cell, events, current_values, expired_commands, gap, cursor, .. } = batch;
+        let has_gap = self.has_missed_events(feed_index, &batch);
+        let EventBatch { cell, events, current_values, expired_commands, cursor, .. } = batch;
         let feed = &mut self.subscriptions.feeds[feed_index];
         if !link.session.credential.covers_cell(&cell) {
             return;
         } else if feed.state == FeedState::New && events.is_empty() {
             feed.advance_position(cursor);
         }
-        // A cross-cell feed resumes from a time, which precedes events that the client has.
-        let has_passed = |token| {
-            self.cursors.has_reached(feed, cell.id(), token)
-                || (!feed.is_catching_up && self.deliveries.topics.has_reached(cell.id(), token))
-        };
-        if gap.is_some_and(|token| !feed.is_pattern || !has_passed(token)) {
+        if has_gap {
             let message = "the cell no longer stores events that the client has missed";
             self.deliveries.report_gap(link, &format!("cells/{cell}/events/#"), message);
         }
@@ -247,7 +272,11 @@ impl Outbound {
                 token < event.token || (is_replay && (token == event.token || may_be_unrouted))
             }
             (None, Origin::Stream) => true,
-            (None, _) => is_replay || (feed.is_after_position(event) && !precedes_filter()),
+            (None, _) => {
+                // A restore brings current values that are older than the filter.
+                let is_requested = is_current && !feed.is_pattern && matched.replay_number > 0;
+                is_replay || (feed.is_after_position(event) && (is_requested || !precedes_filter()))
+            }
         }
     }
 
@@ -354,7 +383,7 @@ impl Outbound {
             let Subscriptions { routes, filters, .. } = &self.subscriptions;
             if last_token == Some(event.token)
                 || self.is_command_resolved(key, event.token)
-                || self.cursors.contains_command(key, event)
+                || self.cursors.contains_command(key, &event.name, event.token)
                 || (may_be_earlier
                     && matched.starts_after(event, &clock)
                     && !was_routed(

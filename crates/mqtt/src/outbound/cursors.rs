@@ -61,11 +61,16 @@ impl Cursors {
         self.entries.range((cell, 0)..=(cell, u64::MAX)).map(|(_, (cursor, _))| cursor)
     }
 
-    pub fn contains_command(&self, (cell, topic_hash): TopicKey, command: &Event) -> bool {
-        let scopes = [hash_event_name(&command.name).get().into(), topic_hash];
+    pub fn contains_command(
+        &self,
+        (cell, topic_hash): TopicKey,
+        name: &str,
+        token: FencingToken,
+    ) -> bool {
+        let scopes = [hash_event_name(name).get().into(), topic_hash];
         self.list_cursors(cell).any(|cursor| {
             cursor.scope.is_none_or(|scope| scopes.contains(&scope.0))
-                && (cursor.first..=cursor.last).contains(&command.token)
+                && (cursor.first..=cursor.last).contains(&token)
         })
     }
 

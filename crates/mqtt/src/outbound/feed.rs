@@ -124,9 +124,9 @@ impl Feed {
         follows_position(event, self.get_position())
     }
 
-    /// True if this is a lagging feed of `cell` alone, and has yet to read `event`.
+    /// True if this is a feed of `cell` alone, and has yet to read `event`.
     pub fn will_read_event(&self, cell: CellId, event: &Event) -> bool {
-        (self.is_catching_up || self.is_behind)
+        (self.state != FeedState::New || self.is_behind)
             && self.subscription.selector_id() == cell
             && self.event_name_hash.is_none_or(|hash| hash == hash_event_name(&event.name))
             && self.is_after_position(event)

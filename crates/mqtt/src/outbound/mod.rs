@@ -58,6 +58,8 @@ use crate::wire::CloseReason;
 const MAX_STEPS_PER_POLL: usize = 128;
 /// How far the stored position of a cross-cell feed may lag, which a resumption then reads again.
 const POSITION_WRITE_INTERVAL_MS: u64 = 60_000;
+/// Bounds the size of [`EntryKey::DeliveredEvents`].
+const MAX_DELIVERED_EVENT_COUNT: usize = 128;
 /// A connection ends once its node has been unable to serve a pattern for this long.
 const PATTERN_TIMEOUT: Duration = Duration::from_secs(5);
 /// Events wait this long for a quorum read of the routes, unless those are known to be stale.
@@ -102,6 +104,10 @@ pub struct Outbound {
     bypassing_value: Option<(CellId, FencingToken)>,
     /// By topic: the commands that were queued, reported or found complete before the record was loaded.
     resolved_commands: BTreeMap<TopicKey, RangeInclusive<FencingToken>>,
+    /// The content of [`EntryKey::DeliveredEvents`].
+    delivered_events: BTreeMap<TopicKey, (FencingToken, SwarmTime)>,
+    /// True if a cell may have been deleted since that was stored.
+    has_unstored_deletion: bool,
     floors: CommandFloors,
     /// Set while this node cannot serve patterns.
     pattern_deadline: Option<Instant>,
@@ -124,6 +130,8 @@ impl Outbound {
             next_commands: BTreeMap::new(),
             bypassing_value: None,
             resolved_commands: BTreeMap::new(),
+            delivered_events: BTreeMap::new(),
+            has_unstored_deletion: false,
             floors: CommandFloors::new(link),
             pattern_deadline: None,
         }
@@ -173,6 +181,7 @@ impl Outbound {
                 EntryKey::RouteRevision => {
                     self.subscriptions.route_revision = decode_value(&value)?
                 }
+                EntryKey::DeliveredEvents => self.delivered_events = decode_value(&value)?,
                 EntryKey::Gap => self.deliveries.has_gap = true,
                 EntryKey::PendingValue(..) => _ = link.record.delete_entry(key),
                 EntryKey::Receipt(_) => {}
@@ -203,10 +212,41 @@ impl Outbound {
         Ok(())
     }
 
-    pub fn store_positions(&self, link: &mut Link) {
+    pub fn store_positions(&mut self, link: &mut Link) {
+        self.store_delivered_events(link);
         for feed in self.subscriptions.feeds.iter().filter(|feed| feed.state != FeedState::New) {
             self.subscriptions.store_position(feed, &mut link.record);
         }
+    }
+
+    /// Lets the next connection tell that the events of a deleted cell are no gap.
+    fn store_delivered_events(&mut self, link: &mut Link) {
+        let patterns = self.subscriptions.feeds.iter().filter(|feed| feed.is_pattern);
+        let times = patterns.filter_map(|feed| match feed.get_position() {
+            EventPosition::Since(time) => Some(time),
+            _ => None,
+        });
+        let Some(min_time) = times.min() else { return };
+        if !link.record.is_persistent() || !link.record.is_loaded() {
+            return;
+        }
+        let mut events = self.delivered_events.clone();
+        let queued = self.deliveries.topics.list_tokens();
+        events.extend(queued.filter(|&(key, _)| !self.deliveries.contains_topic(key)));
+        let mut events =
+            Vec::from_iter(events.into_iter().filter(|&(_, (_, time))| time >= min_time));
+        events.sort_by_key(|&(_, (_, time))| Reverse(time));
+        // In a full record, the entry would block commands.
+        events.truncate(if link.record.is_over_quota() { 0 } else { MAX_DELIVERED_EVENT_COUNT });
+        let events = BTreeMap::from_iter(events);
+        if events == self.delivered_events {
+            return;
+        } else if events.is_empty() {
+            link.record.delete_entry(EntryKey::DeliveredEvents);
+        } else {
+            link.record.put_entry(EntryKey::DeliveredEvents, &events);
+        }
+        self.delivered_events = events;
     }
 
     /// Completes the delivery logs after the connection has ended, so that no acknowledged command
@@ -265,6 +305,9 @@ impl Outbound {
     ) -> Result<(), CloseReason> {
         self.poll_verifications(context, link)?;
         self.cursors.shrink_record(&mut link.record);
+        if link.record.is_over_quota() && !self.delivered_events.is_empty() {
+            self.store_delivered_events(link);
+        }
         self.poll_route_read(context, link);
         self.update_feeds(link);
         for step_index in 0.. {
@@ -313,9 +356,9 @@ impl Outbound {
         caught_up.extend(
             self.restart_times.extract_if(.., |_, time| *time <= link.now).map(|(id, _)| id),
         );
-        for topic in self.subscriptions.update_feeds(link, &caught_up) {
+        for topic in self.subscriptions.update_feeds(link, &caught_up, self.backlog.is_some()) {
             let message = "commands may be lost, because a route changed while the client was \
-                           away or its node was cut off";
+                           away or behind, or its node was cut off";
             self.deliveries.report_gap(link, &topic, message);
         }
         self.skipped_cells.retain(|&(id, _)| self.subscriptions.find_feed_index(id).is_some());
@@ -395,6 +438,9 @@ impl Outbound {
             }
             UpdateKind::Checkpoint { resume_time } => {
                 self.pattern_deadline = None;
+                if std::mem::take(&mut self.has_unstored_deletion) {
+                    self.store_positions(link);
+                }
                 self.handle_checkpoint(link, feed_index, resume_time);
                 FeedState::Running
             }
@@ -441,6 +487,8 @@ impl Outbound {
                 _ => {}
             }
         }
+        // Without the cursors, a feed that resumed there would repeat commands.
+        self.subscriptions.remove_unrouted_positions(&mut link.record);
         let is_obsolete = |cell, time| time < min_time && !kept_cells.contains(&cell);
         self.deliveries.topics.remove_tokens(is_obsolete);
         if self.cursors.remove_cursors(min_time, is_obsolete, &mut link.record)

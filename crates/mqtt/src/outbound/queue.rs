@@ -289,6 +289,10 @@ impl DeliveryQueue {
                 || (has_exchange_room() && self.completions.len() < MAX_COMPLETION_COUNT))
     }
 
+    pub fn contains_topic(&self, key: TopicKey) -> bool {
+        self.entries.iter().any(|entry| entry.key == key)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }

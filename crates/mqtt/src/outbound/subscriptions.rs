@@ -87,7 +87,13 @@ pub struct Subscriptions {
     has_changes: bool,
     /// The positions of a resumed session, until their feeds exist or the routes are confirmed.
     stored_positions: BTreeMap<CellId, EventPosition>,
-    /// SUBACK and UNSUBACK packets, which wait for new feeds to start and for `revision`.
+    /// The positions of the lagging feeds that have lost their routes, in case those are added again.
+    unrouted_positions: BTreeMap<CellId, EventPosition>,
+    /// UNSUBACK packets. Each waits for its revision, or the filter would return at a resumption.
+    unsubscribe_acknowledgements: VecDeque<(Revision, Packet)>,
+    /// The last deletion of a filter.
+    unsubscribe_revision: Revision,
+    /// SUBACK packets, which wait for new feeds to start and for `revision`.
     acknowledgements: VecDeque<Packet>,
     pub revision: Revision,
 }
@@ -143,6 +149,9 @@ impl Subscriptions {
             change_number: 1,
             has_changes: false,
             stored_positions: BTreeMap::new(),
+            unrouted_positions: BTreeMap::new(),
+            unsubscribe_acknowledgements: VecDeque::new(),
+            unsubscribe_revision: Revision::default(),
             acknowledgements: VecDeque::new(),
             revision: Revision::default(),
         }
@@ -150,10 +159,12 @@ impl Subscriptions {
 
     /// True if the connection must read no further SUBSCRIBE or UNSUBSCRIBE now.
     pub fn is_full(&self) -> bool {
-        self.acknowledgements.len() >= MAX_PENDING_ACKNOWLEDGEMENTS
+        self.acknowledgements.len() + self.unsubscribe_acknowledgements.len()
+            >= MAX_PENDING_ACKNOWLEDGEMENTS
     }
 
-    /// True if a new filter could miss the command that a PUBLISH causes now.
+    /// True if a new filter could miss the command that a PUBLISH causes now, or one that
+    /// an old filter loses by an UNSUBSCRIBE.
     pub fn is_filter_starting(&self, now: Instant) -> bool {
         self.start_deadline.is_some_and(|deadline| now < deadline)
     }
@@ -225,10 +236,22 @@ impl Subscriptions {
         let status =
             topic_filters.iter().map(|text| self.remove_filter(link, &mut filters, text)).collect();
         self.filters = FilterList::encode(&filters);
-        self.acknowledgements.push_back(
-            UnsubscribeAck { packet_id, properties: Vec::new(), reason_string: None, status }
-                .into(),
-        );
+        let packet =
+            UnsubscribeAck { packet_id, properties: Vec::new(), reason_string: None, status };
+        self.unsubscribe_acknowledgements.push_back((self.unsubscribe_revision, packet.into()));
+        self.remove_unrouted_positions(&mut link.record);
+    }
+
+    pub fn remove_unrouted_positions(&mut self, record: &mut RecordWriter) {
+        for id in std::mem::take(&mut self.unrouted_positions).into_keys() {
+            self.delete_position(record, id);
+        }
+    }
+
+    fn delete_position(&mut self, record: &mut RecordWriter, id: CellId) {
+        self.calendar_starts.remove(&id);
+        record.delete_entry(EntryKey::CalendarStart(id));
+        self.revision = record.delete_entry(EntryKey::Position(id.0));
     }
 
     fn add_filter(
@@ -297,7 +320,7 @@ impl Subscriptions {
     ) -> UnsubscribeAckReason {
         let was_present = filters.extract_if(.., |filter| &*filter.text == text).count() > 0;
         if was_present || (!link.record.is_loaded() && is_valid_filter(text)) {
-            self.revision = link.record.delete_entry(EntryKey::Filter(text.into()));
+            self.unsubscribe_revision = link.record.delete_entry(EntryKey::Filter(text.into()));
         }
         if let Some(copy) = &mut self.session_copy {
             copy.filters.remove(text);
@@ -412,7 +435,12 @@ impl Subscriptions {
 
     /// Starts, restarts and stops feeds to match the filters. Returns the topics on which a change of
     /// routes may have lost commands.
-    pub fn update_feeds(&mut self, link: &mut Link, caught_up: &[SubscriptionId]) -> Vec<String> {
+    pub fn update_feeds(
+        &mut self,
+        link: &mut Link,
+        caught_up: &[SubscriptionId],
+        has_backlog: bool,
+    ) -> Vec<String> {
         let is_due = |feed: &Feed| {
             feed.state == FeedState::Unstarted || caught_up.contains(&feed.subscription)
         };
@@ -422,11 +450,29 @@ impl Subscriptions {
         let (sources, mut lost_topics) = (self.merge_sources(&link.session), Vec::new());
         let previous_feeds = std::mem::replace(&mut self.feeds, Vec::with_capacity(sources.len()));
         let pattern_positions = self.list_pattern_positions(&sources, &previous_feeds);
+        // The commands that a feed has not converted lose their topics with their route.
+        let is_lagging =
+            |feed: &Feed| feed.state != FeedState::Running || feed.is_catching_up || feed.is_behind;
+        let may_lose_commands = !self.is_loading
+            && self.route_removal_time.is_some()
+            && link.record.is_loaded()
+            && (has_backlog || previous_feeds.iter().any(is_lagging));
+        let unrouted_topics = if may_lose_commands {
+            self.list_unrouted_topics(self.route_revision)
+        } else {
+            Vec::new()
+        };
+        // A pattern has left events to the feeds of single cells.
+        let has_removed_cell_feed = previous_feeds.iter().any(|feed| {
+            let id = feed.subscription.selector_id();
+            !feed.is_pattern && sources.iter().all(|merged| merged.source.cells.compute_id() != id)
+        });
         for merged in &sources {
             let MergedSource { source, is_replayed, has_new_filter, start_time, .. } = merged;
             let id = source.cells.compute_id();
             let previous = previous_feeds.iter().find(|feed| feed.subscription.selector_id() == id);
-            let stored_position = self.stored_positions.remove(&id);
+            let stored_position =
+                self.stored_positions.remove(&id).or(self.unrouted_positions.remove(&id));
             let find_covering_time = |must_lag: bool| {
                 let covering = pattern_positions.iter().filter(|position| {
                     (position.is_lagging || !must_lag)
@@ -442,6 +488,7 @@ impl Subscriptions {
             let is_unchanged = |feed: &&Feed| {
                 feed.event_name_hash == source.event_name.as_deref().map(hash_event_name)
                     && !(*is_replayed || *has_new_filter || is_due(feed) || is_rewound)
+                    && !(feed.is_pattern && has_removed_cell_feed)
             };
             let started = previous
                 .filter(|feed| !is_rewound && (feed.state != FeedState::New || feed.is_behind));
@@ -460,17 +507,16 @@ impl Subscriptions {
                 self.feeds.push(*feed);
                 continue;
             }
+            let is_new = known_position.is_none()
+                && !is_replacement
+                && self.unacknowledged_time.is_some_and(|time| time <= start_time.swarm_time);
             let position = match known_position {
                 // The feed of the replaced route may have delivered the commands up to `read_time`.
                 None if is_replacement => Some(EventPosition::Since(lower_time(
                     start_time.swarm_time.max(self.read_time + 1),
                 ))),
-                None if self
-                    .unacknowledged_time
-                    .is_some_and(|time| time <= start_time.swarm_time) =>
-                {
-                    find_covering_time(true).map(EventPosition::Since)
-                }
+                None if is_new => find_covering_time(false)
+                    .map(|_| EventPosition::Since(lower_time(start_time.swarm_time))),
                 None => Some(EventPosition::Since(lower_time(start_time.swarm_time))),
                 position => position,
             };
@@ -481,6 +527,9 @@ impl Subscriptions {
             let min_replay_number = previous.map_or(u32::MAX, |feed| feed.min_replay_number);
             feed.min_replay_number = min_replay_number.min(self.change_number);
             feed.is_behind = self.has_stale_routes();
+            if is_new && position.is_some() && find_covering_time(true).is_none() {
+                (feed.state, feed.is_catching_up) = (FeedState::Restarting, false);
+            }
             if let Some(started) = started.filter(|feed| !feed.is_behind) {
                 feed.is_catching_up = started.is_catching_up;
                 feed.state = match started.state {
@@ -492,7 +541,14 @@ impl Subscriptions {
             }
             self.feeds.push(feed);
         }
-        lost_topics.extend(self.remove_unused_feeds(link, previous_feeds));
+        lost_topics.extend(self.remove_unused_feeds(
+            link,
+            previous_feeds,
+            !unrouted_topics.is_empty(),
+        ));
+        if lost_topics.is_empty() {
+            lost_topics = unrouted_topics;
+        }
         if self.is_loading {
             self.resumed_revision = Some(self.route_revision);
         }
@@ -572,6 +628,7 @@ impl Subscriptions {
         &mut self,
         link: &mut Link,
         previous_feeds: Vec<Feed>,
+        keeps_positions: bool,
     ) -> Option<String> {
         let (mut unused_ids, mut lost_topic) = (Vec::new(), None);
         // This node may have missed the route that a stored position belongs to.
@@ -580,11 +637,19 @@ impl Subscriptions {
             lost_topic =
                 self.find_removed_route(0).map(|removed| removed.route.definition.topic.clone());
         }
-        for Feed { subscription, .. } in previous_feeds {
+        for feed @ Feed { subscription, .. } in previous_feeds {
             if self.find_feed_index(subscription).is_none() {
                 self.subscriber.unsubscribe(subscription);
+                let id = subscription.selector_id();
+                if keeps_positions
+                    && self.unrouted_positions.len() < MAX_FILTER_COUNT
+                    && self.feeds.iter().all(|other| other.subscription.selector_id() != id)
+                {
+                    self.unrouted_positions.insert(id, feed.get_position());
+                    continue;
+                }
                 // A position of a record that is not loaded may belong to an unknown filter.
-                unused_ids.extend(link.record.is_loaded().then_some(subscription.selector_id()));
+                unused_ids.extend(link.record.is_loaded().then_some(id));
             }
         }
         unused_ids.retain(|&id| {
@@ -592,9 +657,7 @@ impl Subscriptions {
                 && self.feeds.iter().all(|feed| feed.subscription.selector_id() != id)
         });
         for id in unused_ids {
-            self.calendar_starts.remove(&id);
-            link.record.delete_entry(EntryKey::CalendarStart(id));
-            self.revision = link.record.delete_entry(EntryKey::Position(id.0));
+            self.delete_position(&mut link.record, id);
         }
         lost_topic
     }
@@ -689,6 +752,13 @@ impl Subscriptions {
         if let Some(deadline) = self.start_deadline.filter(|&deadline| link.now < deadline) {
             link.request_wake(deadline);
         }
+        while self.acknowledgements.is_empty()
+            && let Some((_, packet)) = self
+                .unsubscribe_acknowledgements
+                .pop_front_if(|(revision, _)| link.record.is_committed(*revision))
+        {
+            link.packets.queue_packet(packet);
+        }
         if self.acknowledgements.is_empty()
             || self
                 .feeds
@@ -706,6 +776,6 @@ impl Subscriptions {
         for packet in std::mem::take(&mut self.acknowledgements) {
             link.packets.queue_packet(packet);
         }
-        false
+        self.send_acknowledgements(link)
     }
 }

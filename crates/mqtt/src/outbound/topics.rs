@@ -77,6 +77,10 @@ impl Topics {
         (*token, *time) = (event.token, event.swarm_time).max((*token, *time));
     }
 
+    pub fn list_tokens(&self) -> impl Iterator<Item = (TopicKey, (FencingToken, SwarmTime))> {
+        self.tokens.iter().map(|(&key, &(token, time, _))| (key, (token, time)))
+    }
+
     pub fn count_tokens(&self) -> usize {
         self.tokens.len()
     }

@@ -97,6 +97,8 @@ pub enum EntryKey {
     RouteRevision,
     /// One page of the packet IDs with which a QoS 2 PUBLISH was sent twice.
     ResentIds(u16),
+    /// The last delivered event of the topics that a cross-cell feed would read again.
+    DeliveredEvents,
 }
 
 /// The latest connection of a client.

@@ -89,6 +89,10 @@ impl FixedHeader {
         matches!(self.first_byte >> 4, SUBSCRIBE_TYPE | UNSUBSCRIBE_TYPE)
     }
 
+    pub fn is_unsubscribe(self) -> bool {
+        self.first_byte >> 4 == UNSUBSCRIBE_TYPE
+    }
+
     pub fn is_oversized(self) -> bool {
         self.packet_bytes > MAX_PACKET_BYTES
     }

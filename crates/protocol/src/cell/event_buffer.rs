@@ -7,7 +7,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{Event, EventStream, FencingToken, Section, SwarmTime};
+use cellswarm_types::{DeletedEvent, Event, EventStream, FencingToken, Section, SwarmTime};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::events::decode_event;
@@ -16,6 +17,16 @@ use super::{MetadataKey, Transaction};
 /// A buffer holds as much as this many full shares. Beyond that, its largest share loses events.
 const MAX_FULL_SHARES: usize = 3;
 const TOKEN_KEY_BYTES: usize = 10;
+const MAX_DELETED_NAME_COUNT: usize = 64;
+
+/// The events that deletions have dropped since the last eviction. This format is stored.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct DeletedEvents {
+    /// The time of the last dropped event that `events` does not cover.
+    eviction_time: Option<SwarmTime>,
+    /// In token order.
+    events: Vec<DeletedEvent>,
+}
 
 /// A section that keeps the most recent events. A key is a token, followed by the ID of a share.
 pub(super) struct EventBuffer {
@@ -73,6 +84,46 @@ impl Transaction<'_> {
         for (key, _) in table.iter().take_while(|(key, _)| **key < *end_key) {
             self.drop_event(buffer, key);
         }
+    }
+
+    /// Drops all events, and keeps the last token of each name, so that a reader can tell whether it
+    /// has missed one.
+    pub(super) fn drop_deleted_events(&mut self) {
+        let table = self.value[EVENTS.section].clone();
+        if table.is_empty() {
+            return;
+        }
+        let mut deleted: DeletedEvents = self.get_metadata(MetadataKey::DeletedEvents);
+        let last_token = deleted.events.last().map(|event| event.token).unwrap_or_default();
+        if last_token != self.get_metadata(EVENTS.last_dropped_key) {
+            let eviction_time = Some(self.get_metadata(EVENTS.drop_time_key));
+            deleted = DeletedEvents { eviction_time, events: Vec::new() };
+        }
+        for (_, entry) in table.iter() {
+            let Event { name, token, swarm_time, .. } = decode_event(entry);
+            deleted.events.retain(|event| event.name != name);
+            deleted.events.push(DeletedEvent { name, token, swarm_time });
+            if deleted.events.len() > MAX_DELETED_NAME_COUNT {
+                let time = deleted.events.remove(0).swarm_time;
+                deleted.eviction_time = deleted.eviction_time.max(Some(time));
+            }
+        }
+        self.set_metadata(MetadataKey::DeletedEvents, deleted);
+        self.drop_events_before(&EVENTS, FencingToken::at_end_of(self.base_version));
+    }
+
+    /// Returns nothing unless only deletions have dropped the events from `time` on, up to `gap`.
+    pub(super) fn list_deleted_events(
+        &self,
+        time: SwarmTime,
+        gap: FencingToken,
+    ) -> Vec<DeletedEvent> {
+        let DeletedEvents { eviction_time, mut events } =
+            self.get_metadata(MetadataKey::DeletedEvents);
+        let is_complete =
+            eviction_time < Some(time) && events.last().is_some_and(|last| last.token == gap);
+        events.retain(|event| is_complete && event.swarm_time >= time);
+        events
     }
 
     /// Lists the keys of the oldest events of `share` that exceed its limits.

@@ -43,9 +43,8 @@ impl Transaction<'_> {
 
     /// Drops all events and log lines. Only fallbacks remain as current values.
     pub(super) fn clear_events(&mut self) {
-        for buffer in [EVENTS, LOGS] {
-            self.drop_events_before(&buffer, FencingToken::at_end_of(self.base_version));
-        }
+        self.drop_deleted_events();
+        self.drop_events_before(&LOGS, FencingToken::at_end_of(self.base_version));
         let mut ended_values = Vec::new();
         for Event { token, name, payload, fallback, is_fallback, .. } in self.list_current_values()
         {
@@ -130,6 +129,12 @@ impl Transaction<'_> {
                 expired_commands,
                 cancellation_horizon: self.get_metadata(MetadataKey::CancellationHorizon),
                 gap,
+                deleted_events: match (stream, start, gap) {
+                    (EventStream::Events, EventPosition::Since(time), Some(gap)) => {
+                        self.list_deleted_events(time, gap)
+                    }
+                    _ => Vec::new(),
+                },
                 cursor: start.get_cursor_at(self.base_version),
             },
         })

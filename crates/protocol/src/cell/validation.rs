@@ -67,6 +67,9 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
         Section::Metadata if key.starts_with(&[CommandDelivery as u8]) => {
             decode::<cellswarm_types::CommandDelivery>(entry).is_ok()
         }
+        Section::Metadata if is_any_of(&[DeletedEvents]) => {
+            decode::<super::event_buffer::DeletedEvents>(entry).is_ok()
+        }
         Section::Metadata if is_error_key(key) => decode::<ErrorRecord>(entry).is_ok(),
         Section::Metadata => decode::<u64>(entry).is_ok(),
         Section::Senders if is_block_key(key) => is_valid_block(entry),

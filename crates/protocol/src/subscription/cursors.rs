@@ -250,6 +250,10 @@ impl Subscriptions {
         batch.events.retain(|event| filter.matches_name(&event.name));
         batch.ended_values.retain(|value| filter.matches_ended_value(value));
         batch.expired_commands.retain(|command| filter.matches_name(&command.name));
+        if !batch.deleted_events.is_empty() {
+            batch.deleted_events.retain(|event| filter.matches_name(&event.name));
+            batch.gap.take_if(|_| batch.deleted_events.is_empty());
+        }
         let is_empty = batch.events.is_empty()
             && batch.ended_values.is_empty()
             && batch.expired_commands.is_empty()

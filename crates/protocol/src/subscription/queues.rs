@@ -76,6 +76,7 @@ impl QueuedBatch {
             expired_commands,
             cancellation_horizon,
             gap,
+            deleted_events,
             cursor,
         } = &self.batch.value;
         let select_events = |events: &[Event]| -> Vec<Event> {
@@ -99,6 +100,7 @@ impl QueuedBatch {
             expired_commands: expired_commands.clone(),
             cancellation_horizon: *cancellation_horizon,
             gap: *gap,
+            deleted_events: deleted_events.clone(),
             cursor: *cursor,
         };
         Update { subscription: self.subscription, kind: UpdateKind::Batch(batch) }
