@@ -6,6 +6,7 @@ import json
 import shutil
 import socket
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from fault_swarm import get_node_flag
@@ -97,6 +98,23 @@ def test_full_disk_drops_retired_files_once_their_cells_have_a_majority(start_sw
         )
         swarm.kill_nodes(stopped)
         wait_until(lambda: swarm.send_request("POST", "/v1/cells/recorder/a/list") == (200, [1]))
+
+
+def test_refused_concurrent_decommissions_return_their_nodes_to_service(start_swarm):
+    swarm = start_swarm(node_count=6)
+    with ThreadPoolExecutor() as executor:
+        commands = [
+            executor.submit(
+                swarm.select_node(node).run_command, "decommission --wait-timeout 30", node["name"]
+            )
+            for node in swarm.nodes[:4]
+        ]
+    assert sum(command.exception() is None for command in commands) <= 1
+
+    def count_active_members(node):
+        return sum(member["status"] == "alive" for member in list_members(swarm, node))
+
+    wait_until(lambda: all(count_active_members(node) >= 5 for node in swarm.nodes[4:]))
 
 
 def test_stop_check_permits_no_stop_in_a_minority(swarm):

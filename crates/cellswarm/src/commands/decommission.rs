@@ -1,15 +1,20 @@
 //! `cellswarm decommission`: moves the replicas of nodes elsewhere, then removes those nodes.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use cellswarm_api::paths;
 use cellswarm_api::{MemberInfo, MemberMode, MemberSelection, SwarmStatus};
-use cellswarm_client::Method;
+use cellswarm_client::{ClientError, Method};
 use cellswarm_control::check_remaining_count;
+use cellswarm_types::{CellError, ErrorCode};
 use serde_json::json;
 
 use crate::maintenance::{MaintenanceArguments, MaintenanceClient};
 use crate::output::OutputArguments;
 use crate::progress::create_progress_bar;
+
+const MEMBER_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(mut_arg("timeout", |timeout| timeout.default_value("60")))]
@@ -34,22 +39,92 @@ pub async fn run(
 ) -> Result<()> {
     let swarm = maintenance.create_client_with_fallback()?;
     let members = swarm.client.list_members().await?.members;
-    if !dead {
-        let selected = check_selection(&swarm, members, &nodes).await?;
-        for member in &selected {
-            swarm.set_mode(&member.name, MemberMode::Decommissioning).await?;
+    let selection = MemberSelection { nodes, power_domain };
+    let names = if dead {
+        remove_members(&swarm, selection).await?
+    } else {
+        let SwarmStatus { replica_count, .. } = swarm.client.get_json(paths::STATUS).await?;
+        let selected = check_selection(&swarm, members, &selection.nodes, replica_count).await?;
+        let result = decommission_members(&swarm, &selected, selection, replica_count).await;
+        // Concurrent commands can all pass `check_selection`, and then be refused.
+        if result.as_ref().is_err_and(is_conflict) {
+            restore_modes(&swarm, &selected).await;
         }
-        for member in &selected {
-            move_replicas(&swarm, member).await?;
-        }
-    }
-    let names = remove_members(&swarm, MemberSelection { nodes, power_domain }).await?;
+        result?
+    };
     let name_list = names.join(", ");
     output.print_result(&json!({"removed": name_list, "nodes": names}), |_| {
         format!(
             "Removed {name_list}. A removed node can join again only with an empty data directory"
         )
     })
+}
+
+async fn decommission_members(
+    swarm: &MaintenanceClient,
+    selected: &[MemberInfo],
+    selection: MemberSelection,
+    replica_count: usize,
+) -> Result<Vec<String>> {
+    for member in selected {
+        swarm.set_mode(&member.name, MemberMode::Decommissioning).await?;
+    }
+    for member in selected {
+        tokio::select! {
+            result = move_replicas(swarm, member) => result?,
+            error = wait_for_node_shortage(swarm, &selection.nodes, replica_count) => {
+                return Err(error.into());
+            }
+        }
+    }
+    remove_members(swarm, selection).await
+}
+
+async fn wait_for_node_shortage(
+    swarm: &MaintenanceClient,
+    leaving_names: &[String],
+    replica_count: usize,
+) -> CellError {
+    loop {
+        tokio::time::sleep(MEMBER_POLL_INTERVAL).await;
+        if let Ok(list) = swarm.client.list_members().await
+            && let Err(error) = check_remaining_members(&list.members, leaving_names, replica_count)
+        {
+            return error;
+        }
+    }
+}
+
+fn check_remaining_members(
+    members: &[MemberInfo],
+    leaving_names: &[String],
+    replica_count: usize,
+) -> Result<(), CellError> {
+    let is_staying = |MemberInfo { name, status, .. }: &&MemberInfo| {
+        !leaving_names.contains(name) && !matches!(status.as_str(), "evicted" | "decommissioning")
+    };
+    check_remaining_count(members.iter().filter(is_staying).count(), replica_count)
+}
+
+fn is_conflict(error: &anyhow::Error) -> bool {
+    let local_code = error.downcast_ref::<CellError>().map(|error| error.code);
+    local_code.or(error.downcast_ref().map(ClientError::get_code)) == Some(ErrorCode::Conflict)
+}
+
+/// Gives `members` the modes that they had when they were listed.
+async fn restore_modes(swarm: &MaintenanceClient, members: &[MemberInfo]) {
+    for MemberInfo { name, status, .. } in members {
+        let mode = match status.as_str() {
+            "alive" => MemberMode::Active,
+            "draining" => MemberMode::Draining,
+            _ => continue,
+        };
+        if let Err(error) = swarm.set_mode(name, mode).await {
+            eprintln!(
+                "warning: {name} may still be decommissioning ({error:#}); run `cellswarm drain {name} --undo`"
+            );
+        }
+    }
 }
 
 async fn remove_members(
@@ -64,9 +139,10 @@ async fn check_selection(
     swarm: &MaintenanceClient,
     members: Vec<MemberInfo>,
     names: &[String],
+    replica_count: usize,
 ) -> Result<Vec<MemberInfo>> {
-    let (selected, others): (Vec<_>, Vec<_>) =
-        members.into_iter().partition(|member| names.contains(&member.name));
+    let mut selected = members.clone();
+    selected.retain(|member| names.contains(&member.name));
     // The list omits removed members, so only the node can tell those from mistyped names.
     let mut unlisted_names = names.to_vec();
     unlisted_names.retain(|name| selected.iter().all(|member| member.name != *name));
@@ -81,10 +157,7 @@ async fn check_selection(
         );
         swarm.get_activity(name).await?;
     }
-    let is_staying =
-        |member: &&MemberInfo| !matches!(member.status.as_str(), "evicted" | "decommissioning");
-    let status: SwarmStatus = swarm.client.get_json(paths::STATUS).await?;
-    check_remaining_count(others.iter().filter(is_staying).count(), status.replica_count)?;
+    check_remaining_members(&members, names, replica_count)?;
     Ok(selected)
 }
 
