@@ -1,6 +1,8 @@
 """Where a pattern stream resumes, and what a relay gets from a node that gives up its address."""
 
 import contextlib
+import json
+import shutil
 import socket
 import subprocess
 import time
@@ -78,6 +80,28 @@ def test_a_checkpoint_ahead_of_a_restored_swarm_resumes_at_the_restore(start_swa
 
 def test_a_near_checkpoint_resumes_at_the_restore(start_swarm, tmp_path):
     assert receives_event_after_restore(start_swarm, tmp_path / "backup", lead_ms=5000)
+
+
+def test_a_resumed_pattern_gets_a_gap_for_events_that_recover_discarded(start_swarm):
+    swarm = start_swarm()
+    swarm.call_method("recorder/bed", "record", 1)
+    holders, lagging_nodes = swarm.nodes[2:], swarm.nodes[:2]
+    with open_pattern_stream(swarm) as stream:
+        checkpoint = read_field(stream, "id")
+    request = json.dumps({"nodes": [node["name"] for node in holders[:2]]}).encode()
+    wait_until(lambda: swarm.read_json("/v1/stop-check", request)["blocking_cell_count"] == 0)
+    swarm.kill_nodes(lagging_nodes)
+    swarm.emit_events("bed", ("alarm", "discarded", ONE_SHOT))
+    swarm.kill_nodes(holders)
+    for node in holders:
+        shutil.rmtree(get_node_flag(node, "--data-dir"))
+    swarm.restart_nodes(swarm.nodes)
+    wait_until(lambda: "recorder/bed" in str(swarm.send_request("POST", "/v1/recovery", "{}")))
+    swarm.run_command("recover --apply")
+    swarm.emit_events("bed", ("alarm", "later", ONE_SHOT))
+    with open_pattern_stream(swarm, checkpoint) as stream:
+        event_names = iter(lambda: read_field(stream, "event"), None)
+        assert next(name for name in event_names if name in ["$gap", "alarm"]) == "$gap"
 
 
 def has_floating_address():

@@ -35,7 +35,7 @@ mod takeover;
 mod transitions;
 
 pub use cell::directory::{insert_directory_entry, list_directory_entries};
-pub use cell::restoration::get_observed_time;
+pub use cell::restoration::{get_observed_time, record_recovery_gap};
 pub use delivery::create_overload_error;
 pub use environment::{Environment, RequestId, Settings};
 pub use ingress::{OfferedCall, OverloadPolicy, Screening, create_no_majority_error};

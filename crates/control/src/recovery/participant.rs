@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_membership::{Member, Mode};
-use cellswarm_protocol::insert_directory_entry;
+use cellswarm_protocol::{insert_directory_entry, record_recovery_gap};
 use cellswarm_types::{
     Ballot, CellError, CellId, CellName, Config, ErrorCode, Operation, Priority, RecordHeader,
     ReplicaId, StoredCell, Value, ValueId, ValueStatus, codec, get_generation,
@@ -257,6 +257,9 @@ impl Control {
         };
         for (name, config) in &directory_entries {
             insert_directory_entry(&mut value, name, config);
+        }
+        if !name.is_system() {
+            record_recovery_gap(&mut value, run.generation, self.node.read_clock().swarm_time);
         }
         let header = RecordHeader {
             name: name.clone(),

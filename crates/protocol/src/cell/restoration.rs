@@ -19,6 +19,7 @@ use cellswarm_types::{
 
 use super::backup_snapshot::is_snapshot_key;
 use super::calendar::is_floor_key;
+use super::event_buffer::{EVENTS, LOGS};
 use super::outbox::{OutboxContent, OutboxEntry};
 use super::sender_compaction::{EvictionClass, list_sender_entries};
 use super::sender_entry::{Activity, SenderEntry};
@@ -31,6 +32,17 @@ const SUSPENSION_KEY: [u8; 1] = [MetadataKey::Suspension as u8];
 pub fn get_observed_time(value: &Value) -> SwarmTime {
     let entry = value[Section::Metadata].get(&[MetadataKey::Time as u8]);
     entry.and_then(|entry| codec::decode(entry).ok()).unwrap_or(0)
+}
+
+/// Records in a recovered `value` that the events before `generation`, up to `time`, may be lost.
+/// A reader that resumes from an earlier time then gets a gap.
+pub fn record_recovery_gap(value: &mut Value, generation: u64, time: SwarmTime) {
+    let token = FencingToken::at_end_of(get_generation_start(generation));
+    for buffer in [EVENTS, LOGS] {
+        let metadata = &mut value[Section::Metadata];
+        metadata.set(&[buffer.last_dropped_key as u8], Some(encode(&token).into()));
+        metadata.set(&[buffer.drop_time_key as u8], Some(encode(&time).into()));
+    }
 }
 
 pub(crate) fn is_suspended(value: &Value) -> bool {
