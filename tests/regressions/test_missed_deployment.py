@@ -44,6 +44,30 @@ def test_node_that_missed_a_deployment_does_not_run_the_previous_code(start_swar
             assert [reply.result() for reply in replies] == [version] * len(cells)
 
 
+def test_deployment_that_makes_a_method_write_causes_no_handler_error(swarm):
+    sources = [
+        'export const readOnly = ["touch"]; export default { create() {}, touch() {} };',
+        'export default { create() {}, touch: (cell) => cell.state.put("a", 1) };',
+    ]
+    swarm.deploy_source("probe", sources[0])
+
+    def deploy_sources():
+        for index in range(1, 30):
+            swarm.deploy_source("probe", sources[index % 2])
+
+    def call_repeatedly(index):
+        swarm.call_method(f"probe/{index}", "create")
+        node = swarm.nodes[index % len(swarm.nodes)]
+        while not deployments.done():
+            status, body = swarm.send_request("POST", f"/v1/cells/probe/{index}/touch", node=node)
+            assert status in (200, 429, 503), body
+
+    with ThreadPoolExecutor(11) as executor:
+        deployments = executor.submit(deploy_sources)
+        list(executor.map(call_repeatedly, range(10)))
+        deployments.result()
+
+
 @known_issue("the side of a partition that has missed a deployment runs the previous code")
 def test_known_issue_partition_with_the_majority_of_a_cell_runs_the_previous_code(swarm):
     deploy_version(swarm, 1)

@@ -162,7 +162,20 @@ impl Transaction<'_> {
             }
             _ => RunKind::Call,
         };
-        let result = self.apply_outcome(outcome, kind, is_read_only);
+        let is_read_outdated = matches!(request.operation, Operation::Call { min_deployment, .. }
+            if is_read_only && (1..outcome.deployment).contains(&min_deployment));
+        let mut result = self.apply_outcome(outcome, kind, is_read_only);
+        // The method may write in the later deployment. A node would repeat a publish unchanged.
+        if let Err(error) = &mut result
+            && is_read_outdated
+            && error.code == ErrorCode::HandlerError
+            && matches!(kind, RunKind::Call)
+        {
+            *error = ErrorCode::Unavailable.with_message(format!(
+                "the type was deployed during this read; retry. Its error was: {}",
+                error.message
+            ));
+        }
         match (&request.operation, &result) {
             // Without a stored outcome, the node repeats the publish, and its successors wait for it.
             (_, Err(error)) if error.code == ErrorCode::Overloaded => {
