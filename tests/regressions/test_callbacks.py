@@ -61,6 +61,8 @@ export default {
     cell.emit("pump", "OFF");
   },
   schedulePoll(cell, sensorCount) { cell.setTimer("poll", { delayMs: 0, payload: sensorCount }); },
+  scheduleReport(cell) { cell.setTimer("report", { delayMs: 0 }); },
+  report(cell) { cell.state.put("isReported", true); },
   poll(cell, sensorCount) {
     for (let index = 0; index < sensorCount; index++)
       cell.send(`recorder/s${index}`, "record", 1, { onReply: "countReading" });
@@ -72,9 +74,10 @@ export default {
 
 
 @pytest.mark.parametrize(
-    "sensor_count", [2, pytest.param(8, marks=known_issue("unrelated callbacks park a stop"))]
+    "method",
+    ["poll", pytest.param("schedulePoll", marks=known_issue("a timer's send parks a stop"))],
 )
-def test_unrelated_callbacks_do_not_park_a_stop(start_swarm, sensor_count):
+def test_unrelated_callbacks_do_not_park_a_stop(start_swarm, method):
     def list_statuses():
         return [timer["status"] for timer in swarm.read_json("/v1/cells/doser/a")["timers"]]
 
@@ -82,7 +85,10 @@ def test_unrelated_callbacks_do_not_park_a_stop(start_swarm, sensor_count):
     swarm.deploy_source("doser", STOP_SOURCE)
     swarm.call_method("doser/a", "dose")
     wait_until(lambda: list_statuses() == ["retrying"])
-    swarm.call_method("doser/a", "schedulePoll", sensor_count)
+    swarm.call_method("doser/a", "scheduleReport")
+    wait_until(lambda: list_statuses() == ["retrying"])
+    sensor_count = 8
+    swarm.call_method("doser/a", method, sensor_count)
     wait_until(lambda: swarm.call_method("doser/a", "getCount") == sensor_count)
     swarm.call_method("doser/a", "setReady")
     wait_until(lambda: list_statuses() in ([], ["parked"]))

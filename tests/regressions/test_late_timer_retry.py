@@ -21,7 +21,10 @@ export default {
   },
   toggle(cell, isOn) { FAILURE; setPump(cell, isOn); },
   count(cell) { update(cell, (state) => { state.runCount++; }); },
-  report(cell) { cell.emit("report", cell.state.get("state")); },
+  report(cell) { cell.state.put("isReported", true); },
+  stopByEvent(cell) { cell.emit("close", true); },
+  stopBySend(cell) { cell.send("doser/other", "stopByEvent"); },
+  stopByCopy(cell) { cell.state.put("isInhibited", cell.state.get("state").isOn); },
   stopIfOn(cell) {
     if (cell.state.get("state").isOn) setPump(cell, false);
     cell.state.put("isFinished", true);
@@ -40,6 +43,9 @@ MIGRATION = 'export function migrate(cell) { cell.state.put("format", 2); }'
 CASES = [
     ("count", True, 1),
     ("report", True, 0),
+    ("stopByEvent", False, 0),
+    ("stopBySend", False, 0),
+    ("stopByCopy", False, 0),
     ("stopIfOn", False, 0),
     ("stopSilently", False, 1),
     ("stopZones", False, 0),

@@ -320,8 +320,9 @@ fn is_parked_after(
     cluster.run_for(700);
     stop_host(cluster);
     cluster.run_for(3000);
-    let (timers, state) =
+    let (mut timers, state) =
         (inspect_cell(cluster).timers, &cluster.get_record(2).unwrap().1[Section::State]);
+    timers.retain(|timer| !matches!(timer.schedule, TimerSchedule::Period { .. }));
     assert!(timers.iter().all(|timer| timer.is_parked));
     assert_eq!(state.iter().any(|(_, entry)| entry == b"first"), timers.is_empty());
     !timers.is_empty()
@@ -332,12 +333,7 @@ fn failed_stop_is_retried_after_an_unrelated_timer() {
     let cluster = &mut ScriptedCluster::with_active_host();
     let (dose, stop) =
         (create_effects("dose", &["on"], &["pump"]), create_effects("first", &["on"], &["pump"]));
-    assert!(!is_parked_after(
-        cluster,
-        dose,
-        stop,
-        create_effects("report", &["count"], &["report"])
-    ));
+    assert!(!is_parked_after(cluster, dose, stop, create_effects("report", &["count"], &[])));
 }
 
 #[test]
@@ -359,7 +355,7 @@ fn failed_start_is_parked_if_it_could_undo_the_later_timer() {
 
 #[test]
 fn failed_stop_is_retried_although_it_writes_a_further_key_or_the_later_timer_changes_nothing() {
-    for report in [create_effects("report", &[], &[]), create_effects("report", &[], &["report"])] {
+    for report in [create_effects("report", &[], &[]), create_effects("report", &["count"], &[])] {
         let cluster = &mut ScriptedCluster::with_active_host();
         let dose = create_effects("dose", &["on"], &["pump"]);
         let stop = create_effects("first", &["on", "stopped_at"], &["pump"]);
@@ -406,12 +402,18 @@ fn known_issue_failed_stop_is_parked_if_its_event_has_another_name_than_that_of_
 }
 
 #[test]
-#[should_panic(expected = "known issue: the start timer has run after its stop")]
-fn known_issue_start_follows_a_stop_that_shares_nothing_with_it() {
-    let cluster = &mut ScriptedCluster::with_active_host();
-    let [plan, start] = ["plan", "first"].map(|name| create_effects(name, &["phase"], &["valve"]));
-    let is_parked = is_parked_after(cluster, plan, start, create_effects("stop", &[], &["close"]));
-    assert!(is_parked, "known issue: the start timer has run after its stop");
+fn failed_start_is_parked_by_a_stop_that_shares_nothing_with_it() {
+    let mut repeating_stop = create_effects("stop", &[], &[]);
+    let schedule = TimerSchedule::Period { delay_ms: HOUR_MS, period_ms: HOUR_MS };
+    repeating_stop
+        .timers
+        .push(("close".into(), Some(TimerSetting::new("emit", "".into(), schedule))));
+    for stop in [create_effects("stop", &[], &["close"]), repeating_stop] {
+        let cluster = &mut ScriptedCluster::with_active_host();
+        let [plan, start] =
+            ["plan", "first"].map(|name| create_effects(name, &["phase"], &["valve"]));
+        assert!(is_parked_after(cluster, plan, start, stop));
+    }
 }
 
 #[test]

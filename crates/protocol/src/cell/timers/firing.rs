@@ -17,7 +17,7 @@ use cellswarm_types::{
 use serde_json::json;
 
 use super::encoding::{TimerCall, decode_stored_timer};
-use super::footprint::{Footprint, LaterCall, LaterRun};
+use super::footprint::{Footprint, LaterCall, LaterRun, can_reach_device};
 use super::list_timers;
 use super::order_check::{CheckStep, OrderCheck};
 use super::timer::{Delay, DueTime, FailedFiring, Timer, TimerKind};
@@ -105,8 +105,7 @@ impl Transaction<'_> {
         let call = TimerCall { method: &method, payload: &payload };
         let effects = outcome.result.as_ref();
         let footprint = effects.map(Footprint::from_effects).unwrap_or_default();
-        let has_output =
-            effects.is_ok_and(|effects| !effects.events.is_empty() || !effects.sends.is_empty());
+        let has_output = effects.is_ok_and(can_reach_device);
         let has_error_callback =
             effects.is_ok_and(|effects| effects.sends.iter().any(|send| send.on_error.is_some()));
         let withheld_version = get_withheld_version(&timer);
@@ -264,9 +263,7 @@ impl Transaction<'_> {
         run: &LaterRun,
     ) {
         let may_park: fn(&Timer) -> bool = match succeeded {
-            TimerKind::Period { .. } => return,
-            // It may complete a later timer that has left the failed one unparked.
-            TimerKind::Callback(_) => |timer| timer.retry_condition.has_later_runs(),
+            TimerKind::Period { .. } | TimerKind::Callback(_) => return,
             // A delay is independent of the calendar, so it has no order with a cron timer.
             TimerKind::Cron(_) if !is_mutation_active("cron_parks_delay") => {
                 |timer| matches!(timer.kind, TimerKind::At(_) | TimerKind::Cron(_))

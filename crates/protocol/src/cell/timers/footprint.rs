@@ -3,8 +3,8 @@
 //! Any other retry after a later timer is refused. [`super::order_check`] has the second condition.
 
 use bytes::Bytes;
-use cellswarm_types::Effects;
 use cellswarm_types::codec::encode;
+use cellswarm_types::{Effects, TimerSchedule};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -22,8 +22,6 @@ enum ResourceKind {
     Destination = 1,
     StateKey = 2,
     TimerName = 3,
-    /// An event or a send, with its payload.
-    OutputContent = 4,
 }
 
 fn hash_resource(kind: ResourceKind, name: impl AsRef<[u8]>) -> u32 {
@@ -37,19 +35,21 @@ fn hash_outputs(effects: &Effects) -> impl Iterator<Item = u32> {
     )
 }
 
-fn hash_output_contents(effects: &Effects) -> impl Iterator<Item = u32> {
-    let (events, sends) = (effects.events.iter(), effects.sends.iter());
-    (events.map(|event| encode(&(&event.name, &event.payload))))
-        .chain(sends.map(|send| encode(&(&send.destination, &send.method, &send.payload))))
-        .map(|content| hash_resource(ResourceKind::OutputContent, content))
-}
-
 fn hash_outputs_and_keys(effects: &Effects) -> impl Iterator<Item = u32> {
     hash_outputs(effects)
         .chain(list_written_keys(effects).map(|key| hash_resource(ResourceKind::StateKey, key)))
 }
 
-pub(super) fn list_written_keys(effects: &Effects) -> impl Iterator<Item = &[u8]> {
+/// True if `effects` have an event, a send or a repeating timer, any of which may have stopped a pump.
+pub(super) fn can_reach_device(effects: &Effects) -> bool {
+    let mut settings = effects.timers.iter().filter_map(|(_, setting)| setting.as_ref());
+    hash_outputs(effects).next().is_some()
+        || settings.any(|setting| {
+            matches!(setting.schedule, TimerSchedule::Period { .. } | TimerSchedule::Cron { .. })
+        })
+}
+
+fn list_written_keys(effects: &Effects) -> impl Iterator<Item = &[u8]> {
     (effects.writes.iter().map(|(key, _)| &key[..]))
         .chain(effects.range_writes.iter().map(|write| &write.key[..]))
 }
@@ -90,7 +90,7 @@ pub(super) struct LaterCall {
 pub(super) struct LaterRun {
     pub call: LaterCall,
     pub footprint: Footprint,
-    /// True if it has made an event or a send.
+    /// The result of [`can_reach_device`].
     pub has_output: bool,
 }
 
@@ -108,10 +108,11 @@ pub(crate) struct RetryCondition {
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct RetryDetails {
-    /// The hashes of the events and sends of the run that set the timer, with their payloads.
+    /// Unused. Stored entries have this field.
     setter_contents: Vec<u32>,
-    /// The distinct calls of the later timers, and of the callbacks after them.
+    /// The distinct calls of the later timers.
     pub later_calls: Vec<LaterCall>,
+    /// True if a later timer may have reached a device, which permits no retry.
     has_later_output: bool,
 }
 
@@ -119,9 +120,7 @@ impl RetryCondition {
     /// `effects` are those of the run that sets the timer.
     pub fn from_setter(effects: &Effects) -> Self {
         let setter = Footprint(hash_outputs_and_keys(effects).take(MAX_SETTER_RESOURCES).collect());
-        let setter_contents = hash_output_contents(effects).take(MAX_SETTER_RESOURCES).collect();
-        let details = RetryDetails { setter_contents, ..RetryDetails::default() };
-        Self { setter, later: Footprint::default(), details }
+        Self { setter, ..Self::default() }
     }
 
     /// Returns false if no retry can be permitted any more.
@@ -133,6 +132,7 @@ impl RetryCondition {
         calls.retain(|call| (&call.method, &call.payload) != (&run.call.method, &run.call.payload));
         calls.push(run.call.clone());
         let may_run = !self.setter.0.is_empty()
+            && !self.details.has_later_output
             && self.later.0.len() <= MAX_LATER_RESOURCES
             && calls.len() <= MAX_LATER_CALLS
             && encode(calls).len() <= MAX_LATER_CALL_BYTES;
@@ -150,10 +150,6 @@ impl RetryCondition {
     pub(super) fn completes_setter(&self, timer_name: &str, retry: &Effects) -> bool {
         let is_setter_resource = |hash| self.setter.0.contains(&hash);
         let has_output = hash_outputs(retry).next().is_some();
-        // A later output of another name may reach the same device, as `close` after `open`.
-        let repeats_output = has_output
-            && self.details.has_later_output
-            && hash_output_contents(retry).all(|hash| self.details.setter_contents.contains(&hash));
         // A `start` without an output may leave that to the timer that it sets.
         let may_set_timer = |name: &str| {
             (has_output || name == timer_name)
@@ -161,7 +157,7 @@ impl RetryCondition {
         };
         hash_outputs_and_keys(retry).any(is_setter_resource)
             && hash_outputs(retry).all(is_setter_resource)
-            && !repeats_output
+            && !self.details.has_later_output
             && retry.timers.iter().all(|(name, setting)| setting.is_none() || may_set_timer(name))
     }
 

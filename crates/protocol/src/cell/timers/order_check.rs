@@ -1,14 +1,12 @@
 //! Tells whether a late retry of a timer commutes with the later timers that have succeeded.
 //!
 //! A `stop` may have done nothing only because its `start` had not run. So the later timers get
-//! *dry runs*, whose effects are discarded, on the state that the retry would leave. If they share a
-//! key with the retry, dry runs in the opposite order must give that key the same value.
-
-use std::collections::BTreeSet;
+//! *dry runs*, whose effects are discarded, on the state that the retry would leave. Dry runs in the
+//! opposite order must end with the same state.
 
 use cellswarm_types::{DeploymentNumber, Effects, Invocation, RunOutcome, Table};
 
-use super::footprint::{Footprint, RetryCondition, list_written_keys};
+use super::footprint::{Footprint, RetryCondition};
 
 pub(super) enum CheckStep {
     /// Pass the outcome of this dry run to [`OrderCheck::handle_outcome`].
@@ -28,8 +26,6 @@ pub(super) struct OrderCheck {
     state_deployment: DeploymentNumber,
     /// What the later timers have changed after the retry.
     footprint: Footprint,
-    /// The keys that the retry and a later timer write.
-    shared_keys: Vec<Vec<u8>>,
     /// Keys of the retry that must be the migration hook's, so the first run of either order writes them.
     migration_keys: Vec<Vec<u8>>,
     /// The state after the retry and then the later timers.
@@ -45,7 +41,6 @@ impl OrderCheck {
             state: retry.state.clone(),
             state_deployment: retry.state_deployment,
             footprint: Footprint::default(),
-            shared_keys: Vec::new(),
             migration_keys: Vec::new(),
             expected_state: Table::default(),
         }
@@ -62,7 +57,12 @@ impl OrderCheck {
         let Ok(effects) = &outcome.result else {
             return if is_retry { CheckStep::Commit(outcome.into()) } else { CheckStep::Park };
         };
-        if !self.check_effects(timer_name, condition, effects) {
+        // All dry runs have one time, so they cannot show that two stored times are in reverse order.
+        let may_reverse_times = (1..=condition.details.later_calls.len())
+            .contains(&self.dry_run_count)
+            && outcome.has_read_time
+            && self.retry_outcome.as_ref().is_some_and(|retry| retry.has_read_time);
+        if may_reverse_times || !self.check_effects(timer_name, condition, effects) {
             return CheckStep::Park;
         }
         effects.apply_writes(&mut self.state);
@@ -82,14 +82,12 @@ impl OrderCheck {
     ) -> bool {
         let call_count = condition.details.later_calls.len();
         if self.dry_run_count == 0 {
-            let keys = list_written_keys(effects).filter(|key| condition.later.contains_key(key));
-            self.shared_keys = keys.map(<[u8]>::to_vec).collect();
             self.migration_keys = condition.list_unexplained_keys(effects);
             return call_count > 0 && condition.completes_setter(timer_name, effects);
         }
         if self.dry_run_count == call_count + 1 {
-            let keys: BTreeSet<_> = list_written_keys(effects).collect();
-            return self.migration_keys.iter().all(|key| keys.contains(&key[..]));
+            let footprint = Footprint::from_effects(effects);
+            return self.migration_keys.iter().all(|key| footprint.contains_key(key));
         }
         if self.dry_run_count <= call_count {
             self.footprint.add_resources(&Footprint::from_effects(effects));
@@ -101,18 +99,15 @@ impl OrderCheck {
         let calls = &condition.details.later_calls;
         if self.dry_run_count == calls.len() {
             // The dry run of a timer that has disabled itself does not show its order.
-            if !self.shared_keys.iter().all(|key| self.footprint.contains_key(key)) {
+            if !condition.later.is_subset_of(&self.footprint) {
                 return CheckStep::Park;
             }
             self.expected_state = std::mem::replace(&mut self.state, self.retry.state.clone());
             self.state_deployment = self.retry.state_deployment;
         }
-        let is_disjoint = self.shared_keys.is_empty() && self.migration_keys.is_empty();
-        let final_count = if is_disjoint { calls.len() } else { 2 * calls.len() + 1 };
-        if self.dry_run_count == final_count {
-            let is_equal = |key: &Vec<u8>| self.state.get(key) == self.expected_state.get(key);
-            let outcome =
-                self.retry_outcome.take().filter(|_| self.shared_keys.iter().all(is_equal));
+        if self.dry_run_count == 2 * calls.len() + 1 {
+            let is_equal = self.state.iter().eq(self.expected_state.iter());
+            let outcome = self.retry_outcome.take().filter(|_| is_equal);
             return outcome.map_or(CheckStep::Park, |outcome| CheckStep::Commit(outcome.into()));
         }
         let (state, state_deployment) = (self.state.clone(), self.state_deployment);
