@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. Release 0.4.0 parks it too.
+Partly fixed. Callbacks park no timer. The one-shot timer that makes their sends does, as in 0.4.0, so the reported case is still parked.
 
 ## Found by
 
@@ -15,18 +15,17 @@ and the pump stays on.
 
 ## Cause
 
-A callback [can be what stops a pump](late-start-follows-stop-again.md), so the failed timer stores it for its dry
-runs. It stores at most 8 distinct calls and 1 KiB, and is parked beyond that.
+The failed timer stored each callback for its dry runs, and was parked beyond 8 distinct calls or 1 KiB.
 
 ## Fix
 
-Not attempted. Keeping only the last call of each callback would pass this case, but would let a `start` follow a
-stop that an earlier call had made.
+Callbacks are no longer stored or counted. No safe fix exists for the poll itself: if its send means "close the valve" and the
+failed timer is `start`, the cell sees the same effects, and the retry [must not run](retried-start-follows-stop.md).
 
 ## Cost
 
-None.
+A poll of fewer than 8 sensors parks the `stop` too.
 
 ## Test
 
-`test_unrelated_callbacks_do_not_park_a_stop` in `tests/regressions/test_callbacks.py`.
+`test_unrelated_callbacks_do_not_park_a_stop` in `tests/regressions/test_callbacks.py`. Its case `schedulePoll` is expected to fail.

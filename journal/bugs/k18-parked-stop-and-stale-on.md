@@ -21,7 +21,7 @@ Every later one-shot timer parked every failed one. Timers and requests alternat
 ## Fix
 
 A one-shot timer stores hashes of the keys, event names and destinations that the run that set it changed, and then the calls and
-changes of later timers. Its retry commits if it completes the former run, and dry runs show that it commutes with the later timers
+changes of later timers. Its retry commits if those have made no event or send, it completes the former run, and dry runs show that it commutes with the later timers
 ([the rule](../../docs/timers.md#failed-timers)). A first version compared only the hashes. It parked a `stop` that wrote a further
 key, shared one state object with the later timer, or followed a timer that changed nothing.
 
@@ -32,6 +32,9 @@ Rejected:
 
 - Retrying always by default runs a failed `start` after its `stop`.
 - Comparing only the retry with the later timer does so too, if `start` emits `open` and `stop` emits `close`.
+- Comparing the names of all three runs' outputs [did so too](retried-start-follows-stop.md).
+- Letting a retry without an output write a new key [ran a `start`](late-start-follows-stop-again.md) that wrote `startedAt`.
+- Ending every value without an expiry in an outage also ends a light's "on" and a pump's "off", which a restarted device needs.
 - Withholding a value whose run set a timer was the rule of 0.3.0. It also withheld an "off" that schedules the next cycle.
 - Holding later timers until the failed one succeeds keeps the order, but a broken `report` then holds back `stop`.
 - Repeating the later timers after the retry ends with the pump off, but repeats a dose.
@@ -44,7 +47,7 @@ devices give those a meaning. Such a timer is parked and reported, as in 0.4.0; 
 ## Cost
 
 Up to 2 KiB in a one-shot timer without `retry: "always"`, after the fields that 0.4.0 stores, and up to 17 dry runs for its retry. A failed
-timer can show as retrying until the retry that parks it. In [one case](retried-start-follows-stop.md), a `start` can run late.
+timer can show as retrying until the retry that parks it.
 
 ## Test
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed, but for [the case that no rule decides](retried-start-follows-stop.md).
+Fixed.
 
 ## Found by
 
@@ -20,8 +20,8 @@ last payload of a timer.
 
 ## Fix
 
-A retry without an event or send may write no key of its own. The dry runs cover each distinct call of a later timer, and of a
-callback after one.
+A retry without an event or send may write no key of its own. The dry runs cover each distinct call of a later timer. A later timer
+with a send, and so with a callback, [parks the failed one](retried-start-follows-stop.md).
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed for one-shot delays.
+Fixed, and later [for periodic timers](blackout-shifts-periodic-timers.md) too.
 
 ## Found by
 
@@ -24,7 +24,7 @@ For that, each of them also stores its progress on the timeline of the latest on
 
 ## Cost
 
-Up to 25 bytes per delay. A periodic timer can still lose more progress than a one-shot timer.
+Up to 25 bytes per delay.
 
 ## Test
 

@@ -2,8 +2,7 @@
 
 ## Status
 
-Fixed, unless `start` replaces an output or a key of the run that set it, and `stop` touches none of its outputs and keys even in a dry
-run after it. That program equals a dose, its `stop` and a report, [up to names](k18-parked-stop-and-stale-on.md).
+Fixed.
 
 ## Found by
 
@@ -19,15 +18,19 @@ One state key in common with the run that set it made a timer count as that run'
 
 ## Fix
 
-The retry may use only event names and destinations of that run that no later timer has used, and must not merely repeat its
-outputs. A dry run finds a `stop` that did nothing only because `start` had not run.
+A later timer that emits, sends or sets a repeating timer parks the failed one at once, as in 0.4.0. After one that only wrote
+state, dry runs in both orders must end with the same whole state, and the two must not both read the time. So a retry
+commits only if the cell's state, and the sequence of the two timers' outputs, are those of a run on time. A third handler can
+still have seen the state between them.
+
+Two earlier versions compared the names of the outputs. No such rule can work: a `start` that replaces the event of its setter, and a
+`stop` that emits another, equal a dose's `stop` and a report [up to names](k18-parked-stop-and-stale-on.md).
 
 ## Cost
 
-A `stop` with a further event name or destination is parked after an unrelated timer, as in 0.4.0.
+A failed `stop` is parked, and reported, after a report that emits or sends, as in 0.4.0.
 
 ## Test
 
-`tests/regressions/test_retried_start_follows_stop.py`.
-`tests/regressions/test_late_timer_retry.py` has the conditional `stop`, and
-`known_issue_start_follows_a_stop_that_shares_nothing_with_it` in `scripted/timers.rs` the remaining case.
+`tests/regressions/test_retried_start_follows_stop.py`, `tests/regressions/test_late_timer_retry.py`, and
+`failed_start_is_parked_by_a_stop_that_shares_nothing_with_it` in `scripted/timers.rs`.

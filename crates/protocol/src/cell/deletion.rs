@@ -13,10 +13,13 @@ const ABSENCE_KEY: [u8; 1] = [MetadataKey::Absence as u8];
 
 /// True if the cell was deleted, has delivered its sends, and has run no writing handler since.
 pub(crate) fn is_deleted(value: &Value) -> bool {
+    has_deletion_marker(value) && !value.has_pending_work() && get_last_error_time(value).is_none()
+}
+
+/// True if the cell was deleted, and has run no writing handler since.
+pub(super) fn has_deletion_marker(value: &Value) -> bool {
     value[Section::State].is_empty()
-        && !value.has_pending_work()
         && value[Section::Metadata].get(&MARKER_KEY).map(decode_entry) == Some(0u32)
-        && get_last_error_time(value).is_none()
 }
 
 impl Transaction<'_> {

@@ -12,6 +12,7 @@ use cellswarm_types::{
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::deletion::has_deletion_marker;
 use super::restoration::is_suspended;
 use super::{MetadataKey, Transaction, decode_entry};
 
@@ -220,7 +221,7 @@ impl Transaction<'_> {
         // The send may have succeeded or failed, so either callback could be wrong.
         if let Err(error @ CellError { code: ErrorCode::AlreadyApplied, .. }) = result {
             let method = &send.content.method;
-            return self.record_error(ErrorSource::Send, method, Some(destination.as_str()), error);
+            return self.record_send_error(destination, method, error);
         }
         if let Some(method) = send.select_callback(result) {
             let argument = format_callback_argument(destination, &send.content, result);
@@ -229,11 +230,20 @@ impl Transaction<'_> {
         }
         if let Err(error @ CellError { code, message, .. }) = result {
             let method = &send.content.method;
-            self.record_error(ErrorSource::Send, method, Some(destination.as_str()), error);
+            self.record_send_error(destination, method, error);
             self.report_failure(
                 "send_failed",
                 &json!({"destination": destination, "method": method, "error": code, "message": message}),
             );
+        }
+    }
+
+    fn record_send_error(&mut self, destination: &CellName, method: &str, error: &CellError) {
+        // An error record would list a deleted cell again.
+        if has_deletion_marker(self.value) {
+            self.count_error(ErrorSource::Send);
+        } else {
+            self.record_error(ErrorSource::Send, method, Some(destination.as_str()), error);
         }
     }
 

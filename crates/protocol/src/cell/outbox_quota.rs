@@ -2,14 +2,14 @@
 //!
 //! # Invariants
 //!
-//! Even with the timers' reserve, one destination uses less than the calls' share of the total. So
-//! an unavailable destination delays no send to another.
+//! For a send to any other destination, the stalled ones count as less than the calls' share of the
+//! total. So unavailable destinations delay no send to another.
 //!
 //! A timer or a publish waits only for capacity that a destination is releasing, never for a stalled
 //! destination. Either may be what stops a pump.
 
 use cellswarm_types::{CellError, CellId, CellSend, ErrorCode, Section};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Transaction;
 use super::outbox::OutboxKey;
@@ -17,6 +17,15 @@ use super::outbox::OutboxKey;
 /// The quotas of a call. [`RunKind`] gives the percentage for other runs.
 const DESTINATION_QUOTA: Usage = Usage { count: 1024, byte_count: 256 << 10 };
 const TOTAL_QUOTA: Usage = Usage { count: 4096, byte_count: 1 << 20 };
+/// The stalled destinations together count as at most this percentage of [`TOTAL_QUOTA`] against others,
+const MAX_STALLED_PERCENTAGE: usize = 75;
+/// within this percentage for all sends, which bounds the value.
+const MAX_TOTAL_PERCENTAGE: usize = 400;
+/// Cells in a cycle defer each other's sends, so those need capacity that timers and callbacks cannot
+/// fill. This percentage leaves a reserve for [`RunKind::FinalTimer`].
+const CYCLE_PERCENTAGE: usize = 320;
+/// Replaces it if final timers have used that reserve.
+const MAX_CYCLE_PERCENTAGE: usize = 335;
 /// Only sends and timers fill the outbox beyond this percentage. They can keep it there for ever,
 const CONTENDED_PERCENTAGE: usize = 175;
 /// so a publish waits for such an outbox only until it has this age.
@@ -73,6 +82,14 @@ impl Usage {
         Self { count: self.count + 1, byte_count: self.byte_count + byte_count }
     }
 
+    /// Returns this usage without the amount by which `part` of it exceeds `limit`.
+    fn subtract_excess(self, part: Self, limit: Self) -> Self {
+        Self {
+            count: self.count - part.count.saturating_sub(limit.count),
+            byte_count: self.byte_count - part.byte_count.saturating_sub(limit.byte_count),
+        }
+    }
+
     fn exceeds(self, quota: Self) -> bool {
         self.count > quota.count || self.byte_count > quota.byte_count
     }
@@ -82,6 +99,8 @@ impl Usage {
 struct OutboxUsage {
     total: Usage,
     by_destination: FxHashMap<CellId, Usage>,
+    stalled_total: Usage,
+    stalled_destinations: FxHashSet<CellId>,
 }
 
 impl OutboxUsage {
@@ -89,9 +108,19 @@ impl OutboxUsage {
     fn reserve_capacity(&mut self, send: &CellSend, percentage: usize) -> Result<(), String> {
         let destination = self.by_destination.entry(send.destination.id()).or_default();
         let usages = [*destination, self.total].map(|usage| usage.add_send(send.payload.len()));
-        let scopes = [(DESTINATION_QUOTA, send.destination.as_str()), (TOTAL_QUOTA, "all cells")];
-        for (usage, (quota, scope)) in usages.into_iter().zip(scopes) {
-            let quota = quota.scale_quota(percentage);
+        let counted_total = if self.stalled_destinations.contains(&send.destination.id()) {
+            usages[1]
+        } else {
+            usages[1].subtract_excess(
+                self.stalled_total,
+                TOTAL_QUOTA.scale_quota(MAX_STALLED_PERCENTAGE),
+            )
+        };
+        for (usage, quota, scope) in [
+            (usages[0], DESTINATION_QUOTA.scale_quota(percentage), send.destination.as_str()),
+            (counted_total, TOTAL_QUOTA.scale_quota(percentage), "all cells"),
+            (usages[1], TOTAL_QUOTA.scale_quota(MAX_TOTAL_PERCENTAGE), "all cells"),
+        ] {
             if usage.exceeds(quota) {
                 return Err(format!(
                     "{} undelivered sends of {} bytes to {scope}, above the limit of {} sends or {} bytes",
@@ -123,8 +152,9 @@ impl Transaction<'_> {
         if sends.is_empty() || !new_total.exceeds(DESTINATION_QUOTA) {
             return Ok(vec![None; sends.len()]);
         }
-        let percentage = kind.get_quota_percentage();
-        let excesses = self.measure_outbox(|_| true).list_excesses(sends, percentage);
+        let usage = self.measure_outbox(|_| true);
+        let percentage = self.select_quota_percentage(&usage, kind);
+        let excesses = usage.list_excesses(sends, percentage);
         let Some(first_excess) = excesses.iter().flatten().next() else {
             return Ok(vec![None; sends.len()]);
         };
@@ -171,6 +201,23 @@ impl Transaction<'_> {
         Err(create_error(code, first_excess, "nothing was changed"))
     }
 
+    fn select_quota_percentage(&self, usage: &OutboxUsage, kind: RunKind) -> usize {
+        let mut destinations = usage.by_destination.keys().copied();
+        if kind != RunKind::Send || !destinations.any(self.node.is_destination_deferring) {
+            return kind.get_quota_percentage();
+        }
+        // A stored send is larger than its payload, so sends alone can exceed their quota slightly.
+        let uses_reserve =
+            |usage: &Usage, quota: Usage| usage.exceeds(quota.scale_quota(CYCLE_PERCENTAGE + 1));
+        if uses_reserve(&usage.total, TOTAL_QUOTA)
+            || usage.by_destination.values().any(|usage| uses_reserve(usage, DESTINATION_QUOTA))
+        {
+            MAX_CYCLE_PERCENTAGE
+        } else {
+            CYCLE_PERCENTAGE
+        }
+    }
+
     /// Returns the usage of the stored sends whose destination `is_counted`.
     fn measure_outbox(&self, is_counted: impl Fn(CellId) -> bool) -> OutboxUsage {
         let mut usage = OutboxUsage::default();
@@ -181,6 +228,10 @@ impl Transaction<'_> {
                     [usage.by_destination.entry(destination).or_default(), &mut usage.total]
                 {
                     *usage = usage.add_send(entry.len());
+                }
+                if (self.node.is_destination_stalled)(destination) {
+                    usage.stalled_total = usage.stalled_total.add_send(entry.len());
+                    usage.stalled_destinations.insert(destination);
                 }
             }
         }

@@ -550,6 +550,8 @@ impl Host {
         let is_destination_stalled = |destination| {
             outbox.is_some_and(|outbox| outbox.is_destination_stalled(now, destination))
         };
+        let is_destination_deferring =
+            |destination| outbox.is_some_and(|outbox| outbox.is_destination_deferring(destination));
         let mut transaction = Transaction::new(
             header,
             value,
@@ -564,6 +566,7 @@ impl Host {
                 adopted_version: self.adopted_version,
                 hosting_duration: context.now - *self.started_at.get_or_insert(context.now),
                 is_destination_stalled: &is_destination_stalled,
+                is_destination_deferring: &is_destination_deferring,
             },
         );
         let output = body(&mut transaction);

@@ -84,6 +84,10 @@ impl OutboxSender {
         })
     }
 
+    pub(super) fn is_destination_deferring(&self, destination: CellId) -> bool {
+        self.windows.get(&destination).is_some_and(|window| window.has_deferral)
+    }
+
     fn get_time_since_scan(&self, now: Timestamp) -> Duration {
         (now - self.scanned_at).min(STALL_SCAN_INTERVAL)
     }
@@ -120,7 +124,13 @@ impl OutboxSender {
                     let request_key = HostRequestKey::OwnProgress { key, since };
                     return submit_host_request(context, source.id(), request_key, request);
                 }
-                Ok(SendReceipt { status: SendStatus::Deferred, .. }) | Err(_) => None,
+                Ok(SendReceipt { status: SendStatus::Deferred, .. }) => {
+                    self.windows
+                        .entry(key.destination)
+                        .and_modify(|window| window.has_deferral = true);
+                    None
+                }
+                Err(_) => None,
             },
             // Another attempt may still create the destination, on nodes that have memory for it.
             Err(error) if error.code.is_transient() || error.code == ErrorCode::NodeFull => None,

@@ -41,6 +41,8 @@ pub(super) struct SendWindow {
     pub waited_duration: Duration,
     /// The number of failed attempts since the last answer, up to [`MAX_RETRY_DELAY_FACTOR`].
     pub failure_count: u32,
+    /// True once the destination has answered that it has no capacity for a send.
+    pub has_deferral: bool,
 }
 
 impl SendWindow {

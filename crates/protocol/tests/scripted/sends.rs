@@ -719,3 +719,68 @@ fn source_that_was_set_back_gets_no_invented_reply() {
     assert_eq!((read_text(cluster, CELL).as_str(), count_pending_sends(cluster)), ("", 0));
     assert_eq!(inspect_cell(cluster, CELL).errors[0].code, ErrorCode::AlreadyApplied);
 }
+
+#[test]
+fn failed_send_does_not_list_its_deleted_source_again() {
+    let cluster = &mut create_cluster();
+    drop_receipts(cluster);
+    commit_sends(cluster, &[create_send("fail", "")]);
+    cluster
+        .execute_request(0, create_request(CELL, Operation::Delete { is_forced: true }))
+        .unwrap();
+    heal_network(cluster);
+    assert!(inspect_cell(cluster, CELL).is_deleted);
+}
+
+fn partition_source_from_sink(cluster: &mut ScriptedCluster) {
+    cluster.set_filter(
+        |from, to, _| if (from < 5) == (to < 5) { Action::Deliver } else { Action::Drop },
+    );
+}
+
+#[test]
+fn cells_that_answer_each_other_drain_the_outboxes_that_their_timers_have_filled() {
+    // The counts reach the quotas of a repeating timer and of a final timer.
+    for run_count in [12, 13] {
+        let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
+        partition_source_from_sink(cluster);
+        for (host, cell, peer) in [(0, CELL, SINK), (5, SINK, CELL)] {
+            let response = CellSend::new(cell.parse().unwrap(), "append_quietly", "x".into());
+            let request =
+                CellSend::new(peer.parse().unwrap(), "send", codec::encode(&vec![response]).into());
+            let requests = codec::encode(&vec![request; 256]);
+            for _ in 0..run_count {
+                cluster
+                    .execute_request(host, create_call(cell, "send_later", requests.clone()))
+                    .unwrap();
+                cluster.run_for(20);
+            }
+        }
+        assert_eq!(count_pending_sends(cluster), run_count * 256);
+        heal_network(cluster);
+        cluster.run_for(20_000);
+        assert_eq!([CELL, SINK].map(|cell| read_text(cluster, cell).len()), [run_count * 256; 2]);
+    }
+}
+
+#[test]
+fn stalled_destinations_that_fill_the_outbox_block_no_other_destination() {
+    let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
+    let sends: Vec<_> = (0..256)
+        .map(|index| {
+            CellSend::new(format!("test/log{}", index % 8).parse().unwrap(), "defer", "".into())
+        })
+        .collect();
+    for _ in 0..52 {
+        cluster.call(0, "send_later", codec::encode(&sends)).unwrap();
+        cluster.run_for(20);
+    }
+    cluster.run_for(6000);
+    assert_eq!(count_pending_sends(cluster), 52 * 256);
+    assert_eq!(cluster.call(0, "send", codec::encode(&sends[..1])), Err(ErrorCode::OutboxFull));
+    for method in ["send", "send_later"] {
+        cluster.call(0, method, codec::encode(&vec![create_send("append", "x")])).unwrap();
+    }
+    cluster.run_for(500);
+    assert_eq!(read_text(cluster, SINK), "xx");
+}

@@ -154,6 +154,31 @@ fn outage_of_unknown_length_keeps_the_order_of_delays() {
 }
 
 #[test]
+fn periodic_timers_keep_their_phases_through_an_outage_and_its_later_measurement() {
+    fn assert_interval(cluster: &mut ScriptedCluster) {
+        let samples = (0..80).filter(|_| read_text_after(cluster, 50).ends_with('y'));
+        let interval_ms = 50 * samples.count();
+        assert!((450..=550).contains(&interval_ms), "x follows y after {interval_ms} ms");
+    }
+    let cluster = &mut ScriptedCluster::with_active_host();
+    set_timer(cluster, "y", TimerSchedule::Period { delay_ms: 0, period_ms: 4000 });
+    set_timer(cluster, "x", TimerSchedule::Period { delay_ms: 500, period_ms: 4000 });
+    for _ in 0..2 {
+        cluster.run_for(5000);
+        restart_with_stale_timelines(cluster);
+        cluster.run_for(9000);
+        assert_interval(cluster);
+    }
+    // The measurement arrives when only one of the timers has fired since the outage.
+    while !read_text_after(cluster, 50).ends_with('x') {}
+    restart_with_stale_timelines(cluster);
+    while !read_text_after(cluster, 50).ends_with('y') {}
+    cluster.nodes.iter_mut().for_each(|node| node.environment.earlier_timeline_offset_ms = 90_000);
+    cluster.run_for(9000);
+    assert_interval(cluster);
+}
+
+#[test]
 fn outage_that_is_measured_later_counts_toward_a_resumed_delay() {
     let cluster = &mut ScriptedCluster::with_active_host();
     set_delay(cluster, "x", 100_000);

@@ -39,12 +39,14 @@ impl Transaction<'_> {
         });
     }
 
-    /// Keeps the one-shot delays on one timeline, and in their order. An outage of unknown length sets
+    /// Keeps the delays and periods on one timeline, and in their order. An outage of unknown length sets
     /// that timeline back, and all of them must then lose the same progress as the latest.
     pub fn anchor_delays(&mut self) {
         let (clock, now) = (self.clock.clone(), self.clock.get_instant());
         let starts = list_timers(self.value).filter_map(|(_, timer)| match timer.kind {
-            TimerKind::Delay(delay) => Some(delay.get_latest_start()),
+            TimerKind::Delay(delay) | TimerKind::Period { delay, .. } => {
+                Some(delay.get_latest_start())
+            }
             _ => None,
         });
         let mut starts: Vec<_> =
@@ -55,7 +57,7 @@ impl Transaction<'_> {
         starts.retain(|&start| clock.is_ahead_of_timeline(start));
         if clock.timelines.is_complete || !starts.is_empty() {
             self.update_timers(|_, timer| {
-                if let TimerKind::Delay(delay) = &mut timer.kind {
+                if let TimerKind::Delay(delay) | TimerKind::Period { delay, .. } = &mut timer.kind {
                     delay.anchor_to_timeline(&clock, &starts);
                 }
             });

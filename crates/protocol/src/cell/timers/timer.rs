@@ -216,9 +216,19 @@ impl Timer {
             TimerKind::Period { delay, period_ms } => {
                 let overdue_ms = delay.get_overdue_ms(clock).unwrap_or(0);
                 let skipped_ms = overdue_ms - overdue_ms % (*period_ms).max(1);
-                let start =
-                    delay.select_start(clock).add_ms(delay.duration_ms.saturating_add(skipped_ms));
-                *delay = Delay::from_start(start, *period_ms);
+                // Both starts advance, so that periodic timers keep their relative phases when the
+                // length of an outage becomes known.
+                let advance_ms = delay.duration_ms.saturating_add(skipped_ms);
+                let resumption =
+                    delay.resumption.filter(|&start| start == delay.select_start(clock));
+                *delay = Delay {
+                    start: delay.start.add_ms(advance_ms),
+                    duration_ms: *period_ms,
+                    resumption: resumption.map(|start| start.add_ms(advance_ms)),
+                };
+                if clock.timelines.is_complete {
+                    delay.anchor_to_timeline(clock, &[]);
+                }
             }
             TimerKind::Cron(schedule) => schedule.advance(clock.calendar.unix_ms),
             TimerKind::Delay(_) | TimerKind::At(_) | TimerKind::Callback(_) => {}
