@@ -93,8 +93,8 @@ impl PatternSubscription {
         self.last_id.as_deref()
     }
 
-    /// The time in [`Self::checkpoint`]. If the subscription began in an outage, a resumption from this
-    /// time alone can get commands from before its start.
+    /// The number in [`Self::checkpoint`]. If the subscription began in an outage, a resumption from this
+    /// number alone can get commands from before its start.
     pub fn cursor(&self) -> Option<u64> {
         self.cursor
     }

@@ -105,12 +105,7 @@ impl CatchUps {
     }
 
     /// Queues a read, unless one is queued, running or paused.
-    pub fn request_read(
-        &mut self,
-        _now: Timestamp,
-        id: SubscriptionId,
-        name: &CellName,
-    ) -> &mut CatchUp {
+    pub fn request_read(&mut self, id: SubscriptionId, name: &CellName) -> &mut CatchUp {
         let key = (id, name.id());
         let catch_up = self.entries.entry(key).or_insert_with(|| CatchUp {
             name: name.clone(),
@@ -131,14 +126,9 @@ impl CatchUps {
         catch_up
     }
 
-    pub fn request_cell_read(
-        &mut self,
-        now: Timestamp,
-        id: SubscriptionId,
-        subscription: &CellSubscription,
-    ) {
+    pub fn request_cell_read(&mut self, id: SubscriptionId, subscription: &CellSubscription) {
         if !self.defer_cell_read(id, subscription) {
-            self.request_read(now, id, &subscription.decode_name());
+            self.request_read(id, &subscription.decode_name());
         }
     }
 
@@ -164,14 +154,14 @@ impl CatchUps {
             || self.deferred_retries.subscriptions.contains_key(&id)
     }
 
-    pub fn queue_deferred_reads(&mut self, now: Timestamp, registry: &Registry, queues: &Queues) {
+    pub fn queue_deferred_reads(&mut self, registry: &Registry, queues: &Queues) {
         let mut reads = self.deferred_reads.take_turn(queues);
         if reads.is_empty() && self.reads.len() < MAX_READS_FOR_RETRY {
             reads = self.deferred_retries.take_turn(queues);
         }
         for (id, is_reported_unavailable) in reads {
             let Some(subscription) = registry.cells.get(&id) else { continue };
-            self.request_read(now, id, &subscription.decode_name()).is_reported_unavailable |=
+            self.request_read(id, &subscription.decode_name()).is_reported_unavailable |=
                 is_reported_unavailable;
         }
     }

@@ -78,7 +78,7 @@ impl Subscriptions {
             }
             _ if self.defer_read((id, cell.id()), EventPosition::Now) => {}
             _ => {
-                let catch_up = self.catch_ups.request_read(now, id, cell);
+                let catch_up = self.catch_ups.request_read(id, cell);
                 catch_up.committed_version = catch_up.committed_version.max(end.version);
                 if catch_up.is_running() && catch_up.segments.len() < MAX_SEGMENTS_PER_READ {
                     catch_up.segments.push((base_version, batch.clone()));
@@ -97,8 +97,8 @@ impl Subscriptions {
 
     fn poll_read(&mut self, now: Timestamp) -> Option<CatchUpKey> {
         if !self.catch_ups.has_queued_reads() {
-            self.catch_ups.queue_deferred_reads(now, &self.registry, &self.queues);
-            self.queue_unread_cells(now);
+            self.catch_ups.queue_deferred_reads(&self.registry, &self.queues);
+            self.queue_unread_cells();
         }
         self.catch_ups.poll_read(now)
     }
@@ -212,7 +212,7 @@ impl Subscriptions {
                 }
                 self.catch_ups.remove_entry((id, cell.id()));
                 if !self.defer_read((id, cell.id()), start) {
-                    let catch_up = self.catch_ups.request_read(now, id, cell);
+                    let catch_up = self.catch_ups.request_read(id, cell);
                     (catch_up.start, catch_up.state) = (start, State::Paused);
                     catch_up.gap_deadline = cursor.map(|version| (version, now));
                 }
@@ -274,7 +274,7 @@ impl Subscriptions {
         }
         let cursor = self.registry.get_cursor(id, cell);
         if cursor.is_some_and(|cursor| cursor < catch_up.committed_version) {
-            self.catch_ups.request_read(now, id, &catch_up.name);
+            self.catch_ups.request_read(id, &catch_up.name);
         }
     }
 }

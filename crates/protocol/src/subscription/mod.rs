@@ -141,7 +141,7 @@ impl Subscriptions {
         self.publisher.queue_listings(&mut self.registry.links, context, replicas);
         self.exchange_frames(context, replicas);
         if std::mem::take(&mut self.registry.links.has_new_failure) {
-            self.read_unreachable_cells(context);
+            self.read_unreachable_cells();
         }
         let first_index = self.deliveries.len();
         self.queues.deliver_updates(&mut self.deliveries, &mut self.catch_ups);
@@ -157,7 +157,7 @@ impl Subscriptions {
             CellSelector::Pattern(pattern) => self.add_pattern(context, id, pattern, interest),
             CellSelector::Cell(name) => {
                 self.registry.cells.insert(id, CellSubscription::new(name, Filter::new(interest)));
-                let catch_up = self.catch_ups.request_read(context.now, id, name);
+                let catch_up = self.catch_ups.request_read(id, name);
                 catch_up.start = interest.start;
                 catch_up.calendar_start = interest.calendar_start.map(Box::new);
             }
@@ -206,7 +206,7 @@ impl Subscriptions {
                 self.publisher.apply_change(links, context, replicas, link, change)
             }
             Notice::Segment(segment) => self.handle_segment(context, link, segment),
-            Notice::Released(cell) => self.handle_release(context.now, link, cell),
+            Notice::Released(cell) => self.handle_release(link, cell),
             Notice::Unhosted(cell) => {
                 let id = *listed_pattern;
                 self.read_unhosted_cell(&cell, id);
@@ -247,7 +247,7 @@ impl Subscriptions {
                 ids.push(id);
                 // Only a quorum read shows which of two hosts is the current one.
                 if subscription.location.host() != Some(link) {
-                    self.catch_ups.request_cell_read(context.now, id, subscription);
+                    self.catch_ups.request_cell_read(id, subscription);
                 }
             }
         }
@@ -256,11 +256,11 @@ impl Subscriptions {
         }
     }
 
-    fn handle_release(&mut self, now: Timestamp, link: LinkIndex, cell: CellId) {
+    fn handle_release(&mut self, link: LinkIndex, cell: CellId) {
         let mut locations = Vec::new();
         for (id, subscription) in self.registry.list_cell_subscriptions(cell) {
             if subscription.location.host() == Some(link) {
-                self.catch_ups.request_cell_read(now, id, subscription);
+                self.catch_ups.request_cell_read(id, subscription);
                 locations.push((id, subscription.location.without_host()));
             }
         }
@@ -286,7 +286,7 @@ impl Subscriptions {
         self.catch_ups.release_memory();
         self.follow_placement(context);
         if self.registry.links.iter().any(|(_, link)| link.is_unresponsive()) {
-            self.read_unreachable_cells(context);
+            self.read_unreachable_cells();
         }
         if !self.registry.patterns.is_empty() {
             self.registry.open_member_links(context);
@@ -298,12 +298,12 @@ impl Subscriptions {
     }
 
     /// A read makes a replica take over from a failed host, and is relayed around a broken link.
-    fn read_unreachable_cells(&mut self, context: &Context) {
+    fn read_unreachable_cells(&mut self) {
         for (id, subscription) in self.registry.cells.iter() {
             if subscription.location.is_unreachable(&self.registry.links)
                 && !self.catch_ups.has_cell_read(id)
             {
-                self.catch_ups.request_cell_read(context.now, id, subscription);
+                self.catch_ups.request_cell_read(id, subscription);
             }
         }
     }

@@ -9,7 +9,7 @@ use cellswarm_types::memory::PATTERN_BYTES;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     CalendarStart, CellId, CellName, CellPattern, EventBatch, EventPosition, FencingToken,
-    Interest, ReplicaId, SubscriptionId, SwarmTime, Timestamp, UpdateKind, Version,
+    Interest, ReplicaId, SubscriptionId, SwarmTime, UpdateKind, Version,
 };
 
 use super::catch_ups::CatchUpKey;
@@ -205,7 +205,7 @@ impl Subscriptions {
     }
 
     /// Gives catch-ups to some unread cells of each pattern.
-    pub(super) fn queue_unread_cells(&mut self, now: Timestamp) {
+    pub(super) fn queue_unread_cells(&mut self) {
         for (&id, subscription) in &mut self.registry.patterns {
             if subscription.unread_cells.len() == 0
                 || subscription.is_starting()
@@ -217,7 +217,7 @@ impl Subscriptions {
                 std::iter::from_fn(|| subscription.take_unread_cell()).take(READS_PER_TURN)
             {
                 let (name, _) = &self.registry.pattern_hosts[&cell];
-                self.catch_ups.request_read(now, id, name).start = start;
+                self.catch_ups.request_read(id, name).start = start;
             }
         }
     }
