@@ -35,7 +35,15 @@ Since [connections take turns](k29-starved-connections.md), fewer messages fail.
 | 0.14 | 20.5; 14.5 s | 4,451; 1,387 |
 | 0.1 | Neither within 32 s | 10,589; 6,849 |
 
-One run of `ballot-fight` on 120 boards with that change failed 20 of 31 checks. It shared its VM with 100 other boards, was late before any fault, and has no control.
+One run of `ballot-fight` on 120 boards with that change failed 20 of 31 checks. It shared its VM with 100 other boards and was late before any fault.
+Alone on a VM, the same scenario gave the following. Each run kept every safety promise.
+
+| Code | Failed checks of 31 | Latency back after the 8 s without a majority | Errors from 5 s after that heal |
+| --- | --- | --- | --- |
+| Connections take turns | 3; 3; 3 | 8.75; 20.0; 10.5 s | 46; 616; 1,004 |
+| Their first publishes also need no credit | 3; 4 | 9.5; 9.75 s | 182; 291 |
+
+The failed checks follow that outage, except in two runs that were also late after the first partition: 1.8 and 2.3% of the messages, once for 5.75 s.
 
 ## Cost
 

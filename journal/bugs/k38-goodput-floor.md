@@ -50,6 +50,22 @@ of 8 runs missed the floor (42 and 45%), and 1 of 8 with the fix of [K29](k29-lo
 Both tests now fail if any 3 s have under 20%. Their other limits, timing, workload and seed are unchanged.
 [load-shedding.md](../load-shedding.md) has the earlier attempts.
 
+A later trace of the binary test showed why the dip outlasts the takeovers. A survivor hosts 99 cells instead of 71, its
+window falls from about 900 to 450, and it sends 50% more `Accept` messages for half as many writes. So we tried to
+keep the batches large. Each variant ran beside the others, six runs at a time on a 32-core VM.
+
+| Variant | Worst second of each binary run | Of each MQTT run |
+| --- | --- | --- |
+| None | 60 to 84% (14 runs) | 52 to 95% (8) |
+| A cell's queue holds 400 ms | 62 to 97% (6) | |
+| Also all queues 1 s | 63 to 103% (6) | |
+| A congested host merges changes even if all are committed | 55 to 114% (14) | 55 to 90% (8) |
+| The last two together | 61 to 78% (8) | 41 to 99% (8) |
+| The window shrinks half as fast | 64 to 82% (6) | |
+
+None widened the margin, and none was kept. The machine matters more: eight at a time, the unchanged binary test had 48
+to 57%. So the floor stays a report.
+
 ## Cost
 
 CI does not notice a goodput between 20 and 50%.

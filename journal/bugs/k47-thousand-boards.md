@@ -27,4 +27,5 @@ None.
 
 ## Test
 
-None runs on 8 cores, where a smaller swarm would show another limit. `scenarios/company.toml` shows it on about 60 machines.
+`known_issue_successor_with_little_spare_capacity_does_not_hold_the_rate` (scripted) has the same cause, with a slow disk in place of the CPU quota.
+`scenarios/company.toml` shows the rate itself on about 60 machines.

@@ -198,7 +198,9 @@ impl Admission {
             if let FlowOutcome::Answered { .. } = outcome {
                 self.shedder.record_answer(now);
             }
-            entry.flow.record_outcome(now, outcome, permit.uses_credit, request.credit_delay);
+            if !entry.flow.record_head_outcome(now, counter, outcome) {
+                entry.flow.record_outcome(now, outcome, permit.uses_credit, request.credit_delay);
+            }
         } else {
             entry.flow.remove_request(counter);
         }

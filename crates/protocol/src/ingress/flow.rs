@@ -27,6 +27,16 @@ const INITIAL_OPEN_LIMIT: usize = 32;
 const COMMITTED_RESERVE: usize = 64;
 /// After this many stream heads, the oldest request has a turn. It may belong to no stream.
 const MAX_CONSECUTIVE_HEADS: u8 = 3;
+/// After the failure of a request in the [`HeadWindow`], it is closed for this long.
+const HEAD_WINDOW_PAUSE: Duration = Duration::from_secs(1);
+
+/// A flow may have [`INITIAL_OPEN_LIMIT`] stream heads in flight beyond its credits and its open limit.
+/// Those may all be held by publishes that wait for seconds in the backlog of a proxy.
+#[derive(Default)]
+struct HeadWindow {
+    counters: Vec<u64>,
+    opens_at: Timestamp,
+}
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum FlowState {
@@ -75,6 +85,7 @@ pub(super) struct Flow {
     /// it. They go first, so the streams take turns. An entry may outlast its request.
     stream_heads: VecDeque<u64>,
     consecutive_head_count: u8,
+    head_window: HeadWindow,
     /// The time from which each credit is usable, ascending.
     credits: VecDeque<Timestamp>,
     answer_count: u32,
@@ -156,6 +167,7 @@ impl Flow {
                 queue.remove(index);
             }
         }
+        self.head_window.counters.retain(|&other| other != counter);
         self.find_next_head_index();
     }
 
@@ -197,17 +209,46 @@ impl Flow {
 
     /// Removes the next request to send. Returns its counter, and whether it has used a credit.
     pub fn pop_request(&mut self, now: Timestamp) -> Option<(u64, bool)> {
+        // Credits go first, because only their answers can open the flow.
+        let head_index = self
+            .find_next_head_index()
+            .filter(|_| !self.has_capacity_for(now, WorkClass::New) && self.can_release_head(now));
         let is_releasable = WorkClass::ALL.map(|class| self.can_release(now, class));
         let class = self.selector.select_class(|class| is_releasable[class as usize])?;
         // The newest request has the most time to find a host, and to wait for a busy one.
         let takes_newest =
             class == WorkClass::Background && (self.is_stalled() || self.is_host_busy);
+        let head_index = head_index.filter(|_| class == WorkClass::New);
         let index = match class {
             _ if takes_newest => self.queues[class as usize].len() - 1,
-            WorkClass::New => self.select_new_request_index(),
+            WorkClass::New => head_index.unwrap_or_else(|| self.select_new_request_index()),
             _ => 0,
         };
-        Some((self.queues[class as usize].remove(index)?.counter, self.needs_credit(class)))
+        let counter = self.queues[class as usize].remove(index)?.counter;
+        self.find_next_head_index();
+        self.head_window.counters.extend(head_index.map(|_| counter));
+        Some((counter, head_index.is_none() && self.needs_credit(class)))
+    }
+
+    /// Returns true if request `counter` was in the [`HeadWindow`], and needs no [`Self::record_outcome`].
+    pub fn record_head_outcome(
+        &mut self,
+        now: Timestamp,
+        counter: u64,
+        outcome: FlowOutcome,
+    ) -> bool {
+        let (is_limited, window) = (self.is_limited(), &mut self.head_window);
+        if window.counters.extract_if(.., |other| *other == counter).count() == 0 || !is_limited {
+            return false;
+        }
+        if !matches!(outcome, FlowOutcome::Answered { .. }) {
+            window.opens_at = now + HEAD_WINDOW_PAUSE;
+        }
+        if !matches!(outcome, FlowOutcome::TimedOut) {
+            self.progress_at = now;
+        }
+        self.in_flight_count -= 1;
+        true
     }
 
     pub fn record_release(&mut self, now: Timestamp, uses_credit: bool) {
@@ -254,7 +295,8 @@ impl Flow {
         if self.state == FlowState::Open && self.queues[WorkClass::Background as usize].is_empty() {
             return self.credits.clear();
         }
-        let needs_credit = self.in_flight_count + self.credits.len() == 0;
+        let needs_credit =
+            self.in_flight_count + self.credits.len() <= self.head_window.counters.len();
         let time = now + credit_delay;
         for _ in 0..credit_count.max(needs_credit.into()) {
             self.credits.insert(self.credits.partition_point(|&other| other <= time), time);
@@ -267,7 +309,7 @@ impl Flow {
             FlowState::Stalled { probe_at } => Some(probe_at),
             _ => self.credits.front().copied(),
         };
-        time.filter(|&time| time > now)
+        time.into_iter().chain([self.head_window.opens_at]).filter(|&time| time > now).min()
     }
 
     /// True if nothing would be lost by replacing the flow with a new one.
@@ -330,7 +372,20 @@ impl Flow {
         class == WorkClass::Background || (class == WorkClass::New && self.state != FlowState::Open)
     }
 
+    fn can_release_head(&self, now: Timestamp) -> bool {
+        let HeadWindow { counters, opens_at } = &self.head_window;
+        !self.is_stalled()
+            && !self.stream_heads.is_empty()
+            && !self.queues[WorkClass::New as usize].is_empty()
+            && counters.len() < INITIAL_OPEN_LIMIT
+            && *opens_at <= now
+    }
+
     fn can_release(&self, now: Timestamp, class: WorkClass) -> bool {
+        self.has_capacity_for(now, class) || (class == WorkClass::New && self.can_release_head(now))
+    }
+
+    fn has_capacity_for(&self, now: Timestamp, class: WorkClass) -> bool {
         // A stalled cell gets one request at a time, and an ordered one waits for its predecessor anyway.
         let yields_to_backlog = class == WorkClass::New && self.is_stalled() && self.has_backlog();
         !self.queues[class as usize].is_empty()

@@ -193,6 +193,75 @@ fn connections_to_a_saturated_cell_take_turns() {
     }
 }
 
+/// The proxies limit each flow, and hold the publishes that have its credits for seconds.
+#[test]
+fn first_publishes_need_no_credit_at_an_ingress_with_a_backlog() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let mut ingresses = (1..NODE_COUNT).cycle();
+    for (sender, ingress) in (1000..1800).zip(&mut ingresses) {
+        submit_deferred_publishes(&mut cluster, ingress, sender, 1);
+        run_slow_handler(&mut cluster, 2);
+    }
+    for (sender, ingress) in (2000..2100).zip(ingresses) {
+        submit_deferred_publishes(&mut cluster, ingress, sender, 64);
+    }
+    run_slow_handler(&mut cluster, 3000);
+    let handles = Vec::from_iter(
+        (3000..3030).map(|sender| submit_deferred_publishes(&mut cluster, INGRESS, sender, 1)),
+    );
+    for t in 0..100 {
+        if handles.iter().all(|h| cluster.nodes[h.0].environment.results.contains_key(&h.1)) {
+            println!("DONE {}", t * 100);
+            break;
+        }
+        run_slow_handler(&mut cluster, 100);
+    } // TEMP
+    handles.into_iter().for_each(|handle| assert_success(&cluster, handle));
+}
+
+/// Each device has one publish open, and repeats a refused one as a connection does. In turns, each
+/// would wait for 4 s.
+#[test]
+#[should_panic(expected = "known issue: a refused device loses its turn")]
+fn known_issue_devices_lose_their_turns_if_a_round_exceeds_the_host_queue() {
+    const DEVICE_COUNT: usize = 400;
+    const RUN_DURATION_MS: u64 = 10;
+    const RETRY_DELAY_MS: u64 = 800;
+    let mut cluster = ScriptedCluster::with_active_host();
+    let (mut handles, mut senders) = ([None; DEVICE_COUNT], 1000..);
+    let (mut answer_times_ms, mut retry_times_ms) = ([0; DEVICE_COUNT], [0; DEVICE_COUNT]);
+    let (mut answer_count, mut max_wait_ms) = (0, 0);
+    for time_ms in (0..30_000).step_by(RUN_DURATION_MS as usize) {
+        for (index, handle) in handles.iter_mut().enumerate() {
+            max_wait_ms = max_wait_ms.max(time_ms - answer_times_ms[index]);
+            if time_ms < retry_times_ms[index] {
+                continue;
+            }
+            let (ingress, request_id) = *handle.get_or_insert_with(|| {
+                submit_deferred_publishes(
+                    &mut cluster,
+                    index % NODE_COUNT,
+                    senders.next().unwrap(),
+                    1,
+                )
+            });
+            match cluster.nodes[ingress].environment.results.remove(&request_id) {
+                None => continue,
+                Some(Ok(_)) => (answer_times_ms[index], answer_count) = (time_ms, answer_count + 1),
+                Some(Err(_)) => retry_times_ms[index] = time_ms + RETRY_DELAY_MS,
+            }
+            *handle = None;
+        }
+        run_slow_handler(&mut cluster, 2);
+        cluster.run_for(RUN_DURATION_MS - 2);
+    }
+    assert!(answer_count > 2700, "only {answer_count} publishes were answered");
+    assert!(
+        max_wait_ms < 8000,
+        "known issue: a refused device loses its turn, for {max_wait_ms} ms"
+    );
+}
+
 #[test]
 fn publish_of_a_quiet_connection_passes_the_backlog_of_a_hot_cell() {
     let mut cluster = ScriptedCluster::with_active_host();

@@ -36,14 +36,19 @@ fn get_cell_name(index: usize) -> String {
     format!("test/{}", index % CELL_COUNT)
 }
 
-/// Node 0 hosts every cell, and caches no value.
-fn create_cluster() -> ScriptedCluster {
-    let mut cluster = ScriptedCluster::new();
-    let settings = Settings { value_cache_bytes: 0, ..Settings::new(get_replica(0), 5, 1, 0, 0) };
-    let node = &mut cluster.nodes[0];
+fn restart_without_cache(cluster: &mut ScriptedCluster, index: usize) {
+    let settings =
+        Settings { value_cache_bytes: 0, ..Settings::new(get_replica(index), 5, 1, 0, 0) };
+    let node = &mut cluster.nodes[index];
     let stored =
         node.environment.replay_log().into_iter().map(|(cell, (stored, _))| (cell, stored));
     node.protocol = Protocol::new(settings, stored);
+}
+
+/// Node 0 hosts every cell, and caches no value.
+fn create_cluster() -> ScriptedCluster {
+    let mut cluster = ScriptedCluster::new();
+    restart_without_cache(&mut cluster, 0);
     for first_index in (0..CELL_COUNT).step_by(30) {
         let calls = (first_index..first_index + 30)
             .map(|index| create_call(&get_cell_name(index), "append", "a"));
@@ -132,5 +137,34 @@ fn known_issue_failover_of_more_cells_than_the_successor_loads_in_5_s() {
     assert_eq!(
         success_count, REQUESTED_CELL_COUNT,
         "known issue: a failover waits for the loads of all requested cells"
+    );
+}
+
+/// Every call needs a load. The successor has the capacity for half of them, and the other replicas are idle.
+#[test]
+#[should_panic(expected = "known issue: the successor of a failed host cannot hold its rate")]
+fn known_issue_successor_with_little_spare_capacity_does_not_hold_the_rate() {
+    const CALL_COUNT: usize = 1000;
+    let (mut cluster, mut disk) = (create_cluster(), SlowDisk { node: 1, ..SlowDisk::default() });
+    restart_without_cache(&mut cluster, 1);
+    cluster.run_for(1000);
+    let mut count_answers_in_5_s = |cluster: &mut ScriptedCluster| {
+        cluster.nodes.iter_mut().for_each(|node| node.environment.results.clear());
+        for index in 0..CALL_COUNT {
+            cluster.submit_request(2 + index % 3, create_call(&get_cell_name(index), "get", ""));
+            if index % 2 == 1 {
+                disk.run_interval(cluster);
+            }
+        }
+        cluster.nodes.iter().flat_map(|node| node.environment.results.values()).flatten().count()
+    };
+    assert!(count_answers_in_5_s(&mut cluster) >= CALL_COUNT * 95 / 100);
+    cluster.nodes[0].is_running = false;
+    count_answers_in_5_s(&mut cluster);
+    let answer_count = count_answers_in_5_s(&mut cluster);
+    assert!(answer_count >= CALL_COUNT / 4, "only {answer_count} calls were answered");
+    assert!(
+        answer_count >= CALL_COUNT * 95 / 100,
+        "known issue: the successor of a failed host cannot hold its rate: {answer_count} answers"
     );
 }
