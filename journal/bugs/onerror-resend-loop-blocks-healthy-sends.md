@@ -18,8 +18,8 @@ Each refusal of an excess send scheduled the callback at once, and those callbac
 
 ## Fix
 
-The `onError` of a refused send does not commit with a further refusal if it uses `onError` again. It fails, and is retried with
-backoff until its send fits.
+The `onError` commits, and the callback of its own refused send waits with the backoff of a failed timer. A first version failed the
+whole `onError` until its send fitted, which also held back its state and events, such as an alarm or a count of attempts.
 
 ## Cost
 
@@ -27,4 +27,5 @@ Those callbacks accumulate. From 768 KiB on, a timer whose excess send needs ano
 
 ## Test
 
-`callback_that_repeats_a_refused_send_is_retried_after_a_delay` in `scripted/sends.rs`.
+`callback_that_repeats_a_refused_send_is_retried_after_a_delay` and
+`callback_that_repeats_a_refused_send_commits_with_a_growing_delay` in `scripted/sends.rs`.

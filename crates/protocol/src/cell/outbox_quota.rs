@@ -44,9 +44,6 @@ pub(super) enum RunKind {
     Timer,
     /// Like `Timer`. Its reserve lets failed callbacks drain, on which the outbox may depend.
     Callback,
-    /// The `onError` of a refused send, which makes another send with `onError`. It fails and is retried
-    /// after a delay, because a further refusal would run it again at once.
-    Resend,
     /// Like `Timer`, for a one-shot timer that does not set itself again, such as a pump's `stop`. Its
     /// reserve is left even if repeating timers and callbacks have filled the outbox.
     FinalTimer,
@@ -59,7 +56,7 @@ impl RunKind {
             Self::Publish { .. } => 150,
             Self::Send => 200,
             Self::Timer => 300,
-            Self::Callback | Self::Resend => 315,
+            Self::Callback => 315,
             Self::FinalTimer => 325,
         }
     }

@@ -31,7 +31,9 @@ pub fn run_sending_method(
         "resend" => {
             let send =
                 CellSend { on_error: Some(method.clone()), ..create_send("append_quietly", "r") };
-            Some(Effects { sends: vec![send], ..Effects::default() })
+            let text = vec![b'r'; state.get(b"resends").map_or(0, <[u8]>::len) + 1];
+            let writes = vec![("resends".into(), Some(text.into()))];
+            Some(Effects { sends: vec![send], writes, ..Effects::default() })
         }
         "get_curve" => Some(Effects { reply: vec![b'1'; 7000].into(), ..Effects::default() }),
         "send" => Some(Effects { sends: codec::decode(payload).unwrap(), ..Effects::default() }),
@@ -400,6 +402,22 @@ fn callback_that_repeats_a_refused_send_is_retried_after_a_delay() {
     assert!(firing_count < 600, "{firing_count} firings");
     heal_network(cluster);
     assert_eq!(read_text(cluster, SINK).matches('r').count(), 257);
+}
+
+#[test]
+fn callback_that_repeats_a_refused_send_commits_with_a_growing_delay() {
+    let cluster = &mut create_cluster_with_stalled_sink();
+    let count_runs = |cluster: &ScriptedCluster| {
+        cluster.get_record(1).unwrap().1[Section::State].get(b"resends").unwrap().len()
+    };
+    start_resends(cluster, 256);
+    let refused_count =
+        inspect_cell(cluster, CELL).timers.iter().filter(|timer| timer.method == "resend").count();
+    assert!(refused_count > 0);
+    assert_eq!(count_runs(cluster), 256 + refused_count);
+    // The further runs are due after 1, 3 and 7 s.
+    cluster.run_for(5000);
+    assert_eq!(count_runs(cluster), 256 + 3 * refused_count);
 }
 
 /// Commits `send_count` sends like the publish `sequence` of an MQTT connection at swarm time 0.

@@ -133,20 +133,20 @@ impl Transaction<'_> {
         });
         let kind = match timer.kind {
             TimerKind::Delay(_) | TimerKind::At(_) if !sets_itself => RunKind::FinalTimer,
-            TimerKind::Callback(_) if has_error_callback && is_refusal_argument(&payload) => {
-                RunKind::Resend
-            }
             TimerKind::Callback(_) => RunKind::Callback,
             _ => RunKind::Timer,
         };
+        let attempt_count = previous_attempt_count.saturating_add(1);
         let Err(error) = self.apply_outcome(outcome, kind, false) else {
+            if kind == RunKind::Callback && has_error_callback && is_refusal_argument(&payload) {
+                self.postpone_new_callbacks(attempt_count, first_attempt, deployment);
+            }
             withheld_version.inspect(|&version| self.release_withheld_values(version));
             let call = LaterCall { method, payload };
             let run = LaterRun { call, footprint, has_output };
             self.park_earlier_failures(&timer.kind, first_attempt, &run);
             return;
         };
-        let attempt_count = previous_attempt_count.saturating_add(1);
         // The outbox drains or stalls within seconds. Callbacks can be too many for this rate.
         let retry_delay_ms = if error.code == ErrorCode::OutboxFull
             && !matches!(timer.kind, TimerKind::Callback(_))
@@ -172,6 +172,27 @@ impl Transaction<'_> {
                 json!({"timer": name, "method": method, "error": code, "message": message});
             self.report_failure("timer_failed", &details);
         }
+    }
+
+    /// Gives the callbacks that this version has scheduled the backoff of a failed one. An `onError`
+    /// that repeats its refused send would otherwise run again at once, without end.
+    fn postpone_new_callbacks(
+        &mut self,
+        attempt_count: u32,
+        first_attempt: Version,
+        deployment: DeploymentNumber,
+    ) {
+        let retry_delay = Some(Delay::new(&self.clock, get_retry_delay_ms(attempt_count)));
+        let error = ErrorCode::OutboxFull
+            .with_message("the send of an onError was refused too")
+            .to_string();
+        let failure = FailedFiring { retry_delay, attempt_count, first_attempt, deployment, error };
+        let version = self.new_version;
+        self.update_timers(|_, timer| {
+            if timer.is_new_callback() && timer.version == version {
+                timer.failure = Some(Box::new(failure.clone()));
+            }
+        });
     }
 
     fn find_due_timer(&self, deployment: DeploymentNumber) -> Option<(FiringOrder, &str)> {
