@@ -64,7 +64,8 @@ keep the batches large. Each variant ran beside the others, six runs at a time o
 | The window shrinks half as fast | 64 to 82% (6) | |
 
 None widened the margin, and none was kept. The machine matters more: eight at a time, the unchanged binary test had 48
-to 57%. So the floor stays a report.
+to 57%. With 8 cores for each of four concurrent runs, both tests met the floor in 19 of 20 runs, and had 48 and 47% in the
+others. So the floor stays a report.
 
 ## Cost
 

@@ -26,6 +26,10 @@ A node stores the recent peak of its MQTT connections, and its limit starts at t
 | 256 (not kept) | 4.64, 4.51, 4.09 s | 1.27, 1.11, 1.16% |
 | 400 (not kept) | 4.49, 5.04 s | 1.26, 1.17% |
 | **The stored peak, and 2 more per second**, beside another run | 4.38, 4.85 s | 1.07, 1.05% |
+| The same, alone on a VM, at 3,333 messages/s | 4.32, 3.97, 4.20 s | 1.06, 0.97, 1.07% |
+
+The runs of the last row were 0.75 to 0.86% late before any fault, on links that lose 1% of their packets. From 43 s on
+they also had 74 to 93 errors, which account for about 0.2% and were not traced.
 
 The removal of the limit was tried in `blackout` on 100 boards with 17,000 devices, which return over 25 s. Each row is one run of fe338ba on a 32-core VM.
 

@@ -228,5 +228,5 @@ async fn connections_that_send_nothing_take_little_memory() {
     }
     swarm.build_request(0, "GET /v1/members").send().expect_json();
     let bytes_per_connection = read_memory().saturating_sub(initial_bytes) / CONNECTION_COUNT;
-    assert!(bytes_per_connection < 6 << 10, "{bytes_per_connection} bytes");
+    assert!(bytes_per_connection < 4 << 10, "{bytes_per_connection} bytes");
 }
