@@ -2,7 +2,8 @@
 
 ## Status
 
-Fixed.
+Partly fixed. Open for cycles of three or more cells, for responses that are larger than their requests or go to a further cell too,
+and for outboxes that final one-shot timers have filled.
 
 ## Found by
 
@@ -18,15 +19,17 @@ A timer may fill the outbox to 300% of the quota, and the run of a send waited a
 
 ## Fix
 
-While a destination defers a cell's sends, the sends that this cell receives may fill its outbox to 320%, which timers and callbacks cannot reach.
-If final one-shot timers have filled it further, they may use 335%. A send that causes one other frees as much as it takes, so a cycle always has capacity.
+A run that sends only to its source may fill the outbox to 320% while that source defers this cell's sends. Repeating timers and
+callbacks cannot reach that level.
 
-One limit above that of final timers was rejected: it would take the reserve of a pump's `stop`.
+A first version gave that quota, and one above that of final timers, to every send once any destination deferred. It covered longer
+cycles, but [took the reserve of `stop`](forwarded-sends-take-timer-reserve.md). No fixed quota covers larger responses.
 
 ## Cost
 
-Such a cell leaves a `stop` a reserve of 51 sends, in place of 256. Cells that multiply sends or bytes in a cycle still stop, as documented.
+Responses to a deferring cell can leave a `stop` a reserve of 51 sends to it, and repeating timers none.
 
 ## Test
 
-`cells_that_answer_each_other_drain_the_outboxes_that_their_timers_have_filled` in `scripted/sends.rs`.
+`cells_that_answer_each_other_drain_the_outboxes_that_their_timers_have_filled` and
+`known_issue_cells_deadlock_if_their_responses_exceed_the_reserve` in `scripted/sends.rs`.

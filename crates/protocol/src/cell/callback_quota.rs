@@ -76,6 +76,7 @@ impl Transaction<'_> {
         sends: &[CellSend],
         kind: RunKind,
     ) -> Result<(), CellError> {
+        let kind = if kind == RunKind::Response { RunKind::Send } else { kind };
         if !matches!(kind, RunKind::Call | RunKind::Send)
             || sends.iter().all(|send| send.on_reply.is_none() && send.on_error.is_none())
         {

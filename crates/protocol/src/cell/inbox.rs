@@ -160,7 +160,12 @@ impl Transaction<'_> {
                  {MAX_EFFECT_PAYLOAD_BYTES}; nothing was changed"
             )));
         }
-        match self.apply_outcome(outcome, RunKind::Send, false) {
+        let is_response = (self.node.is_destination_deferring)(send.source.id())
+            && outcome.result.as_ref().is_ok_and(|effects| {
+                effects.sends.iter().all(|response| response.destination == send.source)
+            });
+        let kind = if is_response { RunKind::Response } else { RunKind::Send };
+        match self.apply_outcome(outcome, kind, false) {
             // A committed send must not be lost to backpressure, so its source repeats it.
             Err(error) if error.code == ErrorCode::OutboxFull => {
                 self.create_receipt(SendStatus::Deferred)

@@ -21,11 +21,6 @@ const TOTAL_QUOTA: Usage = Usage { count: 4096, byte_count: 1 << 20 };
 const MAX_STALLED_PERCENTAGE: usize = 75;
 /// within this percentage for all sends, which bounds the value.
 const MAX_TOTAL_PERCENTAGE: usize = 400;
-/// Cells in a cycle defer each other's sends, so those need capacity that timers and callbacks cannot
-/// fill. This percentage leaves a reserve for [`RunKind::FinalTimer`].
-const CYCLE_PERCENTAGE: usize = 320;
-/// Replaces it if final timers have used that reserve.
-const MAX_CYCLE_PERCENTAGE: usize = 335;
 /// Only sends and timers fill the outbox beyond this percentage. They can keep it there for ever,
 const CONTENDED_PERCENTAGE: usize = 175;
 /// so a publish waits for such an outbox only until it has this age.
@@ -40,6 +35,9 @@ pub(super) enum RunKind {
     Publish { age_s: u64 },
     /// Waits in the outbox of its source.
     Send,
+    /// Like `Send`, for a run that sends only to its source, which defers this cell's sends. Its quota
+    /// exceeds that of timers and callbacks, so that the two cells do not wait for each other.
+    Response,
     /// Waits, or else commits, and its excess sends fail.
     Timer,
     /// Like `Timer`. Its reserve lets failed callbacks drain, on which the outbox may depend.
@@ -57,6 +55,7 @@ impl RunKind {
             Self::Send => 200,
             Self::Timer => 300,
             Self::Callback => 315,
+            Self::Response => 320,
             Self::FinalTimer => 325,
         }
     }
@@ -149,9 +148,8 @@ impl Transaction<'_> {
         if sends.is_empty() || !new_total.exceeds(DESTINATION_QUOTA) {
             return Ok(vec![None; sends.len()]);
         }
-        let usage = self.measure_outbox(|_| true);
-        let percentage = self.select_quota_percentage(&usage, kind);
-        let excesses = usage.list_excesses(sends, percentage);
+        let percentage = kind.get_quota_percentage();
+        let excesses = self.measure_outbox(|_| true).list_excesses(sends, percentage);
         let Some(first_excess) = excesses.iter().flatten().next() else {
             return Ok(vec![None; sends.len()]);
         };
@@ -196,23 +194,6 @@ impl Transaction<'_> {
             _ => ErrorCode::OutboxFull,
         };
         Err(create_error(code, first_excess, "nothing was changed"))
-    }
-
-    fn select_quota_percentage(&self, usage: &OutboxUsage, kind: RunKind) -> usize {
-        let mut destinations = usage.by_destination.keys().copied();
-        if kind != RunKind::Send || !destinations.any(self.node.is_destination_deferring) {
-            return kind.get_quota_percentage();
-        }
-        // A stored send is larger than its payload, so sends alone can exceed their quota slightly.
-        let uses_reserve =
-            |usage: &Usage, quota: Usage| usage.exceeds(quota.scale_quota(CYCLE_PERCENTAGE + 1));
-        if uses_reserve(&usage.total, TOTAL_QUOTA)
-            || usage.by_destination.values().any(|usage| uses_reserve(usage, DESTINATION_QUOTA))
-        {
-            MAX_CYCLE_PERCENTAGE
-        } else {
-            CYCLE_PERCENTAGE
-        }
     }
 
     /// Returns the usage of the stored sends whose destination `is_counted`.

@@ -1,0 +1,29 @@
+# Forwarded sends took the outbox reserve of `stop`
+
+## Status
+
+Fixed.
+
+## Found by
+
+An independent model tester of the fixes.
+
+## Symptom
+
+The last cell of a pipeline lost its majority. The `stop` timers of an earlier cell then committed without their sends.
+
+## Cause
+
+The first [fix of a deadlock](outbox-deadlock-after-partition.md) raised the quota of all sends under any backpressure.
+
+## Fix
+
+Only a run that answers its deferring source gets the higher quota, which stays below that of a final timer.
+
+## Cost
+
+Longer cycles can deadlock, as in 0.4.0.
+
+## Test
+
+`forwarded_sends_leave_the_reserve_of_timers_at_a_deferring_destination` in `scripted/sends.rs`.
