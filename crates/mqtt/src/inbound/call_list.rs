@@ -20,10 +20,11 @@ const MAX_CALL_COUNT: usize = 2 * MAX_ROUTE_COUNT;
 pub struct CallIdentity {
     pub cell: CellName,
     pub message_id: MessageId,
+    pub route_name_hash: u64,
 }
 
 impl PartialEq for CallIdentity {
-    /// Ignores `retry_window`, which differs between attempts.
+    /// Ignores `retry_window` and `route_name_hash`, which can differ between attempts.
     fn eq(&self, other: &Self) -> bool {
         let get_key = |id: MessageId| (id.sender, id.sequence);
         self.cell == other.cell && get_key(self.message_id) == get_key(other.message_id)
@@ -36,29 +37,53 @@ struct ListedCall {
     is_substitute: bool,
 }
 
+pub struct Replacement {
+    pub replaced: CallIdentity,
+    pub substitute: CallIdentity,
+}
+
 /// This format is stored.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct CallList(Vec<ListedCall>);
 
 impl CallList {
-    /// Returns the listed calls that `current_calls` lacks.
-    pub fn list_replaced_calls(&self, current_calls: &[CallIdentity]) -> Vec<CallIdentity> {
-        let identities = self.0.iter().map(|call| &call.identity);
-        identities.filter(|identity| !current_calls.contains(identity)).cloned().collect()
-    }
-
     /// Adds the members of `calls` that are not listed yet.
-    pub fn add_calls(&mut self, calls: Vec<CallIdentity>, is_substitute: bool) {
+    pub fn add_calls(&mut self, calls: &[CallIdentity], replacements: &[Replacement]) {
         for identity in calls {
-            if self.0.len() < MAX_CALL_COUNT && self.find_call(&identity).is_none() {
+            if self.0.len() < MAX_CALL_COUNT && self.find_call(identity).is_none() {
+                let is_substitute = replacements.iter().any(|pair| pair.substitute == *identity);
                 self.0.reserve_exact(1);
-                self.0.push(ListedCall { identity, is_substitute });
+                self.0.push(ListedCall { identity: identity.clone(), is_substitute });
             }
         }
     }
 
-    pub fn is_substitute(&self, identity: &CallIdentity) -> bool {
-        self.find_call(identity).is_none_or(|call| call.is_substitute)
+    /// Pairs each listed call that `current_calls` lacks with its substitutes: the new call of its route,
+    /// or else those of new routes to its cell, or else those of all new routes.
+    pub fn list_replacements(&self, current_calls: &[CallIdentity]) -> Vec<Replacement> {
+        let originals = self.0.iter().filter(|call| !call.is_substitute).map(|call| &call.identity);
+        let new_calls =
+            current_calls.iter().filter(|&call| originals.clone().all(|other| other != call));
+        let new_calls = Vec::from_iter(new_calls.map(|call| {
+            (call, originals.clone().all(|other| other.route_name_hash != call.route_name_hash))
+        }));
+        let mut replacements = Vec::new();
+        let listed = self.0.iter().map(|call| &call.identity);
+        for replaced in listed.filter(|call| !current_calls.contains(call)) {
+            let compute_rank = |&(call, has_new_route): &(&CallIdentity, bool)| {
+                let has_same_route = call.route_name_hash == replaced.route_name_hash;
+                (has_same_route || has_new_route)
+                    .then(|| (has_same_route, call.cell == replaced.cell))
+            };
+            let Some(max_rank) = new_calls.iter().filter_map(compute_rank).max() else { continue };
+            let substitutes =
+                new_calls.iter().filter(|entry| compute_rank(entry) == Some(max_rank));
+            replacements.extend(substitutes.map(|&(call, _)| Replacement {
+                replaced: replaced.clone(),
+                substitute: call.clone(),
+            }));
+        }
+        replacements
     }
 
     fn find_call(&self, identity: &CallIdentity) -> Option<&ListedCall> {
@@ -77,4 +102,43 @@ pub fn is_fenced(result: &CellResult) -> bool {
     result
         .as_ref()
         .is_err_and(|error| matches!(error.code, ErrorCode::NotFound | ErrorCode::UnknownCell))
+}
+
+#[cfg(test)]
+mod tests {
+    use cellswarm_types::SenderId;
+
+    use super::*;
+
+    /// Each word of `text` has three characters: the route's name, the cell and the sender.
+    fn parse_calls(text: &str) -> Vec<CallIdentity> {
+        let parse_call = |word: &str| CallIdentity {
+            route_name_hash: word.as_bytes()[0].into(),
+            cell: format!("pump/{}", &word[1..2]).parse().unwrap(),
+            message_id: MessageId::new(SenderId(word.as_bytes()[2].into()), 1),
+        };
+        text.split_whitespace().map(parse_call).collect()
+    }
+
+    #[test]
+    fn pairs_each_replaced_call_with_its_own_substitutes() {
+        let cases: [(&[&str], &str); 7] = [
+            (&["ax1 by1", "ax2 by2"], "ax1 ax2 by1 by2"),
+            (&["ax1 by1", "cx2 dy2"], "ax1 cx2 by1 dy2"),
+            (&["ax1 by1", "by2"], "by1 by2"),
+            (&["ax1", "az1 bx2"], "ax1 az1"),
+            (&["ax1", "by2"], "ax1 by2"),
+            (&["ax1", "bx1 cy1"], ""),
+            (&["ax1", "bx2", "bx3"], "ax1 bx3 bx2 bx3"),
+        ];
+        for (attempts, expected) in cases {
+            let (mut list, mut replacements) = (CallList::default(), Vec::new());
+            for calls in attempts.iter().map(|text| parse_calls(text)) {
+                replacements = list.list_replacements(&calls);
+                list.add_calls(&calls, &replacements);
+            }
+            let pairs = replacements.into_iter().flat_map(|pair| [pair.replaced, pair.substitute]);
+            assert!(pairs.eq(parse_calls(expected)), "{attempts:?}");
+        }
+    }
 }

@@ -21,7 +21,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::Instant;
 
 use super::MAX_BLOCKING_TIME;
-use super::call_list::{CallIdentity, CallList, fence_call, is_fenced};
+use super::call_list::{CallIdentity, Replacement, fence_call, is_fenced};
 use super::resolution::{CallPosition, ResolvedCall, RouteHash};
 use super::window::CallWindow;
 use crate::drops::DropReason;
@@ -82,7 +82,11 @@ impl PendingCall {
     /// Returns `None` for a call that is read-only, or that no other connection can repeat.
     fn get_identity(&self) -> Option<CallIdentity> {
         let message_id = self.ordered_cell.and(self.call.request.original_id.as_deref())?;
-        Some(CallIdentity { cell: self.call.request.cell.clone(), message_id: *message_id })
+        Some(CallIdentity {
+            cell: self.call.request.cell.clone(),
+            message_id: *message_id,
+            route_name_hash: self.call.route_hash.by_name,
+        })
     }
 }
 
@@ -195,21 +199,21 @@ impl CallQueue {
         calls.filter_map(assign_id).collect()
     }
 
-    /// Lets the calls in `sequences` start at `revision`. Each substitute in `call_list` first fences
-    /// `replaced_calls`.
+    /// Lets the calls in `sequences` start at `revision`. A substitute in `replacements` first fences
+    /// the calls that it replaces.
     pub fn release_calls(
         &mut self,
         sequences: &std::ops::Range<u64>,
         revision: Revision,
-        call_list: &CallList,
-        replaced_calls: &[CallIdentity],
+        replacements: &[Replacement],
     ) {
         for pending in self.calls.iter_mut().filter(|pending| sequences.contains(&pending.sequence))
         {
             pending.state = CallState::Ready(revision);
-            if pending.get_identity().is_some_and(|identity| call_list.is_substitute(&identity)) {
-                pending.replaced_calls = replaced_calls.to_vec();
-            }
+            let identity = pending.get_identity();
+            let pairs =
+                replacements.iter().filter(|pair| Some(&pair.substitute) == identity.as_ref());
+            pending.replaced_calls = pairs.map(|pair| pair.replaced.clone()).collect();
         }
     }
 

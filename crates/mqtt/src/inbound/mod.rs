@@ -761,22 +761,21 @@ impl PublishQueue {
             let calls = self.calls.assign_message_ids(sequences, |route_hash| {
                 self.receipts.build_message_id(&receipt, link.session.client_key, route_hash)
             });
-            let mut replaced_calls = Vec::new();
+            let mut replacements = Vec::new();
             if !*has_earlier_calls {
                 match receipt.shares_connection(sequences.start) {
                     // This connection has withdrawn the listed calls before their submission.
                     true => receipt.calls = Default::default(),
-                    false => replaced_calls = receipt.calls.list_replaced_calls(&calls),
+                    false => replacements = receipt.calls.list_replacements(&calls),
                 }
             }
             if !publish.topic.starts_with(RESERVED_TOPIC_PREFIX) {
-                receipt.calls.add_calls(calls, !replaced_calls.is_empty());
+                receipt.calls.add_calls(&calls, &replacements);
             }
-            let revision =
-                self.receipts.store_receipt(&mut link.record, packet_id, receipt.clone());
+            let revision = self.receipts.store_receipt(&mut link.record, packet_id, receipt);
             let revision = revision.max(progress.receipt_revision.unwrap_or_default());
             progress.receipt_revision = Some(revision);
-            self.calls.release_calls(sequences, revision, &receipt.calls, &replaced_calls);
+            self.calls.release_calls(sequences, revision, &replacements);
         }
     }
 
