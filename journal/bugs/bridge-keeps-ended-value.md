@@ -2,7 +2,8 @@
 
 ## Status
 
-Fixed. A bridge without a session does not learn, through a filter across cells, of a deletion from before its SUBSCRIBE.
+Partly fixed. A bridge without a session does not learn, through a filter across cells, of a deletion from before its SUBSCRIBE.
+Left to try: list the deleted cells for such a filter. That would wake up to 32,768 of them at each connection.
 
 ## Found by
 
@@ -36,3 +37,4 @@ Any other client with both options also gets the empty messages. A bridge takes 
 `test_deletes_a_replaced_value_at_an_mqtt_5_bridge`, `test_deletes_the_value_of_a_deleted_cell_at_a_bridge` and
 `test_deletes_a_value_whose_cell_was_deleted_while_its_bridge_was_away` in `tests/mqtt/test_delivery.py`;
 `subscriber_learns_of_a_value_that_a_deletion_has_ended` in the scripted suite.
+Open: `test_known_issue_deletes_a_value_at_a_bridge_without_a_session` in `tests/regressions/test_stream_faults.py`.

@@ -294,6 +294,27 @@ def test_deletes_the_value_of_a_deleted_cell_at_a_bridge(swarm, connect_raw, nam
     assert swarm.count_drops(name) == {}
 
 
+@pytest.mark.parametrize("reason", ["expired", "missing_field"])
+def test_deletes_a_value_at_a_bridge_if_its_replacement_is_discarded(
+    swarm, connect_raw, name, reason
+):
+    swarm.run_command(
+        f"route add {name} --topic {name} --cell recorder/{name} --event light --field /on"
+    )
+    bridge = connect_raw(name, level=BRIDGE_LEVEL)
+    bridge.add_subscription(f"cells/recorder/{name}/events/dose", 2)
+    bridge.add_subscription(name, 1)
+    swarm.emit_events(name, ("light", {"on": 1}))
+    assert receive_retained_payload(bridge) == "1"
+    # Without its PUBREC, the dose delays the later events of its cell.
+    swarm.emit_events(name, ("dose", 5, ONE_SHOT))
+    assert bridge.receive_publish().payload == "5"
+    payload, options = ({"on": 0}, {"expiresInMs": 500}) if reason == "expired" else ({}, {})
+    swarm.emit_events(name, ("light", payload, options))
+    assert receive_retained_payload(bridge) == ""
+    swarm.run_command("route remove", name)
+
+
 def receive_retained_payload(client):
     first_byte, body = client.receive_packet()
     assert first_byte & 1, body

@@ -9,11 +9,13 @@ import time
 import urllib.request
 
 from fault_swarm import drop_packets, get_node_flag
+from known_issues import check_known_issue, known_issue
 from raw_client import RawClient
 from support import ONE_SHOT, TIMEOUT_SECONDS, wait_until
 
 BOARD_ADDRESS, FLOATING_ADDRESS = "198.18.0.1", "198.18.0.200"
 CHECKPOINT_TIME_BITS = 44
+BRIDGE_LEVEL = 0x84
 
 
 def open_pattern_stream(swarm, last_id=None):
@@ -102,6 +104,35 @@ def test_a_resumed_pattern_gets_a_gap_for_events_that_recover_discarded(start_sw
     with open_pattern_stream(swarm, checkpoint) as stream:
         event_names = iter(lambda: read_field(stream, "event"), None)
         assert next(name for name in event_names if name in ["$gap", "alarm"]) == "$gap"
+
+
+def count_dormant_replicas(node):
+    with urllib.request.urlopen(f"{node['url']}/metrics", timeout=TIMEOUT_SECONDS) as response:
+        samples = dict(line.rsplit(" ", 1) for line in response.read().decode().splitlines())
+    return int(samples["cellswarm_dormant_replicas"])
+
+
+@known_issue("a new filter across cells does not tell a bridge of an earlier deletion")
+def test_known_issue_deletes_a_value_at_a_bridge_without_a_session(start_swarm):
+    def connect_bridge():
+        bridge = RawClient(swarm.get_port(0))
+        bridge.open_session(swarm.token, "bridge", is_clean=True, level=BRIDGE_LEVEL)
+        bridge.add_subscription("cells/recorder/+/events/light", 1)
+        return bridge
+
+    swarm = start_swarm()
+    bridge = connect_bridge()
+    swarm.emit_events("deleted", ("light", 1))
+    assert bridge.receive_payloads_until("1") == ["1"]
+    bridge.close_socket()
+    swarm.run_command("cell delete recorder/deleted")
+    wait_until(lambda: all(map(count_dormant_replicas, swarm.nodes)))
+    bridge = connect_bridge()
+    swarm.emit_events("other", ("light", 2))
+    payloads = bridge.receive_payloads_until("2")
+    bridge.close_socket()
+    assert payloads in (["2"], ["", "2"])
+    check_known_issue(payloads == ["", "2"], "no empty message has arrived")
 
 
 def has_floating_address():

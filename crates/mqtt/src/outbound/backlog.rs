@@ -441,7 +441,13 @@ impl Outbound {
                 |reason: &_| link.session.record_skipped_delivery(&matched.topic, reason);
             result.inspect_err(report_drop).ok()
         };
-        let Some(payload) = convert_payload(&event.payload) else { return };
+        let Some(payload) = convert_payload(&event.payload) else {
+            if self.deliveries.is_bridge(link) && is_deliverable_topic(&matched.topic) {
+                let key = build_topic_key(cell, &matched.topic);
+                self.deliveries.topics.end_earlier_values(link, key, &matched.topic, event);
+            }
+            return;
+        };
         let fallback = event.fallback.as_ref().and_then(convert_payload);
         let delivery = Delivery {
             cell: cell.clone(),

@@ -876,6 +876,10 @@ impl DeliveryQueue {
         let entry = &self.entries[index];
         let reason = if entry.may_be_released { create_unconfirmed_reason() } else { reason };
         link.session.record_skipped_delivery(&entry.delivery.topic, &reason);
+        if self.is_bridge(link) {
+            let Delivery { topic, event, .. } = &entry.delivery;
+            self.topics.end_earlier_values(link, entry.key, topic, event);
+        }
         self.remove_entry(&mut link.record, index);
     }
 

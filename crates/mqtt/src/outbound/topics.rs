@@ -182,6 +182,28 @@ impl Topics {
         self.set_retained_state(key, token, false);
     }
 
+    /// Call it for an `event` that is not sent. It has still replaced the earlier values of `topic`.
+    pub fn end_earlier_values(
+        &mut self,
+        link: &mut Link,
+        key: TopicKey,
+        topic: &str,
+        event: &Event,
+    ) {
+        let (state, token) = (self.retained_states.get(&key.1), event.token);
+        if state.is_some_and(|state| state.cell != key.0 || token < state.token) {
+            return;
+        }
+        if state.map_or(event.is_retained, |state| state.is_retained) {
+            clear_retained_message(link, topic);
+        }
+        let previous_token = match token.index.checked_sub(1) {
+            Some(index) => FencingToken { index, ..token },
+            None => FencingToken::at_end_of(token.version.saturating_sub(1)),
+        };
+        self.set_retained_state(key, previous_token, false);
+    }
+
     pub fn count_bytes(&self) -> usize {
         self.tokens.len() * size_of::<(TopicKey, FencingToken, SwarmTime, u32)>()
             + self.fallbacks.len() * size_of::<([(Instant, TopicKey); 2], Delivery)>()
