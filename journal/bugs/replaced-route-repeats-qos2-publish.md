@@ -2,7 +2,8 @@
 
 ## Status
 
-Fixed, except for receipts that release 0.4.0 has stored.
+Fixed, except for receipts that release 0.4.0 has stored. One case follows from the code, and was not reproduced: if a connection ends between the fence and
+the new call, and the route is changed back before the next resend, the publish never runs. It is reported as `already_applied`.
 
 ## Found by
 
