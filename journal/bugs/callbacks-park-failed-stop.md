@@ -2,7 +2,7 @@
 
 ## Status
 
-Partly fixed. Callbacks park no timer. The one-shot timer that makes their sends does, as in 0.4.0, so the reported case is still parked.
+Partly fixed. Callbacks without an output park no timer. The one-shot timer that makes their sends does, as in 0.4.0, so the reported case is still parked.
 
 ## Found by
 

@@ -20,8 +20,8 @@ One state key in common with the run that set it made a timer count as that run'
 
 A later timer that emits, sends or sets a repeating timer parks the failed one at once, as in 0.4.0. After one that only wrote
 state, dry runs in both orders must end with the same whole state, and the two must not both read the time. So a retry
-commits only if the cell's state, and the sequence of the two timers' outputs, are those of a run on time. A third handler can
-still have seen the state between them.
+commits only if the cell's state, and the sequence of the two timers' outputs, are those of a run on time. An output of a third handler
+after the later timer parks it too: an independent model tester showed a control loop that sent what `stop` had written.
 
 Two earlier versions compared the names of the outputs. No such rule can work: a `start` that replaces the event of its setter, and a
 `stop` that emits another, equal a dose's `stop` and a report [up to names](k18-parked-stop-and-stale-on.md).

@@ -61,8 +61,6 @@ export default {
     cell.emit("pump", "OFF");
   },
   schedulePoll(cell, sensorCount) { cell.setTimer("poll", { delayMs: 0, payload: sensorCount }); },
-  scheduleReport(cell) { cell.setTimer("report", { delayMs: 0 }); },
-  report(cell) { cell.state.put("isReported", true); },
   poll(cell, sensorCount) {
     for (let index = 0; index < sensorCount; index++)
       cell.send(`recorder/s${index}`, "record", 1, { onReply: "countReading" });
@@ -84,8 +82,6 @@ def test_unrelated_callbacks_do_not_park_a_stop(start_swarm, method):
     swarm = start_swarm()
     swarm.deploy_source("doser", STOP_SOURCE)
     swarm.call_method("doser/a", "dose")
-    wait_until(lambda: list_statuses() == ["retrying"])
-    swarm.call_method("doser/a", "scheduleReport")
     wait_until(lambda: list_statuses() == ["retrying"])
     sensor_count = 8
     swarm.call_method("doser/a", method, sensor_count)

@@ -73,6 +73,10 @@ impl Transaction<'_> {
         self.check_timer_changes(&effects.timers)?;
         self.reserve_event_capacity(&effects.events)?;
 
+        // A final timer parks only the timers that were due before it.
+        if kind != RunKind::FinalTimer {
+            self.park_overtaken_failures(&effects);
+        }
         let condition = (!effects.timers.is_empty()).then(|| RetryCondition::from_setter(&effects));
         self.set_metadata(MetadataKey::StateDeployment, outcome.deployment);
         effects.writes.into_iter().for_each(|(key, entry)| self.set(Section::State, &key, entry));

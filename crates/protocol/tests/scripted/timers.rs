@@ -442,6 +442,32 @@ fn failed_start_is_parked_by_a_stop_that_shares_nothing_with_it() {
 }
 
 #[test]
+fn failed_start_is_parked_by_an_output_that_follows_the_write_of_its_stop() {
+    let cluster = &mut ScriptedCluster::with_active_host();
+    let [plan, start] = ["plan", "first"].map(|name| create_effects(name, &[], &["valve"]));
+    cluster.nodes[0].environment.failing_replies = &["first"];
+    set_effect_timers(
+        cluster,
+        plan,
+        &[(200, &start), (500, &create_effects("stop", &["must_close"], &[]))],
+    );
+    cluster.run_for(700);
+    set_effect_timers(cluster, create_effects("close", &[], &["valve"]), &[]);
+    assert!(inspect_cell(cluster).timers[0].is_parked);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the period has ended early")]
+fn known_issue_measured_outage_shortens_a_period_that_began_after_it() {
+    let cluster = &mut ScriptedCluster::with_active_host();
+    set_timer(cluster, "p", TimerSchedule::Period { delay_ms: 20_000, period_ms: 20_000 });
+    restart_with_stale_timelines(cluster);
+    assert_eq!(read_text_after(cluster, 25_000), "p");
+    cluster.nodes.iter_mut().for_each(|node| node.environment.earlier_timeline_offset_ms = 90_000);
+    assert_eq!(read_text_after(cluster, 2000), "p", "known issue: the period has ended early");
+}
+
+#[test]
 fn timers_within_the_size_limit_can_be_set_again() {
     let cluster = &mut ScriptedCluster::with_active_host();
     let schedule = TimerSchedule::Delay { delay_ms: HOUR_MS };

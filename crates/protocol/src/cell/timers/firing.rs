@@ -12,15 +12,16 @@ use bytes::Bytes;
 use cellswarm_calendar::LocalTime;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellError, DeploymentNumber, ErrorCode, ErrorSource, Invocation, RunOutcome, Section, Version,
+    CellError, DeploymentNumber, Effects, ErrorCode, ErrorSource, Invocation, RunOutcome, Section,
+    Version,
 };
 use serde_json::json;
 
 use super::encoding::{TimerCall, decode_stored_timer};
 use super::footprint::{Footprint, LaterCall, LaterRun, can_reach_device};
-use super::list_timers;
 use super::order_check::{CheckStep, OrderCheck};
 use super::timer::{Delay, DueTime, FailedFiring, Timer, TimerKind};
+use super::{CALLBACK_PREFIX, list_timers};
 use crate::cell::Transaction;
 use crate::cell::outbox::is_refusal_argument;
 use crate::cell::outbox_quota::RunKind;
@@ -300,6 +301,19 @@ impl Transaction<'_> {
                 && !is_mutation_active("skip_parking")
                 && !timer.retry_condition.record_later_run(run)
         });
+    }
+
+    /// Parks each failed timer that a later timer has passed, if `effects` can reach a device. They
+    /// may be the output of what that later timer has written.
+    pub fn park_overtaken_failures(&mut self, effects: &Effects) {
+        let is_overtaken = |timer: &Timer| timer.retry_condition.has_later_runs();
+        if can_reach_device(effects)
+            && self.value[Section::Timers].iter().any(|(name, entry)| {
+                !name.starts_with(CALLBACK_PREFIX) && is_overtaken(&decode_stored_timer(entry).0)
+            })
+        {
+            self.park_failures(|_, timer| is_overtaken(timer));
+        }
     }
 
     /// Passes each timer that awaits a retry, and its name, to `must_park`, which may update it.
