@@ -1,12 +1,20 @@
 """Commands and later values of their cell, across connections while records have no majority."""
 
+import select
 import time
 
 import pytest
 from known_issues import check_known_issue, known_issue
-from raw_client import PUBLISH, PUBREC, PUBREL
-from support import ONE_SHOT, pause_nodes, wait_until
-from test_delivery_faults import CLIENT_IDS, find_cell, map_concurrently, store_session
+from raw_client import PUBLISH, PUBREC, PUBREL, encode_packet, encode_strings
+from support import ONE_SHOT, TIMEOUT_SECONDS, pause_nodes, wait_until
+from test_delivery_faults import (
+    CLIENT_IDS,
+    UNSUBACK,
+    UNSUBSCRIBE,
+    find_cell,
+    map_concurrently,
+    store_session,
+)
 
 # The limit of a failover.
 OUTAGE_SECONDS = 5
@@ -198,3 +206,51 @@ def test_known_issue_no_command_follows_a_later_value_after_a_double_failure(swa
     late_count = len(first_bytes) - first_bytes.count(PUBLISH | 3)
     assert set(first_bytes) <= {PUBLISH | 3, PUBLISH | 12, PUBREL}
     check_known_issue(late_count == 0, f"{late_count} sessions got the dose after the stop")
+
+
+def resume_at_minority(swarm, connect_raw, name, client_ids):
+    """Returns what each client gets of a dose and a stop, on the smaller side of a partition."""
+    swarm.select_node(swarm.nodes[2]).emit_events(name, ("dose", 1, ONE_SHOT), ("stop", 2))
+    return map_concurrently(lambda id: connect_raw(id, 2).receive_payloads_until("2"), client_ids)
+
+
+def test_a_minority_sends_no_command_to_a_filter_that_may_be_removed(swarm, connect_raw):
+    minority = swarm.nodes[2:5]
+    name = find_cell(swarm, minority, keeps_majority=False)
+    clients = store_sessions(connect_raw, name, 2)
+    packet = encode_packet(UNSUBSCRIBE, b"\0\1" + encode_strings(f"cells/recorder/{name}/events/#"))
+    with swarm.isolate_nodes(minority):
+        for client in clients:
+            client.send_bytes(packet)
+        sockets = [client.socket for client in clients]
+        readable, _, _ = select.select(sockets, [], [], TIMEOUT_SECONDS)
+        index = sockets.index(readable[0])
+        clients[index].expect_acknowledgement(UNSUBACK)
+        assert resume_at_minority(swarm, connect_raw, name, [CLIENT_IDS[index]]) == [["2"]]
+
+
+@known_issue("a value cancels queued commands if a minority lacks the record of the session")
+def test_known_issue_a_queued_command_survives_a_resumption_at_a_minority(swarm, connect_raw):
+    minority = swarm.nodes[2:5]
+    name = find_cell(swarm, minority, keeps_majority=False)
+    close_clients(swarm, store_sessions(connect_raw, name, 2))
+    with swarm.isolate_nodes(minority):
+        histories = resume_at_minority(swarm, connect_raw, name, CLIENT_IDS)
+    assert all(history in [["1", "2"], ["2"]] for history in histories)
+    check_known_issue(["2"] not in histories, f"{histories.count(['2'])} sessions lost the dose")
+
+
+def test_a_cancelled_command_stays_cancelled_without_the_record(swarm, connect_raw):
+    failed_nodes = swarm.nodes[2:5]
+    name = find_cell(swarm, failed_nodes, keeps_majority=True)
+    clients = store_sessions(connect_raw, "+", 2)
+    swarm.emit_events(name, ("dose", 1, ONE_SHOT), ("stop", 2))
+    assert {client.receive_publish().payload for client in clients} == {"1"}
+    close_clients(swarm, clients)
+    clients = map_concurrently(connect_raw, CLIENT_IDS)
+    for payload in "12":
+        assert {client.receive_publish().payload for client in clients} == {payload}
+    close_clients(swarm, clients)
+    with pause_nodes(failed_nodes):
+        expect_payloads(map_concurrently(connect_raw, CLIENT_IDS), "2")
+        assert swarm.read_metric("provisional_connections_total") > 0

@@ -399,7 +399,9 @@ impl Outbound {
             let is_uncertain = Some(event.swarm_time) <= self.cursors.uncertain_time;
             if origin == Origin::Expired {
                 link.session.record_skipped_delivery(&matched.topic, &create_expiry_reason());
-            } else if last_token > Some(event.token) {
+            } else if last_token > Some(event.token)
+                && (!is_passed || input.backlog.last_values.get(&key) > Some(&event.token))
+            {
                 link.session.record_skipped_delivery(&matched.topic, &create_cancellation_reason());
             } else if is_uncertain && matched.qos == QoS::ExactlyOnce {
                 link.session.record_skipped_delivery(&matched.topic, &create_unconfirmed_reason());

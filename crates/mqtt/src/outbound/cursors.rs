@@ -27,7 +27,7 @@ struct Cursor {
     first: FencingToken,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Cursors {
     /// By cell and hash of the feed's source. The flag is true if the record has the cursor.
     entries: BTreeMap<(CellId, u64), (Cursor, bool)>,
@@ -53,7 +53,17 @@ impl Cursors {
         Ok(())
     }
 
+    /// Replaces the cursors beyond `max_count` with their latest time.
+    pub fn truncate_cursors(&mut self, max_count: usize) {
+        while self.entries.len() > max_count
+            && let Some((_, (cursor, _))) = self.entries.pop_last()
+        {
+            self.load_overflow_time(cursor.time);
+        }
+    }
+
     pub fn load_overflow_time(&mut self, time: SwarmTime) {
+        let time = time.max(self.uncertain_time.unwrap_or_default());
         (self.overflow_time, self.uncertain_time) = (Some(time), Some(time));
     }
 

@@ -10,8 +10,8 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use cellswarm_types::{
-    CellName, CellSelector, CommandDelivery, DeliveryLog, DeliveryStage, Event, EventBatch,
-    EventPosition, FencingToken,
+    CellName, CellSelector, ClockReading, CommandDelivery, DeliveryLog, DeliveryStage, Event,
+    EventBatch, EventPosition, FencingToken,
 };
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
@@ -30,6 +30,7 @@ use super::{Outbound, read_values};
 use crate::connection::Link;
 use crate::drops::DropReason;
 use crate::retry::OPERATION_TIMEOUT;
+use crate::start_time::StartTime;
 
 /// The waits of several cells that begin within this time end together.
 const MIN_RESTART_INTERVAL: Duration = Duration::from_secs(1);
@@ -147,6 +148,7 @@ impl Outbound {
                 if link.now < deadline {
                     return Poll::Ready(Err(deadline));
                 }
+                self.deliveries.has_gap |= !plan.commands.is_empty();
                 // A range must not grow across a cancelled command, which its feed has yet to report.
                 self.resolved_commands.retain(|(other, _), _| *other != cell.id());
                 let (floors, cell) = (self.floors.clone(), cell.clone());
@@ -224,6 +226,9 @@ impl Outbound {
 
     /// Ends the measures against a stall that is over, so that the next one has its own timeout.
     pub(super) fn reset_passing(&mut self, link: &Link) {
+        if let Some(copy) = &mut self.subscriptions.session_copy {
+            copy.was_isolated |= link.session.server.is_isolated();
+        }
         self.bypassing_value.take_if(|_| !is_record_stalled(link));
         // Commands wait for the record again once no value waits for them.
         self.deliveries.is_record_bypassed &=
@@ -238,11 +243,24 @@ impl Outbound {
         }
     }
 
-    /// Returns the filters, with their starts in the replica's copy of the record.
-    fn list_stored_filters(&self) -> Vec<Filter> {
+    /// True if the other side of a partition may have acknowledged an UNSUBSCRIBE that the replica's
+    /// copy of the record lacks. Only a node that sees a majority of the members sends UNSUBACK.
+    fn may_have_stale_filters(&self, link: &Link) -> bool {
+        let node = link.session.server.control.node();
+        let copy = self.subscriptions.session_copy.as_ref();
+        copy.is_some_and(|copy| copy.was_isolated || node.may_be_isolated())
+    }
+
+    /// Returns the filters, each with the start from which it is known to get commands.
+    fn list_stored_filters(&self, clock: &ClockReading, may_be_stale: bool) -> Vec<Filter> {
         let mut filters = self.subscriptions.filters.decode();
         for filter in &mut filters {
-            if let Some(copy) = &self.subscriptions.session_copy
+            if may_be_stale {
+                if filter.is_provisional {
+                    filter.start_time =
+                        Some(StartTime::new(&clock.clone().add_duration(PASSING_TIMEOUT)));
+                }
+            } else if let Some(copy) = &self.subscriptions.session_copy
                 && let Some(stored) = copy.filters.get(&*filter.text)
                 && stored.options.qos.min(filter.options.qos) != QoS::AtMostOnce
             {
@@ -279,9 +297,12 @@ impl Outbound {
         let are_topics_known = !self.subscriptions.has_stale_routes()
             && (link.record.is_loaded()
                 || copy.is_some_and(|copy| copy.route_revision <= routes.revision));
-        let (filters, positions) =
-            (self.list_stored_filters(), self.list_stored_positions(link, cell));
         let clock = link.session.server.control.node().read_clock();
+        let may_be_stale = self.may_have_stale_filters(link);
+        let (filters, positions) = (
+            self.list_stored_filters(&clock, may_be_stale),
+            self.list_stored_positions(link, cell),
+        );
         let min_token = self.get_passing_value(cell.id()).unwrap_or_default().max(log.floor);
         let is_handled = |key: TopicKey, token| {
             token <= min_token
@@ -290,9 +311,12 @@ impl Outbound {
         };
         let is_finished_in_copy = |key, event: &Event| {
             let has_passed = |position| !follows_position(event, position);
-            !positions.is_empty()
-                && positions.iter().all(|position| position.is_some_and(has_passed))
-                && copy.is_some_and(|copy| !copy.packet_ids.contains_key(&(key, event.token)))
+            let is_below_positions = !positions.is_empty()
+                && positions.iter().all(|position| position.is_some_and(has_passed));
+            copy.is_some_and(|copy| {
+                (is_below_positions || copy.cursors.contains_command(key, &event.name, event.token))
+                    && !copy.packet_ids.contains_key(&(key, event.token))
+            })
         };
         let completed = log.deliveries.iter().filter(|&&delivery| is_completed(delivery));
         let last_completed = completed.map(|delivery| delivery.token).max();
@@ -336,10 +360,15 @@ impl Outbound {
                 let is_subscribed = !matched.starts_after(event, &clock)
                     || was_routed(routes, &filters, (cell, event), &matched.topic, &clock);
                 let needs_delivery = drop_reason.is_none() && !logged.is_some_and(is_completed);
+                // The client had left its earlier connections when this one began.
+                let is_new = event.swarm_time >= self.subscriptions.start_time.swarm_time;
+                let is_covered = token > log.horizon
+                    && copy.and_then(|copy| copy.cursors.uncertain_time) < Some(event.swarm_time);
                 let is_state_known = logged.is_some_and(is_completed)
-                    || token > log.horizon.max(batch.cancellation_horizon);
+                    || (token > batch.cancellation_horizon && (is_new || is_covered));
                 if !is_subscribed {
-                    let may_be_stored = !are_topics_known && matched.qos != QoS::AtMostOnce;
+                    let may_be_stored =
+                        (may_be_stale || !are_topics_known) && matched.qos != QoS::AtMostOnce;
                     floor = floor
                         .max((may_be_stored && needs_delivery && may_be_waiting).then_some(token));
                 } else if is_state_known && self.can_queue_skipped_commands(link, cell) {

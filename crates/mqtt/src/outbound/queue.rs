@@ -95,6 +95,8 @@ struct Entry {
     is_unrecorded: bool,
     /// True if the delivery log has the current result of [`Self::build_log_update`].
     is_logged: bool,
+    /// True if this value has passed a command that the floor of its cell does not cover.
+    has_passed_command: bool,
     /// The next packet waits for it.
     revision: Revision,
     queue_time: Instant,
@@ -621,7 +623,7 @@ impl DeliveryQueue {
         for entry in self.entries.iter_mut().filter(|entry| entry.delivery.cell == *cell) {
             entry.verified_until = link.now + MAX_DELAY;
             if !entry.delivery.is_command() && entry.delivery.event.token <= floor {
-                entry.revision = Revision::default();
+                (entry.revision, entry.has_passed_command) = (Revision::default(), false);
             }
         }
     }
@@ -740,9 +742,9 @@ impl DeliveryQueue {
             return Err(create_cancellation_reason());
         }
         let is_command = entry.delivery.is_command();
-        // A value has a revision if it has passed a command. It must not wait for two outages to end.
+        // A value that has passed a command must not wait for two outages to end.
         let is_committed = entry.is_unrecorded || link.record.is_committed(entry.revision);
-        let needs_floor = !is_command && !is_committed && is_record_stalled(link);
+        let needs_floor = entry.has_passed_command && (is_committed || is_record_stalled(link));
         let is_verified = match is_command {
             true => now < entry.verified_until,
             false => !needs_floor || self.is_cell_stalled(entry.key.0, now),
@@ -819,6 +821,7 @@ impl DeliveryQueue {
                 let revision = record_gap(link, &entry.delivery.topic, PASSED_COMMAND_MESSAGE);
                 let value = &mut self.entries[index + offset];
                 (value.delivery.follows_gap, value.revision) = (true, revision);
+                value.has_passed_command = link.record.is_persistent();
                 self.remove_entry(&mut link.record, index);
             }
             Some(deadline) => link.request_wake(deadline),
@@ -914,6 +917,7 @@ impl DeliveryQueue {
             is_superseded: false,
             is_unrecorded: false,
             is_logged: false,
+            has_passed_command: false,
             revision: Revision::default(),
             queue_time: link.now,
             progress_time: link.now,

@@ -10,10 +10,14 @@ use std::num::NonZeroU16;
 use cellswarm_types::{CellError, CellId, Event, EventPosition, FencingToken};
 use serde::{Deserialize, Serialize};
 
+use super::cursors::Cursors;
 use super::delivery::StoredDelivery;
 use super::filter::StoredFilter;
 use super::topics::{TopicKey, build_topic_key};
 use crate::session_store::{EntryKey, decode_value};
+
+/// Bounds the size of a copy.
+const MAX_CURSOR_COUNT: usize = 512;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct SessionCopy {
@@ -25,6 +29,10 @@ pub struct SessionCopy {
     pub(super) abandoned_pages: Vec<(u16, u128)>,
     pub(super) resent_pages: Vec<(u16, u128)>,
     pub(super) route_revision: u64,
+    pub(super) cursors: Cursors,
+    /// True once the connection's node has seen no majority of the members.
+    #[serde(skip)]
+    pub(super) was_isolated: bool,
 }
 
 impl SessionCopy {
@@ -45,6 +53,11 @@ impl SessionCopy {
             }
             EntryKey::ResentIds(index) => self.resent_pages.push((index, decode_value(entry)?)),
             EntryKey::RouteRevision => self.route_revision = decode_value(entry)?,
+            EntryKey::Cursor(cell, hash) => {
+                self.cursors.load_cursor((cell, hash), entry)?;
+                self.cursors.truncate_cursors(MAX_CURSOR_COUNT);
+            }
+            EntryKey::CursorOverflow => self.cursors.load_overflow_time(decode_value(entry)?),
             _ => {}
         }
         Ok(())

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use cellswarm_node::{Subscriber, is_under_memory_pressure};
 use cellswarm_types::{
@@ -37,6 +38,7 @@ const MAX_FILTER_COUNT: usize = 128;
 /// The limit for new filters while the node is short of memory.
 const MAX_FILTER_COUNT_UNDER_PRESSURE: usize = 4;
 const MAX_PENDING_ACKNOWLEDGEMENTS: usize = 2 * MAX_FILTER_COUNT;
+const ISOLATION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// No change of routes is confirmed within this time unless a node has adopted it.
 const MIN_ANNOUNCEMENT_MS: u64 = 250;
 
@@ -753,11 +755,16 @@ impl Subscriptions {
             link.request_wake(deadline);
         }
         while self.acknowledgements.is_empty()
-            && let Some((_, packet)) = self
-                .unsubscribe_acknowledgements
-                .pop_front_if(|(revision, _)| link.record.is_committed(*revision))
+            && let Some(&(revision, _)) = self.unsubscribe_acknowledgements.front()
+            && link.record.is_committed(revision)
         {
-            link.packets.queue_packet(packet);
+            // The majority of a partition sends commands to the filters in its copy of the record.
+            if link.record.is_persistent() && link.session.server.control.node().may_be_isolated() {
+                link.request_wake(link.now + ISOLATION_POLL_INTERVAL);
+                break;
+            } else if let Some((_, packet)) = self.unsubscribe_acknowledgements.pop_front() {
+                link.packets.queue_packet(packet);
+            }
         }
         if self.acknowledgements.is_empty()
             || self

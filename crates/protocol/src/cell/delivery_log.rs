@@ -5,7 +5,8 @@
 //!
 //! A command above the horizon that a client's log lacks has never been sent to that client.
 
-use cellswarm_types::{CommandDelivery, DeliveryLog, FencingToken, Section};
+use cellswarm_types::codec::decode;
+use cellswarm_types::{CommandDelivery, DeliveryLog, DeliveryStage, FencingToken, Section};
 
 use super::event_buffer::build_token_key;
 use super::{MetadataKey, Transaction, decode_entry};
@@ -34,6 +35,7 @@ impl Transaction<'_> {
     pub(super) fn update_delivery_log(
         &mut self,
         client_key: &[u8; 16],
+        connection_id: u64,
         floor: FencingToken,
         updates: &[CommandDelivery],
     ) -> DeliveryLog {
@@ -51,7 +53,11 @@ impl Transaction<'_> {
             self.set(Section::Metadata, &build_key(&prefix, removed), None);
         }
         for added in log.deliveries.iter().filter(|delivery| !previous.contains(delivery)) {
-            self.put_encoded(Section::Metadata, &build_key(&prefix, added), added);
+            self.put_encoded(
+                Section::Metadata,
+                &build_key(&prefix, added),
+                &(added, connection_id),
+            );
         }
         if log.deliveries.len() > previous.len() {
             self.evict_deliveries();
@@ -59,7 +65,8 @@ impl Transaction<'_> {
         log
     }
 
-    /// Evicts the oldest deliveries, and first those that a session's record also has.
+    /// Evicts the oldest deliveries, and last the open exchanges that no record has. The floor of its
+    /// client replaces an unrecorded delivery, so that no other connection repeats it.
     fn evict_deliveries(&mut self) {
         let metadata = self.value[Section::Metadata].clone();
         let count = metadata.scan_prefix(&KEY_PREFIX).count();
@@ -67,17 +74,20 @@ impl Transaction<'_> {
             return;
         }
         let mut entries = Vec::from_iter(metadata.scan_prefix(&KEY_PREFIX).map(|(key, entry)| {
-            let CommandDelivery { is_unrecorded, token, .. } = decode_entry(entry);
-            (is_unrecorded, token, key)
+            let CommandDelivery { is_unrecorded, token, stage, .. } = decode_entry(entry);
+            (is_unrecorded && stage != DeliveryStage::Completed, token, key, entry)
         }));
         let (evicted, ..) = entries.select_nth_unstable(count - MAX_DELIVERY_COUNT);
-        for &(is_unrecorded, token, key) in &*evicted {
+        for &(_, token, key, entry) in &*evicted {
             self.set(Section::Metadata, key, None);
-            let horizon_key = match is_unrecorded {
-                true => MetadataKey::CommandFloorHorizon,
-                false => MetadataKey::DeliveryHorizon,
-            };
-            self.set_metadata(horizon_key, token.max(self.get_metadata(horizon_key)));
+            let horizon = token.max(self.get_metadata(MetadataKey::DeliveryHorizon));
+            self.set_metadata(MetadataKey::DeliveryHorizon, horizon);
+            if decode_entry::<CommandDelivery>(entry).is_unrecorded
+                && let Some(client_key) = key[KEY_PREFIX.len()..].first_chunk()
+            {
+                let connection_id = decode::<(CommandDelivery, u64)>(entry).map_or(0, |(_, id)| id);
+                self.raise_command_floor(client_key, connection_id, token);
+            }
         }
     }
 }

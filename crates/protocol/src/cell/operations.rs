@@ -93,7 +93,12 @@ impl Transaction<'_> {
             }
             Operation::RaiseCommandFloor { client_key, connection_id, token, deliveries } => {
                 let floor = self.raise_command_floor(client_key, *connection_id, *token);
-                Ok(encode_body(self.update_delivery_log(client_key, floor, deliveries)))
+                Ok(encode_body(self.update_delivery_log(
+                    client_key,
+                    *connection_id,
+                    floor,
+                    deliveries,
+                )))
             }
             Operation::GetVersion => Ok(Bytes::new()),
             Operation::Inspect => Ok(encode_body(self.describe_cell())),

@@ -65,7 +65,7 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
             decode::<super::command_floors::CommandFloor>(entry).is_ok()
         }
         Section::Metadata if key.starts_with(&[CommandDelivery as u8]) => {
-            decode::<cellswarm_types::CommandDelivery>(entry).is_ok()
+            key.len() > 16 && decode::<cellswarm_types::CommandDelivery>(entry).is_ok()
         }
         Section::Metadata if is_any_of(&[DeletedEvents]) => {
             decode::<super::event_buffer::DeletedEvents>(entry).is_ok()

@@ -721,6 +721,25 @@ fn delivery_log_keeps_the_first_packet_id_and_ignores_late_updates() {
 }
 
 #[test]
+fn delivery_log_eviction_affects_only_the_other_connections_of_its_client() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let completed =
+        CommandDelivery { is_unrecorded: true, ..create_delivery(50, 1, DeliveryStage::Completed) };
+    let updates =
+        Vec::from_iter((0..1025).map(|topic_hash| CommandDelivery { topic_hash, ..completed }));
+    update_log(&mut cluster, 0, &updates);
+    assert_eq!([0, 1].map(|client| update_log(&mut cluster, client, &[]).floor.version), [0; 2]);
+    let operation = Operation::RaiseCommandFloor {
+        client_key: [0; 16],
+        connection_id: 2,
+        token: FencingToken::default(),
+        deliveries: [].into(),
+    };
+    let response = cluster.execute_request(0, create_request(CELL, operation)).unwrap();
+    assert_eq!(response.decode_body::<DeliveryLog>().unwrap().floor, completed.token);
+}
+
+#[test]
 fn delivery_log_horizon_covers_unlogged_and_evicted_commands() {
     let mut cluster = ScriptedCluster::with_active_host();
     let initial_horizon = update_log(&mut cluster, 0, &[]).horizon;
