@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed, unless the command's state is unknown: no replica of the record answers at CONNECT, release 0.4.0 has emitted the command, or the
+Fixed, unless the command's state is unknown: the node sees no majority of the members, no replica of the record answers at CONNECT, release 0.4.0 has emitted the command, or the
 cell has evicted its delivery. A value then cancels the command after 3 s, with a report.
 
 ## Found by
@@ -40,7 +40,7 @@ forgot the rest. That is from the code; the history was not replayed. It now kee
 
 A command of a persistent session adds up to three writes to its cell at QoS 2, and two at QoS 1. They raise the cell's version, and wait in its queue.
 A burst shares them. A command that has just reached its node now waits for a failover of its cell.
-A cell stores up to 1,024 deliveries of about 55 bytes.
+A cell stores up to 8,192 deliveries of about 65 bytes.
 
 ## Test
 

@@ -18,7 +18,7 @@ The pattern had left those events to the feeds of their cells, which the UNSUBSC
 
 ## Fix
 
-Patterns restart at their positions when the feed of one cell is removed.
+Patterns restart at their positions when the feed of one cell is removed before it has read those events.
 
 ## Cost
 

@@ -254,3 +254,25 @@ def test_a_cancelled_command_stays_cancelled_without_the_record(swarm, connect_r
     with pause_nodes(failed_nodes):
         expect_payloads(map_concurrently(connect_raw, CLIENT_IDS), "2")
         assert swarm.read_metric("provisional_connections_total") > 0
+
+
+@known_issue(
+    "a majority sends the commands of a session that a clean start at a minority has ended"
+)
+def test_known_issue_an_ended_session_gets_no_command_across_a_partition(swarm, connect_raw):
+    def resume_session(client_id):
+        client = connect_raw(client_id)
+        return client.receive_payloads_until("2") if client.is_session_present else []
+
+    minority = swarm.nodes[2:5]
+    name = find_cell(swarm, minority, keeps_majority=True)
+    close_clients(swarm, store_sessions(connect_raw, name, 2))
+    with swarm.isolate_nodes(minority):
+        map_concurrently(lambda id: connect_raw(id, 2, is_clean=True), CLIENT_IDS)
+        swarm.emit_events(name, ("dose", 1, ONE_SHOT), ("stop", 2))
+        previous_count = swarm.read_metric("provisional_connections_total")
+        histories = map_concurrently(resume_session, CLIENT_IDS)
+        provisional_count = swarm.read_metric("provisional_connections_total") - previous_count
+    # The records of the provisional connections have committed their clean starts.
+    excess_count = histories.count(["1", "2"]) - (len(CLIENT_IDS) - provisional_count)
+    check_known_issue(excess_count <= 0, f"{excess_count} ended sessions got the dose")

@@ -208,7 +208,11 @@ impl Outbound {
         let is_left_to_cell_feed = feeds[feed_index].is_pattern
             && feeds.iter().any(|feed| feed.will_read_event(cell.id(), event));
         let is_converted = match event.is_retained {
-            _ if is_left_to_cell_feed => true,
+            _ if is_left_to_cell_feed => {
+                let token = self.subscriptions.delegated_tokens.entry(cell.id()).or_default();
+                *token = event.token.max(*token);
+                true
+            }
             true => self.convert_value(context, link, &input),
             false => self.convert_command(link, &input),
         };

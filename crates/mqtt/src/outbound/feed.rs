@@ -126,7 +126,9 @@ impl Feed {
 
     /// True if this is a feed of `cell` alone, and has yet to read `event`.
     pub fn will_read_event(&self, cell: CellId, event: &Event) -> bool {
-        (self.state != FeedState::New || self.is_behind)
+        // A new feed can read only the stored part of the backlog of a running pattern.
+        let has_started = !matches!(self.state, FeedState::New | FeedState::Resuming);
+        (has_started || self.is_catching_up || self.is_behind)
             && self.subscription.selector_id() == cell
             && self.event_name_hash.is_none_or(|hash| hash == hash_event_name(&event.name))
             && self.is_after_position(event)

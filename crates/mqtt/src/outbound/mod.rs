@@ -487,8 +487,6 @@ impl Outbound {
                 _ => {}
             }
         }
-        // Without the cursors, a feed that resumed there would repeat commands.
-        self.subscriptions.remove_unrouted_positions(&mut link.record);
         let is_obsolete = |cell, time| time < min_time && !kept_cells.contains(&cell);
         self.deliveries.topics.remove_tokens(is_obsolete);
         if self.cursors.remove_cursors(min_time, is_obsolete, &mut link.record)

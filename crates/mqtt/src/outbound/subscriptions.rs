@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use cellswarm_node::{Subscriber, is_under_memory_pressure};
 use cellswarm_types::{
-    CalendarStart, CellError, CellId, CellPattern, CellSelector, EventPosition, SubscriptionId,
-    SwarmTime,
+    CalendarStart, CellError, CellId, CellPattern, CellSelector, EventPosition, FencingToken,
+    SubscriptionId, SwarmTime,
 };
 use rmqtt_codec::types::QoS;
 use rmqtt_codec::v5::{
@@ -38,6 +38,8 @@ const MAX_FILTER_COUNT: usize = 128;
 /// The limit for new filters while the node is short of memory.
 const MAX_FILTER_COUNT_UNDER_PRESSURE: usize = 4;
 const MAX_PENDING_ACKNOWLEDGEMENTS: usize = 2 * MAX_FILTER_COUNT;
+/// A Mosquitto bridge sends one UNSUBSCRIBE for each outgoing topic before its SUBSCRIBE.
+const MAX_PENDING_UNSUBSCRIBES: usize = 1024;
 const ISOLATION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// No change of routes is confirmed within this time unless a node has adopted it.
 const MIN_ANNOUNCEMENT_MS: u64 = 250;
@@ -90,7 +92,10 @@ pub struct Subscriptions {
     /// The positions of a resumed session, until their feeds exist or the routes are confirmed.
     stored_positions: BTreeMap<CellId, EventPosition>,
     /// The positions of the lagging feeds that have lost their routes, in case those are added again.
-    unrouted_positions: BTreeMap<CellId, EventPosition>,
+    /// The flag is true for a pattern.
+    unrouted_positions: BTreeMap<CellId, (EventPosition, bool)>,
+    /// By cell: the last event that a pattern has left to the feed of that cell.
+    pub delegated_tokens: BTreeMap<CellId, FencingToken>,
     /// UNSUBACK packets. Each waits for its revision, or the filter would return at a resumption.
     unsubscribe_acknowledgements: VecDeque<(Revision, Packet)>,
     /// The last deletion of a filter.
@@ -152,6 +157,7 @@ impl Subscriptions {
             has_changes: false,
             stored_positions: BTreeMap::new(),
             unrouted_positions: BTreeMap::new(),
+            delegated_tokens: BTreeMap::new(),
             unsubscribe_acknowledgements: VecDeque::new(),
             unsubscribe_revision: Revision::default(),
             acknowledgements: VecDeque::new(),
@@ -161,8 +167,8 @@ impl Subscriptions {
 
     /// True if the connection must read no further SUBSCRIBE or UNSUBSCRIBE now.
     pub fn is_full(&self) -> bool {
-        self.acknowledgements.len() + self.unsubscribe_acknowledgements.len()
-            >= MAX_PENDING_ACKNOWLEDGEMENTS
+        self.acknowledgements.len() >= MAX_PENDING_ACKNOWLEDGEMENTS
+            || self.unsubscribe_acknowledgements.len() >= MAX_PENDING_UNSUBSCRIBES
     }
 
     /// True if a new filter could miss the command that a PUBLISH causes now, or one that
@@ -241,11 +247,18 @@ impl Subscriptions {
         let packet =
             UnsubscribeAck { packet_id, properties: Vec::new(), reason_string: None, status };
         self.unsubscribe_acknowledgements.push_back((self.unsubscribe_revision, packet.into()));
-        self.remove_unrouted_positions(&mut link.record);
+        self.remove_unrouted_positions(&mut link.record, |_| true);
     }
 
-    pub fn remove_unrouted_positions(&mut self, record: &mut RecordWriter) {
-        for id in std::mem::take(&mut self.unrouted_positions).into_keys() {
+    /// `is_obsolete` receives whether the position belongs to a pattern.
+    fn remove_unrouted_positions(
+        &mut self,
+        record: &mut RecordWriter,
+        is_obsolete: impl Fn(bool) -> bool,
+    ) {
+        let removed =
+            self.unrouted_positions.extract_if(.., |_, (_, is_pattern)| is_obsolete(*is_pattern));
+        for (id, _) in Vec::from_iter(removed) {
             self.delete_position(record, id);
         }
     }
@@ -464,17 +477,26 @@ impl Subscriptions {
         } else {
             Vec::new()
         };
-        // A pattern has left events to the feeds of single cells.
-        let has_removed_cell_feed = previous_feeds.iter().any(|feed| {
-            let id = feed.subscription.selector_id();
-            !feed.is_pattern && sources.iter().all(|merged| merged.source.cells.compute_id() != id)
-        });
+        // Patterns must read again what they have left to a feed that is removed.
+        let is_removed = |id: &CellId, _: &mut FencingToken| {
+            sources.iter().all(|merged| merged.source.cells.compute_id() != *id)
+        };
+        let is_unread = |&(id, token): &(CellId, FencingToken)| {
+            !previous_feeds.iter().any(|feed| {
+                feed.subscription.selector_id() == id
+                    && matches!(feed.get_position(), EventPosition::After(last) if last >= token)
+            })
+        };
+        let has_removed_cell_feed =
+            self.delegated_tokens.extract_if(.., is_removed).filter(is_unread).count() > 0;
         for merged in &sources {
             let MergedSource { source, is_replayed, has_new_filter, start_time, .. } = merged;
             let id = source.cells.compute_id();
             let previous = previous_feeds.iter().find(|feed| feed.subscription.selector_id() == id);
-            let stored_position =
-                self.stored_positions.remove(&id).or(self.unrouted_positions.remove(&id));
+            let stored_position = self
+                .stored_positions
+                .remove(&id)
+                .or(self.unrouted_positions.remove(&id).map(|(position, _)| position));
             let find_covering_time = |must_lag: bool| {
                 let covering = pattern_positions.iter().filter(|position| {
                     (position.is_lagging || !must_lag)
@@ -530,7 +552,10 @@ impl Subscriptions {
             feed.min_replay_number = min_replay_number.min(self.change_number);
             feed.is_behind = self.has_stale_routes();
             if is_new && position.is_some() && find_covering_time(true).is_none() {
-                (feed.state, feed.is_catching_up) = (FeedState::Restarting, false);
+                feed.is_catching_up = false;
+                if feed.is_pattern {
+                    feed.state = FeedState::Restarting;
+                }
             }
             if let Some(started) = started.filter(|feed| !feed.is_behind) {
                 feed.is_catching_up = started.is_catching_up;
@@ -548,6 +573,12 @@ impl Subscriptions {
             previous_feeds,
             !unrouted_topics.is_empty(),
         ));
+        // Any feed that may overlap would deliver later values before the commands of such a position.
+        let (has_feed, has_pattern) =
+            (!self.feeds.is_empty(), self.feeds.iter().any(|feed| feed.is_pattern));
+        self.remove_unrouted_positions(&mut link.record, |is_pattern| {
+            has_pattern || (is_pattern && has_feed)
+        });
         if lost_topics.is_empty() {
             lost_topics = unrouted_topics;
         }
@@ -647,7 +678,7 @@ impl Subscriptions {
                     && self.unrouted_positions.len() < MAX_FILTER_COUNT
                     && self.feeds.iter().all(|other| other.subscription.selector_id() != id)
                 {
-                    self.unrouted_positions.insert(id, feed.get_position());
+                    self.unrouted_positions.insert(id, (feed.get_position(), feed.is_pattern));
                     continue;
                 }
                 // A position of a record that is not loaded may belong to an unknown filter.

@@ -12,7 +12,9 @@ use super::event_buffer::build_token_key;
 use super::{MetadataKey, Transaction, decode_entry};
 
 /// For all clients together.
-const MAX_DELIVERY_COUNT: usize = 1024;
+const MAX_DELIVERY_COUNT: usize = 8192;
+/// An eviction decodes all deliveries, so it makes room for many.
+const RETAINED_DELIVERY_COUNT: usize = MAX_DELIVERY_COUNT - 1024;
 const KEY_PREFIX: [u8; 1] = [MetadataKey::CommandDelivery as u8];
 
 fn build_key(client_prefix: &[u8], delivery: &CommandDelivery) -> Vec<u8> {
@@ -59,9 +61,13 @@ impl Transaction<'_> {
                 &(added, connection_id),
             );
         }
-        if log.deliveries.len() > previous.len() {
+        let count: usize = self.get_metadata(MetadataKey::DeliveryCount);
+        let mut count = count.saturating_add(log.deliveries.len()).saturating_sub(previous.len());
+        if count > MAX_DELIVERY_COUNT {
             self.evict_deliveries();
+            count = RETAINED_DELIVERY_COUNT;
         }
+        self.set_metadata(MetadataKey::DeliveryCount, count);
         log
     }
 
@@ -69,16 +75,12 @@ impl Transaction<'_> {
     /// client replaces an unrecorded delivery, so that no other connection repeats it.
     fn evict_deliveries(&mut self) {
         let metadata = self.value[Section::Metadata].clone();
-        let count = metadata.scan_prefix(&KEY_PREFIX).count();
-        if count <= MAX_DELIVERY_COUNT {
-            return;
-        }
         let mut entries = Vec::from_iter(metadata.scan_prefix(&KEY_PREFIX).map(|(key, entry)| {
             let CommandDelivery { is_unrecorded, token, stage, .. } = decode_entry(entry);
             (is_unrecorded && stage != DeliveryStage::Completed, token, key, entry)
         }));
-        let (evicted, ..) = entries.select_nth_unstable(count - MAX_DELIVERY_COUNT);
-        for &(_, token, key, entry) in &*evicted {
+        entries.sort_unstable();
+        for (_, token, key, entry) in entries.into_iter().rev().skip(RETAINED_DELIVERY_COUNT) {
             self.set(Section::Metadata, key, None);
             let horizon = token.max(self.get_metadata(MetadataKey::DeliveryHorizon));
             self.set_metadata(MetadataKey::DeliveryHorizon, horizon);

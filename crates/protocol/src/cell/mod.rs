@@ -84,6 +84,7 @@ enum MetadataKey {
     CommandDelivery = 60,
     /// The delivery logs are complete above this token. Absent until the cell emits a command.
     DeliveryHorizon = 61,
+    DeliveryCount = 69,
     DeletedEvents = 62,
     /// The first byte of the key of each error record.
     Errors = 16,

@@ -726,7 +726,7 @@ fn delivery_log_eviction_affects_only_the_other_connections_of_its_client() {
     let completed =
         CommandDelivery { is_unrecorded: true, ..create_delivery(50, 1, DeliveryStage::Completed) };
     let updates =
-        Vec::from_iter((0..1025).map(|topic_hash| CommandDelivery { topic_hash, ..completed }));
+        Vec::from_iter((0..8193).map(|topic_hash| CommandDelivery { topic_hash, ..completed }));
     update_log(&mut cluster, 0, &updates);
     assert_eq!([0, 1].map(|client| update_log(&mut cluster, client, &[]).floor.version), [0; 2]);
     let operation = Operation::RaiseCommandFloor {
@@ -748,15 +748,13 @@ fn delivery_log_horizon_covers_unlogged_and_evicted_commands() {
     let unrecorded =
         CommandDelivery { is_unrecorded: true, ..create_delivery(50, 1, DeliveryStage::Released) };
     assert_eq!(update_log(&mut cluster, 0, &[unrecorded]).horizon, initial_horizon);
-    for client in 1..=1024 {
-        update_log(
-            &mut cluster,
-            client.into(),
-            &[create_delivery(100 + client, 1, DeliveryStage::Completed)],
-        );
+    for client in 1..=8 {
+        let completed = create_delivery(100 + client, 1, DeliveryStage::Completed);
+        let updates = (0..1024).map(|topic_hash| CommandDelivery { topic_hash, ..completed });
+        update_log(&mut cluster, client.into(), &Vec::from_iter(updates));
     }
     let log = update_log(&mut cluster, 1, &[]);
-    assert_eq!((log.deliveries.len(), log.horizon.version, log.floor.version), (0, 101, 0));
+    assert_eq!((log.deliveries.len(), log.horizon.version, log.floor.version), (0, 102, 0));
     assert_eq!(update_log(&mut cluster, 0, &[]).deliveries, [unrecorded]);
 }
 

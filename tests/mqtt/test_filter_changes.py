@@ -1,0 +1,44 @@
+"""The backlog of a connected client while its filters or routes change."""
+
+import pytest
+from raw_client import encode_packet, encode_strings
+from support import ONE_SHOT
+from test_delivery import UNSUBSCRIBE, emit_doses, receive_commands, swarm
+
+__all__ = ["swarm"]
+
+
+@pytest.mark.parametrize("is_added", [False, True], ids=["removed", "added"])
+def test_keeps_the_burst_of_a_pattern_when_a_filter_changes(swarm, connect_raw, name, is_added):
+    pattern, own, other = [f"cells/recorder/{cell}/events/{name}" for cell in ["+", name, "other"]]
+    client = connect_raw(name)
+    for topic_filter in [pattern, other]:
+        client.add_subscription(topic_filter, 2)
+    swarm.emit_events(name, (name, -1, ONE_SHOT))
+    assert client.receive_payloads_until("-1") == ["-1"]
+    for first in range(0, 400, 100):
+        swarm.emit_events(name, *[(name, first + dose, ONE_SHOT) for dose in range(100)])
+    payloads = receive_commands(client, 20)
+    if is_added:
+        client.send_subscribe([own], 2)
+    else:
+        client.send_bytes(encode_packet(UNSUBSCRIBE, b"\0\1" + encode_strings(other)))
+    assert payloads + receive_commands(client, 380) == [str(dose) for dose in range(400)]
+
+
+def test_sends_no_command_after_a_later_value_when_a_route_is_reverted(swarm, connect_raw, name):
+    def set_route(cell):
+        route = f"{name} --topic {name}/{cell}/{{event}} --cell recorder/{cell}"
+        swarm.run_command(f"route add {route} --event {name}-{{event}}")
+
+    set_route("{id}")
+    client = connect_raw(name)
+    client.add_subscription(f"{name}/#", 2)
+    emit_doses(swarm, name, *range(20))
+    client.reader.peek()
+    set_route(name)
+    swarm.emit_events(name, (f"{name}-stop", 20))
+    client.receive_payloads_until("20")
+    set_route("{id}")
+    emit_doses(swarm, name, 21)
+    assert set(client.receive_payloads_until("21")) <= {"20", "21"}
