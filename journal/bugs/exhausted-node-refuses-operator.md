@@ -29,4 +29,4 @@ closed unread.
 
 ## Test
 
-`exhausted_node_admits_connections_with_an_admin_token` (http_api).
+`exhausted_node_admits_connections_with_an_admin_token` (floods).

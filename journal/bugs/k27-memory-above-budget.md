@@ -66,4 +66,4 @@ An exhausted node loads more values from disk, and refuses new HTTP clients [wit
 `node_releases_memory_before_its_cgroup_kills_it` (http_api), and
 `known_issue_full_node_takes_the_replicas_of_other_hosts` (scripted).
 Also `node_stays_within_its_memory_limit_during_combined_floods` and `connections_that_send_nothing_take_little_memory`
-(http_api), and `uncommitted_deltas_of_many_cells_are_limited_and_delay_no_small_write` (scripted).
+(floods), and `uncommitted_deltas_of_many_cells_are_limited_and_delay_no_small_write` (scripted).

@@ -35,3 +35,4 @@ The node does not vote from the full disk until those reads end, four at a time.
 `one_replica_id_fits_into_the_documented_reserve` and `successive_replica_ids_fit_into_the_documented_reserve` in
 `crates/storage/tests/storage/compaction.rs`. `test_full_disk_drops_retired_files_once_their_cells_have_a_majority` in
 `tests/regressions/test_node_faults.py`.
+`known_issue_retired_files_exceed_the_documented_reserve` (storage) shows the excess while a node must keep the files.

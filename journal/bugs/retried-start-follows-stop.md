@@ -34,3 +34,4 @@ A failed `stop` is parked, and reported, after a report that emits or sends, as 
 
 `tests/regressions/test_retried_start_follows_stop.py`, `tests/regressions/test_late_timer_retry.py`, and
 `failed_start_is_parked_by_a_stop_that_shares_nothing_with_it` in `scripted/timers.rs`.
+`known_issue_failed_stop_is_parked_after_an_unrelated_timer_that_emits` shows the cost.

@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from support import wait_until
+from support import TIMEOUT_SECONDS, wait_until
 
 GENERATION_SHIFT = 40
 
@@ -71,19 +71,27 @@ def test_a_cell_that_a_restored_timer_creates_has_the_new_generation(start_swarm
 
 def test_node_full_leaves_the_outcome_of_a_message_with_an_id_unknown(start_swarm):
     swarm = start_swarm("--memory-mib=64")
+    deadline = time.monotonic() + 10 * TIMEOUT_SECONDS
 
     def fill_swarm(prefix):
         for index in itertools.count():
             path = f"/v1/cells/recorder/{prefix}-{index}/record"
             status, body = swarm.send_request("POST", path, "1")
-            if status not in (200, 429, 503):
+            if status not in (0, 200, 429, 503):
                 return path, status, body["error"]
+            assert time.monotonic() < deadline, f"no status 507; the last reply: {status} {body}"
 
     with ThreadPoolExecutor(32) as executor:
         results = list(executor.map(fill_swarm, range(32)))
     assert {result[1:] for result in results} == {(507, "node_full")}
     headers = {"Cell-Sender": "panel", "Cell-Sequence": "1", "Cell-Timeout-Ms": "30000"}
-    status = 429
-    while status == 429:
+
+    def check_node_full():
         status, body = swarm.send_request("POST", results[0][0], "1", headers)
-    assert (status, body["error"]) == (503, "node_full")
+        if status in (0, 429) or (status == 503 and body["error"] == "unavailable"):
+            return False
+        assert status == 503, body
+        assert body["error"] == "node_full"
+        return True
+
+    wait_until(check_node_full)

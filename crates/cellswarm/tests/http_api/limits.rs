@@ -11,7 +11,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 use socket2::{Domain, Socket, Type};
 
-use crate::support::{ADD_ONE, GET_COUNT, Swarm, assert_contains, wait_until};
+use crate::support::{ADD_ONE, GET_COUNT, Swarm, assert_contains, format_request_head, wait_until};
 
 fn connect_to_node(swarm: &Swarm, node_index: usize) -> TcpStream {
     TcpStream::connect(swarm.cluster.nodes[node_index].url().trim_start_matches("http://")).unwrap()
@@ -23,14 +23,6 @@ fn connect_with_small_segments(swarm: &Swarm, node_index: usize) -> TcpStream {
     socket.set_tcp_mss(536).unwrap();
     socket.connect(&swarm.cluster.nodes[node_index].http_address().into()).unwrap();
     socket.into()
-}
-
-/// `request_line` is `METHOD PATH`.
-pub fn format_request_head(token: &str, request_line: &str, body_bytes: usize) -> String {
-    format!(
-        "{request_line} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n\
-         Content-Length: {body_bytes}\r\n\r\n"
-    )
 }
 
 #[track_caller]

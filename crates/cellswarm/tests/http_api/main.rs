@@ -9,7 +9,6 @@ mod deployments;
 mod doses;
 mod errors;
 mod events;
-mod floods;
 mod keys;
 mod labels;
 mod limits;

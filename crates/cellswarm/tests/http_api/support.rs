@@ -256,3 +256,11 @@ pub fn wait_until(mut condition: impl FnMut() -> bool) {
         std::thread::sleep(Duration::from_millis(50));
     }
 }
+
+/// `request_line` is `METHOD PATH`.
+pub fn format_request_head(token: &str, request_line: &str, body_bytes: usize) -> String {
+    format!(
+        "{request_line} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n\
+         Content-Length: {body_bytes}\r\n\r\n"
+    )
+}

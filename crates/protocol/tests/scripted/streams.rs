@@ -209,13 +209,7 @@ fn first_publishes_need_no_credit_at_an_ingress_with_a_backlog() {
     let handles = Vec::from_iter(
         (3000..3030).map(|sender| submit_deferred_publishes(&mut cluster, INGRESS, sender, 1)),
     );
-    for t in 0..100 {
-        if handles.iter().all(|h| cluster.nodes[h.0].environment.results.contains_key(&h.1)) {
-            println!("DONE {}", t * 100);
-            break;
-        }
-        run_slow_handler(&mut cluster, 100);
-    } // TEMP
+    run_slow_handler(&mut cluster, 1500);
     handles.into_iter().for_each(|handle| assert_success(&cluster, handle));
 }
 

@@ -362,6 +362,16 @@ fn failed_stop_is_retried_after_an_unrelated_timer() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the stop timer is parked")]
+fn known_issue_failed_stop_is_parked_after_an_unrelated_timer_that_emits() {
+    let cluster = &mut ScriptedCluster::with_active_host();
+    let (dose, stop) =
+        (create_effects("dose", &["on"], &["pump"]), create_effects("first", &["on"], &["pump"]));
+    let report = create_effects("report", &["count"], &["report"]);
+    assert!(!is_parked_after(cluster, dose, stop, report), "known issue: the stop timer is parked");
+}
+
+#[test]
 fn failed_start_is_parked_if_it_could_undo_the_later_timer() {
     let create_start = || create_effects("first", &["phase"], &["open"]);
     for (setter, stop) in [
@@ -395,15 +405,18 @@ fn failed_start_is_parked_if_it_repeats_an_output_sets_a_timer_or_overwrites_a_k
     let mut pulse_start = create_effects("first", &["phase"], &[]);
     let pulse = TimerSetting::new("emit", "".into(), TimerSchedule::Delay { delay_ms: 0 });
     pulse_start.timers.push(("pulse".into(), Some(pulse)));
-    for start in [repetition, pulse_start, create_effects("first", &["phase", "on"], &[])] {
+    let is_start_parked = |start, stop_events: &[&str]| {
         let cluster = &mut ScriptedCluster::with_active_host();
         let setter = create_effects("plan", &["phase"], &["open"]);
-        assert!(is_parked_after(
-            cluster,
-            setter,
-            start,
-            create_effects("stop", &["on"], &["close"])
-        ));
+        is_parked_after(cluster, setter, start, create_effects("stop", &["on"], stop_events))
+    };
+    // Only the event of `stop` parks a repetition of the setter's output.
+    assert!(is_start_parked(repetition, &["close"]));
+    // Without that event, a `start` that neither sets a timer nor writes "on" is retried.
+    assert!(!is_start_parked(create_effects("first", &["phase"], &[]), &[]));
+    for start in [pulse_start, create_effects("first", &["phase", "on"], &[])] {
+        assert!(is_start_parked(start.clone(), &[]));
+        assert!(is_start_parked(start, &["close"]));
     }
 }
 

@@ -104,7 +104,7 @@ fn disk_use_stays_bounded_in_a_long_run_and_in_a_restart_loop() {
 
 /// Rewrites 400 values ten times under each of `replica_count` successive replica IDs. Returns the
 /// peak disk use as a fraction of the documented reserve, in which 16 log files are 128 MiB.
-fn measure_reserve_use(replica_count: u64) -> f64 {
+fn measure_reserve_use(replica_count: u64, removes_retired_files: bool) -> f64 {
     const CELL_COUNT: u32 = 400;
     let (disk, mut value) = (Arc::new(MemoryFileSystem::default()), Value::default());
     value[Section::State].set(b"key", Some(vec![7; 500].into()));
@@ -117,9 +117,11 @@ fn measure_reserve_use(replica_count: u64) -> f64 {
     for seed in 0..replica_count {
         let (mut store, recovered) =
             Store::open(disk.clone(), StoreOptions { seed, ..options.clone() }).unwrap();
-        // A node does this once its disk is full.
-        for replica in recovered.retired_replicas {
-            cellswarm_storage::RetiredStore::remove_files(disk.clone(), replica).unwrap();
+        // A node does this once its disk is full, if each cell of those files has a majority.
+        if removes_retired_files {
+            for replica in recovered.retired_replicas {
+                cellswarm_storage::RetiredStore::remove_files(disk.clone(), replica).unwrap();
+            }
         }
         for index in 0..10 * CELL_COUNT {
             let header = Box::new(create_header(index % CELL_COUNT));
@@ -137,14 +139,22 @@ fn measure_reserve_use(replica_count: u64) -> f64 {
 
 #[test]
 fn one_replica_id_fits_into_the_documented_reserve() {
-    let fraction = measure_reserve_use(1);
+    let fraction = measure_reserve_use(1, false);
     assert!((0.5..=1.0).contains(&fraction), "the peak was {fraction} of the reserve");
 }
 
 #[test]
 fn successive_replica_ids_fit_into_the_documented_reserve() {
-    let fraction = measure_reserve_use(3);
+    let fraction = measure_reserve_use(3, true);
     assert!(fraction <= 1.0, "the peak was {fraction} of the reserve");
+}
+
+/// A node keeps the retired files while one of their cells has no majority.
+#[test]
+#[should_panic(expected = "known issue: retired files exceed the reserve")]
+fn known_issue_retired_files_exceed_the_documented_reserve() {
+    let fraction = measure_reserve_use(3, false);
+    assert!(fraction <= 1.0, "known issue: retired files exceed the reserve {fraction} times");
 }
 
 #[test]

@@ -1,4 +1,10 @@
 //! Floods of every kind at once, against a node with a real memory limit.
+//!
+//! Cargo runs one test binary at a time, so these floods cannot delay the timed tests of `http_api`.
+
+#[expect(dead_code, reason = "the HTTP tests use the other functions")]
+#[path = "../http_api/support.rs"]
+mod support;
 
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
@@ -7,7 +13,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use cellswarm_board::{BoardLimits, ControlGroup, read_resident_bytes};
+use cellswarm_board::{BoardLimits, ControlGroup, read_proc_numbers};
 use cellswarm_client::Client;
 use cellswarm_load::{build_publish, open_mqtt_stream};
 use cellswarm_types::memory::NODE_BYTES;
@@ -16,6 +22,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::SockRef;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -33,6 +40,9 @@ const SCRIPT: &str = "export default {
 };";
 const FLOOD_DURATION: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// Each test holds this, so that no flood delays another test.
+static TEST_LOCK: Mutex<()> = Mutex::const_new(());
 
 #[derive(Clone, Copy, Debug)]
 enum Flood {
@@ -101,7 +111,7 @@ impl Target {
     }
 
     fn format_head(&self, request_line: &str, body_bytes: usize) -> String {
-        crate::limits::format_request_head(&self.token, request_line, body_bytes)
+        crate::support::format_request_head(&self.token, request_line, body_bytes)
     }
 
     /// Neither sends a body nor reads the response.
@@ -145,6 +155,7 @@ fn raise_file_limit() {
 
 #[tokio::test]
 async fn node_stays_within_its_memory_limit_during_combined_floods() {
+    let _guard = TEST_LOCK.lock().await;
     raise_file_limit();
     let limits = BoardLimits { memory_bytes: NODE_BYTES as u64, core_count: 2.0 };
     let group = ControlGroup::create(1, limits).unwrap();
@@ -182,6 +193,7 @@ async fn node_stays_within_its_memory_limit_during_combined_floods() {
 
 #[tokio::test]
 async fn exhausted_node_admits_connections_with_an_admin_token() {
+    let _guard = TEST_LOCK.lock().await;
     raise_file_limit();
     let swarm = Swarm::start_with_options(3, |options| {
         options.nodes[0]
@@ -218,10 +230,12 @@ async fn exhausted_node_admits_connections_with_an_admin_token() {
 #[tokio::test]
 async fn connections_that_send_nothing_take_little_memory() {
     const CONNECTION_COUNT: usize = 2000;
+    let _guard = TEST_LOCK.lock().await;
     raise_file_limit();
     let swarm = Swarm::start(3).await;
     let node = &swarm.cluster.nodes[0];
-    let read_memory = || read_resident_bytes(node.pid().unwrap()).unwrap().0 as usize;
+    let status_path = format!("{}/status", node.pid().unwrap());
+    let read_memory = || read_proc_numbers(&status_path, "RssAnon:").unwrap()[0] as usize * 1024;
     let (initial_bytes, mut connections) = (read_memory(), Vec::new());
     for _ in 0..CONNECTION_COUNT {
         connections.push(TcpStream::connect(node.http_address()).await.unwrap());
