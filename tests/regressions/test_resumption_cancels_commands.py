@@ -186,6 +186,9 @@ def test_an_exchange_that_the_record_lacks_continues_on_the_next_connection(
 
 @known_issue("a command follows a later value if its cell and its record both lose their majority")
 def test_known_issue_no_command_follows_a_later_value_after_a_double_failure(swarm, connect_raw):
+    def is_ready(node):
+        return swarm.send_request("GET", "/readyz", node=node)[0] == 200
+
     def receive_stop(index):
         clients[index].send_acknowledgement(PUBREC, packet_ids[index])
         assert clients[index].receive_publish().payload == "2"
@@ -199,12 +202,15 @@ def test_known_issue_no_command_follows_a_later_value_after_a_double_failure(swa
     map_concurrently(receive_stop, range(len(clients)))
     swarm.kill_nodes(swarm.nodes[:1])
     swarm.restart_nodes(failed_nodes)
+    wait_until(lambda: all(map(is_ready, swarm.nodes[1:])))
     first_bytes = map_concurrently(
         lambda client_id: connect_raw(client_id, 1).receive_packet()[0], CLIENT_IDS
     )
     # The first packet is the retained value at QoS 1, or else continues the exchange of the dose.
     late_count = len(first_bytes) - first_bytes.count(PUBLISH | 3)
     assert set(first_bytes) <= {PUBLISH | 3, PUBLISH | 12, PUBREL}
+    # Only the sessions whose records have lost their majority may be late: about two sevenths.
+    assert late_count < 30
     check_known_issue(late_count == 0, f"{late_count} sessions got the dose after the stop")
 
 
