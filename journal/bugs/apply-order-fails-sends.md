@@ -21,6 +21,9 @@ Types were deployed in the order of their names.
 A type follows each type whose name and new method are in its module. A cycle needs one catalog change for several
 types, which the API lacks.
 
+A tester of this fix showed that a module's own method of the same name counted as a send. Its definition no longer
+counts. The search is textual, so other mentions can still mislead it.
+
 ## Cost
 
 None.

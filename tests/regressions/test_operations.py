@@ -377,9 +377,9 @@ def test_node_loads_new_code_while_its_module_file_hangs(start_swarm):
 
 def test_apply_deploys_a_new_method_before_the_type_that_sends_to_it(swarm, tmp_path):
     swarm.deploy_source("valve", "export default { close() {} };")
-    source = 'export default { dose(cell) { cell.send("valve/a", "openValve"); } };'
+    source = 'export default { openValve(cell) { cell.send("valve/a", "openValve"); } };'
     (tmp_path / "bed.ts").write_text(source)
-    (tmp_path / "valve.ts").write_text("export default { close() {}, openValve() {} };")
+    (tmp_path / "valve.ts").write_text('export default { close: () => "bed", openValve() {} };')
     path = tmp_path / "site.toml"
     path.write_text('[routes]\n[types]\nbed = "bed.ts"\nvalve = "valve.ts"\n')
     with spawn_command(swarm, "apply", path, stdout=subprocess.PIPE, text=True) as process:

@@ -139,13 +139,20 @@ impl Plan {
             let Some(name) = destination.subject.strip_prefix("type ") else { return false };
             let old_methods = self.old_methods_by_type.get(name).map_or(&[][..], Vec::as_slice);
             let module = source.body.as_deref().unwrap_or_default();
-            let contains_name =
-                |name: &str| module.windows(name.len()).any(|bytes| bytes == name.as_bytes());
+            let count_name = |name: &str| {
+                module.windows(name.len()).filter(|&bytes| bytes == name.as_bytes()).count()
+            };
+            let own_methods =
+                source.subject.strip_prefix("type ").map(|name| &self.methods_by_type[name]);
+            let count_definitions = |name: &str| {
+                own_methods.into_iter().flatten().filter(|own| own.name == name).count()
+            };
             let is_added = |new: &&MethodInfo| old_methods.iter().all(|old| old.name != new.name);
             let mut added_methods = self.methods_by_type[name].iter().filter(is_added);
             source.subject != destination.subject
-                && contains_name(name)
-                && added_methods.any(|method| contains_name(&method.name))
+                && count_name(name) > 0
+                && added_methods
+                    .any(|method| count_name(&method.name) > count_definitions(&method.name))
         };
         let mut pending = std::mem::take(&mut self.changes);
         while !pending.is_empty() {
