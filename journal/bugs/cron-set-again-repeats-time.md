@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed.
+Partly fixed. A run that cancels the timer before it sets it again still loses that record. That was not attempted.
 
 ## Found by
 
@@ -26,4 +26,4 @@ None.
 
 ## Test
 
-`test_cron_timer_that_is_set_again_does_not_repeat_a_fired_time`.
+`test_cron_timer_that_is_set_again_does_not_repeat_a_fired_time`, whose `cancelled_cron_timer` case is expected to fail.

@@ -3,6 +3,8 @@
 import time
 from pathlib import Path
 
+import pytest
+from known_issues import check_known_issue, known_issue
 from support import wait_until
 
 
@@ -38,11 +40,23 @@ def test_former_time_source_returns_with_a_wrong_clock(start_swarm):
         assert abs(get_time_status(node)["unix_ms"] / 1000 - time.time()) < 3600
 
 
-def test_cron_timer_that_is_set_again_does_not_repeat_a_fired_time(swarm):
+@pytest.mark.parametrize(
+    "method",
+    [
+        "schedule",
+        pytest.param(
+            "reschedule",
+            marks=known_issue("a cancellation discards the last firing"),
+            id="cancelled_cron_timer",
+        ),
+    ],
+)
+def test_cron_timer_that_is_set_again_does_not_repeat_a_fired_time(swarm, method):
     source = """const schedule = (cell, name) => cell.setTimer(name, { cron: "30 2 * * *" });
     const record = (cell, name) => cell.state.put("log", [...cell.state.get("log") ?? [], name]);
     export default {
       schedule,
+      reschedule(cell, name) { cell.cancelTimer(name); schedule(cell, name); },
       dose: (cell) => record(cell, "dose"),
       marker: (cell) => record(cell, "marker"),
       getLog: (cell) => cell.state.get("log") ?? [],
@@ -59,7 +73,9 @@ def test_cron_timer_that_is_set_again_does_not_repeat_a_fired_time(swarm):
     for hour, names in [("00", ["dose"]), ("01", ["dose", "marker"])]:
         set_time(f"{hour}:11")
         for name in names:
-            swarm.call_method("feeder/a", "schedule", name)
+            swarm.call_method("feeder/a", method, name)
         set_time(f"{hour}:41")
         wait_until(lambda name=name: name in swarm.call_method("feeder/a", "getLog"))
-    assert swarm.call_method("feeder/a", "getLog") == ["dose", "marker"]
+    log = swarm.call_method("feeder/a", "getLog")
+    check_known_issue(log != ["dose", "dose", "marker"], "02:30 fired twice")
+    assert log == ["dose", "marker"]
