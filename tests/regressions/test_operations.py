@@ -421,3 +421,20 @@ def test_known_issue_apply_fails_a_send_between_mutually_dependent_types(swarm, 
     ]
     assert statuses in ([200, 200], [200, 404])
     check_known_issue(statuses == [200, 200], "bed sends to a method that valve lacks")
+
+
+def test_backup_starts_through_another_node_if_the_first_fails(swarm, tmp_path):
+    requests = []
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self):
+            requests.append(self.request.recv(1 << 16))
+
+    def run_backup(url):
+        """Returns true if the command has selected `url`, which it does at random."""
+        flags = ["--url", f"{url},{swarm.nodes[0]['url']}", "--token", swarm.token]
+        subprocess.run([BINARY, "backup", tmp_path / "site.backup", *flags], check=True)
+        return any(request.startswith(b"POST /v1/backups ") for request in requests)
+
+    with run_server(Handler) as url:
+        assert any(run_backup(url) for _ in range(40))

@@ -46,7 +46,7 @@ async fn write_backup(arguments: &Arguments) -> Result<Report> {
     let (client, pacer) = (arguments.create_client()?, arguments.create_pacer());
     let mut writer = BackupWriter::create(&arguments.file)?;
     let StartedBackup { backup, generation, time_zone, time_sources, floating_addresses } =
-        client.send_bytes(Method::POST, paths::BACKUPS, Bytes::new()).await?;
+        retry_request(|| client.send_bytes(Method::POST, paths::BACKUPS, Bytes::new())).await?;
     let deployments = client.list_types().await?.types;
     let types = deployments.iter().map(|current| TypeRecord {
         type_name: current.type_name.clone(),
