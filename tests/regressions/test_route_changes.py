@@ -1,0 +1,91 @@
+"""Waiting commands and QoS 2 resends while routes or filters change."""
+
+from known_issues import check_known_issue, known_issue
+from overload_retries import retry_overloaded_requests
+from raw_client import (
+    PUBREC,
+    encode_packet,
+    encode_strings,
+)
+from support import ONE_SHOT, wait_until
+from test_delivery_faults import UNSUBACK, UNSUBSCRIBE, store_session
+
+__all__ = ["retry_overloaded_requests"]
+
+MAX_INFLIGHT_COUNT = 16
+
+
+def add_event_route(swarm, event, cell_name="{id}"):
+    options = f"--topic out/{cell_name}/{event} --cell recorder/{cell_name} --event {event}"
+    swarm.run_command(f"route add {event} {options}")
+
+
+def emit_doses(swarm, payloads):
+    swarm.emit_events("a", *[("dose", payload, ONE_SHOT) for payload in payloads])
+
+
+def receive_inflight_doses(client):
+    """Acknowledges none of the doses, so that all later ones wait at the node."""
+    doses = [client.receive_publish() for _ in range(MAX_INFLIGHT_COUNT)]
+    assert [int(dose.payload) for dose in doses] == list(range(MAX_INFLIGHT_COUNT))
+    return doses
+
+
+def acknowledge_doses(client, doses):
+    for dose in doses:
+        client.send_acknowledgement(PUBREC, dose.packet_id)
+
+
+def wait_for_gap(swarm):
+    """The node reports a gap when it applies a route change to a connection with a backlog."""
+    wait_until(lambda: swarm.read_metric("event_gaps_total") > 0)
+
+
+@known_issue("a route that is added again sends its waiting commands after a later value")
+def test_known_issue_dose_of_a_returned_route_follows_stop(swarm, connect_raw):
+    for event in ["dose", "stop"]:
+        add_event_route(swarm, event)
+    client = store_session(connect_raw, "doser", "out/#", 2)
+    emit_doses(swarm, range(20))
+    doses = receive_inflight_doses(client)
+    swarm.run_command("route remove dose")
+    wait_for_gap(swarm)
+    acknowledge_doses(client, doses)
+    swarm.emit_events("a", ("stop", 20))
+    client.receive_payloads_until("20")
+    add_event_route(swarm, "dose")
+    emit_doses(swarm, [21])
+    late_doses = [payload for payload in client.receive_payloads_until("21") if int(payload) < 20]
+    check_known_issue(not late_doses, f"doses {late_doses} followed the stop")
+
+
+@known_issue("a connected client loses its waiting commands if a wider route replaces theirs")
+def test_known_issue_wider_route_loses_waiting_commands(swarm, connect_raw):
+    add_event_route(swarm, "dose", "a")
+    client = store_session(connect_raw, "doser", "out/#", 2)
+    emit_doses(swarm, range(40))
+    doses = receive_inflight_doses(client)
+    add_event_route(swarm, "dose")
+    wait_for_gap(swarm)
+    acknowledge_doses(client, doses)
+    emit_doses(swarm, [40])
+    dose_count = len(doses) + len(client.receive_payloads_until("40"))
+    assert dose_count <= 41
+    check_known_issue(dose_count == 41, f"{dose_count} of 41 doses arrived")
+
+
+@known_issue("an UNSUBSCRIBE that changes the event name of a pattern's feed discards its backlog")
+def test_known_issue_changed_event_name_loses_a_burst(swarm, connect_raw):
+    alarm_filter = "cells/recorder/other/events/alarm"
+    client = store_session(connect_raw, "doser", "cells/recorder/+/events/dose", 2)
+    client.add_subscription(alarm_filter, 2)
+    emit_doses(swarm, range(100))
+    doses = receive_inflight_doses(client)
+    for start in range(100, 600, 100):
+        emit_doses(swarm, range(start, start + 100))
+    client.send_bytes(encode_packet(UNSUBSCRIBE, b"\0\1" + encode_strings(alarm_filter)))
+    client.expect_acknowledgement(UNSUBACK)
+    acknowledge_doses(client, doses)
+    dose_count = len(doses) + len(client.receive_payloads_until("599"))
+    assert dose_count <= 600
+    check_known_issue(dose_count == 600, f"{dose_count} of 600 doses arrived")
