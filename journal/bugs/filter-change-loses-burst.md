@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed.
+Partly fixed. The burst is still lost if an UNSUBSCRIBE changes the event name of the pattern's feed.
 
 ## Found by
 
@@ -27,3 +27,4 @@ None.
 ## Test
 
 `test_keeps_the_burst_of_a_pattern_when_a_filter_changes` in `tests/mqtt/test_filter_changes.py`.
+`test_known_issue_changed_event_name_loses_a_burst` in `tests/regressions/test_route_changes.py` shows the open case.

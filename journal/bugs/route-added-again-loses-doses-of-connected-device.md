@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed.
+Partly fixed. The waiting doses are still lost, with a gap, if a wider route replaces theirs.
 
 ## Found by
 
@@ -28,3 +28,4 @@ The gap is reported at the removal, also if the commands arrive later.
 ## Test
 
 `test_keeps_the_commands_of_a_slow_client_whose_route_is_added_again` in `tests/mqtt/test_delivery.py`.
+`test_known_issue_wider_route_loses_waiting_commands` in `tests/regressions/test_route_changes.py` shows the open case.
