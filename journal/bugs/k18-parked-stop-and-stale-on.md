@@ -5,6 +5,10 @@
 Partly fixed. A `stop` that the cell cannot tell from a `start` is still parked. An "on" without an expiry is
 still current after an outage of unknown length, or while its `stop` fails.
 
+An independent model tester of the fixes found a regression of 1332db0, which is open: once a later one-shot timer has run, any event or
+send of the cell, even unrelated telemetry, parks a failed `stop` (`park_overtaken_failures`), and the pump stays on. 0.4.0 parks that `stop` too,
+and `retry: "always"` avoids it.
+
 ## Found by
 
 The documents of 0.4.0, which described both.

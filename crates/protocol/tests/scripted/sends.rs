@@ -35,6 +35,7 @@ pub fn run_sending_method(
             let writes = vec![("resends".into(), Some(text.into()))];
             Some(Effects { sends: vec![send], writes, ..Effects::default() })
         }
+        "resend_report" => Some(Effects { sends: vec![create_report()], ..Effects::default() }),
         "get_curve" => Some(Effects { reply: vec![b'1'; 7000].into(), ..Effects::default() }),
         "send" => Some(Effects { sends: codec::decode(payload).unwrap(), ..Effects::default() }),
         "send_later" => {
@@ -830,4 +831,64 @@ fn stalled_destinations_that_fill_the_outbox_block_no_other_destination() {
     }
     cluster.run_for(500);
     assert_eq!(read_text(cluster, SINK), "xx");
+}
+
+#[test]
+#[should_panic(expected = "known issue: responses have taken the reserve of timers")]
+fn known_issue_responses_take_the_reserve_of_timers() {
+    let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
+    let create_forward = |cell: &str, sends: Vec<CellSend>| {
+        CellSend::new(cell.parse().unwrap(), "send", codec::encode(&sends).into())
+    };
+    let record = CellSend::new("test/archive".parse().unwrap(), "defer", "".into());
+    let records = codec::encode(&vec![record.clone(); 256]);
+    for _ in 0..8 {
+        cluster.execute_request(5, create_call(SINK, "send_later", records.clone())).unwrap();
+        cluster.run_for(20);
+    }
+    let poll = create_forward(CELL, vec![create_forward(SINK, vec![record]); 64]);
+    cluster.execute_request(5, create_call(SINK, "send", codec::encode(&vec![poll; 50]))).unwrap();
+    cluster.run_for(8000);
+    let response_count = count_pending_sends(cluster);
+    assert!(response_count >= 2048, "{response_count} pending responses");
+
+    let sends = codec::encode(&vec![create_send("append_quietly", "y")]);
+    let setting =
+        TimerSetting::new("send_repeatedly", sends.into(), TimerSchedule::Delay { delay_ms: 0 });
+    cluster.call(0, "set_timer", codec::encode(&("repeat", Some(setting)))).unwrap();
+    cluster.run_for(100);
+    assert!(!read_text(cluster, CELL).is_empty(), "the timer has not committed");
+    assert!(
+        count_pending_sends(cluster) > response_count,
+        "known issue: responses have taken the reserve of timers"
+    );
+}
+
+/// Returns a send of 4,000 bytes whose `on_error` repeats it.
+fn create_report() -> CellSend {
+    CellSend {
+        payload: vec![b'x'; 4000].into(),
+        on_error: Some("resend_report".into()),
+        ..create_send("append_quietly", "")
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the periodic timer fails with outbox_full")]
+fn known_issue_resending_callbacks_stop_a_periodic_timer() {
+    let cluster = &mut create_cluster_with_stalled_sink();
+    let schedule = TimerSchedule::Period { delay_ms: 0, period_ms: 100 };
+    let setting =
+        TimerSetting::new("send", codec::encode(&vec![create_report(); 10]).into(), schedule);
+    cluster.call(0, "set_timer", codec::encode(&("report", Some(setting)))).unwrap();
+    let get_timer_error = |cluster: &mut ScriptedCluster| {
+        let timers = inspect_cell(cluster, CELL).timers;
+        timers.into_iter().find(|timer| timer.method == "send").unwrap().error
+    };
+    cluster.run_for(500);
+    assert_eq!(get_timer_error(cluster), None);
+    cluster.run_for(5500);
+    let error = get_timer_error(cluster);
+    assert!(error.as_ref().is_none_or(|error| error.contains("outbox_full")), "{error:?}");
+    assert_eq!(error, None, "known issue: the periodic timer fails with outbox_full");
 }

@@ -1,0 +1,32 @@
+# An `onError` that repeats its send stops a periodic timer
+
+## Status
+
+Open.
+
+## Found by
+
+An independent model tester of the fixes.
+
+## Symptom
+
+A periodic timer sent reports of 4 KB to a cell without a majority, and `onError` sent each again. After 390 reports the timer stayed
+`retrying` with `outbox_full`, and no `onError` committed, until the destination returned. No send was lost, and a one-shot `stop` still
+committed. Both of two runs had no firing in 12 s, against 60 firings with an `onError` that does not send.
+
+## Cause
+
+From reading the code: `postpone_new_callbacks` marks the callbacks of repeated refusals as failed. Once they hold 768 KiB,
+`can_report_refusals` in `check_outbox_capacity` is false, so the timer's whole run fails. 98297c5 did not cover this case.
+
+## Fix
+
+No fix was attempted.
+
+## Cost
+
+None.
+
+## Test
+
+`known_issue_resending_callbacks_stop_a_periodic_timer` in `scripted/sends.rs`.
