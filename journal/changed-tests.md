@@ -7,7 +7,10 @@ Models that did not write these changes read every hunk since e16c1e6 that remov
 | Test | Change | Verdict |
 | --- | --- | --- |
 | `faults/isolation.rs`, both `fault_28` tests with a goodput floor | A second below 50% of the survivors' capacity is printed, and is not fatal. | **Looser.** Any 3 s below 20% are fatal again, so a collapse fails. They miss a goodput between 20 and 50% and a stall of up to 2 s, and do not fail when the [known issue](bugs/k38-goodput-floor.md) is gone. Only the old `ensure!` restores the check of each second. |
-| The load generator's creation of cells | It retries a cell beyond 60 s while other cells succeed. | **Looser**, before any fault or measurement: it misses a creation that is refused for over 60 s. Every cell must still be created. Removing the loop in `initialize_ledgers` restores it. |
+| `idle_relays_get_their_command_after_their_board_fails` | It restarts a `mosquitto_sub` that has exited after a shutdown, if the command took under 1 s. | **Looser**, for an [open bug](bugs/mosquitto-exits-at-address-return.md). It accepts an exit of any cause in that case. The new expected failure still requires the client to survive an idle handover. Only removing the `if` restores it, with a failure in about 1 of 20 runs; asserting "Protocol error" on stderr narrows it. |
+| `test_no_command_follows_a_later_value_of_an_earlier_connection`, `test_a_record_outage_loses_no_value_and_reorders_no_command` | They require every command and no gap, instead of some cancellations with reports. | Stricter assertions, required by a fixed bug. **Looser in coverage:** a value still cancels a command of unknown state, and neither now checks its report, or its floor after the node fails. To restore: add a case that resumes at a minority, with the old assertions. |
+| `test_a_value_that_waits_for_a_command_delays_no_other_cell` | QoS 2 instead of 1; the value waits for a PUBREC instead of the record. | Required by the same fix, and now exact for every client. **Looser in coverage:** it misses a wait in `schedule_passing` that delays other cells. The same added case restores it. |
+| `test_unrelated_callbacks_do_not_park_a_stop` | The passing case polls 8 sensors from a call, instead of 2 from a timer. | Required by a fixed bug; the poll from a timer is an expected failure. **Looser:** since 1332db0 the passing case has no later timer, so it misses callbacks that are counted after one. To restore: poll first, run a timer that only writes state, and then let the replies arrive. |
 
 ## Restored
 
@@ -22,6 +25,9 @@ Models that did not write these changes read every hunk since e16c1e6 that remov
 | `test_delivers_events_while_publishes_wait_for_another_cell` (new since 0.4.0) | PUBACKs may come in any order, and are collected in a set. | No promise orders PUBACKs, and the order of effects is still checked. It was looser in that it missed a repeated PUBACK. **Restored:** each ID must be new. |
 | `test_node_that_missed_a_deployment_does_not_run_the_previous_code` (new since 0.4.0) | It reads absent cells instead of writing hosted ones, and lost its case with a pause. | It was looser in coverage: a pause, with an acknowledgement that waited through it, was not tested. **Restored:** the pause is a parameter again. Both cases read absent cells. |
 | `test_discards_a_will_whose_client_has_moved_during_an_outage_of_its_record` (new since 0.4.0) | The clients disconnect before they reconnect, and a will that runs within 2 s of that is accepted. | Another scenario, in which such a will is legal. It catches a will that runs after the 5 s wait, but was looser for one that runs at once. **Restored:** `test_discards_a_will_whose_client_has_moved_before_closing_its_connection` has the earlier order and assertion. |
+| `known_issue_retired_files_exceed_the_documented_reserve` | A test that deletes the files itself replaced it. | It passed whatever a node did. **Restored** beside the new test. |
+| The two `failed_stop_is_retried` tests, `test_no_pump_stays_on_after_a_late_retry` | `report` writes state instead of emitting. | Required by a [fixed bug](bugs/retried-start-follows-stop.md). **Restored** as `known_issue_failed_stop_is_parked_after_an_unrelated_timer_that_emits`. |
+| `failed_start_is_parked_if_it_repeats_an_output_sets_a_timer_or_overwrites_a_key_of_its_stop` | The event of its `stop` came to park every case at once. | **Restored:** the timer and key cases also run without that event. The third rule is gone. |
 
 ## As strict or stricter
 
@@ -59,15 +65,24 @@ Models that did not write these changes read every hunk since e16c1e6 that remov
 | The simulator's relay (b4ac145) | It checks an expiry only for the token whose age it knows. | The old check was wrong: it applied an older event's age to a newer event. As strict wherever the age is known; the first read of an event whose reply was lost is not checked. |
 | The site testbed's `repair.pending_seconds` (fd15a7f) | The figure was removed. | No check used it. The `repair` verdict is stricter today: it also limits the time until every cell has five live voters. |
 | The simulator's engine and restart after damage, `http_api/backup.rs`, and several unit tests | They follow changed signatures, the runtime's open mode and the backup's format version. | As strict. |
+| The load generator's creation of cells | The retry beyond 60 s is removed. | Stricter: the limit is restored. |
+| `test_runs_publishes_on_routes_that_their_node_has_missed` | It accepts a disconnection for isolation, resends, and has a second case. | Stricter: all four publishes must be acknowledged and run. Only a resent one may run twice. |
+| `known_issue_copy_of_a_message_runs_after_node_full` | Replaced by `test_node_full_leaves_the_outcome_of_a_message_with_an_id_unknown`. | Required by a fixed bug: the copy can still run, but the status is 503. |
+| `test_deletes_the_value_of_a_deleted_cell_at_a_bridge`, `test_reports_no_gap_for_a_delivered_value_of_a_deleted_cell`, `test_a_queued_command_survives_a_resumption_in_a_long_outage`, `test_a_near_checkpoint_resumes_at_the_restore` | They were expected failures, and must pass. | Stricter. |
+| `test_a_checkpoint_ahead_of_a_restored_swarm_resumes_at_the_restore` | It removes the checkpoint's swarm tag. | As strict: the input has its earlier form. |
+| `failed_start_is_parked_by_a_stop_that_shares_nothing_with_it`, `is_parked_after` | It must pass, and has a second case. The function ignores periodic timers. | Stricter. Only the new case has such a timer. |
+| `command_floor_applies_to_other_connections_and_survives_its_eviction` | It uses the new request and reply. | As strict. |
+| `delivery_log_horizon_covers_unlogged_and_evicted_commands` | It stores 8,192 deliveries instead of 1,024, and expects the horizon 102 instead of 101. | Required by a fixed bug: the limit is higher, and an eviction removes a batch. |
+| `scripted/sends.rs`, `resend` | It also counts its runs in the state. | As strict. |
+| `floating/tests/election.rs`, `scripted/value_loads.rs`, `http_api/limits.rs`, Python's `serve_mock` | Setup functions are extracted or exported, and the mock accepts PUT. | As strict: seeds and settings are unchanged. |
+| `test_first_resumption_retries_a_stored_refusal` | It floods a cell, and repeats a request after 429. | As strict. |
 
 ## Expected failures
 
 Each `known_issue` test tolerates the failure of one assertion, identified by its panic message or by `KnownIssueError`, and fails once that assertion holds. `fault_28` is the exception.
 Seven of them also tolerated other wrong outcomes, such as a will that runs twice. They now first assert that the outcome is the correct one or that of their bug.
 
-## Changes after that review
+## Not reviewed
 
-| Test | Change |
-| --- | --- |
-| `test_runs_publishes_on_routes_that_their_node_has_missed` | It failed 2 of 9 runs under load. If the others declare the node down before the heal, they end its connections. Only with that logged reason may a PUBACK now be missing. Every acknowledged publish must still have run on each route, and none twice or out of order. Its timing is unchanged. A second reader found it **looser**: after such a disconnection it checks no routes. Resending through the same node would restore that. |
-| `test_first_resumption_retries_a_stored_refusal` | It floods a cell, and now repeats a request after 429. A second reader found it as strict. |
+The last three restorations above, and the changes with them that remove causes of flakiness, had no second reader.
+`test_known_issue_an_ended_session_gets_no_command_across_a_partition` accepts more than its own bug's history.
