@@ -40,6 +40,14 @@ pub(super) fn is_snapshot_key(section: Section, key: &[u8]) -> bool {
         && [Backup, SnapshotState, UndoEntry].iter().any(|&prefix| key.starts_with(&[prefix as u8]))
 }
 
+fn create_undo_key(section: Section, key: &[u8]) -> Vec<u8> {
+    [&UNDO_PREFIX[..], &[section as u8], key].concat()
+}
+
+fn encode_undo_entry(entry: Option<&[u8]>) -> Bytes {
+    encode(&entry.map(Bytes::copy_from_slice)).into()
+}
+
 /// Returns the latest backup for which the cell has taken its snapshot.
 pub(crate) fn get_backup_number(value: &Value) -> BackupNumber {
     get_metadata(value, MetadataKey::Backup)
@@ -71,6 +79,21 @@ impl Transaction<'_> {
             if self.is_cell_empty() { SnapshotState::Empty } else { SnapshotState::Logging };
         self.set_metadata(MetadataKey::SnapshotState, state);
         self.snapshot_state = state;
+        self.log_stopped_delays();
+    }
+
+    /// Puts each delay into the undo log as it stands now, so that it does not elapse until the export.
+    fn log_stopped_delays(&mut self) {
+        let mut stopped = Value::default();
+        stopped[Section::Timers].clone_from(&self.value[Section::Timers]);
+        self.detach_value(&mut stopped);
+        for (name, entry) in stopped[Section::Timers].iter() {
+            if self.value[Section::Timers].get(name) != Some(entry) {
+                let undo_key = create_undo_key(Section::Timers, name);
+                let undo_entry = Some(encode_undo_entry(Some(entry)));
+                self.changes.set(self.value, Section::Metadata, &undo_key, undo_entry);
+            }
+        }
     }
 
     /// Leaves a new cell out of the backup in progress, which therefore ends while cells are created.
@@ -131,12 +154,12 @@ impl Transaction<'_> {
         {
             return self.drop_snapshot();
         }
-        let undo_key = [&UNDO_PREFIX[..], &[section as u8], key].concat();
+        let undo_key = create_undo_key(section, key);
         let undo_entry = match self.value[Section::Metadata].get(&undo_key) {
             // Without this, keys that are added and removed again would grow the log without limit.
             Some(logged) if decode_entry::<Option<&[u8]>>(logged) == new_entry => None,
             None if self.value[section].get(key) != new_entry => {
-                Some(encode(&self.value[section].get(key).map(Bytes::copy_from_slice)).into())
+                Some(encode_undo_entry(self.value[section].get(key)))
             }
             _ => return,
         };

@@ -84,6 +84,29 @@ fn restored_delay_elapses_only_after_the_resumption() {
     }
 }
 
+#[test]
+fn delay_does_not_elapse_between_the_snapshot_and_its_export() {
+    // The timer is still pending after the first duration, and has fired after the second.
+    for duration_ms in [3000, 20_000] {
+        let source = &mut create_cluster();
+        let schedule = TimerSchedule::Delay { delay_ms: 5000 };
+        let setting = TimerSetting::new("append", "!".into(), schedule);
+        let effects =
+            Effects { timers: vec![("start".into(), Some(setting))], ..Effects::default() };
+        export_cell(source, SINK);
+        source.execute_request(0, create_effects_call(CELL, &effects)).unwrap();
+        deliver_send(source);
+        source.run_for(duration_ms);
+        let cluster = &mut ScriptedCluster::new();
+        import_cell(cluster, CELL, export_cell(source, CELL)).unwrap();
+        cluster.execute_request(1, create_request(CELL, Operation::Resume)).unwrap();
+        for expected_count in [0, 1] {
+            cluster.run_for(3000);
+            assert_eq!(read_text(cluster, CELL).matches('!').count(), expected_count);
+        }
+    }
+}
+
 fn deliver_send(cluster: &mut ScriptedCluster) {
     commit_sends(cluster, &[create_send("append", "x")]);
     cluster.run_for(1000);
