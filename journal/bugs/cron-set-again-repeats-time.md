@@ -2,7 +2,7 @@
 
 ## Status
 
-Partly fixed. A run that cancels the timer before it sets it again still loses that record. That was not attempted.
+Fixed.
 
 ## Found by
 
@@ -18,7 +18,8 @@ The new timer had no record of the firing of the one that it replaced.
 
 ## Fix
 
-A timer with the same name and expression inherits that record.
+A timer with the same name and expression inherits that record. Only a run's last change of each name is applied, so a cancellation
+in the same run does not discard it. A timer that a later run sets after a committed cancellation is a new one.
 
 ## Cost
 
@@ -26,4 +27,4 @@ None.
 
 ## Test
 
-`test_cron_timer_that_is_set_again_does_not_repeat_a_fired_time`, whose `cancelled_cron_timer` case is expected to fail.
+`test_cron_timer_that_is_set_again_does_not_repeat_a_fired_time`.

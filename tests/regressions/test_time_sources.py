@@ -4,7 +4,6 @@ import time
 from pathlib import Path
 
 import pytest
-from known_issues import check_known_issue, known_issue
 from support import wait_until
 
 
@@ -40,17 +39,7 @@ def test_former_time_source_returns_with_a_wrong_clock(start_swarm):
         assert abs(get_time_status(node)["unix_ms"] / 1000 - time.time()) < 3600
 
 
-@pytest.mark.parametrize(
-    "method",
-    [
-        "schedule",
-        pytest.param(
-            "reschedule",
-            marks=known_issue("a cancellation discards the last firing"),
-            id="cancelled_cron_timer",
-        ),
-    ],
-)
+@pytest.mark.parametrize("method", ["schedule", "reschedule"])
 def test_cron_timer_that_is_set_again_does_not_repeat_a_fired_time(swarm, method):
     source = """const schedule = (cell, name) => cell.setTimer(name, { cron: "30 2 * * *" });
     const record = (cell, name) => cell.state.put("log", [...cell.state.get("log") ?? [], name]);
@@ -76,6 +65,4 @@ def test_cron_timer_that_is_set_again_does_not_repeat_a_fired_time(swarm, method
             swarm.call_method("feeder/a", method, name)
         set_time(f"{hour}:41")
         wait_until(lambda name=name: name in swarm.call_method("feeder/a", "getLog"))
-    log = swarm.call_method("feeder/a", "getLog")
-    check_known_issue(log != ["dose", "dose", "marker"], "02:30 fired twice")
-    assert log == ["dose", "marker"]
+    assert swarm.call_method("feeder/a", "getLog") == ["dose", "marker"]

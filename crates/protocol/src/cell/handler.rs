@@ -1,5 +1,7 @@
 //! Prepares a handler's run, and applies all of its effects or none.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use cellswarm_types::{CellError, DeploymentNumber, Invocation, RunOutcome, Section};
 
@@ -88,7 +90,8 @@ impl Transaction<'_> {
         if !effects.timers.is_empty() {
             self.anchor_delays();
         }
-        for (name, setting) in effects.timers {
+        // Only the last change of a name counts, so a cancellation before it keeps a cron timer's progress.
+        for (name, setting) in BTreeMap::from_iter(effects.timers) {
             self.set_timer(&name, setting, condition.as_ref());
         }
         Ok(effects.reply)
