@@ -48,6 +48,10 @@ retry must run. If they mean planned, open and close, it must not. The two progr
 devices give those a meaning. Such a timer is parked and reported, as in 0.4.0; `retry: "always"` supplies the missing fact. Likewise,
 "on" and "off" without an expiry differ only in their payloads.
 
+The same holds for parking only at an output whose name the failed timer or its setter uses. Let both emit `valve`, a later timer write a
+key, and a call then emit another event. If that event is `telemetry`, the retry is a `stop` and should run. If it is `close`, the retry is a
+`start` and must not. Two tests run this one program with both sets of names. Parking is the documented default, and is reported.
+
 ## Cost
 
 Up to 2 KiB in a one-shot timer without `retry: "always"`, after the fields that 0.4.0 stores, and up to 17 dry runs for its retry. A failed
@@ -58,6 +62,7 @@ timer can show as retrying until the retry that parks it.
 `tests/regressions/test_late_timer_retry.py`. In `scripted/timers.rs`: `failed_stop_is_retried_after_an_unrelated_timer`, `failed_start_is_parked_if_it_could_undo_the_later_timer`,
 `timers_that_became_due_in_an_outage_run_before_a_read_of_the_current_values`,
 `failed_stop_is_retried_although_it_writes_a_further_key_or_the_later_timer_changes_nothing`,
+`failed_start_is_parked_by_a_later_output_with_another_name`, `known_issue_failed_stop_is_parked_by_telemetry_after_a_later_timer`,
 `known_issue_failed_stop_is_parked_by_a_timer_that_writes_the_same_key`,
 `known_issue_failed_stop_is_parked_if_its_event_has_another_name_than_that_of_its_dose` and
 `known_issue_on_without_an_expiry_is_current_after_an_outage_of_unknown_length`.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open.
+Partly fixed. Open while a periodic timer of the same cell with a longer period has not fired since the outage.
 
 ## Found by
 
@@ -19,13 +19,19 @@ schedule, and fires once for the times that it has missed.
 
 ## Fix
 
-Not attempted. All periods of a cell could move to the new timeline at the first firing, which [keeps their phases](blackout-shifts-periodic-timers.md).
-A long period would then miss the measurement because a short one has fired.
+When a timer with the cell's longest period fires after an outage of unknown length, all of the cell's periods move to the current timeline.
+The measurement then changes none of them.
+
+For the rest, three requirements conflict. The longer period must count the outage, or a daily dose is hours late. The two timers must
+[keep their phase](blackout-shifts-periodic-timers.md), so the shorter one must shift with it. And the shorter one must not fire early.
+Moving each timer at its own firing, as 0.4.0 did, changes the phase for good. Shifting the shorter one and skipping its firing leaves a
+valve open, if the longer timer is `on` and the shorter one is `off`. One early firing, for a time that was really missed, does the least harm.
 
 ## Cost
 
-None.
+The cell's other periodic timers then do not count the outage either. Each is late by less than its period, as if the outage had never been measured.
 
 ## Test
 
-`known_issue_measured_outage_shortens_a_period_that_began_after_it` in `scripted/timers.rs`.
+`measured_outage_does_not_shorten_a_period_that_began_after_it` and `known_issue_measured_outage_shortens_a_period_beside_a_longer_one`
+in `scripted/timers.rs`.

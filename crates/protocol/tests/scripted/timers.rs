@@ -469,15 +469,68 @@ fn failed_start_is_parked_by_an_output_that_follows_the_write_of_its_stop() {
     assert!(inspect_cell(cluster).timers[0].is_parked);
 }
 
+/// The setter and the failed timer emit "valve", the later timer writes `key`, and a call then emits `event`.
+fn is_parked_by_later_output(key: &'static str, event: &str) -> bool {
+    let cluster = &mut ScriptedCluster::with_active_host();
+    let [setter, first] = ["setter", "first"].map(|name| create_effects(name, &[], &["valve"]));
+    cluster.nodes[0].environment.failing_replies = &["first"];
+    set_effect_timers(
+        cluster,
+        setter,
+        &[(200, &first), (500, &create_effects("later", &[key], &[]))],
+    );
+    cluster.run_for(700);
+    assert!(!inspect_cell(cluster).timers[0].is_parked);
+    set_effect_timers(cluster, create_effects("call", &[], &[event]), &[]);
+    inspect_cell(cluster).timers[0].is_parked
+}
+
+#[test]
+fn failed_start_is_parked_by_a_later_output_with_another_name() {
+    assert!(is_parked_by_later_output("must_close", "close"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the stop timer is parked")]
+fn known_issue_failed_stop_is_parked_by_telemetry_after_a_later_timer() {
+    let is_parked = is_parked_by_later_output("temperature", "telemetry");
+    assert!(!is_parked, "known issue: the stop timer is parked");
+}
+
+fn measure_outage(cluster: &mut ScriptedCluster) {
+    cluster.nodes.iter_mut().for_each(|node| node.environment.earlier_timeline_offset_ms = 90_000);
+}
+
+#[test]
+fn measured_outage_does_not_shorten_a_period_that_began_after_it() {
+    for failing_timers in [&[][..], &["p"]] {
+        let cluster = &mut ScriptedCluster::with_active_host();
+        set_timer(cluster, "p", TimerSchedule::Period { delay_ms: 20_000, period_ms: 20_000 });
+        set_timer(cluster, "q", TimerSchedule::Period { delay_ms: 30_000, period_ms: 20_000 });
+        restart_with_stale_timelines(cluster);
+        set_failing_timers(cluster, failing_timers);
+        cluster.run_for(22_000);
+        set_failing_timers(cluster, &[]);
+        assert_eq!(read_text_after(cluster, 3000), "p");
+        measure_outage(cluster);
+        assert_eq!(read_text_after(cluster, 2000), "p");
+        assert_eq!(read_text_after(cluster, 12_500), "pq");
+        assert_eq!(read_text_after(cluster, 3000), "pqp");
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue: the period has ended early")]
-fn known_issue_measured_outage_shortens_a_period_that_began_after_it() {
+fn known_issue_measured_outage_shortens_a_period_beside_a_longer_one() {
     let cluster = &mut ScriptedCluster::with_active_host();
     set_timer(cluster, "p", TimerSchedule::Period { delay_ms: 20_000, period_ms: 20_000 });
+    set_timer(cluster, "q", TimerSchedule::Period { delay_ms: 80_000, period_ms: 80_000 });
     restart_with_stale_timelines(cluster);
     assert_eq!(read_text_after(cluster, 25_000), "p");
-    cluster.nodes.iter_mut().for_each(|node| node.environment.earlier_timeline_offset_ms = 90_000);
-    assert_eq!(read_text_after(cluster, 2000), "p", "known issue: the period has ended early");
+    measure_outage(cluster);
+    let text = read_text_after(cluster, 2000);
+    assert_ne!(text, "pqp", "known issue: the period has ended early");
+    assert_eq!(text, "pq");
 }
 
 #[test]

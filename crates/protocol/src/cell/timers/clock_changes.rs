@@ -3,8 +3,8 @@
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{ClockInstant, Section, SwarmTime, Value};
 
-use super::TimerKind;
 use super::encoding::{decode_stored_timer, encode_timer, list_timers};
+use super::{Timer, TimerKind};
 use crate::cell::{MetadataKey, Transaction};
 
 /// A timer of disk format 1 or 2 starts at swarm time 0, so `swarm_time` of its delay has elapsed.
@@ -62,6 +62,36 @@ impl Transaction<'_> {
                 }
             });
         }
+    }
+
+    /// Follows a firing of `fired`. If it began a period after an outage of unknown length, a later
+    /// measurement must not shorten that period. The periods of a cell keep their relative phases, so
+    /// all of them stop counting the outage together, and only if no longer one still has to count it.
+    pub(super) fn exclude_outage_from_periods(&mut self, fired: &mut Timer) {
+        let clock = self.clock.clone();
+        let get_affected_period_ms = |kind: &TimerKind| match *kind {
+            TimerKind::Period { delay, period_ms } => {
+                clock.has_unknown_outage_since(delay.start).then_some(period_ms)
+            }
+            _ => None,
+        };
+        let fired_period_ms = get_affected_period_ms(&fired.kind);
+        if fired_period_ms.is_none()
+            || !clock.timelines.is_complete
+            || list_timers(self.value)
+                .any(|(_, timer)| get_affected_period_ms(&timer.kind) > fired_period_ms)
+        {
+            return;
+        }
+        let move_period = |timer: &mut Timer| {
+            if get_affected_period_ms(&timer.kind).is_some()
+                && let TimerKind::Period { delay, .. } = &mut timer.kind
+            {
+                delay.move_to_current_timeline(&clock);
+            }
+        };
+        move_period(fired);
+        self.update_timers(|_, timer| move_period(timer));
     }
 
     /// Stops the delays in `value`, a copy for a backup, at what has elapsed of them.

@@ -122,6 +122,9 @@ impl Transaction<'_> {
         // This precedes the handler's own changes, which may set or cancel the same timer.
         if !timer.is_one_shot() {
             self.store_timer(&name, &timer, call);
+            if matches!(order, FiringOrder::FirstAttempt { .. }) {
+                self.exclude_outage_from_periods(&mut timer);
+            }
         } else if !is_mutation_active("keep_fired_timer") {
             self.set(Section::Timers, name.as_bytes(), None);
         }

@@ -56,6 +56,12 @@ impl Delay {
         }
     }
 
+    /// Keeps what has elapsed, and makes the delay independent of later news of an earlier outage.
+    pub(super) fn move_to_current_timeline(&mut self, clock: &ClockReading) {
+        let elapsed_ms = clock.get_min_elapsed_ms(self.select_start(clock));
+        *self = Self::from_start(clock.get_instant().subtract_ms(elapsed_ms), self.duration_ms);
+    }
+
     /// Returns the instant that gives the greater lower bound of the elapsed time.
     fn select_start(self, clock: &ClockReading) -> ClockInstant {
         let get_elapsed_ms = |instant| clock.get_min_elapsed_ms(instant);
