@@ -18,11 +18,11 @@ The first [fix of a deadlock](outbox-deadlock-after-partition.md) raised the quo
 
 ## Fix
 
-Only a run that answers its deferring source gets the higher quota, which stays below that of a final timer.
+Only a run in [a cycle of full outboxes](responses-take-timer-reserve.md) gets the higher quota, which stays below that of a final timer.
 
 ## Cost
 
-Longer cycles can deadlock, as in 0.4.0.
+None.
 
 ## Test
 

@@ -24,6 +24,10 @@ The run fails with `outbox_full` and is retried. A one-shot timer that does not 
 per destination, so a repeating timer that has filled the outbox does not delay a `stop`. The run is parked like any other
 failure: otherwise a `start` could follow its `stop`.
 
+For a stalled destination, no fix exists. A periodic timer makes any number of different sends in an outage of any length, and a cell stores a
+bounded number. From some firing on, either the run does not commit, so a dead log cell holds back a pump's regulator, or it commits without
+the send. Release 0.4.0 promised the second.
+
 ## Cost
 
 A timer that sends faster than its destination runs is slowed to that rate.

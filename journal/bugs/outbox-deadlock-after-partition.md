@@ -2,8 +2,8 @@
 
 ## Status
 
-Partly fixed. Open for cycles of three or more cells, for responses that are larger than their requests or go to a further cell too,
-and for outboxes that final one-shot timers have filled.
+Partly fixed. Open for responses that are larger or more than their requests, and for outboxes that final one-shot timers have filled.
+`doctor` reports those. A cycle of over 16 cells is neither resolved nor reported.
 
 ## Found by
 
@@ -19,17 +19,22 @@ A timer may fill the outbox to 300% of the quota, and the run of a send waited a
 
 ## Fix
 
-A run that sends only to its source may fill the outbox to 320% while that source defers this cell's sends. Repeating timers and
-callbacks cannot reach that level.
+A run may fill the outbox to 320% if the [wait chains](responses-take-timer-reserve.md) of its full destinations lead back to its own send.
+Repeating timers and callbacks cannot reach that level. A run that forwards no more than it receives keeps the sum of the cycle's outboxes,
+so one of them always has capacity. A cell whose stalled destination has such a chain is listed in `deadlocked_cells` of the status.
 
-A first version gave that quota, and one above that of final timers, to every send once any destination deferred. It covered longer
-cycles, but [took the reserve of `stop`](forwarded-sends-take-timer-reserve.md). No fixed quota covers larger responses.
+A first version gave that quota, and one above that of final timers, to every send once any destination deferred. It
+[took the reserve of `stop`](forwarded-sends-take-timer-reserve.md). A second covered only two cells that send to nobody else.
+
+No fixed quota covers larger responses. Sends keep their order, so all responses to a full outbox queue behind the other cell's requests, and
+one request of a few bytes can cause 128 KiB of them. Failing a send to break the cycle would turn a delay, which a deployment ends, into a loss.
 
 ## Cost
 
-Responses to a deferring cell can leave a `stop` a reserve of 51 sends to it, and repeating timers none.
+The sends of a saturated cycle can leave a `stop` a reserve of 51 sends to its next cell, and repeating timers none.
 
 ## Test
 
-`cells_that_answer_each_other_drain_the_outboxes_that_their_timers_have_filled` and
-`known_issue_cells_deadlock_if_their_responses_exceed_the_reserve` in `scripted/sends.rs`.
+`tests/regressions/test_send_cycles.py`. In `scripted/sends.rs`: `cells_that_answer_each_other_drain_the_outboxes_that_their_timers_have_filled`,
+`cycle_of_three_cells_drains_after_a_partition`, `cells_that_answer_each_other_and_a_further_cell_drain_after_a_partition` and
+`known_issue_cells_deadlock_if_their_responses_exceed_the_reserve`.

@@ -21,7 +21,9 @@ From reading the code: `postpone_new_callbacks` marks the callbacks of repeated 
 
 ## Fix
 
-No fix was attempted.
+None keeps all promises. Each firing adds a report that must be stored, as a send or as the argument of its `onError`. That callback
+sends it again, so no report ends before the destination returns, and their number grows with each firing. With bounded storage, either a
+firing waits, or a report is dropped without its `onError`. The wait loses nothing, and `doctor` reports the timer.
 
 ## Cost
 

@@ -23,6 +23,9 @@ pub struct SwarmStatus {
     pub failing_timer_count: u64,
     /// Failed timers that wait for an operator.
     pub parked_timer_count: u64,
+    /// Cells whose sends have stalled in a cycle of full outboxes. At most 8 for each node.
+    #[serde(default)]
+    pub deadlocked_cells: Vec<String>,
     pub repair_bytes_per_second: f64,
     /// Measured at the ingress nodes, and rounded up by at most a half. Null without traffic.
     pub latency_p50_ms: Option<u64>,

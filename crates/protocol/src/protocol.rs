@@ -284,7 +284,12 @@ impl Protocol {
 
     /// Takes time linear in the number of replicas.
     pub fn get_statistics(&self) -> Statistics {
+        const MAX_DEADLOCKED_CELLS: usize = 8;
         let Components { ingress, replicas, .. } = &self.components;
+        let deadlocked_cells = replicas.iter().filter_map(|replica| {
+            let (host, name) = (replica.get_host()?, &replica.record.header().name);
+            host.has_deadlocked_sends(name.id()).then(|| name.to_string())
+        });
         let list_failures =
             || replicas.iter().filter_map(|replica| replica.get_host()?.summarize_failures());
         Statistics {
@@ -294,6 +299,7 @@ impl Protocol {
             parked_timer_count: list_failures()
                 .map(|cell| u64::from(cell.parked_timer_count))
                 .sum(),
+            deadlocked_cells: deadlocked_cells.take(MAX_DEADLOCKED_CELLS).collect(),
             replica_count: replicas.iter().len() as u64,
             hosted_cell_count: replicas.iter().filter_map(Replica::get_host).count() as u64,
             dormant_replica_count: replicas.get_dormant_table().count_headers() as u64,

@@ -58,6 +58,8 @@ pub struct Statistics {
     /// Timers of hosted cells whose last run failed, and that will be retried.
     pub failing_timer_count: u64,
     pub parked_timer_count: u64,
+    /// Some of the hosted cells whose sends have stalled in a cycle of full outboxes.
+    pub deadlocked_cells: Vec<String>,
     /// The failures in hosted cells, by cell type and [`ErrorSource`].
     pub cell_errors_total: BTreeMap<String, [u64; ErrorSource::ALL.len()]>,
 }

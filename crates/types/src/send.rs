@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CellError, CellName, ClockInstant, Version};
+use crate::{CellError, CellId, CellName, ClockInstant, Version};
 
 /// Identifies a backup: the swarm time of its start. 0 means none.
 pub type BackupNumber = u64;
@@ -56,7 +56,11 @@ pub enum SendStatus {
     /// The committed outcome. An error means no effect. The reply is empty without `needs_reply`.
     Finished(Result<Bytes, CellError>),
     /// The destination has no capacity now.
-    Deferred,
+    Deferred {
+        /// The cell to which its outbox is too full, the cell for which that one waits, and so on.
+        /// Empty if the cause is not a full outbox.
+        wait_chain: Vec<CellId>,
+    },
     /// The destination has no entry of the source, and has evicted entries that follow `since`.
     NeedsSince,
 }

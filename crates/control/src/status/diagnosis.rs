@@ -21,6 +21,7 @@ pub(super) fn diagnose_swarm(status: &SwarmStatus) -> Vec<Finding> {
     let mut diagnosis = Diagnosis { status, findings: Vec::new() };
     diagnosis.check_cells();
     diagnosis.check_timers();
+    diagnosis.check_sends();
     diagnosis.check_nodes();
     diagnosis.check_topology();
     diagnosis.check_labels();
@@ -91,6 +92,17 @@ impl<'a> Diagnosis<'a> {
                 "parked_timers",
                 format!("Timers that have failed and are parked: {parked_timer_count}"),
                 "Run `cellswarm errors`, then `cellswarm timer retry` or `timer cancel` for each.",
+            );
+        }
+    }
+
+    fn check_sends(&mut self) {
+        if !self.status.deadlocked_cells.is_empty() {
+            self.add_finding(
+                Error,
+                "deadlocked_sends",
+                "Cells in a cycle have full outboxes, and wait for each other".into(),
+                "See `deadlocked_cells` in `cellswarm status --json`. Deploy code that sends less until their outboxes have drained.",
             );
         }
     }

@@ -152,6 +152,7 @@ fn build_status(
             status.errors_per_second += report.errors_per_second;
             status.failing_timer_count += report.failing_timer_count;
             status.parked_timer_count += report.parked_timer_count;
+            status.deadlocked_cells.extend(report.deadlocked_cells);
             status.repair_bytes_per_second += report.repair_bytes_per_second;
             status.hottest_cells.extend(report.hottest_cells);
             latency = latency + report.latency;

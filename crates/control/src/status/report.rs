@@ -33,6 +33,7 @@ pub(super) struct NodeReport {
     pub errors_per_second: f64,
     pub failing_timer_count: u64,
     pub parked_timer_count: u64,
+    pub deadlocked_cells: Vec<String>,
     pub repair_bytes_per_second: f64,
     pub latency: LatencyHistogram,
     pub hottest_cells: Vec<CellRate>,
@@ -141,6 +142,7 @@ fn build_report(previous: &Sample, current: &Sample) -> NodeReport {
         }),
         failing_timer_count: runtime.protocol.failing_timer_count,
         parked_timer_count: runtime.protocol.parked_timer_count,
+        deadlocked_cells: runtime.protocol.deadlocked_cells.clone(),
         repair_bytes_per_second: get_rate(|node| node.runtime.protocol.snapshot_bytes_total),
         latency: runtime.protocol.request_latency
             - previous.statistics.runtime.protocol.request_latency,

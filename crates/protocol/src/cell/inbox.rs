@@ -18,7 +18,6 @@ use cellswarm_types::{
 use serde::{Deserialize, Serialize};
 
 use super::deletion::is_deleted;
-use super::outbox_quota::RunKind;
 use super::{Answer, MetadataKey, Step, Transaction, get_metadata};
 
 const KEY_PREFIX: [u8; 1] = [MetadataKey::InboxEntry as u8];
@@ -160,15 +159,12 @@ impl Transaction<'_> {
                  {MAX_EFFECT_PAYLOAD_BYTES}; nothing was changed"
             )));
         }
-        let is_response = (self.node.is_destination_deferring)(send.source.id())
-            && outcome.result.as_ref().is_ok_and(|effects| {
-                effects.sends.iter().all(|response| response.destination == send.source)
-            });
-        let kind = if is_response { RunKind::Response } else { RunKind::Send };
+        let sends = outcome.result.as_ref().map_or(&[][..], |effects| &effects.sends);
+        let (kind, wait_chain) = self.classify_incoming_send(send.source.id(), sends);
         match self.apply_outcome(outcome, kind, false) {
             // A committed send must not be lost to backpressure, so its source repeats it.
             Err(error) if error.code == ErrorCode::OutboxFull => {
-                self.create_receipt(SendStatus::Deferred)
+                self.create_receipt(SendStatus::Deferred { wait_chain })
             }
             result => {
                 let answer = self.record_incoming_send(send, result.clone());
@@ -228,7 +224,7 @@ impl Transaction<'_> {
             _ => 2,
         };
         if 2 * self.get_metadata::<usize>(MetadataKey::InboxBytes) >= factor * max_bytes {
-            return Some(SendStatus::Deferred);
+            return Some(SendStatus::Deferred { wait_chain: Vec::new() });
         }
         let may_be_evicted =
             entry.is_none() && send.since < self.get_metadata(MetadataKey::InboxHorizon);

@@ -140,8 +140,8 @@ pub(crate) struct NodeView<'a> {
     pub hosting_duration: Duration,
     /// True for a destination to which the cell has completed no send for seconds.
     pub is_destination_stalled: &'a dyn Fn(CellId) -> bool,
-    /// True for a destination that has deferred a send, and has not completed all sends since.
-    pub is_destination_deferring: &'a dyn Fn(CellId) -> bool,
+    /// Returns the wait chain of a destination's last deferral, unless it has completed all sends since.
+    pub get_wait_chain: &'a dyn Fn(CellId) -> &'a [CellId],
 }
 
 /// One atomic step of a cell. It creates a version if it changes anything.

@@ -25,6 +25,8 @@ const MAX_TOTAL_PERCENTAGE: usize = 400;
 const CONTENDED_PERCENTAGE: usize = 175;
 /// so a publish waits for such an outbox only until it has this age.
 const CONTENDED_PUBLISH_TIMEOUT_S: u64 = 10;
+/// The chain of a cycle repeats up to this length, which shows a cycle of up to 16 cells.
+const MAX_WAIT_CHAIN_LENGTH: usize = 17;
 
 /// What started a run.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,8 +37,8 @@ pub(super) enum RunKind {
     Publish { age_s: u64 },
     /// Waits in the outbox of its source.
     Send,
-    /// Like `Send`, for a run that sends only to its source, which defers this cell's sends. Its quota
-    /// exceeds that of timers and callbacks, so that the two cells do not wait for each other.
+    /// Like `Send`, for a run whose full destinations all wait for that very send. Its quota exceeds
+    /// that of timers and callbacks, so that the cells of a cycle do not wait for each other.
     Response,
     /// Waits, or else commits, and its excess sends fail.
     Timer,
@@ -135,6 +137,41 @@ impl OutboxUsage {
 }
 
 impl Transaction<'_> {
+    /// Returns the kind of a run that makes `sends` for a send of `source`, and the wait chain with
+    /// which to defer it if it exceeds the quota of that kind.
+    pub(super) fn classify_incoming_send(
+        &self,
+        source: CellId,
+        sends: &[CellSend],
+    ) -> (RunKind, Vec<CellId>) {
+        let percentage = RunKind::Send.get_quota_percentage();
+        if self.fits_destination_quota(sends, percentage) {
+            return (RunKind::Send, Vec::new());
+        }
+        let excesses = self.measure_outbox(|_| true).list_excesses(sends, percentage);
+        let excess_sends = std::iter::zip(sends, excesses).filter(|(_, excess)| excess.is_some());
+        let chains = excess_sends.map(|(send, _)| {
+            let destination = send.destination.id();
+            let mut chain = [&[destination], (self.node.get_wait_chain)(destination)].concat();
+            chain.truncate(MAX_WAIT_CHAIN_LENGTH);
+            chain
+        });
+        let is_cycle =
+            |chain: &[CellId]| chain.windows(2).any(|edge| edge == [source, self.name.id()]);
+        // No reserve in the cycle helps while a cell outside it blocks the run too.
+        let chain =
+            chains.min_by_key(|chain| (is_cycle(chain), chain[0] == source)).unwrap_or_default();
+        (if is_cycle(&chain) { RunKind::Response } else { RunKind::Send }, chain)
+    }
+
+    /// True if `sends` is empty, or all sends together are within `percentage` of one destination's quota.
+    fn fits_destination_quota(&self, sends: &[CellSend], percentage: usize) -> bool {
+        let outbox = &self.value[Section::Outbox];
+        let total = Usage { count: outbox.len(), byte_count: outbox.byte_count() };
+        let new_total = sends.iter().fold(total, |usage, send| usage.add_send(send.payload.len()));
+        sends.is_empty() || !new_total.exceeds(DESTINATION_QUOTA.scale_quota(percentage))
+    }
+
     /// Returns the refusal, if any, of each of `sends`, or an error if the whole run must fail. That
     /// error is `overloaded` for a publish that must be repeated.
     pub(super) fn check_outbox_capacity(
@@ -142,10 +179,7 @@ impl Transaction<'_> {
         sends: &[CellSend],
         kind: RunKind,
     ) -> Result<Vec<Option<CellError>>, CellError> {
-        let outbox = &self.value[Section::Outbox];
-        let total = Usage { count: outbox.len(), byte_count: outbox.byte_count() };
-        let new_total = sends.iter().fold(total, |usage, send| usage.add_send(send.payload.len()));
-        if sends.is_empty() || !new_total.exceeds(DESTINATION_QUOTA) {
+        if self.fits_destination_quota(sends, RunKind::Call.get_quota_percentage()) {
             return Ok(vec![None; sends.len()]);
         }
         let percentage = kind.get_quota_percentage();

@@ -550,8 +550,8 @@ impl Host {
         let is_destination_stalled = |destination| {
             outbox.is_some_and(|outbox| outbox.is_destination_stalled(now, destination))
         };
-        let is_destination_deferring =
-            |destination| outbox.is_some_and(|outbox| outbox.is_destination_deferring(destination));
+        let get_wait_chain =
+            |destination| outbox.map_or(&[][..], |outbox| outbox.get_wait_chain(destination));
         let mut transaction = Transaction::new(
             header,
             value,
@@ -566,7 +566,7 @@ impl Host {
                 adopted_version: self.adopted_version,
                 hosting_duration: context.now - *self.started_at.get_or_insert(context.now),
                 is_destination_stalled: &is_destination_stalled,
-                is_destination_deferring: &is_destination_deferring,
+                get_wait_chain: &get_wait_chain,
             },
         );
         let output = body(&mut transaction);

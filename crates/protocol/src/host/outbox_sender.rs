@@ -84,8 +84,20 @@ impl OutboxSender {
         })
     }
 
-    pub(super) fn is_destination_deferring(&self, destination: CellId) -> bool {
-        self.windows.get(&destination).is_some_and(|window| window.has_deferral)
+    pub(super) fn get_wait_chain(&self, destination: CellId) -> &[CellId] {
+        self.windows.get(&destination).map_or(&[], |window| &window.wait_chain)
+    }
+
+    /// True if a stalled destination waits for the sends that `source`, the cell of this outbox, has for it.
+    pub(super) fn is_deadlocked(&self, source: CellId) -> bool {
+        self.windows.iter().any(|(&destination, window)| {
+            window.waited_duration >= STALL_TIMEOUT
+                && window.wait_chain.windows(2).any(|edge| edge == [source, destination])
+        })
+    }
+
+    fn set_wait_chain(&mut self, destination: CellId, wait_chain: Vec<CellId>) {
+        self.windows.entry(destination).and_modify(|window| window.wait_chain = wait_chain);
     }
 
     fn get_time_since_scan(&self, now: Timestamp) -> Duration {
@@ -124,14 +136,16 @@ impl OutboxSender {
                     let request_key = HostRequestKey::OwnProgress { key, since };
                     return submit_host_request(context, source.id(), request_key, request);
                 }
-                Ok(SendReceipt { status: SendStatus::Deferred, .. }) => {
-                    self.windows
-                        .entry(key.destination)
-                        .and_modify(|window| window.has_deferral = true);
+                Ok(SendReceipt { status: SendStatus::Deferred { wait_chain }, .. }) => {
+                    self.set_wait_chain(key.destination, wait_chain);
                     None
                 }
                 Err(_) => None,
             },
+            Err(error) if error.code == ErrorCode::Unavailable => {
+                self.set_wait_chain(key.destination, Vec::new());
+                None
+            }
             // Another attempt may still create the destination, on nodes that have memory for it.
             Err(error) if error.code.is_transient() || error.code == ErrorCode::NodeFull => None,
             // The destination can never be created.

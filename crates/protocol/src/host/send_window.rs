@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellswarm_types::{BackupNumber, CellError, Timestamp, Version};
+use cellswarm_types::{BackupNumber, CellError, CellId, Timestamp, Version};
 
 pub(super) const WINDOW_LENGTH: usize = 64;
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -41,8 +41,8 @@ pub(super) struct SendWindow {
     pub waited_duration: Duration,
     /// The number of failed attempts since the last answer, up to [`MAX_RETRY_DELAY_FACTOR`].
     pub failure_count: u32,
-    /// True once the destination has answered that it has no capacity for a send.
-    pub has_deferral: bool,
+    /// From the destination's last answer that it has no capacity for a send.
+    pub wait_chain: Vec<CellId>,
 }
 
 impl SendWindow {

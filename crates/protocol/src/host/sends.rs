@@ -66,6 +66,11 @@ impl Host {
         }
     }
 
+    /// True if the sends of `cell`, which this host runs, have stalled in a cycle of full outboxes.
+    pub fn has_deadlocked_sends(&self, cell: CellId) -> bool {
+        self.outbox.as_ref().is_some_and(|outbox| outbox.is_deadlocked(cell))
+    }
+
     pub(super) fn has_send_results(&self) -> bool {
         self.outbox.as_ref().is_some_and(|outbox| outbox.has_outcomes())
             || self.inbox.as_ref().is_some_and(|inbox| !inbox.answers.is_empty())

@@ -776,7 +776,54 @@ fn count_responses_after_partition(run_count: usize) -> [usize; 2] {
     assert_eq!(count_pending_sends(cluster), run_count * 256);
     heal_network(cluster);
     cluster.run_for(20_000);
-    [CELL, SINK].map(|cell| read_text(cluster, cell).len())
+    let counts = [CELL, SINK].map(|cell| read_text(cluster, cell).len());
+    let expected_cells = if counts == [0; 2] { &[CELL, SINK][..] } else { &[] };
+    assert_eq!(list_deadlocked_cells(cluster), expected_cells);
+    counts
+}
+
+fn list_deadlocked_cells(cluster: &ScriptedCluster) -> Vec<String> {
+    cluster.nodes.iter().flat_map(|node| node.protocol.get_statistics().deadlocked_cells).collect()
+}
+
+/// Each of `cells` gets 2,304 requests for the next one, which travel around the cycle back to it. The
+/// last hop also makes `further_sends`. Asserts that all arrive.
+fn assert_cycle_drains(cells: &[&str], further_sends: &[CellSend]) {
+    let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
+    for cell in cells {
+        cluster.execute_request(0, create_call(cell, "append", "")).unwrap();
+    }
+    partition_source_from_sink(cluster);
+    for (index, &cell) in cells.iter().enumerate() {
+        let mut sends = further_sends.to_vec();
+        sends.push(CellSend::new(cell.parse().unwrap(), "append_quietly", "x".into()));
+        for offset in (1..cells.len()).rev() {
+            let destination = cells[(index + offset) % cells.len()].parse().unwrap();
+            sends = vec![CellSend::new(destination, "send", codec::encode(&sends).into())];
+        }
+        let request = create_call(cell, "send_later", codec::encode(&vec![sends.remove(0); 256]));
+        for _ in 0..9 {
+            cluster.execute_request(if cell == SINK { 5 } else { 0 }, request.clone()).unwrap();
+            cluster.run_for(20);
+        }
+    }
+    heal_network(cluster);
+    cluster.run_for(20_000);
+    for cell in cells {
+        assert_eq!(read_text(cluster, cell).len(), 9 * 256, "{cell}");
+    }
+    assert!(list_deadlocked_cells(cluster).is_empty());
+}
+
+#[test]
+fn cycle_of_three_cells_drains_after_a_partition() {
+    assert_cycle_drains(&[CELL, SINK, OTHER_CELL], &[]);
+}
+
+#[test]
+fn cells_that_answer_each_other_and_a_further_cell_drain_after_a_partition() {
+    let record = CellSend::new(OTHER_CELL.parse().unwrap(), "append_quietly", "".into());
+    assert_cycle_drains(&[CELL, SINK], &[record]);
 }
 
 #[test]
@@ -834,8 +881,7 @@ fn stalled_destinations_that_fill_the_outbox_block_no_other_destination() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: responses have taken the reserve of timers")]
-fn known_issue_responses_take_the_reserve_of_timers() {
+fn responses_to_a_cell_that_waits_for_a_third_leave_the_reserve_of_timers() {
     let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
     let create_forward = |cell: &str, sends: Vec<CellSend>| {
         CellSend::new(cell.parse().unwrap(), "send", codec::encode(&sends).into())
@@ -850,7 +896,7 @@ fn known_issue_responses_take_the_reserve_of_timers() {
     cluster.execute_request(5, create_call(SINK, "send", codec::encode(&vec![poll; 50]))).unwrap();
     cluster.run_for(8000);
     let response_count = count_pending_sends(cluster);
-    assert!(response_count >= 2048, "{response_count} pending responses");
+    assert_eq!(response_count, 2048);
 
     let sends = codec::encode(&vec![create_send("append_quietly", "y")]);
     let setting =
@@ -860,7 +906,7 @@ fn known_issue_responses_take_the_reserve_of_timers() {
     assert!(!read_text(cluster, CELL).is_empty(), "the timer has not committed");
     assert!(
         count_pending_sends(cluster) > response_count,
-        "known issue: responses have taken the reserve of timers"
+        "responses have taken the reserve of timers"
     );
 }
 

@@ -20,6 +20,7 @@ async fn get_status(caller: Caller) -> ApiResult<Json<SwarmStatus>> {
         caller.deadline.run("collecting the status", control.get_swarm_status()).await?;
     hide_other_cells(&caller, &mut status.cells);
     status.hottest_cells.retain(|rate| caller.credential.covers_cell_text(&rate.cell));
+    status.deadlocked_cells.retain(|cell| caller.credential.covers_cell_text(cell));
     // The finding names routes, which only an administrator may list.
     if caller.authorize(Scope::Admin, None).is_ok() {
         status.findings.splice(0..0, caller.state.mqtt.diagnose_routes());
