@@ -398,15 +398,56 @@ def test_allows_the_origin_of_a_dashboard_that_was_opened_by_a_tls_name(start_sw
             assert (header == origin) == is_allowed
 
 
-@known_issue("apply cannot deploy two types in one step")
-def test_known_issue_apply_fails_a_send_between_mutually_dependent_types(swarm, tmp_path):
-    for name, other_name in [("bed", "valve"), ("valve", "bed")]:
+def write_site_file(swarm, directory, methods_by_type, deployed_types=("bed", "valve")):
+    """Deploys `deployed_types` with only the method `dose`. Returns the path of a site file."""
+    for name in deployed_types:
         swarm.deploy_source(name, "export default { dose() {} };")
-        send = f'cell.send("{other_name}/a", "receive")'
-        source = f"export default {{ receive() {{}}, dose(cell) {{ {send}; }} }};"
-        (tmp_path / f"{name}.ts").write_text(source)
-    path = tmp_path / "site.toml"
+    for name, methods in methods_by_type.items():
+        (directory / f"{name}.ts").write_text(f"export default {{ {methods} }};")
+    path = directory / "site.toml"
     path.write_text('[routes]\n[types]\nbed = "bed.ts"\nvalve = "valve.ts"\n')
+    return path
+
+
+def build_mutual_sends(method_expression):
+    return {
+        name: f'receive() {{}}, dose(cell) {{ cell.send("{other_name}/a", {method_expression}); }}'
+        for name, other_name in [("bed", "valve"), ("valve", "bed")]
+    }
+
+
+def list_changed_types(report):
+    subjects = [change["subject"].split() for change in report["changes"] if change["new"]]
+    return [name for kind, name in subjects if kind == "type"]
+
+
+@pytest.mark.parametrize(("source", "destination"), [("bed", "valve"), ("valve", "bed")])
+def test_apply_ranks_a_send_above_other_mentions(swarm, tmp_path, source, destination):
+    methods = {
+        source: f"dose() {{}}, flush(cell, id) {{ cell.send(`{destination}/${{id}}`, 'flush'); }}",
+        destination: f'dose() {{}}, flush(cell) {{ cell.emit("flush", "{source}/a"); }}',
+    }
+    report = swarm.run_command("apply", write_site_file(swarm, tmp_path, methods))
+    assert list_changed_types(report) == [destination, source]
+
+
+def test_apply_refuses_mutually_dependent_types(swarm, tmp_path):
+    path = write_site_file(swarm, tmp_path, build_mutual_sends('"receive"'))
+    for command in ["apply --dry-run", "apply"]:
+        with pytest.raises(RuntimeError, match="apply the new methods first"):
+            swarm.run_command(command, path)
+    assert sorted(list_changed_types(swarm.run_command("apply --force", path))) == ["bed", "valve"]
+
+
+@pytest.mark.parametrize("order", [["bed", "valve"], ["valve", "bed"]])
+def test_apply_starts_a_cycle_with_its_new_type(swarm, tmp_path, order):
+    path = write_site_file(swarm, tmp_path, build_mutual_sends('"receive"'), order[1:])
+    assert list_changed_types(swarm.run_command("apply", path)) == order
+
+
+@known_issue("apply finds only the names that a module contains")
+def test_known_issue_apply_misses_a_send_to_a_computed_name(swarm, tmp_path):
+    path = write_site_file(swarm, tmp_path, build_mutual_sends('"RECEIVE".toLowerCase()'))
     with run_truncating_proxy(swarm, b"PUT /v1/types/valve?") as (url, has_truncated):
         command = [BINARY, "apply", path, "--url", url, "--token", swarm.token, "--timeout=60"]
         with subprocess.Popen(command) as process:

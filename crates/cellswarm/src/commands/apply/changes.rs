@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
 use cellswarm_api::{DeploymentInfo, MethodInfo, Route, RouteList, TimeStatus};
@@ -20,6 +20,7 @@ use serde::Serialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
+use super::deployment_order::{Dependency, Deployment, Evidence, order_deployments};
 use super::site_file::SiteFile;
 use crate::commands::deploy::print_payload_warnings;
 use crate::commands::list_all_cells;
@@ -85,7 +86,7 @@ impl Plan {
         let mut plan = Self::default();
         plan.compare_time_zone(client, file).await?;
         let type_removals = plan.compare_types(client, file, force).await?;
-        plan.sort_deployments();
+        plan.sort_deployments(force)?;
         plan.compare_routes(client, file).await?;
         plan.changes.retain(|change| change.old != change.new);
         plan.check_catalog_space(client, file).await?;
@@ -132,34 +133,38 @@ impl Plan {
         Ok(())
     }
 
-    /// Moves each deployment behind those that add a method whose name and type are in its module, because it
-    /// may send to that method. In a cycle, the first type by name precedes the others.
-    fn sort_deployments(&mut self) {
-        let depends_on = |source: &Change, destination: &Change| {
-            let Some(name) = destination.subject.strip_prefix("type ") else { return false };
-            let old_methods = self.old_methods_by_type.get(name).map_or(&[][..], Vec::as_slice);
-            let module = source.body.as_deref().unwrap_or_default();
-            let count_name = |name: &str| {
-                module.windows(name.len()).filter(|&bytes| bytes == name.as_bytes()).count()
-            };
-            let own_methods =
-                source.subject.strip_prefix("type ").map(|name| &self.methods_by_type[name]);
-            let count_definitions = |name: &str| {
-                own_methods.into_iter().flatten().filter(|own| own.name == name).count()
-            };
-            let is_added = |new: &&MethodInfo| old_methods.iter().all(|old| old.name != new.name);
-            let mut added_methods = self.methods_by_type[name].iter().filter(is_added);
-            source.subject != destination.subject
-                && count_name(name) > 0
-                && added_methods
-                    .any(|method| count_name(&method.name) > count_definitions(&method.name))
-        };
-        let mut pending = std::mem::take(&mut self.changes);
-        while !pending.is_empty() {
-            let is_ready = |source| !pending.iter().any(|other| depends_on(source, other));
-            let index = pending.iter().position(is_ready).unwrap_or(0);
-            self.changes.push(pending.remove(index));
+    /// Moves each deployment behind those that add a method to which it may send. Unless `force` is
+    /// set, fails if that order certainly does not exist.
+    fn sort_deployments(&mut self, force: bool) -> Result<()> {
+        let deployments = Vec::from_iter(self.changes.iter().filter_map(|change| {
+            let type_name = change.subject.strip_prefix("type ")?;
+            Some(Deployment {
+                type_name,
+                module: change.body.as_deref()?,
+                methods: &self.methods_by_type[type_name],
+                old_methods: self.old_methods_by_type.get(type_name).map(Vec::as_slice),
+            })
+        }));
+        let (keys, violations) = order_deployments(&deployments);
+        for Dependency { source_index, destination_index, method, evidence } in violations {
+            let [source, destination] =
+                [source_index, destination_index].map(|index| deployments[index].type_name);
+            let message = format!(
+                "types {source} and {destination} name each other's new methods, directly or through \
+                 other types, so a send from {source} to method {method:?} of {destination} fails \
+                 between their deployments"
+            );
+            ensure!(
+                force || evidence < Evidence::ConsecutiveArguments,
+                "{message}; apply the new methods first and the sends afterwards, or pass --force"
+            );
+            eprintln!("warning: {message}");
         }
+        let subjects =
+            deployments.iter().map(|deployment| format!("type {}", deployment.type_name));
+        let keys = BTreeMap::from_iter(subjects.zip(keys));
+        self.changes.sort_by_key(|change| keys.get(&change.subject));
+        Ok(())
     }
 
     /// Returns the removals.

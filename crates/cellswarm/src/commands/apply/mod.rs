@@ -1,6 +1,7 @@
 //! `cellswarm apply`: makes swarms match a file of types, routes and the time zone.
 
 mod changes;
+mod deployment_order;
 mod site_file;
 
 use std::path::PathBuf;
@@ -29,7 +30,7 @@ pub struct Arguments {
     /// Apply the file to every stored context
     #[arg(long, conflicts_with_all = ["urls", "token"])]
     all_contexts: bool,
-    /// Deploy a module even if it removes a method
+    /// Deploy a module even if it removes a method, or if types send to each other's new methods
     #[arg(long)]
     force: bool,
     #[command(flatten)]
