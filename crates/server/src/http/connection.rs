@@ -68,7 +68,7 @@ async fn serve_connection(
             RequestOwner::new(registration.clone(), refusal_permit.clone()),
         );
         request.extensions_mut().insert(owner.clone());
-        if matches!(*request.method(), Method::PUT | Method::DELETE) {
+        if matches!(*request.method(), Method::POST | Method::PUT | Method::DELETE) {
             request.extensions_mut().insert(RequestAge(get_input_age(socket)));
         }
         let routed = check_admission(admission, request.uri().path(), state)

@@ -204,8 +204,8 @@ fn find_event_source_token(parts: &Parts) -> Option<&str> {
     parts.uri.query()?.split('&').find_map(|pair| pair.strip_prefix(ACCESS_TOKEN_PREFIX))
 }
 
-/// The time that a `PUT` or `DELETE` spent in the kernel's buffer, as during a pause of this
-/// process. After the timeout its client repeats it elsewhere, so it could undo a later write.
+/// The time that a `POST`, `PUT` or `DELETE` spent in the kernel's buffer, as during a pause of this
+/// process. After the timeout its client continues elsewhere, so it could undo a later write.
 #[derive(Clone)]
 pub(super) struct RequestAge(pub Duration);
 
