@@ -27,7 +27,17 @@ None. Two histories of the real paho client were recorded, and their bytes were 
 
 Both end with a PUBLISH of the same packet ID and payload, without DUP, directly after CONNACK. paho holds that message
 in the same state in both, so no packet from the node can separate them. Any rule that drops the first drops the second.
-A message ID in the topic or the user properties avoids the bug.
+
+The standard decides between them: after a PUBCOMP, a PUBLISH with that packet ID is a new message (MQTT-4.3.3-2, and MQTT-4.3.3-12 in version 5).
+Each narrower rule was checked against paho's source, and still drops a new reading:
+
+| Take it for a repetition only if | The new reading that is lost |
+| --- | --- |
+| The previous connection ended without DISCONNECT, or just before | A watchdog restarts the process. |
+| Its packet ID is above 1 | paho numbers from 1 after each start, so a program that subscribes or publishes first reaches the same ID again. |
+| The PUBCOMP had no TCP acknowledgement, or its node failed | The client got the PUBCOMP and lost power, or both restarted in a blackout. |
+
+Delaying the PUBCOMP only lengthens the interval in which paho has this state. A message ID in the topic or the user properties avoids the bug.
 
 ## Cost
 
