@@ -2,8 +2,7 @@
 
 ## Status
 
-Fixed, except for receipts that release 0.4.0 has stored. One case follows from the code, and was not reproduced: if a connection ends between the fence and
-the new call, and the route is changed back before the next resend, the publish never runs. It is reported as `already_applied`.
+Fixed, except for receipts that release 0.4.0 has stored.
 
 ## Found by
 
@@ -23,6 +22,10 @@ The message ID depended on the route, and only the cell of the original call kne
 A receipt lists the cell and message ID of each call. If a resend lacks a listed call, its new calls first *fence* that one: they use its ID in its
 cell for an operation without an effect. If the ID was used, the resend ends as `already_applied`. Otherwise the original can never run, and the new calls do.
 
+That fix lost a publish whose connection ended between the fence and the new call, if the route changed back before the next resend: the
+original call met its own fence, and ended as `already_applied`. A call that has a substitute now never runs under its ID again. If its route
+returns, it gets a derived ID, and fences both its former ID and the substitute.
+
 An ID that depends only on a call's index was rejected: it misses a change of the cell, and an added route shifts the indexes.
 Dropping each such resend would lose a publish whose original never ran.
 
@@ -35,3 +38,5 @@ resend waits, and so do the client's later publishes to the new cell.
 
 `test_recognizes_a_qos_2_resend_after_its_route_is_replaced` in `tests/mqtt/test_resends.py`, and
 `test_runs_a_qos_2_resend_on_a_replaced_route_if_its_original_has_not_run` in `tests/regressions/test_mqtt_publish_faults.py`.
+A returning route has `test_runs_a_qos_2_resend_on_a_route_that_has_changed_back` there, and `publish_runs_once_in_every_history_of_one_route` in
+`crates/mqtt/src/inbound/call_list.rs`.

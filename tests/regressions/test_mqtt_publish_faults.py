@@ -7,6 +7,7 @@ import os
 import select
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import dev_cluster
 import pytest
@@ -208,8 +209,8 @@ def test_follows_a_route_that_was_replaced_while_its_node_was_unreachable(
     assert [swarm.list_records(name) for name in ["old", "new"]] == [[], [1, 2, 3]]
 
 
-def replace_route(swarm, name):
-    swarm.run_command(f"route add dose --topic dose --cell recorder/{name} --method record")
+def replace_route(swarm, name, route="dose"):
+    swarm.run_command(f"route add {route} --topic dose --cell recorder/{name} --method record")
 
 
 def has_catalog_majority(swarm):
@@ -279,33 +280,93 @@ def test_runs_publishes_after_one_that_gains_a_route_while_it_waits(swarm, conne
     assert records == [["ON", "OFF"], [7], [7]]
 
 
-def test_runs_a_qos_2_resend_on_a_replaced_route_if_its_original_has_not_run(swarm, connect_raw):
-    def has_record_majority(client):
-        client.send_publish(f"cells/recorder/{healthy_name}/emit", "[]", qos=2, packet_id=9)
-        return bool(select.select([client.socket], [], [], 2)[0])
+def fill_call_window(client, unavailable_name, healthy_name):
+    """A stalled cell gets at most 64 calls, so the node does not submit the one after them."""
+    for packet_id in range(100, 165):
+        client.send_publish(f"cells/recorder/{unavailable_name}/emit", "[]", 1, packet_id)
+    client.send_publish(f"cells/recorder/{healthy_name}/emit", "[]", qos=1, packet_id=2)
+    client.expect_acknowledgement(PUBACK, 2)
 
+
+def connect_with_available_record(connect_raw, healthy_name):
+    """Returns the ID and the connection of a client whose record has a majority."""
+    for client_id in map(str, itertools.count()):
+        client = connect_raw(client_id, -1)
+        client.send_publish(f"cells/recorder/{healthy_name}/emit", "[]", qos=2, packet_id=9)
+        if select.select([client.socket], [], [], 2)[0]:
+            client.expect_acknowledgement(PUBREC, 9)
+            return client_id, client
+
+
+@pytest.fixture
+def partial_publish(swarm, connect_raw):
+    """A QoS 2 publish has run on the route `log`, but not on the route `dose`.
+
+    Returns the client's next connection, and the cells of `dose` and `log`.
+    """
     with pause_majority(swarm, includes_catalog=False) as (unavailable_name, healthy_name):
         replace_route(swarm, unavailable_name)
-        swarm.run_command(
-            f"route add log --topic dose --cell recorder/{healthy_name} --method record"
-        )
-        for client_id in map(str, itertools.count()):
-            if has_record_majority(client := connect_raw(client_id, -1)):
-                break
-        # A stalled cell gets at most 64 calls, so the node does not submit the one after them.
-        for packet_id in range(100, 165):
-            client.send_publish(f"cells/recorder/{unavailable_name}/emit", "[]", 1, packet_id)
-        client.send_publish(f"cells/recorder/{healthy_name}/emit", "[]", qos=1, packet_id=2)
-        client.expect_acknowledgement(PUBREC, 9)
-        client.expect_acknowledgement(PUBACK, 2)
+        replace_route(swarm, healthy_name, "log")
+        client_id, client = connect_with_available_record(connect_raw, healthy_name)
+        fill_call_window(client, unavailable_name, healthy_name)
         client.send_publish("dose", 7, qos=2)
         wait_until(lambda: swarm.list_records(healthy_name))
-        client = connect_raw(client_id, -1)
-    replace_route(swarm, "new")
+        return connect_raw(client_id, -1), unavailable_name, healthy_name
+
+
+def resend_publish(client):
     client.send_publish("dose", 7, qos=2, is_duplicate=True)
     client.expect_acknowledgement(PUBREC)
-    records = [swarm.list_records(name) for name in [unavailable_name, "new", healthy_name]]
-    assert records == [[], [7], [7]]
+
+
+def test_runs_a_qos_2_resend_on_a_replaced_route_if_its_original_has_not_run(
+    swarm, partial_publish
+):
+    client, dose_name, log_name = partial_publish
+    replace_route(swarm, "new")
+    resend_publish(client)
+    assert [swarm.list_records(name) for name in [dose_name, "new", log_name]] == [[], [7], [7]]
+
+
+def test_runs_a_qos_2_resend_on_a_changed_route_beside_a_removed_one(swarm, partial_publish):
+    client, dose_name, log_name = partial_publish
+    for route in ["dose", "log"]:
+        swarm.run_command("route remove", route)
+    swarm.run_command(f"route add new --topic dose --cell recorder/{dose_name} --method echo")
+    resend_publish(client)
+    assert [swarm.list_records(name) for name in [dose_name, log_name]] == [[7], [7]]
+
+
+@known_issue("nothing pairs two routes that change their names and cells at once")
+def test_known_issue_completes_a_qos_2_resend_on_indistinguishable_routes(swarm, partial_publish):
+    client, dose_name, log_name = partial_publish
+    for route, name in [("dose", "first"), ("log", "second")]:
+        swarm.run_command("route remove", route)
+        replace_route(swarm, name, name)
+    resend_publish(client)
+    assert [swarm.list_records(name) for name in [log_name, "second"]] == [[7], []]
+    records = swarm.list_records(dose_name) + swarm.list_records("first")
+    assert records in ([], [7])
+    check_known_issue(records == [7], "the call that had not run was skipped")
+
+
+def test_runs_a_qos_2_resend_on_a_route_that_has_changed_back(swarm, connect_raw):
+    with pause_majority(swarm, includes_catalog=False) as (unavailable_name, healthy_name):
+        client_id, client = connect_with_available_record(connect_raw, healthy_name)
+        fill_call_window(client, unavailable_name, healthy_name)
+        # The second connection ends while its fence of the original call waits for the cell.
+        for index, name in enumerate([unavailable_name, "new"]):
+            replace_route(swarm, name)
+            client.send_publish("dose", 7, qos=2, is_duplicate=index > 0)
+            client.send_publish(f"cells/recorder/{healthy_name}/emit", "[]", 2, 10 + index)
+            client.expect_acknowledgement(PUBREC, 10 + index)
+            previous_client, client = client, connect_raw(client_id, -1)
+            assert previous_client.receive_packet() is None
+    assert swarm.list_records(unavailable_name) == []
+    for name in [unavailable_name, unavailable_name, "new", unavailable_name]:
+        replace_route(swarm, name)
+        resend_publish(connect_raw(client_id, -1))
+        assert [swarm.list_records(cell) for cell in [unavailable_name, "new"]] == [[7], []]
 
 
 def test_runs_publishes_after_an_unknown_method_while_the_catalog_is_unavailable(
@@ -331,6 +392,31 @@ def test_runs_a_will_in_each_cell_that_is_available(swarm, connect_raw):
         wait_until(lambda: swarm.list_records(names[1]))
     wait_until(lambda: swarm.list_records(names[0]))
     assert [swarm.list_records(name) for name in names] == [[7], [7]]
+
+
+def test_runs_a_will_once_in_a_cell_that_has_evicted_its_connection(swarm, connect_raw, outage):
+    def add_connection(_):
+        client = RawClient(swarm.get_port(-1))
+        client.open_session(swarm.token, "", is_clean=True)
+        client.send_publish(f"cells/recorder/{healthy_name}/emit", "[]", qos=1)
+        client.expect_acknowledgement(PUBACK)
+        client.close_socket()
+
+    nodes, unavailable_name, healthy_name = outage
+    replace_route(swarm, unavailable_name)
+    replace_route(swarm, healthy_name, "log")
+    client = connect_raw("sensor", -1, is_clean=True, will=("dose", "7"))
+    swarm.kill_nodes(nodes)
+    client.close_socket()
+    wait_until(lambda: swarm.list_records(healthy_name))
+    # A cell evicts a connection after 8,192 later ones, or after 10 idle minutes.
+    with ThreadPoolExecutor(32) as executor:
+        list(executor.map(add_connection, range(8192)))
+    swarm.kill_nodes(swarm.nodes)
+    swarm.restart_nodes(swarm.nodes)
+    path = f"/v1/cells/recorder/{unavailable_name}/list"
+    wait_until(lambda: swarm.send_request("POST", path) == (200, [7]))
+    assert swarm.list_records(healthy_name) == [7]
 
 
 @known_issue("the side of a partition that has missed a route still calls its own cells")

@@ -13,17 +13,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_control::Deadline;
-use cellswarm_types::{CellError, CellId, ErrorCode, Operation, Request, SwarmTime};
+use cellswarm_types::{
+    CellError, CellId, ErrorCode, MessageId, Operation, Request, SenderId, SenderKind, SwarmTime,
+};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use rmqtt_codec::types::{Publish, QoS};
 use rmqtt_codec::v5::LastWill;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::MqttServer;
 use crate::epoch::ConnectionEpoch;
-use crate::inbound::{CallPosition, has_catalog_miss, resolve_publish};
+use crate::inbound::{
+    CallPosition, ResolvedCall, convert_to_seconds, has_catalog_miss, resolve_publish,
+};
 use crate::peers::Successor;
 use crate::retry::{OPERATION_TIMEOUT, is_temporary_failure};
 use crate::session::Session;
@@ -81,6 +86,25 @@ impl EndedConnection {
             return Ok(());
         }
         Err(ErrorCode::Unavailable.with_message("the client may have connected again"))
+    }
+
+    /// A cell evicts an idle connection after 10 minutes, so the request also gets the ID of a session.
+    /// Its sender differs from that of the receipts, whose floor it must not raise.
+    fn build_request(
+        &self,
+        mut call: ResolvedCall,
+        sequence: u64,
+        issue_time: SwarmTime,
+    ) -> Request {
+        let sender = SenderId(xxh3_64_with_seed(&self.client_key.0, !call.route_hash.by_effect));
+        call.request.original_id.get_or_insert(Box::new(MessageId {
+            kind: SenderKind::Session { issued_at_s: convert_to_seconds(issue_time) },
+            retry_window: Some(0),
+            ..MessageId::new(sender, self.epoch.get_will_sequences().start)
+        }));
+        let position =
+            CallPosition { sequence, oldest_sequence: sequence, predecessor: None, issue_time };
+        call.build_request(self.client_key, position)
     }
 
     /// The outer error is that of [`Self::verify_last_connection`].
@@ -193,9 +217,7 @@ impl Will {
         let mut requests = BTreeMap::<CellId, Vec<Request>>::new();
         let mut drop_reasons = Vec::new();
         for (call, sequence) in calls.into_iter().zip(connection.epoch.get_will_sequences()) {
-            let position =
-                CallPosition { sequence, oldest_sequence: sequence, predecessor: None, issue_time };
-            match call.map(|call| call.build_request(connection.client_key, position)) {
+            match call.map(|call| connection.build_request(call, sequence, issue_time)) {
                 Ok(request) => requests.entry(request.cell.id()).or_default().push(request),
                 Err(reason) => drop_reasons.push(reason),
             }

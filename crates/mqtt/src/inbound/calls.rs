@@ -21,7 +21,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::Instant;
 
 use super::MAX_BLOCKING_TIME;
-use super::call_list::{CallIdentity, Replacement, fence_call, is_fenced};
+use super::call_list::{CallIdentity, CallPlan, fence_call, is_fenced};
 use super::resolution::{CallPosition, ResolvedCall, RouteHash};
 use super::window::CallWindow;
 use crate::drops::DropReason;
@@ -199,21 +199,22 @@ impl CallQueue {
         calls.filter_map(assign_id).collect()
     }
 
-    /// Lets the calls in `sequences` start at `revision`. A substitute in `replacements` first fences
-    /// the calls that it replaces.
+    /// Lets the calls in `sequences` start at `revision`. `plans` has one element for each identity from
+    /// [`Self::assign_message_ids`].
     pub fn release_calls(
         &mut self,
         sequences: &std::ops::Range<u64>,
         revision: Revision,
-        replacements: &[Replacement],
+        plans: Option<Vec<CallPlan>>,
     ) {
+        let mut plans = plans.into_iter().flatten();
         for pending in self.calls.iter_mut().filter(|pending| sequences.contains(&pending.sequence))
         {
             pending.state = CallState::Ready(revision);
-            let identity = pending.get_identity();
-            let pairs =
-                replacements.iter().filter(|pair| Some(&pair.substitute) == identity.as_ref());
-            pending.replaced_calls = pairs.map(|pair| pair.replaced.clone()).collect();
+            if let Some(plan) = pending.get_identity().and_then(|_| plans.next()) {
+                pending.call.request.original_id = Some(plan.message_id.into());
+                pending.replaced_calls = plan.replaced_calls;
+            }
         }
     }
 

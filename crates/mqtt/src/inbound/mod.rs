@@ -36,8 +36,10 @@ pub use read_ahead::Intake;
 use read_ahead::ReadAhead;
 use receipts::{Receipt, Receipts};
 use resends::ResendFilter;
-pub use resolution::{CallPosition, has_catalog_miss, resolve_publish};
-use resolution::{ResolvedCall, RouteResults, is_empty_retained};
+pub use resolution::{
+    CallPosition, ResolvedCall, convert_to_seconds, has_catalog_miss, resolve_publish,
+};
+use resolution::{RouteResults, is_empty_retained};
 use rmqtt_codec::types::{Publish, QoS};
 use rmqtt_codec::v5::{DisconnectReasonCode, Packet, PublishAck, PublishAckReason};
 use route_check::{RouteCheck, has_changed_route, has_gained_route};
@@ -761,21 +763,16 @@ impl PublishQueue {
             let calls = self.calls.assign_message_ids(sequences, |route_hash| {
                 self.receipts.build_message_id(&receipt, link.session.client_key, route_hash)
             });
-            let mut replacements = Vec::new();
-            if !*has_earlier_calls {
-                match receipt.shares_connection(sequences.start) {
-                    // This connection has withdrawn the listed calls before their submission.
-                    true => receipt.calls = Default::default(),
-                    false => replacements = receipt.calls.list_replacements(&calls),
-                }
+            if !*has_earlier_calls && receipt.shares_connection(sequences.start) {
+                // This connection has withdrawn the listed calls before their submission.
+                receipt.calls = Default::default();
             }
-            if !publish.topic.starts_with(RESERVED_TOPIC_PREFIX) {
-                receipt.calls.add_calls(&calls, &replacements);
-            }
+            let plans = (!publish.topic.starts_with(RESERVED_TOPIC_PREFIX))
+                .then(|| receipt.calls.plan_calls(&calls, !*has_earlier_calls));
             let revision = self.receipts.store_receipt(&mut link.record, packet_id, receipt);
             let revision = revision.max(progress.receipt_revision.unwrap_or_default());
             progress.receipt_revision = Some(revision);
-            self.calls.release_calls(sequences, revision, &replacements);
+            self.calls.release_calls(sequences, revision, plans);
         }
     }
 

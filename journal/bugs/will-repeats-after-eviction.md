@@ -1,0 +1,35 @@
+# A will ran again after its cell had evicted the connection
+
+## Status
+
+Fixed, unless 6,144 other wills or QoS 2 sessions reach the cell before the will is settled.
+
+## Found by
+
+The authors, from a tester's lead.
+
+## Symptom
+
+A will had run in one cell, and waited for a second one. After a restart of the nodes, it ran in the first cell again.
+
+## Cause
+
+A will stays in its record until all its cells and the record have answered, and each node that finds it repeats it. It had only the message ID of
+its connection. A cell with 32 connections evicts those that are idle for 10 minutes, and any cell evicts beyond 8,192. The horizon of the eviction
+did not refuse the repetition, which carries the current time.
+
+## Fix
+
+A will also has the message ID of a session, which no idle timeout evicts.
+
+The time of the disconnection in place of the current one was rejected. After a node failure only the start of the connection is known, so the horizon
+would refuse most wills that had never run.
+
+## Cost
+
+A cell keeps one more sender for each client whose will it has run, within the limit of 8,192 sessions. Devices that choose a random client ID
+for each connection can fill that limit, which takes about 0.5 MiB.
+
+## Test
+
+`test_runs_a_will_once_in_a_cell_that_has_evicted_its_connection` in `tests/regressions/test_mqtt_publish_faults.py`. It evicts by count.
