@@ -214,3 +214,19 @@ def test_a_subscriber_of_one_cell_gets_its_restored_value(start_swarm, tmp_path)
     swarm.run_command("restore", tmp_path / "site.backup")
     assert client.receive_payloads_until("1") == ["1"]
     client.close_socket()
+
+
+def test_a_resumed_wildcard_gets_no_replaced_value_from_a_delayed_push(swarm, connect_raw):
+    name = swarm.find_recorder(lambda replicas: replicas[0] not in swarm.nodes[:2])
+    host = swarm.list_replicas(f"recorder/{name}")[0]
+    # The host pushes to node 0 for this client.
+    store_session(connect_raw, "logger", "cmnd/#", 1)
+    client_ids = CLIENT_IDS[:4]
+    clients = [store_session(connect_raw, id, "cmnd/#", 1, node_index=1) for id in client_ids]
+    with cut_links([host], swarm.nodes[:1], is_one_way=True):
+        swarm.emit_events(name, ("pump", {"on": True}))
+        swarm.emit_events(name, ("pump", {"on": False}))
+        for client in clients:
+            assert client.receive_payloads_until("OFF") == ["ON", "OFF"]
+        clients = map_concurrently(connect_raw, client_ids)
+    assert [client.receive_payloads_until("OFF") for client in clients] == [["OFF"]] * len(clients)

@@ -59,7 +59,7 @@ impl PatternSubscription {
             self.cursors.insert(cell, cursor.max(version));
         } else if let Some(&start) = self.unread_cells.get(&cell) {
             self.unread_cells.insert(cell, start.max(version));
-        } else if self.filter.includes_current_values && version > 0 {
+        } else if self.filter.includes_current_values {
             self.unread_cells.insert(cell, version);
         } else {
             self.cursors.insert(cell, version);
@@ -168,10 +168,20 @@ impl Subscriptions {
     ) -> bool {
         let Some(subscription) = self.registry.patterns.get_mut(&id) else { return false };
         let (cell, is_starting) = (batch.cell.id(), subscription.is_starting());
-        if is_starting && subscription.unlisted_peers.contains(&host) {
+        let is_unlisted = subscription.unlisted_peers.contains(&host);
+        if batch.cursor.version == 0 {
+            // A deposed host also announces version 0, so that must not replace the first read.
+            return false;
+        } else if is_starting && is_unlisted {
             subscription.raise_start_version(cell, batch.cursor.version);
             return false;
         }
+        // A delayed push for another subscription can have events that later ones have replaced.
+        let may_be_delayed = is_unlisted
+            || batch
+                .events
+                .first()
+                .is_some_and(|event| event.swarm_time < subscription.creation_time);
         let PatternSubscription { start, cursors, unread_cells, .. } = subscription;
         let is_known = cursors.get(&cell).or_else(|| unread_cells.get(&cell)).is_some()
             || self.catch_ups.contains((id, cell));
@@ -180,6 +190,7 @@ impl Subscriptions {
         } else if is_known {
             return true;
         } else if has_undated_command
+            || may_be_delayed
             || matches!(start, EventPosition::After(_))
             || base_version > 0
         {

@@ -536,6 +536,61 @@ fn new_pattern_gets_no_earlier_one_shot_after_the_listing_of_a_deposed_host() {
     }
 }
 
+/// Asserts that a pattern on node 8 from the present gets "off" as a current value, and no event.
+fn check_only_current_value_arrives(cluster: &mut ScriptedCluster, is_resumed: bool) {
+    let time = cluster.nodes[8].environment.get_swarm_time();
+    let start = if is_resumed { EventPosition::Since(time) } else { EventPosition::Now };
+    let interest = Interest { start, includes_current_values: true, ..create_interest("test/*") };
+    let mut subscriber = TestSubscriber::subscribe(cluster, 8, 1, interest);
+    cluster.isolate_nodes(&[]);
+    subscriber.read_for(cluster, 3000);
+    assert_eq!(subscriber.list_payloads(), [""; 0], "is_resumed: {is_resumed}");
+    let values = subscriber.list_batches().flat_map(|batch| batch.current_values.iter().flatten());
+    let payloads = Vec::from_iter(values.map(|value| &value.payload));
+    assert_eq!(payloads, ["off"], "is_resumed: {is_resumed}");
+}
+
+#[test]
+fn pattern_gets_no_replaced_value_from_a_delayed_first_push() {
+    for is_resumed in [true, false] {
+        let mut cluster = ScriptedCluster::with_active_host();
+        subscribe(&mut cluster, "test/*");
+        drop_pushes_of_first_node(&mut cluster);
+        for payload in ["on", "off"] {
+            cluster.call(0, "emit", payload).unwrap();
+        }
+        cluster.run_for(200);
+        check_only_current_value_arrives(&mut cluster, is_resumed);
+    }
+}
+
+#[test]
+fn pattern_gets_the_current_value_after_a_deposed_host_lists_no_event() {
+    for is_resumed in [false, true] {
+        let mut cluster = ScriptedCluster::with_active_host();
+        cluster.isolate_nodes(&[0]);
+        for payload in ["on", "off"] {
+            cluster.call(1, "emit", payload).unwrap();
+        }
+        cluster.run_for(200);
+        list_deposed_host_first(&mut cluster);
+        check_only_current_value_arrives(&mut cluster, is_resumed);
+    }
+}
+
+/// Keeps node 0 from learning of its successor, and delays the other nodes' listings to node 8.
+fn list_deposed_host_first(cluster: &mut ScriptedCluster) {
+    let mut delay_count = 0;
+    cluster.set_filter(move |from, to, message| match message {
+        Message::Register { .. } if from == 0 || to == 0 => Action::Drop,
+        Message::Subscription(_) if from != 0 && to == 8 && delay_count < 200 => {
+            delay_count += 1;
+            Action::Delay
+        }
+        _ => Action::Deliver,
+    });
+}
+
 /// The clock of `node_index` is 100 ms ahead, so no clock shows that its last commands precede a pattern.
 fn create_cluster_with_skew(node_index: usize) -> ScriptedCluster {
     let mut cluster = ScriptedCluster::with_active_host();
@@ -573,16 +628,7 @@ fn new_pattern_gets_no_earlier_one_shot_after_a_stale_listing_within_the_clock_s
         cluster.isolate_nodes(&[0]);
         let event = EmittedEvent { is_retained: false, ..create_event("dose", "before") };
         cluster.execute_request(1, create_emit_call(CELL, [event])).unwrap();
-        // The deposed host lists the cell first.
-        let mut delay_count = 0;
-        cluster.set_filter(move |from, to, message| match message {
-            Message::Register { .. } if from == 0 || to == 0 => Action::Drop,
-            Message::Subscription(_) if from != 0 && to == 8 && delay_count < 200 => {
-                delay_count += 1;
-                Action::Delay
-            }
-            _ => Action::Deliver,
-        });
+        list_deposed_host_first(&mut cluster);
         assert_eq!(list_payloads_of_new_pattern(&mut cluster, has_values), ["after"]);
     }
 }
