@@ -246,6 +246,44 @@ def test_known_issue_a_queued_command_survives_a_resumption_at_a_minority(swarm,
     check_known_issue(["2"] not in histories, f"{histories.count(['2'])} sessions lost the dose")
 
 
+@pytest.mark.parametrize(
+    "has_node_failed", [False, True], ids=["same_connection", "next_connection"]
+)
+def test_a_cancellation_at_a_minority_is_reported_before_its_value(
+    swarm, connect_raw, has_node_failed
+):
+    minority = swarm.nodes[2:5]
+    doser, relay = sorted(find_cell(swarm, minority, keeps_majority=False) for _ in range(2))
+    for name in [doser, relay]:
+        close_clients(swarm, store_sessions(connect_raw, name, 2))
+    with swarm.isolate_nodes(minority):
+        side = swarm.select_node(minority[0])
+        side.emit_events(doser, ("dose", 1, ONE_SHOT), ("dose", 2, ONE_SHOT), ("stop", 3))
+        side.emit_events(relay, ("power", 4))
+        clients = map_concurrently(lambda id: connect_raw(id, 2), CLIENT_IDS)
+        histories = map_concurrently(
+            lambda client: client.receive_payloads_until("3", "4"), clients
+        )
+        # The value of `relay` does not share the wait of the stop.
+        cancelled_count = histories.count(["4", "3"])
+        complete_count = sum(sorted(history) == list("1234") for history in histories)
+        assert 0 < cancelled_count == len(clients) - complete_count, histories
+        assert swarm.read_metric("event_gaps_total", 2) == 2 * cancelled_count
+        if has_node_failed:
+            swarm.kill_nodes(minority[:1])
+    swarm.emit_events(doser, ("dose", 5, ONE_SHOT))
+    if has_node_failed:
+        histories = map_concurrently(
+            lambda id: sorted(connect_raw(id, 1).receive_payloads_until("4", "5")), CLIENT_IDS
+        )
+        assert histories == [["3", "4", "5"]] * len(clients)
+        # The first reports were lost with their node.
+        assert swarm.count_drops(doser)["event_gap"] >= 2 * cancelled_count
+    else:
+        expect_payloads(clients, "5")
+        assert swarm.read_metric("event_gaps_total", 2) == 2 * cancelled_count
+
+
 def test_a_cancelled_command_stays_cancelled_without_the_record(swarm, connect_raw):
     failed_nodes = swarm.nodes[2:5]
     name = find_cell(swarm, failed_nodes, keeps_majority=True)

@@ -410,7 +410,7 @@ impl Outbound {
             } else if is_uncertain && matched.qos == QoS::ExactlyOnce {
                 link.session.record_skipped_delivery(&matched.topic, &create_unconfirmed_reason());
             } else if is_passed {
-                self.deliveries.report_passed_command(link, cell.id(), &matched.topic);
+                self.deliveries.report_passed_command(link, key, event.token, &matched.topic);
             } else {
                 self.deliveries.topics.raise_token(key, event);
                 self.push_delivery(link, (cell, event, origin), matched, age);

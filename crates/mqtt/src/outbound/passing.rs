@@ -3,7 +3,8 @@
 //! # Invariant
 //!
 //! Those commands are queued before the value, without the record, if the cell's delivery log shows their
-//! state. The value waits only for any other command, and cancels it after a timeout.
+//! state. The value waits only for any other command, and cancels it after a timeout. That gap is
+//! reported before any later event of the cell is queued.
 
 use std::collections::VecDeque;
 use std::task::{Context, Poll, ready};
@@ -48,7 +49,9 @@ pub enum PassingState {
 pub struct PassingPlan {
     /// The last one that may be undelivered, but cannot be sent.
     floor: Option<FencingToken>,
-    /// The later ones, in token order.
+    /// The commands up to `floor` that the session is known to have subscribed to, with their topics.
+    cancelled_commands: Vec<(String, FencingToken)>,
+    /// The commands above `floor`, in token order.
     commands: VecDeque<SkippedCommand>,
     /// The first command that follows the value.
     next_command: FencingToken,
@@ -124,6 +127,7 @@ impl Outbound {
                     if let Some(pending) = write {
                         ready!(pending.poll_unpin(context));
                         *write = None;
+                        self.deliveries.report_cancellation(link, cell, &plan.cancelled_commands);
                     }
                     let command_count = plan.commands.len();
                     if self.queue_skipped_commands(link, cell, &mut plan.commands) {
@@ -139,6 +143,7 @@ impl Outbound {
             };
             let plan = plan.unwrap_or_else(|| PassingPlan {
                 floor: Some(value.token),
+                cancelled_commands: Vec::new(),
                 commands: VecDeque::new(),
                 next_command: value.token,
             });
@@ -148,8 +153,7 @@ impl Outbound {
                 if link.now < deadline {
                     return Poll::Ready(Err(deadline));
                 }
-                self.deliveries.has_gap |= !plan.commands.is_empty();
-                // A range must not grow across a cancelled command, which its feed has yet to report.
+                // A range must not grow across a cancelled command, which its feed may have to report.
                 self.resolved_commands.retain(|(other, _), _| *other != cell.id());
                 let (floors, cell) = (self.floors.clone(), cell.clone());
                 let update = async move { floors.update_log(&cell, floor, &[]).await };
@@ -239,6 +243,7 @@ impl Outbound {
             self.next_commands.clear();
             if self.subscriptions.feeds.iter().all(|feed| !feed.is_catching_up && !feed.is_behind) {
                 self.resolved_commands.clear();
+                self.deliveries.reported_commands.clear();
             }
         }
     }
@@ -337,6 +342,8 @@ impl Outbound {
                     && events.iter().all(|(event, _)| event.token != token)
             });
         let (mut floor, mut commands) = (dropped.map(|&(_, token)| token).max(), VecDeque::new());
+        let (copied_filters, mut cancelled_commands) =
+            (self.list_stored_filters(&clock, false), Vec::new());
         for &(event, is_expired) in &events[..earlier_count] {
             let token = event.token;
             // An earlier connection has sent the commands of the cell in order.
@@ -369,17 +376,30 @@ impl Outbound {
                 if !is_subscribed {
                     let may_be_stored =
                         (may_be_stale || !are_topics_known) && matched.qos != QoS::AtMostOnce;
-                    floor = floor
-                        .max((may_be_stored && needs_delivery && may_be_waiting).then_some(token));
+                    if may_be_stored && needs_delivery && may_be_waiting {
+                        floor = floor.max(Some(token));
+                        let is_copied = match_event(routes, &copied_filters, cell, &event.name)
+                            .iter()
+                            .any(|other| {
+                                other.topic == matched.topic && !other.starts_after(event, &clock)
+                            });
+                        cancelled_commands.extend(is_copied.then_some((matched.topic, token)));
+                    }
                 } else if is_state_known && self.can_queue_skipped_commands(link, cell) {
                     let (event, topic) = (event.clone(), matched.topic);
                     commands.push_back(SkippedCommand { event, topic, logged, drop_reason });
                 } else if needs_delivery {
                     floor = floor.max(Some(token));
+                    cancelled_commands.push((matched.topic, token));
                 }
             }
         }
-        commands.retain(|command| Some(command.event.token) > floor);
-        PassingPlan { floor, commands, next_command }
+        while let Some(command) = commands.pop_front_if(|first| Some(first.event.token) <= floor) {
+            if command.drop_reason.is_none() && !command.logged.is_some_and(is_completed) {
+                cancelled_commands.push((command.topic, command.event.token));
+            }
+        }
+        cancelled_commands.sort_by_key(|&(_, token)| token);
+        PassingPlan { floor, cancelled_commands, commands, next_command }
     }
 }

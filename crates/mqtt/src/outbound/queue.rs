@@ -11,6 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU16;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -197,6 +198,8 @@ pub struct DeliveryQueue {
     pub has_gap: bool,
     /// The cells whose next delivery must also tell it.
     gap_cells: BTreeSet<CellId>,
+    /// By topic: the cancelled commands that were reported before their feed has read them again.
+    pub reported_commands: BTreeMap<TopicKey, RangeInclusive<FencingToken>>,
     /// When each cell that is being read for a verification counts as stalled.
     stall_times: BTreeMap<CellId, Instant>,
     /// True if the commands of stalled cells leave no room for another one.
@@ -318,6 +321,7 @@ impl DeliveryQueue {
             + entry_bytes.sum::<usize>()
             + self.completions.capacity() * size_of::<(CellName, CommandDelivery)>()
             + self.gap_cells.len() * size_of::<CellId>()
+            + self.reported_commands.len() * size_of::<(TopicKey, RangeInclusive<FencingToken>)>()
             + self.topics.count_bytes()
     }
 
@@ -388,9 +392,10 @@ impl DeliveryQueue {
         } else if is_published && qos != QoS::ExactlyOnce {
             self.discard_entry(link, index, create_unconfirmed_reason());
         } else if is_passed {
-            let topic = self.entries[index].delivery.topic.clone();
+            let (key, topic) =
+                (self.entries[index].key, self.entries[index].delivery.topic.clone());
             self.remove_entry(&mut link.record, index);
-            self.report_passed_command(link, cell, &topic);
+            self.report_passed_command(link, key, token, &topic);
         }
     }
 
@@ -583,10 +588,40 @@ impl DeliveryQueue {
         self.has_gap = true;
     }
 
-    /// Reports a command that is discarded, because a later value of `cell` has passed it.
-    pub fn report_passed_command(&mut self, link: &mut Link, cell: CellId, topic: &str) {
-        self.report_gap(link, topic, PASSED_COMMAND_MESSAGE);
-        self.gap_cells.insert(cell);
+    /// Reports that the command `token` is discarded, because a later event has passed it.
+    pub fn report_passed_command(
+        &mut self,
+        link: &mut Link,
+        key: TopicKey,
+        token: FencingToken,
+        topic: &str,
+    ) {
+        if self.reported_commands.get(&key).is_none_or(|tokens| !tokens.contains(&token)) {
+            self.report_gap(link, topic, PASSED_COMMAND_MESSAGE);
+            self.gap_cells.insert(key.0);
+        }
+    }
+
+    /// Reports that a value of `cell` passes commands that are not queued. `commands` has those whose
+    /// topics are known, in token order.
+    pub fn report_cancellation(
+        &mut self,
+        link: &mut Link,
+        cell: &CellName,
+        commands: &[(String, FencingToken)],
+    ) {
+        if commands.is_empty() {
+            let message = "a value has cancelled any earlier commands of its cell that the session, \
+                           whose state is unknown, has queued";
+            self.report_gap(link, &format!("cells/{cell}/events/#"), message);
+            self.gap_cells.insert(cell.id());
+        }
+        for &(ref topic, token) in commands {
+            let key = build_topic_key(cell, topic);
+            self.report_passed_command(link, key, token, topic);
+            let tokens = self.reported_commands.entry(key).or_insert(token..=token);
+            *tokens = *tokens.start()..=token.max(*tokens.end());
+        }
     }
 
     pub fn start_verification(&mut self, link: &Link, cell: &CellName) {
