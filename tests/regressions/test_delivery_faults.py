@@ -27,17 +27,21 @@ def map_concurrently(function, items):
         return list(executor.map(function, items))
 
 
+def wait_for_record(client):
+    """A QoS 2 exchange waits until the record has all earlier changes of the session."""
+    client.send_publish("cells/recorder/sessions/list", "null", qos=2)
+    client.expect_acknowledgement(PUBREC)
+    client.send_acknowledgement(PUBREL)
+    client.expect_acknowledgement(PUBCOMP)
+
+
 def store_session(connect_raw, client_id, topic_filter, qos, node_index=0):
     """Returns a client whose filter is in its record. A slow first claim can end a connection."""
     for _ in range(5):
         with contextlib.suppress(AssertionError, TypeError, ConnectionError):
             client = connect_raw(client_id, node_index)
             client.add_subscription(topic_filter, qos)
-            # A QoS 2 exchange waits for the record.
-            client.send_publish("cells/recorder/sessions/list", "null", qos=2)
-            client.expect_acknowledgement(PUBREC)
-            client.send_acknowledgement(PUBREL)
-            client.expect_acknowledgement(PUBCOMP)
+            wait_for_record(client)
             return client
     raise AssertionError(f"five connections of {client_id} have failed")
 

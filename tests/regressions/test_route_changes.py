@@ -1,5 +1,8 @@
 """Waiting commands and QoS 2 resends while routes or filters change."""
 
+import time
+
+import pytest
 from known_issues import check_known_issue, known_issue
 from overload_retries import retry_overloaded_requests
 from raw_client import (
@@ -8,11 +11,13 @@ from raw_client import (
     encode_strings,
 )
 from support import ONE_SHOT, wait_until
-from test_delivery_faults import UNSUBACK, UNSUBSCRIBE, store_session
+from test_delivery_faults import UNSUBACK, UNSUBSCRIBE, store_session, wait_for_record
 
 __all__ = ["retry_overloaded_requests"]
 
 MAX_INFLIGHT_COUNT = 16
+# A wildcard normally keeps no token of a value that is this much older than its connection.
+OLD_VALUE_SECONDS = 5.2
 
 
 def add_event_route(swarm, event, cell_name="{id}"):
@@ -41,22 +46,54 @@ def wait_for_gap(swarm):
     wait_until(lambda: swarm.read_metric("event_gaps_total") > 0)
 
 
-@known_issue("a route that is added again sends its waiting commands after a later value")
-def test_known_issue_dose_of_a_returned_route_follows_stop(swarm, connect_raw):
+@pytest.mark.parametrize("connection", ["same", "resumed_before_stop", "failed_after_stop"])
+def test_no_dose_of_a_returned_route_follows_stop(swarm, connect_raw, connection):
     for event in ["dose", "stop"]:
         add_event_route(swarm, event)
     client = store_session(connect_raw, "doser", "out/#", 2)
     emit_doses(swarm, range(20))
     doses = receive_inflight_doses(client)
+    if connection == "resumed_before_stop":
+        client.close_socket()
+        wait_until(lambda: swarm.read_metric("connections") == 0)
     swarm.run_command("route remove dose")
+    if connection == "resumed_before_stop":
+        swarm.emit_events("a", ("stop", 20))
+        time.sleep(OLD_VALUE_SECONDS)
+        client = connect_raw("doser")
+    else:
+        wait_for_gap(swarm)
+        acknowledge_doses(client, doses)
+        swarm.emit_events("a", ("stop", 20))
+    client.receive_payloads_until("20")
+    if connection == "failed_after_stop":
+        wait_for_record(client)
+        swarm.kill_nodes(swarm.nodes[:1])
+    add_event_route(swarm, "dose")
+    if connection == "failed_after_stop":
+        client = connect_raw("doser", 1)
+    emit_doses(swarm, [21])
+    assert set(client.receive_payloads_until("21")) <= {"20", "21"}
+
+
+def test_no_dose_follows_a_value_that_another_cell_has_sent_on_its_topic(swarm, connect_raw):
+    def move_topic(cell_name):
+        swarm.run_command(
+            f"route add dose --topic out/dose --cell recorder/{cell_name} --event dose"
+        )
+
+    move_topic("a")
+    client = store_session(connect_raw, "doser", "out/#", 2)
+    emit_doses(swarm, range(20))
+    doses = receive_inflight_doses(client)
+    move_topic("b")
     wait_for_gap(swarm)
     acknowledge_doses(client, doses)
-    swarm.emit_events("a", ("stop", 20))
+    swarm.emit_events("b", ("dose", 20))
     client.receive_payloads_until("20")
-    add_event_route(swarm, "dose")
+    move_topic("a")
     emit_doses(swarm, [21])
-    late_doses = [payload for payload in client.receive_payloads_until("21") if int(payload) < 20]
-    check_known_issue(not late_doses, f"doses {late_doses} followed the stop")
+    assert client.receive_payloads_until("21") == ["21"]
 
 
 @known_issue("a connected client loses its waiting commands if a wider route replaces theirs")

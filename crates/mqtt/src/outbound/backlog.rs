@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_types::{
-    CellName, DeletedEvent, Event, EventBatch, EventPosition, FencingToken, SubscriptionId,
-    SwarmTime,
+    CellName, ClockReading, DeletedEvent, Event, EventBatch, EventPosition, FencingToken,
+    SubscriptionId, SwarmTime,
 };
 use rmqtt_codec::types::QoS;
 
 use super::Outbound;
 use super::delivery::{Delivery, compute_expiry_time};
 use super::feed::FeedState;
-use super::filter::{TopicMatch, match_event, was_routed};
+use super::filter::{TopicMatch, find_route_removal, match_event, was_routed};
 use super::queue::{
     create_cancellation_reason, create_expiry_reason, create_invalid_topic_reason,
     create_unconfirmed_reason,
@@ -321,9 +321,10 @@ impl Outbound {
             }
             let (feeds, topics) = (&self.subscriptions.feeds, &mut self.deliveries.topics);
             // No feed can bring an earlier event than an old value, and a site has very many. Another
-            // feed can only repeat it.
+            // feed can only repeat it. The exception is a route that is added again.
             if !feeds[feed_index].is_pattern
                 || event.swarm_time + MAX_COMMIT_DELAY_MS >= start_time
+                || (self.has_route_gap && feeds[feed_index].is_after_position(event))
                 || (feeds.len() > 1 && topics.count_tokens() < MAX_OLD_VALUE_COUNT)
             {
                 topics.raise_token(key, event);
@@ -344,6 +345,32 @@ impl Outbound {
             feed.advance_position(event.token);
         }
         true
+    }
+
+    /// True if `command` has lost its route and got one again, and a later event of its cell or topic
+    /// may have been sent in between.
+    pub(super) fn was_passed_while_unrouted(
+        &self,
+        (cell, command): (&CellName, &Event),
+        matched: &TopicMatch,
+        clock: &ClockReading,
+    ) -> bool {
+        if !matched.starts_after(command, clock) {
+            return false;
+        }
+        let Subscriptions { routes, filters, .. } = &self.subscriptions;
+        let removal =
+            find_route_removal(routes, &filters.decode(), (cell, command), &matched.topic, clock);
+        let Some((removal, addition)) = removal.zip(matched.route.addition) else { return false };
+        let ((cell, topic_hash), topics) =
+            (build_topic_key(cell, &matched.topic), &self.deliveries.topics);
+        let is_later_on_topic = |(key, (_, time)): (TopicKey, _)| {
+            key.0 != cell && key.1 == topic_hash && command.swarm_time < time
+        };
+        // The record does not show which values an earlier connection has sent.
+        (removal.revision..addition.revision).contains(&self.previous_route_revision)
+            || topics.get_last_token(cell) > Some(command.token)
+            || (self.has_route_gap && topics.list_tokens().any(is_later_on_topic))
     }
 
     fn convert_command(&mut self, link: &mut Link, input: &MatchedEvent) -> bool {
@@ -409,7 +436,7 @@ impl Outbound {
                 link.session.record_skipped_delivery(&matched.topic, &create_cancellation_reason());
             } else if is_uncertain && matched.qos == QoS::ExactlyOnce {
                 link.session.record_skipped_delivery(&matched.topic, &create_unconfirmed_reason());
-            } else if is_passed {
+            } else if is_passed || self.was_passed_while_unrouted((cell, event), matched, &clock) {
                 self.deliveries.report_passed_command(link, key, event.token, &matched.topic);
             } else {
                 self.deliveries.topics.raise_token(key, event);

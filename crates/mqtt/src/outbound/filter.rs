@@ -141,16 +141,28 @@ impl TopicMatch<'_> {
 pub fn was_routed(
     routes: &RouteTable,
     filters: &[Filter],
-    (cell, command): (&CellName, &Event),
+    command: (&CellName, &Event),
     topic: &str,
     clock: &ClockReading,
 ) -> bool {
-    routes.removed_routes.iter().any(|RemovedRoute { route, removal }| {
+    find_route_removal(routes, filters, command, topic, clock).is_some()
+}
+
+/// Returns the removal of the route for which [`was_routed`] is true.
+pub fn find_route_removal(
+    routes: &RouteTable,
+    filters: &[Filter],
+    (cell, command): (&CellName, &Event),
+    topic: &str,
+    clock: &ClockReading,
+) -> Option<RouteChange> {
+    let removed = routes.removed_routes.iter().find(|RemovedRoute { route, removal }| {
         removal.time.follows_event(command, clock)
             && match_routes([route], filters, cell, &command.name)
                 .iter()
                 .any(|matched| matched.topic == topic && !matched.starts_after(command, clock))
-    })
+    });
+    removed.map(|removed| removed.removal)
 }
 
 pub fn match_event<'a>(

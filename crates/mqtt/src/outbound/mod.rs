@@ -108,6 +108,10 @@ pub struct Outbound {
     delivered_events: BTreeMap<TopicKey, (FencingToken, SwarmTime)>,
     /// True if a cell may have been deleted since that was stored.
     has_unstored_deletion: bool,
+    /// The last change of the event routes that an earlier connection of the session has applied.
+    previous_route_revision: u64,
+    /// True once a change of routes has caused a gap. Its commands return with their route.
+    has_route_gap: bool,
     floors: CommandFloors,
     /// Set while this node cannot serve patterns.
     pattern_deadline: Option<Instant>,
@@ -132,6 +136,8 @@ impl Outbound {
             resolved_commands: BTreeMap::new(),
             delivered_events: BTreeMap::new(),
             has_unstored_deletion: false,
+            previous_route_revision: 0,
+            has_route_gap: false,
             floors: CommandFloors::new(link),
             pattern_deadline: None,
         }
@@ -142,6 +148,7 @@ impl Outbound {
         copy.abandoned_pages.iter().for_each(|&(index, page)| abandoned_ids.load_page(index, page));
         copy.resent_pages.iter().for_each(|&(index, page)| resent_ids.load_page(index, page));
         copy.packet_ids.values().for_each(|&packet_id| resent_ids.load_id(packet_id));
+        self.previous_route_revision = copy.route_revision;
         self.subscriptions.load_provisional_filters(copy);
     }
 
@@ -207,6 +214,7 @@ impl Outbound {
         }
         self.passing_state = None;
         self.next_commands.clear();
+        self.previous_route_revision = self.subscriptions.route_revision;
         self.subscriptions.load_filters(filters);
         self.start_route_read(link);
         Ok(())
@@ -360,6 +368,7 @@ impl Outbound {
             let message = "commands may be lost, because a route changed while the client was \
                            away or behind, or its node was cut off";
             self.deliveries.report_gap(link, &topic, message);
+            self.has_route_gap = true;
         }
         self.skipped_cells.retain(|&(id, _)| self.subscriptions.find_feed_index(id).is_some());
         self.restart_times.retain(|&id, _| self.subscriptions.find_feed_index(id).is_some());

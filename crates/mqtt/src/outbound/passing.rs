@@ -372,7 +372,9 @@ impl Outbound {
                 let is_covered = token > log.horizon
                     && copy.and_then(|copy| copy.cursors.uncertain_time) < Some(event.swarm_time);
                 let is_state_known = logged.is_some_and(is_completed)
-                    || (token > batch.cancellation_horizon && (is_new || is_covered));
+                    || (token > batch.cancellation_horizon
+                        && (is_new || is_covered)
+                        && !self.was_passed_while_unrouted((cell, event), &matched, &clock));
                 if !is_subscribed {
                     let may_be_stored =
                         (may_be_stale || !are_topics_known) && matched.qos != QoS::AtMostOnce;

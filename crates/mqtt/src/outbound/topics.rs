@@ -69,7 +69,12 @@ impl Topics {
 
     /// True if some topic of `cell` has got an event with `token` or a higher one.
     pub fn has_reached(&self, cell: CellId, token: FencingToken) -> bool {
-        self.tokens.range((cell, 0)..=(cell, u64::MAX)).any(|(_, (last, ..))| *last >= token)
+        self.get_last_token(cell) >= Some(token)
+    }
+
+    /// Returns the highest token of the topics of `cell`.
+    pub fn get_last_token(&self, cell: CellId) -> Option<FencingToken> {
+        self.tokens.range((cell, 0)..=(cell, u64::MAX)).map(|(_, (token, ..))| *token).max()
     }
 
     pub fn raise_token(&mut self, key: TopicKey, event: &Event) {
