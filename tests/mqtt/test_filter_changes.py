@@ -42,3 +42,20 @@ def test_sends_no_command_after_a_later_value_when_a_route_is_reverted(swarm, co
     set_route("{id}")
     emit_doses(swarm, name, 21)
     assert set(client.receive_payloads_until("21")) <= {"20", "21"}
+
+
+@pytest.mark.parametrize("is_pattern", [False, True], ids=["one_cell", "pattern"])
+def test_repeats_no_command_after_a_filter_rises_from_qos_0_in_two_steps(
+    swarm, connect_raw, name, is_pattern
+):
+    topic_filter = f"cells/recorder/{'+' if is_pattern else name}/events/{name}-dose"
+    client = connect_raw(name)
+    for qos in [2, 0]:
+        client.add_subscription(topic_filter, qos)
+        emit_doses(swarm, name, qos)
+        assert client.receive_payloads_until(str(qos)) == [str(qos)]
+    for qos in [1, 2]:
+        client.add_subscription(topic_filter, qos)
+    client = connect_raw(name, 1)
+    emit_doses(swarm, name, 3)
+    assert client.receive_payloads_until("3") == ["3"]

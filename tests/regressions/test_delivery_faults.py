@@ -5,6 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from fault_swarm import cut_links
+from known_issues import check_known_issue, known_issue
 from raw_client import (
     PUBCOMP,
     PUBREC,
@@ -234,3 +235,17 @@ def test_a_resumed_wildcard_gets_no_replaced_value_from_a_delayed_push(swarm, co
             assert client.receive_payloads_until("OFF") == ["ON", "OFF"]
         clients = map_concurrently(connect_raw, client_ids)
     assert [client.receive_payloads_until("OFF") for client in clients] == [["OFF"]] * len(clients)
+
+
+@known_issue("a wildcard gets a gap for a deleted cell's value that its failed node has delivered")
+def test_known_issue_no_gap_for_a_value_of_a_failed_node(swarm, connect_raw):
+    client = store_session(connect_raw, "logger", "cells/recorder/+/events/#", 1)
+    swarm.emit_events("bed", ("level", 1))
+    assert client.receive_payloads_until("1") == ["1"]
+    swarm.kill_nodes(swarm.nodes[:1])
+    swarm.run_command("cell delete recorder/bed")
+    swarm.emit_events("bed", ("level", 2))
+    assert connect_raw("logger", 1).receive_payloads_until("2") == ["2"]
+    gap_count = swarm.read_metric("event_gaps_total", 1)
+    assert gap_count <= 1
+    check_known_issue(gap_count == 0, "the session has missed no event, but got a gap")

@@ -7,6 +7,7 @@ from known_issues import check_known_issue, known_issue
 from overload_retries import retry_overloaded_requests
 from raw_client import (
     PUBREC,
+    SUBACK,
     encode_packet,
     encode_strings,
 )
@@ -16,6 +17,7 @@ from test_delivery_faults import UNSUBACK, UNSUBSCRIBE, store_session, wait_for_
 __all__ = ["retry_overloaded_requests"]
 
 MAX_INFLIGHT_COUNT = 16
+ALARM_FILTER = "cells/recorder/other/events/alarm"
 # A wildcard normally keeps no token of a value that is this much older than its connection.
 OLD_VALUE_SECONDS = 5.2
 
@@ -111,18 +113,36 @@ def test_known_issue_wider_route_loses_waiting_commands(swarm, connect_raw):
     check_known_issue(dose_count == 41, f"{dose_count} of 41 doses arrived")
 
 
-@known_issue("an UNSUBSCRIBE that changes the event name of a pattern's feed discards its backlog")
-def test_known_issue_changed_event_name_loses_a_burst(swarm, connect_raw):
-    alarm_filter = "cells/recorder/other/events/alarm"
-    client = store_session(connect_raw, "doser", "cells/recorder/+/events/dose", 2)
-    client.add_subscription(alarm_filter, 2)
+def emit_burst(swarm, client):
+    """Emits more doses than the cell stores. Returns those that are in flight."""
     emit_doses(swarm, range(100))
     doses = receive_inflight_doses(client)
     for start in range(100, 600, 100):
         emit_doses(swarm, range(start, start + 100))
-    client.send_bytes(encode_packet(UNSUBSCRIBE, b"\0\1" + encode_strings(alarm_filter)))
+    return doses
+
+
+def test_an_unsubscribe_that_leaves_one_event_name_keeps_a_burst(swarm, connect_raw):
+    client = store_session(connect_raw, "doser", "cells/recorder/+/events/dose", 2)
+    client.add_subscription(ALARM_FILTER, 2)
+    doses = emit_burst(swarm, client)
+    client.send_bytes(encode_packet(UNSUBSCRIBE, b"\0\1" + encode_strings(ALARM_FILTER)))
     client.expect_acknowledgement(UNSUBACK)
     acknowledge_doses(client, doses)
+    assert client.receive_payloads_until("599") == list(map(str, range(len(doses), 600)))
+    client = connect_raw("doser")
+    emit_doses(swarm, [600])
+    assert client.receive_payloads_until("600") == ["600"]
+    assert swarm.read_metric("event_gaps_total") == 0
+
+
+@known_issue("a SUBSCRIBE that restarts a feed discards the backlog that its cell does not store")
+def test_known_issue_a_subscribe_loses_a_burst(swarm, connect_raw):
+    client = store_session(connect_raw, "doser", "cells/recorder/+/events/dose", 2)
+    doses = emit_burst(swarm, client)
+    client.send_subscribe([ALARM_FILTER], 2)
+    assert client.receive_packet()[0] == SUBACK
+    acknowledge_doses(client, doses)
     dose_count = len(doses) + len(client.receive_payloads_until("599"))
-    assert dose_count <= 600
+    assert dose_count == 600 or (dose_count < 600 and swarm.read_metric("event_gaps_total") > 0)
     check_known_issue(dose_count == 600, f"{dose_count} of 600 doses arrived")

@@ -84,10 +84,12 @@ impl Cursors {
         })
     }
 
-    /// True if `feed` has passed a command of `cell` with `token` or a higher one.
+    /// True if `feed`, or one of all event names of its cells, has passed a command of `cell` with
+    /// `token` or a higher one.
     pub fn has_reached(&self, feed: &Feed, cell: CellId, token: FencingToken) -> bool {
-        let cursor = self.entries.get(&(cell, feed.hash_source()));
-        cursor.is_some_and(|(cursor, _)| cursor.last >= token)
+        [feed.hash_source(), feed.subscription.selector_id().0].into_iter().any(|source_hash| {
+            self.entries.get(&(cell, source_hash)).is_some_and(|(cursor, _)| cursor.last >= token)
+        })
     }
 
     /// With a `record`, also stores the cursor.

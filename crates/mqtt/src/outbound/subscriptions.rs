@@ -20,6 +20,7 @@ use rmqtt_codec::v5::{
     Unsubscribe, UnsubscribeAck, UnsubscribeAckReason,
 };
 use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::feed::{Feed, FeedState, hash_event_name};
 use super::filter::{Filter, FilterOptions, Source, StoredFilter, resolve_sources};
@@ -68,6 +69,8 @@ pub struct Subscriptions {
     pub calendar_starts: BTreeMap<CellId, CalendarStart>,
     /// No feed of this connection started earlier.
     pub start_time: StartTime,
+    /// By hash of the filter: when this connection last raised its QoS from 0. That is its stored start.
+    upgrade_times: BTreeMap<u64, StartTime>,
     /// The start of the first filter that was added since `update_feeds`.
     new_filter_time: Option<SwarmTime>,
     /// The start of the first filter whose SUBACK is pending.
@@ -144,6 +147,7 @@ impl Subscriptions {
             feeds: Vec::new(),
             calendar_starts: BTreeMap::new(),
             start_time: read_start_time(session),
+            upgrade_times: BTreeMap::new(),
             new_filter_time: None,
             unacknowledged_time: None,
             start_deadline: None,
@@ -310,9 +314,14 @@ impl Subscriptions {
             self.unacknowledged_time.get_or_insert(now.swarm_time);
         }
         // The record does not tell which commands were sent at QoS 0.
-        let is_upgrade = previous.as_ref().is_some_and(|old| old.options.qos == QoS::AtMostOnce);
+        if previous.as_ref().is_some_and(|old| old.options.qos == QoS::AtMostOnce)
+            && options.qos != QoS::AtMostOnce
+        {
+            self.upgrade_times.insert(xxh3_64(text.as_bytes()), now);
+        }
         if previous.is_none_or(|filter| filter.is_provisional || filter.options != options) {
-            let start_time = if is_upgrade { Some(now) } else { start_time };
+            let start_time =
+                self.upgrade_times.get(&xxh3_64(text.as_bytes())).copied().or(start_time);
             let stored = StoredFilter { options, start_time };
             self.revision = link.record.put_entry(EntryKey::Filter(text.into()), &stored);
         }
@@ -340,6 +349,7 @@ impl Subscriptions {
         if let Some(copy) = &mut self.session_copy {
             copy.filters.remove(text);
         }
+        self.upgrade_times.remove(&xxh3_64(text.as_bytes()));
         self.has_changes |= was_present;
         if was_present {
             UnsubscribeAckReason::Success
@@ -510,7 +520,9 @@ impl Subscriptions {
                 || (self.is_loading
                     && lower_time(start_time.swarm_time) < self.start_time.swarm_time);
             let is_unchanged = |feed: &&Feed| {
-                feed.event_name_hash == source.event_name.as_deref().map(hash_event_name)
+                // A feed of all names stays, because a restart can read only the stored events.
+                let name_hash = source.event_name.as_deref().map(hash_event_name);
+                feed.event_name_hash.is_none_or(|hash| Some(hash) == name_hash)
                     && !(*is_replayed || *has_new_filter || is_due(feed) || is_rewound)
                     && !(feed.is_pattern && has_removed_cell_feed)
             };
