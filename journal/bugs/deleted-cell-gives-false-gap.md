@@ -30,4 +30,4 @@ A deleted cell keeps up to 64 names. The record of a wildcard session grows by u
 ## Test
 
 `test_reports_no_gap_for_a_delivered_value_of_a_deleted_cell` and `test_reports_a_gap_for_a_missed_event_of_a_deleted_cell` in
-`tests/mqtt/test_delivery.py`.
+`tests/mqtt/test_delivery.py`. Open: `test_known_issue_no_gap_for_a_value_of_a_failed_node` in `tests/regressions/test_delivery_faults.py`.

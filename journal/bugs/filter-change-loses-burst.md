@@ -2,7 +2,8 @@
 
 ## Status
 
-Partly fixed. The burst is still lost if an UNSUBSCRIBE changes the event name of the pattern's feed.
+Partly fixed. The unstored part of a burst is still lost, with a gap, if a SUBSCRIBE restarts its feed for current values or further event names.
+Delaying the restart until the backlog has drained would let a busy cell withhold the SUBACK without limit.
 
 ## Found by
 
@@ -19,12 +20,14 @@ Every removal restarted the patterns, and a pattern left its backlog to a new fe
 ## Fix
 
 A pattern restarts only if the removed feed has not read what was left to it, and leaves nothing to a new feed while it does not lag.
+A feed of all event names does not restart when its filters come to need only one.
 
 ## Cost
 
-None.
+Such a feed keeps reading events that no filter matches.
 
 ## Test
 
 `test_keeps_the_burst_of_a_pattern_when_a_filter_changes` in `tests/mqtt/test_filter_changes.py`.
-`test_known_issue_changed_event_name_loses_a_burst` in `tests/regressions/test_route_changes.py` shows the open case.
+In `tests/regressions/test_route_changes.py`: `test_an_unsubscribe_that_leaves_one_event_name_keeps_a_burst`, and for the open case
+`test_known_issue_a_subscribe_loses_a_burst`.

@@ -1,8 +1,8 @@
-# A route that is added again sends doses after their stop
+# A route that was added again sent doses after their stop
 
 ## Status
 
-Open.
+Fixed.
 
 ## Found by
 
@@ -10,26 +10,23 @@ An independent model tester of the fixes.
 
 ## Symptom
 
-The route `out/{name}/dose` is removed while 20 doses wait for a slow device. The cell emits `stop`, which another route delivers. When the first
-route is added again, doses 17 to 20 follow the stop, although they were reported as a gap.
-
-A variant has no test: a topic moves to another cell, which emits a value on it, and moves back. The first cell's waiting doses then follow that value.
-Before [an earlier fix](route-added-again-loses-doses-of-connected-device.md), those doses were lost instead.
+The route `out/{name}/dose` was removed while 20 doses waited for a slow device. The cell emitted `stop`, which another route delivered. When the first
+route was added again, doses 17 to 20 followed the stop. The same happened if a topic moved to another cell, got a value, and moved back.
 
 ## Cause
 
-From reading the code: the pattern's feed outlives the route, so [the rule for reverted routes](reverted-route-sends-dose-after-stop.md) does not drop
-its position. `update_feeds` restarts it at its old time, and `convert_command` compares only the token of the dose's own topic. In the variant, a cell
-keeps its unrouted position although another cell serves its topic.
+The feed restarted at its old position, and a command was compared only with the last token of its own cell and topic.
 
 ## Fix
 
-None was attempted.
+A command whose route has been removed is a gap if the connection has queued a later event of its cell, or of another cell on its topic. The record
+has no values, so it is also a gap if the session's previous connection ended while the route was absent.
 
 ## Cost
 
-None.
+In that last case the commands are lost, with a report, even if nothing has passed them.
 
 ## Test
 
-`test_known_issue_dose_of_a_returned_route_follows_stop` in `tests/regressions/test_route_changes.py`.
+`test_no_dose_of_a_returned_route_follows_stop` and `test_no_dose_follows_a_value_that_another_cell_has_sent_on_its_topic` in
+`tests/regressions/test_route_changes.py`.
