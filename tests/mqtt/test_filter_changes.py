@@ -1,9 +1,11 @@
 """The backlog of a connected client while its filters or routes change."""
 
+import time
+
 import pytest
-from raw_client import encode_packet, encode_strings
+from raw_client import PUBREC, encode_packet, encode_strings
 from support import ONE_SHOT
-from test_delivery import UNSUBSCRIBE, emit_doses, receive_commands, swarm
+from test_delivery import UNSUBACK, UNSUBSCRIBE, emit_doses, receive_commands, swarm
 
 __all__ = ["swarm"]
 
@@ -59,3 +61,19 @@ def test_repeats_no_command_after_a_filter_rises_from_qos_0_in_two_steps(
     client = connect_raw(name, 1)
     emit_doses(swarm, name, 3)
     assert client.receive_payloads_until("3") == ["3"]
+
+
+def test_releases_no_cancelled_command_after_its_filter_is_removed(swarm, connect_raw, name):
+    client = connect_raw(name)
+    client.add_subscription(f"valve/{name}", 2)
+    client.add_subscription(f"cells/recorder/{name}/events/level", 2)
+    swarm.emit_events(name, ("open", 1, ONE_SHOT))
+    dose = client.receive_publish()
+    client.send_bytes(encode_packet(UNSUBSCRIBE, b"\0\1" + encode_strings(f"valve/{name}")))
+    client.expect_acknowledgement(UNSUBACK)
+    swarm.emit_events(name, ("close", 2), ("level", 3))
+    # A value cancels a command that is over 1 s old.
+    time.sleep(1.1)
+    client.send_acknowledgement(PUBREC, dose.packet_id)
+    assert client.receive_publish().payload == "3"
+    assert swarm.count_drops(name) == {"superseded": 1}

@@ -4,9 +4,11 @@ import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from fault_swarm import cut_links
 from known_issues import check_known_issue, known_issue
 from raw_client import (
+    PUBACK,
     PUBCOMP,
     PUBREC,
     PUBREL,
@@ -249,3 +251,58 @@ def test_known_issue_no_gap_for_a_value_of_a_failed_node(swarm, connect_raw):
     gap_count = swarm.read_metric("event_gaps_total", 1)
     assert gap_count <= 1
     check_known_issue(gap_count == 0, "the session has missed no event, but got a gap")
+
+
+def test_an_added_wildcard_gets_no_earlier_command_from_the_feed_of_its_cell(swarm, connect_raw):
+    name = swarm.find_recorder(lambda replicas: replicas[0] != swarm.nodes[0])
+    clients = [connect_raw(client_id, is_clean=True) for client_id in CLIENT_IDS[:4]]
+    for client in clients:
+        for event in ["level", "pump"]:
+            client.add_subscription(f"cells/recorder/{name}/events/{event}", 2)
+    with cut_links(swarm.list_replicas(f"recorder/{name}")[:1], swarm.nodes[:1], is_one_way=True):
+        swarm.emit_events(name, ("dose", "before the SUBSCRIBE", ONE_SHOT))
+        for client in clients:
+            client.send_subscribe(["cells/recorder/+/events/dose"], 2)
+        # No packet shows that the node has read the SUBSCRIBE.
+        time.sleep(0.2)
+    for client in clients:
+        assert client.receive_packet()[0] == SUBACK
+    swarm.emit_events(name, ("dose", 1, ONE_SHOT))
+    assert [client.receive_payloads_until("1") for client in clients] == [["1"]] * len(clients)
+
+
+@pytest.mark.parametrize("is_one_packet", [True, False], ids=["one_packet", "wildcard_last"])
+def test_new_overlapping_filters_send_no_dose_after_its_stop(swarm, connect_raw, is_one_packet):
+    def receive_publishes_until_suback(client):
+        publishes, missing_count = [], 1 if is_one_packet else 2
+        while missing_count:
+            if (packet := client.receive_packet())[0] == SUBACK:
+                missing_count -= 1
+            else:
+                publishes.append(decode_publish(*packet))
+        return publishes
+
+    name = swarm.find_recorder(
+        lambda replicas: replicas[0] not in [swarm.nodes[0], swarm.nodes[-1]]
+    )
+    filters = [f"cells/recorder/{name}/events/{event}" for event in ["stop", "level"]]
+    filters.append("cells/recorder/+/events/dose")
+    clients = [connect_raw(client_id, is_clean=True) for client_id in CLIENT_IDS[:4]]
+    with (
+        ThreadPoolExecutor(1) as executor,
+        pause_nodes(swarm.list_replicas(f"recorder/{name}")[:1]),
+    ):
+        call = executor.submit(swarm.emit_events, name, ("dose", 1, ONE_SHOT), ("stop", 2))
+        for topic_filters in [filters] if is_one_packet else [filters[:2], filters[2:]]:
+            time.sleep(0.04)
+            for client in clients:
+                client.send_subscribe(topic_filters, 2)
+        call.result()
+    histories = map_concurrently(receive_publishes_until_suback, clients)
+    swarm.emit_events(name, ("dose", 3, ONE_SHOT))
+    for client, publishes in zip(clients, histories, strict=True):
+        for publish in publishes:
+            client.send_acknowledgement([PUBACK, PUBREC][publish.qos - 1], publish.packet_id)
+        payloads = [publish.payload for publish in publishes] + client.receive_payloads_until("3")
+        # The dose may precede the start of its filter.
+        assert list(dict.fromkeys(payloads)) in (["1", "2", "3"], ["2", "3"])

@@ -7,11 +7,11 @@ from known_issues import check_known_issue, known_issue
 from overload_retries import retry_overloaded_requests
 from raw_client import (
     PUBREC,
-    SUBACK,
     encode_packet,
     encode_strings,
 )
 from support import ONE_SHOT, wait_until
+from test_delivery import receive_commands
 from test_delivery_faults import UNSUBACK, UNSUBSCRIBE, store_session, wait_for_record
 
 __all__ = ["retry_overloaded_requests"]
@@ -141,8 +141,9 @@ def test_known_issue_a_subscribe_loses_a_burst(swarm, connect_raw):
     client = store_session(connect_raw, "doser", "cells/recorder/+/events/dose", 2)
     doses = emit_burst(swarm, client)
     client.send_subscribe([ALARM_FILTER], 2)
-    assert client.receive_packet()[0] == SUBACK
     acknowledge_doses(client, doses)
-    dose_count = len(doses) + len(client.receive_payloads_until("599"))
+    dose_count = len(doses) + 1
+    while receive_commands(client, 1) != ["599"]:
+        dose_count += 1
     assert dose_count == 600 or (dose_count < 600 and swarm.read_metric("event_gaps_total") > 0)
     check_known_issue(dose_count == 600, f"{dose_count} of 600 doses arrived")

@@ -14,7 +14,9 @@ use rmqtt_codec::types::QoS;
 use super::Outbound;
 use super::delivery::{Delivery, compute_expiry_time};
 use super::feed::FeedState;
-use super::filter::{TopicMatch, find_route_removal, match_event, was_routed};
+use super::filter::{
+    Filter, TopicMatch, find_route_removal, match_event, resolve_sources, was_routed,
+};
 use super::queue::{
     create_cancellation_reason, create_expiry_reason, create_invalid_topic_reason,
     create_unconfirmed_reason,
@@ -74,6 +76,15 @@ fn can_store_command(link: &Link) -> bool {
 }
 
 impl Outbound {
+    /// Returns the filters, and one for each topic with a queued command of `cell`, because such a
+    /// command outlasts an UNSUBSCRIBE.
+    pub(super) fn list_command_filters(&self, cell: &CellName) -> Vec<Filter> {
+        let mut filters = self.subscriptions.filters.decode();
+        filters
+            .extend(self.deliveries.list_command_topics(cell).into_iter().map(Filter::from_topic));
+        filters
+    }
+
     /// Marks the commands that a current or ended value of `batch` follows. Returns the token of the
     /// last such value of each topic.
     pub(super) fn cancel_commands(
@@ -85,9 +96,10 @@ impl Outbound {
         let current = batch.current_values.iter().flatten().map(|value| (&value.name, value.token));
         let ended = batch.ended_values.iter().map(|value| (&value.name, value.token));
         let mut last_values = BTreeMap::new();
+        let mut filters = None;
         for (name, token) in current.chain(ended) {
-            let filters = self.subscriptions.filters.decode();
-            for matched in match_event(&self.subscriptions.routes, &filters, &batch.cell, name) {
+            let filters = filters.get_or_insert_with(|| self.list_command_filters(&batch.cell));
+            for matched in match_event(&self.subscriptions.routes, filters, &batch.cell, name) {
                 let key = build_topic_key(&batch.cell, &matched.topic);
                 self.deliveries.mark_superseded(key, token);
                 last_values.entry(key).and_modify(|last| *last = token.max(*last)).or_insert(token);
@@ -373,6 +385,23 @@ impl Outbound {
             || (self.has_route_gap && topics.list_tokens().any(is_later_on_topic))
     }
 
+    /// True if a filter that selects `cell` by name gives `event` the topic `topic`.
+    fn has_cell_filter(
+        &self,
+        link: &Link,
+        (cell, event): (&CellName, &Event),
+        topic: &str,
+    ) -> bool {
+        let Subscriptions { routes, filters, .. } = &self.subscriptions;
+        filters.decode().into_iter().any(|filter| {
+            let sources = resolve_sources(routes, &link.session.credential, &filter.text);
+            sources.iter().flatten().any(|source| source.cells.compute_id() == cell.id())
+                && match_event(routes, &[filter], cell, &event.name)
+                    .iter()
+                    .any(|matched| matched.topic == topic)
+        })
+    }
+
     fn convert_command(&mut self, link: &mut Link, input: &MatchedEvent) -> bool {
         let &MatchedEvent { feed_index, backlog: Backlog { cell, .. }, event, origin, matches } =
             input;
@@ -405,9 +434,9 @@ impl Outbound {
             if input.backlog.has_waited { Duration::MAX } else { Duration::from_millis(age_ms) };
         let passing_key = (cell.id(), input.backlog.subscription.selector_id());
         let is_passed = self.passing_values.get(&passing_key) > Some(&event.token);
-        // A feed of one cell restarts for each new filter, so its pushes follow every start.
-        let may_be_earlier =
-            origin != Origin::Stream || self.subscriptions.feeds[feed_index].is_pattern;
+        // A feed of one cell restarts for each new filter of its own, so its pushes follow those starts.
+        let is_cell_push =
+            origin == Origin::Stream && !self.subscriptions.feeds[feed_index].is_pattern;
         for matched in matches {
             let key = build_topic_key(cell, &matched.topic);
             let last_token = self.deliveries.topics.get_token(key);
@@ -415,8 +444,8 @@ impl Outbound {
             if last_token == Some(event.token)
                 || self.is_command_resolved(key, event.token)
                 || self.cursors.contains_command(key, &event.name, event.token)
-                || (may_be_earlier
-                    && matched.starts_after(event, &clock)
+                || (matched.starts_after(event, &clock)
+                    && !(is_cell_push && self.has_cell_filter(link, (cell, event), &matched.topic))
                     && !was_routed(
                         routes,
                         &filters.decode(),

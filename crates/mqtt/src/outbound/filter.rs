@@ -58,6 +58,24 @@ pub struct Filter {
     pub is_provisional: bool,
 }
 
+impl Filter {
+    /// Returns a filter that only serves to find the events of `topic`.
+    pub fn from_topic(topic: &str) -> Self {
+        let options = FilterOptions {
+            qos: QoS::AtMostOnce,
+            retains_as_published: false,
+            receives_current_values: false,
+        };
+        Self {
+            text: topic.into(),
+            options,
+            replay_number: 0,
+            start_time: None,
+            is_provisional: false,
+        }
+    }
+}
+
 /// The events that one filter needs from one route.
 pub struct Source {
     pub cells: CellSelector,

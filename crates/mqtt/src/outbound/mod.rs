@@ -553,10 +553,9 @@ impl Outbound {
 
     /// No value of `cell` could cancel a command whose route is gone.
     fn discard_unrouted_commands(&mut self, link: &mut Link, cell: &CellName) {
-        let Subscriptions { routes, filters, .. } = &self.subscriptions;
+        let (routes, filters) = (&self.subscriptions.routes, self.list_command_filters(cell));
         let clock = link.session.server.control.node().read_clock();
         self.deliveries.discard_unrouted_commands(link, cell, |command| {
-            let filters = filters.decode();
             let matches = match_event(routes, &filters, cell, &command.event.name);
             matches.iter().all(|matched| matched.topic != command.topic)
                 && was_routed(routes, &filters, (cell, &command.event), &command.topic, &clock)

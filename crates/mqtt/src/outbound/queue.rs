@@ -298,6 +298,16 @@ impl DeliveryQueue {
         self.entries.iter().any(|entry| entry.key == key)
     }
 
+    /// Returns the topics of the undelivered commands of `cell`.
+    pub fn list_command_topics(&self, cell: &CellName) -> BTreeSet<&str> {
+        let entries = self.entries.iter().filter(|entry| {
+            entry.key.0 == cell.id()
+                && entry.delivery.is_command()
+                && entry.stage != Stage::Delivered
+        });
+        entries.map(|entry| &*entry.delivery.topic).collect()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }

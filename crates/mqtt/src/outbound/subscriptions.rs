@@ -115,12 +115,14 @@ pub fn format_source_topic(cells: &CellSelector) -> String {
     }
 }
 
-/// Where an existing pattern continues. A new feed of one of its cells starts no later, or it would pass
+/// Where a pattern starts or continues. A new feed of one of its cells starts no later, or it would pass
 /// the commands that the pattern has not read.
 struct PatternPosition<'a> {
     pattern: &'a CellPattern,
     time: SwarmTime,
     is_lagging: bool,
+    /// True if the pattern has no feed yet.
+    is_new: bool,
 }
 
 fn may_overlap(pattern: &CellPattern, cells: &CellSelector) -> bool {
@@ -507,13 +509,18 @@ impl Subscriptions {
                 .stored_positions
                 .remove(&id)
                 .or(self.unrouted_positions.remove(&id).map(|(position, _)| position));
+            let is_own = |position: &PatternPosition| matches!(&source.cells, CellSelector::Pattern(own) if own == position.pattern);
+            let covering = pattern_positions.iter().filter(|position| {
+                may_overlap(position.pattern, &source.cells)
+                    && !(position.is_new && is_own(position))
+            });
             let find_covering_time = |must_lag: bool| {
-                let covering = pattern_positions.iter().filter(|position| {
-                    (position.is_lagging || !must_lag)
-                        && may_overlap(position.pattern, &source.cells)
-                });
-                covering.map(|position| position.time).min()
+                let positions =
+                    covering.clone().filter(|position| position.is_lagging || !must_lag);
+                positions.map(|position| position.time).min()
             };
+            // At the present, it could start after commands that another pattern has yet to deliver.
+            let has_other_pattern = covering.clone().any(|position| !is_own(position));
             let lower_time = |time| find_covering_time(false).map_or(time, |other| other.min(time));
             // Before the record was loaded, the feed could not know that its filter was older.
             let is_rewound = stored_position.is_some()
@@ -525,6 +532,7 @@ impl Subscriptions {
                 feed.event_name_hash.is_none_or(|hash| Some(hash) == name_hash)
                     && !(*is_replayed || *has_new_filter || is_due(feed) || is_rewound)
                     && !(feed.is_pattern && has_removed_cell_feed)
+                    && !(feed.state == FeedState::New && has_other_pattern)
             };
             let started = previous
                 .filter(|feed| !is_rewound && (feed.state != FeedState::New || feed.is_behind));
@@ -543,16 +551,20 @@ impl Subscriptions {
                 self.feeds.push(*feed);
                 continue;
             }
-            let is_new = known_position.is_none()
-                && !is_replacement
-                && self.unacknowledged_time.is_some_and(|time| time <= start_time.swarm_time);
+            let is_new =
+                known_position.is_none() && !is_replacement && self.is_unacknowledged(*start_time);
             let position = match known_position {
                 // The feed of the replaced route may have delivered the commands up to `read_time`.
                 None if is_replacement => Some(EventPosition::Since(lower_time(
                     start_time.swarm_time.max(self.read_time + 1),
                 ))),
-                None if is_new => find_covering_time(false)
-                    .map(|_| EventPosition::Since(lower_time(start_time.swarm_time))),
+                // The start of a filter of one cell can lack the margin for the nodes' clocks.
+                None if is_new => find_covering_time(false).map(|time| match source.cells {
+                    CellSelector::Cell(_) => EventPosition::Since(time),
+                    CellSelector::Pattern(_) => {
+                        EventPosition::Since(time.min(start_time.swarm_time))
+                    }
+                }),
                 None => Some(EventPosition::Since(lower_time(start_time.swarm_time))),
                 position => position,
             };
@@ -614,23 +626,39 @@ impl Subscriptions {
         lost_topics
     }
 
+    /// True if the SUBACK of a filter that began at `start_time` is pending.
+    fn is_unacknowledged(&self, start_time: StartTime) -> bool {
+        self.unacknowledged_time.is_some_and(|time| time <= start_time.swarm_time)
+    }
+
     fn list_pattern_positions<'a>(
         &self,
         sources: &'a [MergedSource],
         feeds: &[Feed],
     ) -> Vec<PatternPosition<'a>> {
-        let find_position = |MergedSource { source, .. }: &'a MergedSource| {
+        let find_position = |MergedSource { source, start_time, .. }: &'a MergedSource| {
             let CellSelector::Pattern(pattern) = &source.cells else { return None };
             let id = source.cells.compute_id();
             let (position, is_lagging) = match self.stored_positions.get(&id) {
                 Some(&position) => (position, true),
                 None => {
-                    let feed = feeds.iter().find(|feed| feed.subscription.selector_id() == id)?;
+                    let Some(feed) =
+                        feeds.iter().find(|feed| feed.subscription.selector_id() == id)
+                    else {
+                        let (time, is_new) =
+                            (start_time.swarm_time, self.is_unacknowledged(*start_time));
+                        return is_new.then_some(PatternPosition {
+                            pattern,
+                            time,
+                            is_lagging: false,
+                            is_new,
+                        });
+                    };
                     (feed.get_position(), feed.is_catching_up || feed.is_behind)
                 }
             };
             let EventPosition::Since(time) = position else { return None };
-            Some(PatternPosition { pattern, time, is_lagging })
+            Some(PatternPosition { pattern, time, is_lagging, is_new: false })
         };
         sources.iter().filter_map(find_position).collect()
     }
