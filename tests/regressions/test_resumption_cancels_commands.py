@@ -184,6 +184,27 @@ def test_an_exchange_that_the_record_lacks_continues_on_the_next_connection(
     assert swarm.count_drops(name) == {}
 
 
+def test_a_command_that_reaches_the_record_without_its_position_arrives_once(swarm, connect_raw):
+    failed_nodes = swarm.nodes[2:5]
+    name = find_cell(swarm, failed_nodes, keeps_majority=True)
+    close_clients(swarm, store_sessions(connect_raw, name, 2))
+    with pause_nodes(failed_nodes):
+        clients = map_concurrently(connect_raw, CLIENT_IDS)
+        assert swarm.read_metric("provisional_connections_total") > 0
+        swarm.emit_events(
+            name, ("dose", 1, ONE_SHOT), ("stop", 2), ("dose", 3, ONE_SHOT), ("level", 4)
+        )
+        assert {client.receive_publish().payload for client in clients} == {"1"}
+        for client in clients:
+            client.close_socket()
+    wait_until(lambda: swarm.read_metric("connections") == 0)
+    clients = map_concurrently(connect_raw, CLIENT_IDS)
+    # No packet shows that a feed has read the commands while their exchanges are open.
+    time.sleep(0.5)
+    swarm.emit_events(name, ("dose", 5, ONE_SHOT))
+    expect_payloads(clients, *"12345")
+
+
 @known_issue("a command follows a later value if its cell and its record both lose their majority")
 def test_known_issue_no_command_follows_a_later_value_after_a_double_failure(swarm, connect_raw):
     def is_ready(node):

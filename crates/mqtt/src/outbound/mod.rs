@@ -104,6 +104,8 @@ pub struct Outbound {
     bypassing_value: Option<(CellId, FencingToken)>,
     /// By topic: the commands that were queued, reported or found complete before the record was loaded.
     resolved_commands: BTreeMap<TopicKey, RangeInclusive<FencingToken>>,
+    /// The commands of the loaded record. If they were queued without it, they follow its positions.
+    loaded_commands: BTreeSet<(TopicKey, FencingToken)>,
     /// The content of [`EntryKey::DeliveredEvents`].
     delivered_events: BTreeMap<TopicKey, (FencingToken, SwarmTime)>,
     /// True if a cell may have been deleted since that was stored.
@@ -134,6 +136,7 @@ impl Outbound {
             next_commands: BTreeMap::new(),
             bypassing_value: None,
             resolved_commands: BTreeMap::new(),
+            loaded_commands: BTreeSet::new(),
             delivered_events: BTreeMap::new(),
             has_unstored_deletion: false,
             previous_route_revision: 0,
@@ -154,6 +157,7 @@ impl Outbound {
 
     fn is_command_resolved(&self, key: TopicKey, token: FencingToken) -> bool {
         self.resolved_commands.get(&key).is_some_and(|tokens| tokens.contains(&token))
+            || self.loaded_commands.contains(&(key, token))
     }
 
     /// Returns the token of the last value of `cell` that has passed unread commands.
@@ -203,6 +207,7 @@ impl Outbound {
             if self.is_command_resolved(key, token) {
                 link.record.delete_entry(EntryKey::Delivery(packet_id));
             } else {
+                self.loaded_commands.insert((key, token));
                 let is_passed = self.get_passing_value(key.0) > Some(token);
                 self.deliveries.load_delivery(
                     link,
@@ -303,6 +308,7 @@ impl Outbound {
             + self.skipped_cells.len() * size_of::<(SubscriptionId, CellId)>()
             + self.passing_values.len() * size_of::<(CellId, CellId, FencingToken)>()
             + self.resolved_commands.len() * size_of::<(TopicKey, RangeInclusive<FencingToken>)>()
+            + self.loaded_commands.len() * size_of::<(TopicKey, FencingToken)>()
             + self.deliveries.count_bytes()
     }
 
