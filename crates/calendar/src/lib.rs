@@ -64,14 +64,22 @@ impl CronSchedule {
     }
 
     /// Keeps the progress of the schedule that this one replaces, so that a time does not fire twice.
-    pub fn inherit_progress(&mut self, mut previous: Self, now: &CalendarTime) {
+    /// With `keeps_due_firing`, a time that is due and has not fired stays due.
+    pub fn inherit_progress(
+        &mut self,
+        mut previous: Self,
+        now: &CalendarTime,
+        keeps_due_firing: bool,
+    ) {
         if previous.expression != self.expression {
             return;
         }
         if previous.basis.is_obsolete(now) {
             previous.reschedule(now, false);
         }
-        if previous.last_fired.is_some() {
+        if keeps_due_firing && previous.next.unix_ms <= now.unix_ms {
+            *self = previous;
+        } else if previous.last_fired.is_some() {
             (self.next, self.last_fired) = (self.next.max(previous.next), previous.last_fired);
         }
     }

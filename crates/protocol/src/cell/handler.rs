@@ -1,7 +1,5 @@
 //! Prepares a handler's run, and applies all of its effects or none.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use cellswarm_types::{CellError, DeploymentNumber, Invocation, RunOutcome, Section};
 
@@ -90,10 +88,7 @@ impl Transaction<'_> {
         if !effects.timers.is_empty() {
             self.anchor_delays();
         }
-        // Only the last change of a name counts, so a cancellation before it keeps a cron timer's progress.
-        for (name, setting) in BTreeMap::from_iter(effects.timers) {
-            self.set_timer(&name, setting, condition.as_ref());
-        }
+        self.apply_timer_changes(effects.timers, condition.as_ref());
         Ok(effects.reply)
     }
 }

@@ -252,6 +252,30 @@ fn calendar_timer_does_not_fire_again_after_a_step_back() {
 }
 
 #[test]
+fn cron_timer_that_is_set_again_keeps_its_due_firing_unless_it_is_cancelled_or_changed() {
+    let create_setting = |method, expression: &str| {
+        let schedule = TimerSchedule::Cron { expression: expression.into() };
+        Some(TimerSetting::new(method, "x".into(), schedule))
+    };
+    for (settings, expected) in [
+        (vec![create_setting("append", "0 6 * * *")], "x"),
+        (vec![None, create_setting("append", "0 6 * * *")], ""),
+        (vec![create_setting("append", "1 6 * * *")], ""),
+        (vec![create_setting("append_quietly", "0 6 * * *")], ""),
+    ] {
+        let cluster = &mut ScriptedCluster::with_active_host();
+        set_cron(cluster, "x", "0 6 * * *");
+        let timers = settings.into_iter().map(|setting| ("x".into(), setting)).collect();
+        let payload = encode(&Effects { timers, ..Effects::default() });
+        let schedule = TimerSchedule::At { unix_ms: 5 * HOUR_MS };
+        let setter = TimerSetting::new("apply_effects", payload.into(), schedule);
+        cluster.call(7, "set_timer", encode(&("setter", Some(setter)))).unwrap();
+        assert_eq!(step_to_hour(cluster, 7), expected);
+        assert_eq!(step_to_hour(cluster, 24 + 7), format!("{expected}x"));
+    }
+}
+
+#[test]
 fn parked_cron_timer_fires_at_its_next_time() {
     let cluster = &mut ScriptedCluster::with_active_host();
     set_failing_timers(cluster, &["x"]);

@@ -71,12 +71,30 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// `condition` is from the run that sets the timer.
-    pub(super) fn set_timer(
+    /// Applies only the last of a run's `changes` for each name, so that a cancellation before it does
+    /// not discard a cron timer's last firing. `condition` is from that run.
+    pub(super) fn apply_timer_changes(
+        &mut self,
+        changes: Vec<(String, Option<TimerSetting>)>,
+        condition: Option<&RetryCondition>,
+    ) {
+        let mut last_changes = BTreeMap::new();
+        for (name, setting) in changes {
+            let (last_setting, was_cancelled) = last_changes.entry(name).or_insert((None, false));
+            *was_cancelled |= setting.is_none();
+            *last_setting = setting;
+        }
+        for (name, (setting, was_cancelled)) in last_changes {
+            self.set_timer(&name, setting, condition, was_cancelled);
+        }
+    }
+
+    fn set_timer(
         &mut self,
         name: &str,
         setting: Option<TimerSetting>,
         condition: Option<&RetryCondition>,
+        was_cancelled: bool,
     ) {
         self.migrate_values_of_timer(name);
         let Some(TimerSetting { method, payload, schedule, retries_always }) = setting else {
@@ -84,9 +102,11 @@ impl Transaction<'_> {
         };
         let mut kind = TimerKind::new(schedule, &self.clock);
         if let TimerKind::Cron(schedule) = &mut kind
-            && let Ok(Timer { kind: TimerKind::Cron(previous), .. }) = self.get_timer(name)
+            && let Some((Timer { kind: TimerKind::Cron(previous), .. }, previous_call)) =
+                self.value[Section::Timers].get(name.as_bytes()).map(decode_stored_timer)
         {
-            schedule.inherit_progress(*previous, &self.clock.calendar);
+            let keeps_due_firing = !was_cancelled && previous_call.method == method;
+            schedule.inherit_progress(*previous, &self.clock.calendar, keeps_due_firing);
         }
         let mut timer = Timer::new(kind, self.new_version, retries_always);
         if let Some(condition) = condition.filter(|_| timer.is_one_shot() && !retries_always) {
@@ -123,7 +143,7 @@ impl Transaction<'_> {
 
     pub(super) fn cancel_timer(&mut self, name: &str) -> Result<(), CellError> {
         self.get_timer(name)?;
-        self.set_timer(name, None, None);
+        self.set_timer(name, None, None, true);
         Ok(())
     }
 
