@@ -38,6 +38,7 @@ a timeline. A timer compares the lower bound now with the upper bound then, and 
   that began after it are on a newer timeline.
 - Nodes prefer the running timeline that started first. That keeps the table short, and affects no promise.
 - The table holds 32 timelines. A host moves a timer to the current timeline before its own is dropped.
+  Up to 12 entries are [reserved for former references](bugs/network-outage-drops-timelines.md).
 
 ## Calendar time
 

@@ -24,6 +24,9 @@ const SIGNIFICANT_CHANGE_US: i64 = 1_000_000;
 /// the short-lived timelines of a site's start do not displace those from before the outage.
 const RETENTION_FACTOR: u64 = 10;
 const MAX_RETENTION_BONUS_MS: u64 = 120_000;
+/// This many stopped timelines stay in a full table. Each isolated node uses its own timeline, so the
+/// end of a network outage can add more recent ones than the table holds.
+const RESERVED_TIMELINE_COUNT: usize = 12;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Timeline {
@@ -212,7 +215,30 @@ impl TimelineTable {
                 timeline.id,
             ))
         });
-        self.timelines.truncate(MAX_TIMELINE_COUNT);
+        if self.timelines.len() > MAX_TIMELINE_COUNT {
+            self.drop_excess_timelines();
+        }
+    }
+
+    /// Keeps the first stopped timelines, preferring former references, and as many of the first others as fit.
+    fn drop_excess_timelines(&mut self) {
+        let mut stopped: Vec<_> =
+            self.list_used_timelines().filter(|entry| !entry.is_running()).collect();
+        stopped.sort_by_cached_key(|timeline| !self.was_reference(timeline));
+        let reserved_ids: Vec<_> =
+            stopped.iter().map(|timeline| timeline.id).take(RESERVED_TIMELINE_COUNT).collect();
+        let mut free_slots = reserved_ids.len()..MAX_TIMELINE_COUNT;
+        self.timelines
+            .retain(|timeline| reserved_ids.contains(&timeline.id) || free_slots.next().is_some());
+    }
+
+    /// True if `timeline` was in use after all that started before it. Connected nodes
+    /// share the one that started first, so this excludes those that only a partition brought into use.
+    fn was_reference(&self, timeline: &Timeline) -> bool {
+        self.timelines.iter().all(|other| {
+            (other.start_time, other.id) >= (timeline.start_time, timeline.id)
+                || other.last_use_time < timeline.last_use_time
+        })
     }
 
     /// The current timeline is first after [`Self::select_timeline`].
@@ -246,5 +272,47 @@ impl TimelineTable {
 
     fn find_timeline(&self, id: TimelineId) -> Option<&Timeline> {
         self.timelines.iter().find(|timeline| timeline.id == id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Timelines start in the order of their `id`.
+    fn create_timeline(id: u32, last_use_time: SwarmTime, is_running: bool) -> Timeline {
+        Timeline {
+            id: TimelineId(id),
+            bounds: ClockBounds::from_exact(0),
+            start_time: id.into(),
+            heartbeat_us: is_running.then_some(0),
+            last_use_time: Some(last_use_time),
+        }
+    }
+
+    #[test]
+    fn timelines_of_isolated_nodes_do_not_displace_the_latest_references() {
+        let list_references = |table: &TimelineTable| {
+            assert_eq!(table.list_bounds().len(), MAX_TIMELINE_COUNT);
+            Vec::from_iter((10..30).filter(|&id| table.get_bounds(TimelineId(id)).is_some()))
+        };
+        let mut table = TimelineTable::new(Timestamp(0), TimelineId(1000), Vec::new());
+        for id in 10..30 {
+            table.merge_timeline(create_timeline(id, u64::from(id) * 1000, false));
+        }
+        for id in 100..400 {
+            table.merge_timeline(create_timeline(id, 1_000_000 + u64::from(id), true));
+            table.select_timeline(None);
+        }
+        assert_eq!(list_references(&table), Vec::from_iter(18..30));
+
+        // Timeline 100 becomes the reference, and takes a reserved entry once this node has restarted.
+        table.merge_timeline(create_timeline(100, 2_000_000, true));
+        table.select_timeline(None);
+        let stored = table.list_used_timelines().collect();
+        table = TimelineTable::new(Timestamp(0), TimelineId(1001), stored);
+        table.merge_timeline(create_timeline(500, 3_000_000, true));
+        table.select_timeline(None);
+        assert_eq!(list_references(&table), Vec::from_iter(19..30));
     }
 }

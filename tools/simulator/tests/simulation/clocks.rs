@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cellswarm_simulator::{Crash, Parameters, Simulation};
+use cellswarm_simulator::{Crash, LinkState, Parameters, Simulation};
 use cellswarm_types::codec::decode;
 use cellswarm_types::{
     CalendarTime, ClockInstant, MAX_TIMELINE_COUNT, Operation, Request, Timestamp,
@@ -71,6 +71,26 @@ fn drift_during_a_long_partition_does_not_affect_a_new_delay() {
     simulation.heal_network();
     simulation.run_for(60 * SECOND);
     starts.into_iter().for_each(|start| assert_bounds(&simulation, start, 50));
+}
+
+#[test]
+fn network_outage_of_a_large_site_keeps_an_earlier_timeline() {
+    let mut simulation = Simulation::new(Parameters { node_count: 48, ..Parameters::default() });
+    simulation.run_for(20 * SECOND);
+    let start = take_instant(&simulation, 7);
+    let nodes = simulation.list_nodes();
+    for batch in nodes.chunks(12) {
+        batch.iter().for_each(|&node| simulation.crash_node(node, Crash::Kill));
+        simulation.end_faults();
+        simulation.run_for(40 * SECOND);
+    }
+    for _ in 0..2 {
+        nodes.iter().for_each(|&node| simulation.set_partition(&[node], LinkState::Dropping));
+        simulation.run_for(45 * SECOND);
+        simulation.heal_network();
+        simulation.run_for(30 * SECOND);
+        assert_bounds(&simulation, start, 500);
+    }
 }
 
 #[test]
