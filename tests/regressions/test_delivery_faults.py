@@ -306,3 +306,22 @@ def test_new_overlapping_filters_send_no_dose_after_its_stop(swarm, connect_raw,
         payloads = [publish.payload for publish in publishes] + client.receive_payloads_until("3")
         # The dose may precede the start of its filter.
         assert list(dict.fromkeys(payloads)) in (["1", "2", "3"], ["2", "3"])
+
+
+def test_a_wildcard_that_is_added_in_an_outage_passes_no_command(swarm, connect_raw):
+    minority = swarm.nodes[2:5]
+    name, side = find_cell(swarm, minority, keeps_majority=False), swarm.select_node(minority[0])
+    clients = [connect_raw("", is_clean=True) for _ in CLIENT_IDS]
+    for client in clients:
+        client.add_subscription(f"cells/recorder/{name}/events/dose", 2)
+    with swarm.isolate_nodes(minority):
+        # The large events make the read of the first filter slower than that of the wildcard.
+        side.emit_events(name, ("dose", 1, ONE_SHOT), *[("log", "x" * 2000, ONE_SHOT)] * 25)
+        # No packet shows that the feeds count the cell as unavailable.
+        time.sleep(7)
+        map_concurrently(
+            lambda client: client.add_subscription("cells/recorder/+/events/+", 2), clients
+        )
+        side.emit_events(name, ("dose", 2, ONE_SHOT))
+    histories = map_concurrently(lambda client: client.receive_payloads_until("2"), clients)
+    assert histories == [["1", "2"]] * len(clients)

@@ -205,6 +205,24 @@ def test_a_command_that_reaches_the_record_without_its_position_arrives_once(swa
     expect_payloads(clients, *"12345")
 
 
+@pytest.mark.parametrize("is_pattern", [False, True], ids=["one_cell", "pattern"])
+def test_a_deleted_command_is_reported_without_the_record(swarm, connect_raw, is_pattern):
+    failed_nodes = swarm.nodes[2:5]
+    name = find_cell(swarm, failed_nodes, keeps_majority=True)
+    close_clients(swarm, store_sessions(connect_raw, "+" if is_pattern else name, 2))
+    swarm.emit_events(name, ("dose", 1, ONE_SHOT))
+    swarm.run_command(f"cell delete recorder/{name}")
+    swarm.emit_events(name, ("dose", 2, ONE_SHOT), ("stop", 3))
+    with pause_nodes(failed_nodes):
+        clients = map_concurrently(connect_raw, CLIENT_IDS)
+        assert swarm.read_metric("provisional_connections_total") > 0
+        expect_payloads(clients, "2", "3")
+        assert swarm.read_metric("event_gaps_total") == len(clients)
+    swarm.emit_events(name, ("dose", 4, ONE_SHOT))
+    expect_payloads(clients, "4")
+    assert swarm.read_metric("event_gaps_total") == len(clients)
+
+
 @known_issue("a command follows a later value if its cell and its record both lose their majority")
 def test_known_issue_no_command_follows_a_later_value_after_a_double_failure(swarm, connect_raw):
     def is_ready(node):

@@ -141,12 +141,16 @@ impl Outbound {
         {
             return false;
         }
+        // An event that was queued without the record does not show that earlier ones were read.
+        let has_passed_events = self.get_passing_value(cell.id()).is_some();
         let is_missed = |&DeletedEvent { ref name, token, swarm_time }: &DeletedEvent| {
             match_event(routes, &filters.decode(), cell, name).iter().any(|matched| {
                 let key = build_topic_key(cell, &matched.topic);
+                let queued_token =
+                    topics.get_token(key).filter(|&last| !has_passed_events || last == token);
                 let stored_token = self.delivered_events.get(&key).map(|&(token, _)| token);
                 matched.start_time.is_none_or(|start| start.swarm_time <= swarm_time)
-                    && topics.get_token(key).max(stored_token) < Some(token)
+                    && queued_token.max(stored_token) < Some(token)
                     && !self.cursors.contains_command(key, name, token)
             })
         };
@@ -160,7 +164,7 @@ impl Outbound {
         if self.deliveries.is_bridge(link) && link.session.credential.covers_cell(&batch.cell) {
             self.clear_ended_values(link, &batch, &last_values);
         }
-        let has_gap = self.has_missed_events(feed_index, &batch);
+        let gap = batch.gap.filter(|_| self.has_missed_events(feed_index, &batch));
         let EventBatch { cell, events, current_values, expired_commands, cursor, .. } = batch;
         let feed = &mut self.subscriptions.feeds[feed_index];
         if !link.session.credential.covers_cell(&cell) {
@@ -168,9 +172,8 @@ impl Outbound {
         } else if feed.state == FeedState::New && events.is_empty() {
             feed.advance_position(cursor);
         }
-        if has_gap {
-            let message = "the cell no longer stores events that the client has missed";
-            self.deliveries.report_gap(link, &format!("cells/{cell}/events/#"), message);
+        if let Some(gap) = gap {
+            self.deliveries.report_dropped_events(link, &cell, gap);
         }
         let origin = if current_values.is_some() { Origin::History } else { Origin::Stream };
         let values = current_values.into_iter().flatten();

@@ -104,8 +104,17 @@ impl Outbound {
     fn start_read(&self, link: &Link, cell: &CellName) -> PassingState {
         let node = link.session.server.control.node().clone();
         let (floors, cell, token) = (self.floors.clone(), cell.clone(), FencingToken::default());
+        let mut positions = self.list_stored_positions(link, &cell);
+        // The feeds report what the cell drops after its first value on this connection.
+        positions.retain(|_| self.get_passing_value(cell.id()).is_none());
         let read = timeout(OPERATION_TIMEOUT, async move {
-            let batch = read_values(node, cell.clone(), EventPosition::After(token)).await.ok()?;
+            let read_batch = |start| read_values(node.clone(), cell.clone(), start);
+            let mut batch = read_batch(EventPosition::After(token)).await.ok()?;
+            if batch.gap.take().is_some() {
+                for position in positions.into_iter().flatten() {
+                    batch.gap = batch.gap.max(read_batch(position).await.ok()?.gap);
+                }
+            }
             Some((batch, floors.update_log(&cell, token, &[]).await.ok()?))
         });
         PassingState::Reading(async { read.await.ok()? }.boxed())
@@ -289,7 +298,7 @@ impl Outbound {
         sources.map(|source| copy.positions.get(&source.cells.compute_id()).copied()).collect()
     }
 
-    /// `batch` has all stored events of the cell.
+    /// `batch` has all stored events of the cell, and the gap after the positions of the record's copy.
     fn plan_passing(
         &mut self,
         link: &mut Link,
@@ -402,6 +411,9 @@ impl Outbound {
             }
         }
         cancelled_commands.sort_by_key(|&(_, token)| token);
+        if let Some(gap) = batch.gap.filter(|&gap| last_completed < Some(gap)) {
+            self.deliveries.report_dropped_events(link, cell, gap);
+        }
         PassingPlan { floor, cancelled_commands, commands, next_command }
     }
 }

@@ -198,7 +198,7 @@ pub struct DeliveryQueue {
     pub has_gap: bool,
     /// The cells whose next delivery must also tell it.
     gap_cells: BTreeSet<CellId>,
-    /// By topic: the cancelled commands that were reported before their feed has read them again.
+    /// By topic: the lost commands that were reported before their feed has read them again.
     pub reported_commands: BTreeMap<TopicKey, RangeInclusive<FencingToken>>,
     /// When each cell that is being read for a verification counts as stalled.
     stall_times: BTreeMap<CellId, Instant>,
@@ -598,6 +598,26 @@ impl DeliveryQueue {
         self.has_gap = true;
     }
 
+    /// Reports that `cell` has dropped events up to `gap` that the client has missed.
+    pub fn report_dropped_events(&mut self, link: &mut Link, cell: &CellName, gap: FencingToken) {
+        let topic = format!("cells/{cell}/events/#");
+        let key = build_topic_key(cell, &topic);
+        if !self.is_reported(key, gap) {
+            self.report_gap(
+                link,
+                &topic,
+                "the cell no longer stores events that the client has missed",
+            );
+        }
+        if !link.record.is_loaded() {
+            self.reported_commands.insert(key, gap..=gap);
+        }
+    }
+
+    fn is_reported(&self, key: TopicKey, token: FencingToken) -> bool {
+        self.reported_commands.get(&key).is_some_and(|tokens| tokens.contains(&token))
+    }
+
     /// Reports that the command `token` is discarded, because a later event has passed it.
     pub fn report_passed_command(
         &mut self,
@@ -606,7 +626,7 @@ impl DeliveryQueue {
         token: FencingToken,
         topic: &str,
     ) {
-        if self.reported_commands.get(&key).is_none_or(|tokens| !tokens.contains(&token)) {
+        if !self.is_reported(key, token) {
             self.report_gap(link, topic, PASSED_COMMAND_MESSAGE);
             self.gap_cells.insert(key.0);
         }

@@ -586,7 +586,7 @@ impl Subscriptions {
                 feed.state = match started.state {
                     FeedState::Running | FeedState::Restarting => FeedState::Restarting,
                     FeedState::Resuming if *has_new_filter => FeedState::Restarting,
-                    FeedState::Unstarted => FeedState::Unavailable,
+                    FeedState::Unstarted | FeedState::Unavailable => FeedState::Unavailable,
                     _ => feed.state,
                 };
             }
