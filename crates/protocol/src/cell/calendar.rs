@@ -96,6 +96,15 @@ impl Transaction<'_> {
         }
     }
 
+    /// Stores a floor unless the cell has one of the host's epoch, so that a later host can tell
+    /// that it has missed a `time set`.
+    pub(super) fn store_calendar_epoch(&mut self) {
+        let floor: CalendarFloor = self.get_metadata(MetadataKey::CalendarFloor);
+        if floor.calendar_epoch < self.clock.calendar_epoch {
+            self.store_calendar_floor(false);
+        }
+    }
+
     /// Follows a run that has read the time.
     pub(super) fn store_calendar_floor(&mut self, is_read_only: bool) {
         let Some(host_unix_ms) = self.host_unix_ms else { return };

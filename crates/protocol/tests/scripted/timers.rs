@@ -275,6 +275,40 @@ fn cron_timer_that_is_set_again_keeps_its_due_firing_unless_it_is_cancelled_or_c
     }
 }
 
+/// Gives `node` a `time set` to just after `hour`.
+fn apply_time_setting(node: &mut TestNode, hour: u64) {
+    (node.environment.calendar_epoch, node.environment.calendar_offset_ms) = (1, hour * HOUR_MS);
+}
+
+#[test]
+fn host_that_missed_a_time_setting_does_not_repeat_a_cron_timer() {
+    let cluster = &mut ScriptedCluster::with_active_host();
+    set_cron(cluster, "x", "0 2 * * *");
+    apply_time_setting(&mut cluster.nodes[0], 5);
+    assert_eq!(read_text_after(cluster, 1000), "x");
+    stop_host(cluster);
+    cluster.run_for(3000);
+    cluster.nodes.iter_mut().for_each(|node| apply_time_setting(node, 5));
+    assert_eq!(read_text_after(cluster, 1000), "x");
+    assert_eq!(step_to_hour(cluster, 24 + 3), "xx");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the timer has fired by the previous time")]
+fn known_issue_host_that_missed_a_step_back_fires_a_cron_timer_early() {
+    let cluster = &mut ScriptedCluster::with_active_host();
+    set_cron(cluster, "x", "0 2 * * *");
+    apply_time_setting(&mut cluster.nodes[0], 1);
+    cluster.nodes[1..]
+        .iter_mut()
+        .for_each(|node| node.environment.calendar_offset_ms = 3 * HOUR_MS);
+    assert_eq!(read_text_after(cluster, 1000), "");
+    stop_host(cluster);
+    let text = read_text_after(cluster, 3000);
+    assert_ne!(text, "x", "known issue: the timer has fired by the previous time");
+    assert_eq!(text, "");
+}
+
 #[test]
 fn parked_cron_timer_fires_at_its_next_time() {
     let cluster = &mut ScriptedCluster::with_active_host();

@@ -26,12 +26,17 @@ impl<E: Engine> Runtime<E> {
         if peer_swarm_id.is_some() && peer_swarm_id != local.swarm_id {
             return transport.remove_peer(peer);
         }
+        let catalog_version = self.context.membership.get_catalog_version();
         for message in packet {
             if let Err(error) = self.dispatch_message(peer, peer_swarm_id.is_some(), &message) {
                 tracing::debug!(%peer, %error, "dropped a message");
             }
         }
         self.context.membership.report_packet(self.context.local.now, peer);
+        // The change may be a `time set`. Timers wait for the catalog, which usually takes longer.
+        if self.context.membership.get_catalog_version() > catalog_version {
+            self.start_clock_exchange(peer);
+        }
     }
 
     fn dispatch_message(

@@ -28,8 +28,10 @@ impl Transaction<'_> {
             timer.map_instants(|start| clock.rebase_instant(start).unwrap_or(start));
         });
         self.anchor_delays();
+        let mut has_cron_timer = false;
         self.update_timers(|_, timer| {
             timer.resume_delays(&clock);
+            has_cron_timer |= matches!(timer.kind, TimerKind::Cron(_));
             if let TimerKind::Cron(schedule) = &mut timer.kind
                 && is_calendar_current
                 && (is_new_era || schedule.basis.is_obsolete(&clock.calendar))
@@ -37,6 +39,9 @@ impl Transaction<'_> {
                 schedule.reschedule(&clock.calendar, is_new_era);
             }
         });
+        if has_cron_timer {
+            self.store_calendar_epoch();
+        }
     }
 
     /// Keeps the delays and periods on one timeline, and in their order. An outage of unknown length sets
