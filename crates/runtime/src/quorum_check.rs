@@ -15,9 +15,10 @@ use cellswarm_types::{CellId, ReplicaId, ReplicaSet, StoredCell, Timestamp};
 use crate::witness::{Observation, WitnessTable};
 
 /// Lets a cell return although the other holders of its last writes never do.
-const HOLDER_TIMEOUT: Duration = Duration::from_secs(10);
-/// Replaces `HOLDER_TIMEOUT` while a witness outside the cell, which may have evidence, is silent too.
-const WITNESS_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_HOLDER_TIMEOUT: Duration = Duration::from_secs(30);
+/// A shorter grace period gives the holders up earlier, but not before this time, and not while a
+/// witness outside the cell, which may have evidence, is silent too.
+const MIN_HOLDER_TIMEOUT: Duration = Duration::from_secs(10);
 /// A holder may have lost its evidence in the same power loss. This delay lets the absent replicas
 /// notice its return, so that their election includes its value.
 const CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
@@ -34,6 +35,7 @@ pub(crate) struct QuorumCheck {
     confirmation_times: BTreeMap<ReplicaId, Timestamp>,
     /// The witnesses that were alive at the end of the previous boot, and have not returned.
     silent_witnesses: Vec<ReplicaId>,
+    grace_period: Duration,
     elapsed_time: Duration,
 }
 
@@ -43,6 +45,7 @@ impl QuorumCheck {
         absent_peers: Vec<ReplicaId>,
         cells: &BTreeMap<CellId, StoredCell>,
         witnesses: &WitnessTable,
+        grace_period: Duration,
     ) -> Self {
         if absent_peers.is_empty() {
             return Self::default();
@@ -52,6 +55,7 @@ impl QuorumCheck {
         let mut check = Self {
             absent_peers: BTreeSet::from_iter(absent_peers),
             stored_observations: peers.filter_map(get_observation).collect(),
+            grace_period,
             ..Self::default()
         };
         for cell in cells.values() {
@@ -69,7 +73,7 @@ impl QuorumCheck {
     /// True if the local replica must not vote yet in a cell with `members`.
     pub fn awaits_holder(&self, members: &[ReplicaId], now: Timestamp) -> bool {
         self.has_lagging_majority(members)
-            && (self.elapsed_time <= HOLDER_TIMEOUT
+            && (self.elapsed_time <= self.grace_period.max(MIN_HOLDER_TIMEOUT)
                 || self.silent_witnesses.iter().any(|witness| !members.contains(witness)))
             && !members.iter().any(|&peer| self.is_confirmed(peer, now))
     }
@@ -98,7 +102,7 @@ impl QuorumCheck {
         returned_peers: impl Iterator<Item = ReplicaId>,
         list_witnesses: impl FnOnce() -> Vec<ReplicaId>,
     ) -> BTreeSet<ReplicaId> {
-        if self.absent_peers.is_empty() || self.elapsed_time >= WITNESS_TIMEOUT {
+        if self.absent_peers.is_empty() || self.elapsed_time >= MAX_HOLDER_TIMEOUT {
             *self = Self::default();
             return BTreeSet::new();
         }

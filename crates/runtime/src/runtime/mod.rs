@@ -72,8 +72,13 @@ impl<E: Engine> Runtime<E> {
         let files = FileSchedule::new(evidence.sequence);
         let absent_peers = evidence.absent_peers.clone();
         let witnesses = WitnessTable::new(observations.peers, evidence);
-        let quorum_check =
-            QuorumCheck::new(recovered.replica, absent_peers, &recovered.cells, &witnesses);
+        let quorum_check = QuorumCheck::new(
+            recovered.replica,
+            absent_peers,
+            &recovered.cells,
+            &witnesses,
+            settings.grace_period,
+        );
         let Settings {
             profile,
             key,

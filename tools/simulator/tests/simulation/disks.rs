@@ -155,6 +155,27 @@ impl HiddenRollback {
         }
     }
 
+    /// A power loss follows the write at once, so no node has stored evidence of it. The witnesses
+    /// and the lagging replicas have started again.
+    fn without_evidence(seed: u64, node_count: usize) -> Self {
+        let (mut simulation, members @ [first, second, rolled_back, fourth, fifth]) =
+            start_swarm_with(Parameters { seed, node_count, ..Parameters::default() });
+        members[3..].iter().for_each(|&node| simulation.crash_node(node, Crash::PowerLoss));
+        simulation.run_for(15 * SECOND);
+        let image = simulation.clone_disk(rolled_back);
+        append_element(&mut simulation, first, 2);
+        let witnesses = simulation.list_other_nodes(&members);
+        for &node in witnesses.iter().chain(&members[..3]) {
+            simulation.crash_node(node, Crash::PowerLoss);
+        }
+        simulation.replace_disk(rolled_back, image);
+        witnesses.iter().for_each(|&node| simulation.start_node(node));
+        let (holders, lagging) = ([first, second], [fourth, fifth]);
+        let mut rollback = Self { simulation, holders, rolled_back, lagging, witnesses };
+        rollback.start_lagging_replicas();
+        rollback
+    }
+
     fn set_witnesses_paused(&mut self, is_paused: bool) {
         self.witnesses.iter().for_each(|&node| self.simulation.set_paused(node, is_paused));
     }
@@ -261,43 +282,46 @@ fn rolled_back_replica_waits_for_a_holder_although_most_witnesses_answer() {
     }
 }
 
-/// The power loss follows the write at once, so no node has stored evidence of it.
 #[test]
 fn write_survives_a_rollback_without_evidence_if_a_holder_returns_in_time() {
     for seed in 0..4 {
-        let (mut simulation, members @ [first, second, rolled_back, fourth, fifth]) =
-            start_swarm_with(Parameters { seed, node_count: 7, ..Parameters::default() });
-        members[3..].iter().for_each(|&node| simulation.crash_node(node, Crash::PowerLoss));
-        simulation.run_for(15 * SECOND);
-        let image = simulation.clone_disk(rolled_back);
-        append_element(&mut simulation, first, 2);
-        let witnesses = simulation.list_other_nodes(&members);
-        for &node in witnesses.iter().chain(&members[..3]) {
-            simulation.crash_node(node, Crash::PowerLoss);
-        }
-        simulation.replace_disk(rolled_back, image);
-        witnesses.iter().for_each(|&node| simulation.start_node(node));
-        let (holders, lagging) = ([first, second], [fourth, fifth]);
-        let mut rollback = HiddenRollback { simulation, holders, rolled_back, lagging, witnesses };
-        rollback.start_lagging_replicas();
+        let mut rollback = HiddenRollback::without_evidence(seed, 7);
         rollback.start_rolled_back_replica(7 * SECOND);
         rollback.verify_write_survives();
     }
 }
 
 #[test]
-fn cell_returns_within_15_seconds_if_only_its_other_holders_stay_down() {
+fn rolled_back_replica_waits_30_seconds_if_only_the_other_holders_are_silent() {
+    for node_count in [5, 7] {
+        let mut rollback = HiddenRollback::without_evidence(0, node_count);
+        rollback.start_rolled_back_replica(28 * SECOND);
+        rollback.verify_write_survives();
+    }
+}
+
+fn check_return_without_other_holders(grace_period: Duration, timeout: Duration) {
     for node_count in [5, 7] {
         let (mut simulation, members) =
-            start_swarm_with::<5>(Parameters { node_count, ..Parameters::default() });
+            start_swarm_with::<5>(Parameters { node_count, grace_period, ..Parameters::default() });
         members[3..].iter().for_each(|&node| simulation.crash_node(node, Crash::PowerLoss));
         simulation.run_for(15 * SECOND);
         members[..3].iter().for_each(|&node| simulation.crash_node(node, Crash::PowerLoss));
         members[2..].iter().for_each(|&node| simulation.start_node(node));
-        simulation.run_for(10 * SECOND);
+        simulation.run_for(timeout - 5 * SECOND);
         require_failover(&mut simulation, members[3], &[get_scripted_cell()]);
         simulation.verify_run();
     }
+}
+
+#[test]
+fn cell_returns_within_35_seconds_if_only_its_other_holders_stay_down() {
+    check_return_without_other_holders(Parameters::default().grace_period, 35 * SECOND);
+}
+
+#[test]
+fn short_grace_period_ends_the_wait_for_the_other_holders() {
+    check_return_without_other_holders(20 * SECOND, 25 * SECOND);
 }
 
 /// Keeps every node with evidence silent for `duration` after the start of the rolled-back node.
