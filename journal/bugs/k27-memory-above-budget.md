@@ -56,6 +56,12 @@ Exhaustion also lasts at least 2 s, because each dip had restored the full ceili
 a process of 50b47cc in 6 of 6 runs within 3 s, and none in 6 runs of 15 s with these changes. Their anonymous and
 kernel memory peaked at 46 to 53 MiB. That is a measured margin: the ceilings still add up to more than the limit.
 
+The 8 MiB of a script process do not exhaust an ordinary node. With 5,000 cells of 8 KB it had 20 MiB and one script process, which count as 28
+of 44 MiB. The second process exists only until 2 s after a slow run.
+
+A fixed size of the socket buffers was not tried. By calculation, 2,560 connections fit into the budget only with about 4 KiB in each direction,
+which would slow every large call.
+
 ## Cost
 
 An exhausted node loads more values from disk, and refuses new HTTP clients [without `admin`](exhausted-node-refuses-operator.md) while it has over about 60 of them or
@@ -67,3 +73,4 @@ An exhausted node loads more values from disk, and refuses new HTTP clients [wit
 `known_issue_full_node_takes_the_replicas_of_other_hosts` (scripted).
 Also `node_stays_within_its_memory_limit_during_combined_floods` and `connections_that_send_nothing_take_little_memory`
 (floods), and `uncommitted_deltas_of_many_cells_are_limited_and_delay_no_small_write` (scripted).
+`test_socket_buffers_of_clients_that_do_not_read_fit_into_the_budget` in `tests/regressions/test_socket_buffers.py` is expected to fail.
