@@ -60,7 +60,8 @@ struct Queue {
     backpressure: Backpressure,
     last_latency: Duration,
     is_connected: bool,
-    is_closed: bool,
+    /// The result of each request that arrives after the connection has ended.
+    close_error: Option<ClientError>,
 }
 
 struct PendingRequest {
@@ -107,8 +108,8 @@ impl Pipeline {
     ) -> Result<oneshot::Receiver<ReplyResult>, ClientError> {
         let endpoint = &self.shared.endpoint;
         let queue = &mut *self.shared.queue.lock();
-        if queue.is_closed {
-            return Err(endpoint.describe_unreachable("the connection was closed"));
+        if let Some(error) = &queue.close_error {
+            return Err(error.clone());
         }
         let (request_count, unsent_bytes) = (queue.requests.len(), queue.output.len());
         if request_count >= MAX_IN_FLIGHT_REQUESTS || unsent_bytes >= MAX_UNSENT_BYTES {
@@ -149,7 +150,11 @@ impl SharedState {
     async fn run_connection(self: Arc<Self>) {
         let Err(error) = self.exchange_frames().await;
         let mut queue = self.queue.lock();
-        queue.is_closed = true;
+        queue.close_error = Some(match &error {
+            // A node that has refused the upgrade is reachable.
+            ClientError::Rejected(_) => error.clone(),
+            _ => self.endpoint.describe_unreachable("the connection was closed"),
+        });
         for request in queue.requests.drain() {
             let _ = request.reply_sender.send(Err(error.clone()));
         }
@@ -233,5 +238,38 @@ impl SharedState {
         });
         let _ = request.reply_sender.send(result.map_err(ClientError::from));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::ClientConfig;
+    use crate::http::HttpClient;
+
+    /// A caller's thread can be preempted between its choice of the pipeline and its request.
+    #[tokio::test]
+    async fn request_after_a_refused_upgrade_gets_the_error_of_the_node() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let client = HttpClient::new(&ClientConfig::new([&url], "token")).unwrap();
+        let pipeline =
+            Pipeline::open(client.create_endpoint(&url).unwrap(), Health::new_unverified().into());
+        let (mut stream, mut head) = (listener.accept().await.unwrap().0, Vec::new());
+        while !head.ends_with(b"\r\n\r\n") {
+            head.push(stream.read_u8().await.unwrap());
+        }
+        let error = ErrorCode::Unavailable.with_message("the node is not initialized");
+        let body = serde_json::to_string(&cellswarm_api::ErrorBody::from(error)).unwrap();
+        let response = format!("HTTP/1.1 503 \r\nContent-Length: {}\r\n\r\n{body}", body.len());
+        stream.write_all(response.as_bytes()).await.unwrap();
+        while !pipeline.is_closed() {
+            tokio::task::yield_now().await;
+        }
+        let request = CellRequest { cell: &"kv/a".parse().unwrap(), call: None };
+        let error = pipeline.send_cell_request(request, UPGRADE_TIMEOUT).await.unwrap_err();
+        assert!(matches!(error, ClientError::Rejected(_)), "{error:?}");
     }
 }

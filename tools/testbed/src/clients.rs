@@ -114,8 +114,9 @@ impl Clients {
             command.encode_payload(),
             index.get_id(),
         );
-        let client = self.get_client(ingress, protocol).with_timeout(timeout);
+        // In this order, an attempt that starts after an outage never has a client from before it.
         let start_time = self.get_time();
+        let client = self.get_client(ingress, protocol).with_timeout(timeout);
         let response = client.send_single_attempt(&mut message);
         let outcome = match tokio::time::timeout(timeout + RESPONSE_MARGIN, response).await {
             Ok(Err(ClientError::Unreachable { .. } | ClientError::Interrupted { .. })) | Err(_) => {
