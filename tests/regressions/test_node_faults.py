@@ -100,6 +100,35 @@ def test_full_disk_drops_retired_files_once_their_cells_have_a_majority(start_sw
         wait_until(lambda: swarm.send_request("POST", "/v1/cells/recorder/a/list") == (200, [1]))
 
 
+def test_full_disk_drops_the_retired_files_that_no_unavailable_cell_needs(start_swarm):
+    swarm = start_swarm()
+    swarm.call_method("recorder/a", "record", 1)
+    node = swarm.list_replicas("recorder/a")[0]
+    needed_log = find_log(node)
+    directory = needed_log.parent
+    swarm.kill_nodes(swarm.nodes)
+
+    def start_under_new_id():
+        earlier_logs = set(directory.glob("*.log-0"))
+        swarm.restart_nodes([node])
+        wait_until(lambda: swarm.send_request("GET", "/healthz", node=node)[0] == 200)
+        (log,) = set(directory.glob("*.log-0")) - earlier_logs
+        return log
+
+    with mount_small_disk(directory):
+        node["command"] += ["--copied-data", "retire"]
+        unneeded_log = start_under_new_id()
+        swarm.kill_nodes([node])
+        shutil.move(shutil.copy(directory / "identity", directory / "copy"), directory / "identity")
+        start_under_new_id()
+        with contextlib.suppress(OSError):
+            (directory / "filler").write_bytes(bytes(shutil.disk_usage(directory).total))
+        # The return of a peer makes the node write its member table.
+        swarm.restart_nodes(swarm.list_other_nodes([node])[:1])
+        wait_until(lambda: not unneeded_log.exists())
+        assert needed_log.exists()
+
+
 def test_refused_concurrent_decommissions_return_their_nodes_to_service(start_swarm):
     swarm = start_swarm(node_count=6)
     with ThreadPoolExecutor() as executor:

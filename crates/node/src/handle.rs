@@ -173,15 +173,14 @@ impl NodeHandle {
         state.majority_margin <= state.catalog_knowledge.1.silent_peer_count
     }
 
-    pub fn get_oldest_retired_replica(&self) -> Option<ReplicaId> {
-        self.shared.lock_state().retired_replicas.last().copied()
+    /// Returns the newest first. An ID stays listed after the deletion of its files.
+    pub fn list_retired_replicas(&self) -> Vec<ReplicaId> {
+        self.shared.lock_state().retired_replicas.clone()
     }
 
     /// Deletes the files of the retired `replica`. Blocks on the disk.
     pub fn remove_retired_store(&self, replica: ReplicaId) -> StorageResult<()> {
-        RetiredStore::remove_files(self.shared.file_system.clone(), replica)?;
-        self.shared.lock_state().retired_replicas.retain(|&retired| retired != replica);
-        Ok(())
+        RetiredStore::remove_files(self.shared.file_system.clone(), replica)
     }
 
     pub fn raise_catalog_version(&self, version: u64) {

@@ -92,11 +92,9 @@ impl NodeHandle {
         job.await.ok()?
     }
 
-    /// Opens the files of this node's earlier replica IDs. Blocks on the disk.
-    pub fn open_retired_stores(&self) -> Vec<StorageResult<RetiredStore>> {
-        let replicas = self.shared.lock_state().retired_replicas.clone();
-        let open_store = |replica| RetiredStore::open(self.shared.file_system.clone(), replica);
-        replicas.into_iter().map(open_store).collect()
+    /// Opens the files of the retired `replica`. Blocks on the disk.
+    pub fn open_retired_store(&self, replica: ReplicaId) -> StorageResult<RetiredStore> {
+        RetiredStore::open(self.shared.file_system.clone(), replica)
     }
 
     /// Runs `operation`, and waits until every record that it saw or appended is durable.

@@ -2,9 +2,10 @@
 //!
 //! # Invariant
 //!
-//! Their files are deleted only if the disk is full, and a majority of each of their cells has just
-//! answered. Otherwise they may hold the only copy from which `recover` can continue.
+//! The files of an ID are deleted only if the disk is full, and a majority of each of their cells has
+//! just answered. Otherwise they may hold the only copy from which `recover` can continue.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -27,22 +28,25 @@ const MAX_CONCURRENT_CELL_READS: usize = 4;
 pub(super) struct RetiredRecords {
     /// The node's replica ID when the files were read.
     successor: ReplicaId,
-    stores: Vec<RetiredStore>,
+    /// By the index among the retired IDs, which the deletion of another store does not change.
+    stores: BTreeMap<usize, RetiredStore>,
     /// Each header with the index of its store.
     pub headers: Vec<(usize, RecordHeader)>,
 }
 
 impl RetiredRecords {
-    fn read_headers(node: &NodeHandle) -> StorageResult<Self> {
+    fn read_headers(node: &NodeHandle, replicas: &[ReplicaId]) -> StorageResult<Self> {
         let successor = node.get_replica_id();
-        let (mut stores, mut headers) = (Vec::new(), Vec::new());
-        for store in node.open_retired_stores() {
-            let Some(store) = tolerate_corruption(store)? else { continue };
+        let (mut stores, mut headers) = (BTreeMap::new(), Vec::new());
+        for (index, &replica) in replicas.iter().enumerate() {
+            let Some(store) = tolerate_corruption(node.open_retired_store(replica))? else {
+                continue;
+            };
             for cell in store.list_cells() {
                 let record = tolerate_corruption(store.load_record(cell))?.flatten();
-                headers.extend(record.map(|(header, _)| (stores.len(), header)));
+                headers.extend(record.map(|(header, _)| (index, header)));
             }
-            stores.push(store);
+            stores.insert(index, store);
         }
         Ok(Self { successor, stores, headers })
     }
@@ -53,7 +57,7 @@ impl RetiredRecords {
         cell: CellId,
     ) -> Result<Value, CellError> {
         let load_record =
-            move || self.stores.get(store_index).map_or(Ok(None), |store| store.load_record(cell));
+            move || self.stores.get(&store_index).map_or(Ok(None), |store| store.load_record(cell));
         let record = run_blocking(load_record).await.map_err(convert_storage_error)?;
         record.map(|(_, value)| value).ok_or_else(|| {
             ErrorCode::Unavailable
@@ -74,7 +78,10 @@ impl RetiredCache {
             return Ok(records);
         }
         let node = node.clone();
-        let records = run_blocking(move || RetiredRecords::read_headers(&node)).await;
+        let records = run_blocking(move || {
+            RetiredRecords::read_headers(&node, &node.list_retired_replicas())
+        })
+        .await;
         let records = Arc::new(records.map_err(convert_storage_error)?);
         *cached = Arc::downgrade(&records);
         let retained = records.clone();
@@ -88,10 +95,10 @@ impl RetiredCache {
 
 impl Control {
     pub(super) async fn reclaim_retired_space(self: Arc<Self>) {
-        let mut interval = DISK_POLL_INTERVAL;
+        let (mut interval, mut deleted_replicas) = (DISK_POLL_INTERVAL, Vec::new());
         loop {
             tokio::time::sleep(interval).await;
-            interval = match self.remove_retired_store_if_full().await {
+            interval = match self.remove_retired_store_if_full(&mut deleted_replicas).await {
                 Ok(()) => DISK_POLL_INTERVAL,
                 Err(error) => {
                     tracing::warn!(%error, "keeping the files of retired replica IDs on a full disk");
@@ -101,17 +108,37 @@ impl Control {
         }
     }
 
-    /// Deletes the oldest store, so that the indexes of the others stay valid.
-    async fn remove_retired_store_if_full(&self) -> Result<(), CellError> {
-        let Some(replica) = self.node.get_oldest_retired_replica() else { return Ok(()) };
+    /// Deletes the oldest store that no cell needs, and adds its ID to `deleted_replicas`.
+    async fn remove_retired_store_if_full(
+        &self,
+        deleted_replicas: &mut Vec<ReplicaId>,
+    ) -> Result<(), CellError> {
+        let mut replicas = self.node.list_retired_replicas();
+        deleted_replicas.retain(|replica| replicas.contains(replica));
+        replicas.retain(|replica| !deleted_replicas.contains(replica));
+        if replicas.is_empty() {
+            return Ok(());
+        }
         let statistics = self.node.get_statistics().await;
         if !statistics.is_ok_and(|statistics| statistics.runtime.disk_health == DiskHealth::Full) {
             return Ok(());
         }
+        let mut result = Ok(());
+        for replica in replicas.into_iter().rev() {
+            result = self.remove_retired_store_if_unneeded(replica).await;
+            if result.is_ok() {
+                deleted_replicas.push(replica);
+                break;
+            }
+        }
+        result
+    }
+
+    async fn remove_retired_store_if_unneeded(&self, replica: ReplicaId) -> Result<(), CellError> {
         // The open files of `RetiredCache` would keep their space in use.
         let node = self.node.clone();
         let read_headers =
-            move || RetiredRecords::read_headers(&node).map(|records| records.headers);
+            move || RetiredRecords::read_headers(&node, &[replica]).map(|records| records.headers);
         let headers = run_blocking(read_headers).await.map_err(convert_storage_error)?;
         let read_cell = |(_, header): (usize, RecordHeader)| async move {
             let deadline = Deadline::after(CELL_READ_TIMEOUT);
