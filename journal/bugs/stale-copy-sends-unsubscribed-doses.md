@@ -18,8 +18,15 @@ A stale copy of the record selected commands.
 
 ## Fix
 
-A node that sees no majority of the members sends no UNSUBACK, and uses the copy's filters only for values. Never trusting the copy would lose the
-queued doses of every outage again.
+A node that sees no majority of the members sends no UNSUBACK, and uses the copy's filters only for values.
+
+No fix for the clean start keeps all promises. The majority cannot tell three failed replicas of the record from three that are cut off and have taken a
+clean start. A relay must get its stop, and no dose may follow that, so the dose must be sent or cancelled first. Sending is wrong in the second case, and
+cancelling in the first. A minority that refused the clean start would withhold the values of its own cells.
+
+A build that never lets the copy select a command was tried. It passed the test of this bug, but sessions in a plain outage of three of seven nodes lost all 20
+queued doses (`test_a_queued_command_survives_a_resumption_in_a_long_outage`). An ended session [still returned](k15-stale-connect.md) if its record was on
+the majority's side. So it was rejected.
 
 ## Cost
 

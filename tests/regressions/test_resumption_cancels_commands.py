@@ -5,8 +5,18 @@ import time
 
 import pytest
 from known_issues import check_known_issue, known_issue
-from raw_client import PUBLISH, PUBREC, PUBREL, encode_packet, encode_strings
+from raw_client import (
+    PINGREQ,
+    PINGRESP,
+    PUBLISH,
+    PUBREC,
+    PUBREL,
+    SUBACK,
+    encode_packet,
+    encode_strings,
+)
 from support import ONE_SHOT, TIMEOUT_SECONDS, pause_nodes, wait_until
+from test_delivery import receive_commands
 from test_delivery_faults import (
     CLIENT_IDS,
     UNSUBACK,
@@ -14,6 +24,7 @@ from test_delivery_faults import (
     find_cell,
     map_concurrently,
     store_session,
+    wait_for_record,
 )
 
 # The limit of a failover.
@@ -359,3 +370,32 @@ def test_known_issue_an_ended_session_gets_no_command_across_a_partition(swarm, 
     # The records of the provisional connections have committed their clean starts.
     excess_count = histories.count(["1", "2"]) - (len(CLIENT_IDS) - provisional_count)
     check_known_issue(excess_count <= 0, f"{excess_count} ended sessions got the dose")
+
+
+@known_issue("a filter whose removal the record lacks returns with commands that a value passed")
+def test_known_issue_dose_follows_stop_after_an_unrecorded_unsubscribe(swarm, connect_raw):
+    failed_nodes = swarm.nodes[2:5]
+    name = find_cell(swarm, failed_nodes, keeps_majority=True)
+    clients = store_sessions(connect_raw, name, 2)
+    for client in clients:
+        client.add_subscription(f"cells/recorder/{name}/events/stop", 2)
+        wait_for_record(client)
+    packet = encode_packet(UNSUBSCRIBE, b"\0\1" + encode_strings(f"cells/recorder/{name}/events/#"))
+    with pause_nodes(failed_nodes):
+        for client in clients:
+            # The removal waits behind this write, which the record may yet commit.
+            client.send_subscribe(["unrouted"], 2)
+        for client in clients:
+            assert client.receive_packet()[0] == SUBACK
+            client.send_bytes(packet + encode_packet(PINGREQ))
+            while client.receive_packet()[0] != PINGRESP:
+                pass
+        swarm.emit_events(name, ("dose", 1, ONE_SHOT), ("stop", 2))
+        assert all(receive_commands(client, 1) == ["2"] for client in clients)
+        swarm.kill_nodes(swarm.nodes[:1])
+    swarm.emit_events(name, ("stop", 3))
+    histories = map_concurrently(
+        lambda id: connect_raw(id, 1).receive_payloads_until("3"), CLIENT_IDS
+    )
+    assert all(history in [["3"], ["1", "3"]] for history in histories)
+    check_known_issue(["1", "3"] not in histories, "a session got the dose after the stop")

@@ -147,3 +147,17 @@ def test_known_issue_a_subscribe_loses_a_burst(swarm, connect_raw):
         dose_count += 1
     assert dose_count == 600 or (dose_count < 600 and swarm.read_metric("event_gaps_total") > 0)
     check_known_issue(dose_count == 600, f"{dose_count} of 600 doses arrived")
+
+
+@known_issue("a route that is added again hides the gap of a deleted cell's command")
+def test_known_issue_returned_route_hides_a_gap(swarm, connect_raw):
+    add_event_route(swarm, "dose")
+    store_session(connect_raw, "doser", "out/#", 2).close_socket()
+    wait_until(lambda: swarm.read_metric("connections") == 0)
+    emit_doses(swarm, [1])
+    swarm.run_command("cell delete recorder/a")
+    swarm.run_command("route remove dose")
+    add_event_route(swarm, "dose")
+    emit_doses(swarm, [2])
+    assert connect_raw("doser").receive_payloads_until("2") == ["2"]
+    check_known_issue(swarm.read_metric("event_gaps_total") > 0, "dose 1 was lost without a gap")
