@@ -33,7 +33,8 @@ row and new in the last. ID 7 is a new message if the topic was cleared and the 
 the reversed order in the first row marks its copies. It comes from that release's second copy, and shows only after the
 node has had to decide on ID 7.
 
-So any filter drops some new publish, which breaks "at least once". QoS 1 permits the repetition.
+So any filter drops some new publish, which breaks "at least once". QoS 1 permits the repetition, and the standard requires
+the node to run it: a PUBLISH whose packet ID has no open exchange is a new message (MQTT-4.3.2-2, MQTT-4.3.3-2).
 
 `bridge_outgoing_retain false` clears the flag, and still sends the copies. A message ID in the topic, or publishing
 without retain, avoids the bug.

@@ -73,8 +73,7 @@ impl Control {
             {
                 return Ok(());
             }
-            let mut survey = coordinator.survey_shard(page.next).await?;
-            let lost_cells = coordinator.list_lost_cells(&survey);
+            let (mut survey, lost_cells) = coordinator.find_lost_cells(page.next).await?;
             if request.apply && !lost_cells.is_empty() {
                 let Some((run, placement)) = &started_run else {
                     // Until the promise, another run can change the shard, so the survey is repeated.
@@ -173,9 +172,29 @@ impl<'a> Coordinator<'a> {
         Ok(survey)
     }
 
-    fn list_lost_cells(&self, survey: &Survey) -> Vec<CellName> {
-        let lost_cells = survey.values().filter(|cell| cell.is_lost(&self.survivor_ids));
-        lost_cells.filter_map(|cell| cell.name.clone()).collect()
+    /// The members answer at different times, so a cell that moves during a survey can look lost. It is
+    /// lost only if the next survey finds the same, in the same epoch. Also returns the last survey.
+    async fn find_lost_cells(
+        &self,
+        directory_index: u32,
+    ) -> Result<(Survey, Vec<CellName>), CellError> {
+        let find_lost_epoch = |survey: &Survey, name: &CellName| {
+            let cell = survey.get(&name.id()).filter(|cell| cell.is_lost(&self.survivor_ids))?;
+            Some(cell.config.as_ref().map(|config| config.epoch))
+        };
+        let mut survey = self.survey_shard(directory_index).await?;
+        let mut names = Vec::from_iter(survey.values().filter_map(|cell| cell.name.clone()));
+        let mut previous_survey = Survey::new();
+        loop {
+            names.retain(|name| find_lost_epoch(&survey, name).is_some());
+            let is_confirmed =
+                |name| find_lost_epoch(&survey, name) == find_lost_epoch(&previous_survey, name);
+            if names.iter().all(is_confirmed) {
+                return Ok((survey, names));
+            }
+            previous_survey = survey;
+            survey = self.survey_shard(directory_index).await?;
+        }
     }
 
     async fn remove_destroyed_members(&self) -> Result<(), CellError> {
