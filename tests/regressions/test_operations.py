@@ -445,6 +445,16 @@ def test_apply_starts_a_cycle_with_its_new_type(swarm, tmp_path, order):
     assert list_changed_types(swarm.run_command("apply", path)) == order
 
 
+def test_apply_deploys_the_caller_of_a_new_type_after_its_cycle(swarm, tmp_path):
+    methods = {
+        "bed": 'dose(cell) { cell.send("mixer/a", "request"); }',
+        "mixer": 'request(cell) { cell.send("valve/a", "flush"); }, confirm() {}',
+        "valve": 'dose() {}, flush(cell) { cell.send("mixer/a", "confirm"); }',
+    }
+    path = write_site_file(swarm, tmp_path, methods, ["bed", "valve"])
+    assert list_changed_types(swarm.run_command("apply", path)) == ["mixer", "valve", "bed"]
+
+
 @known_issue("apply finds only the names that a module contains")
 def test_known_issue_apply_misses_a_send_to_a_computed_name(swarm, tmp_path):
     path = write_site_file(swarm, tmp_path, build_mutual_sends('"RECEIVE".toLowerCase()'))

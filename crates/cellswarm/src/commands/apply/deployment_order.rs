@@ -44,11 +44,14 @@ pub fn order_deployments<'a>(deployments: &[Deployment<'a>]) -> (Vec<usize>, Vec
     let mut closures = Vec::from_iter((0..deployments.len()).map(|index| BTreeSet::from([index])));
     dependencies.retain(|dependency| {
         let predecessors = closures[dependency.destination_index].clone();
-        if predecessors.contains(&dependency.source_index) {
-            return has_existing_source(dependency);
+        if predecessors.contains(&dependency.source_index) && has_existing_source(dependency) {
+            return true;
         }
-        for closure in closures.iter_mut().filter(|set| set.contains(&dependency.source_index)) {
-            closure.extend(&predecessors);
+        // If a new type breaks a cycle, its callers outside that cycle inherit its dependency.
+        for (index, closure) in closures.iter_mut().enumerate() {
+            if closure.contains(&dependency.source_index) && !predecessors.contains(&index) {
+                closure.extend(&predecessors);
+            }
         }
         false
     });
