@@ -405,7 +405,8 @@ def write_site_file(swarm, directory, methods_by_type, deployed_types=("bed", "v
     for name, methods in methods_by_type.items():
         (directory / f"{name}.ts").write_text(f"export default {{ {methods} }};")
     path = directory / "site.toml"
-    path.write_text('[routes]\n[types]\nbed = "bed.ts"\nvalve = "valve.ts"\n')
+    types = "".join(f'{name} = "{name}.ts"\n' for name in sorted(methods_by_type))
+    path.write_text(f"[routes]\n[types]\n{types}")
     return path
 
 
