@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 /// The version of this format and of everything that it carries: the handshake payload, protocol,
 /// gossip and runtime messages, and the requests and responses of peer services. Raise it if the
 /// previous release would misread any of them. docs/installation.md has the rules.
-pub const WIRE_VERSION: u16 = 5;
+pub const WIRE_VERSION: u16 = 6;
 /// The UDP payload of an IPv6 packet at an MTU of 1500.
 pub const MAX_DATAGRAM_BYTES: usize = 1452;
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
