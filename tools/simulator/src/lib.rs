@@ -26,7 +26,7 @@ mod time_check;
 mod true_clock;
 
 pub use disk::Corruption;
-pub use network::LinkState;
+pub use network::{LinkFault, LinkState, Uplink, UplinkStatistics};
 pub use node::{CpuCosts, Crash};
 pub use parameters::{EngineParameters, LoadParameters, NetworkParameters, Parameters};
 pub use runner::{Failure, run_seed, run_seeds};

@@ -10,7 +10,7 @@ use cellswarm_types::Timestamp;
 use super::Simulation;
 use crate::network::create_address;
 use crate::node::Node;
-use crate::{Corruption, Crash, LinkState};
+use crate::{Corruption, Crash, LinkFault, LinkState, Uplink};
 
 impl Simulation {
     /// Starts a node with an empty disk and a profile that `edit_profile` may change.
@@ -122,6 +122,18 @@ impl Simulation {
         self.set_links(&other_side, side, state);
     }
 
+    /// Replaces the degradation of the link of `node`.
+    pub fn set_link_fault(&mut self, node: NodeIndex, fault: LinkFault) {
+        tracing::info!(time = self.now.0, node, ?fault);
+        self.network.link_faults.insert(node, fault);
+    }
+
+    /// Puts `nodes` behind one `uplink`, or changes it. That is no fault, so `end_faults` keeps it.
+    pub fn set_uplink(&mut self, nodes: &[NodeIndex], uplink: Uplink) {
+        tracing::info!(time = self.now.0, ?nodes, ?uplink);
+        self.network.set_uplink(nodes, uplink);
+    }
+
     pub fn list_other_nodes(&self, excluded: &[NodeIndex]) -> Vec<NodeIndex> {
         (0..self.nodes.len()).filter(|node| !excluded.contains(node)).collect()
     }
@@ -182,6 +194,7 @@ impl Simulation {
     pub(crate) fn end_faults_among(&mut self, nodes: &[NodeIndex]) {
         self.set_links(nodes, nodes, LinkState::Open);
         for &node in nodes {
+            self.network.link_faults.remove(&node);
             self.skew_clock(node, Duration::ZERO, 100);
             self.set_disk_fault(node, None);
             self.set_disk_stalled(node, false);

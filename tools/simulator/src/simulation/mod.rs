@@ -21,7 +21,7 @@ use crate::random::Random;
 use crate::relay::Relay;
 use crate::subscribers::Subscribers;
 use crate::true_clock::{START_TIME, TrueClock};
-use crate::{Crash, Parameters};
+use crate::{Crash, Parameters, UplinkStatistics};
 
 /// The timeout of a scripted attempt: the promised failover time.
 const SCRIPTED_TIMEOUT: Duration = Duration::from_secs(5);
@@ -170,10 +170,16 @@ impl Simulation {
                     next = (time, Some(index));
                 }
             }
+            let network_time = self.network.get_next_time().filter(|&time| time < next.0);
+            next.0 = network_time.unwrap_or(next.0);
             self.now = next.0.clamp(self.now, deadline);
             self.true_clock.now.set(self.now);
             match next {
                 (time, _) if time > deadline => return false,
+                _ if network_time.is_some() => {
+                    self.network.forward_next_datagram();
+                    self.deliver_arrivals();
+                }
                 (_, Some(index)) => self.run_node(index),
                 (_, None) => self.clients.run_next_task(self.now, &mut self.nodes),
             }
@@ -225,6 +231,10 @@ impl Simulation {
 
     pub fn get_statistics(&self, node: NodeIndex) -> cellswarm_runtime::Statistics {
         self.nodes[node].process.as_ref().expect("the node is running").runtime.get_statistics()
+    }
+
+    pub fn get_uplink_statistics(&self) -> UplinkStatistics {
+        self.network.uplink_statistics
     }
 
     /// Sums one statistic over the running processes.
