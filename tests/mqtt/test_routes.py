@@ -43,3 +43,15 @@ def test_passes_a_string_of_a_send_or_timer_to_a_text_method(swarm, name, tmp_pa
     swarm.call_method(f"text-switch/{name}", "start")
     wait_until(lambda: len(swarm.list_records(name)) == 2)
     assert swarm.list_records(name) == ['"quoted"', "OFF"]
+
+
+@pytest.mark.parametrize("terminator", ["\0", "\n", "\r\n\0"], ids=repr)
+def test_ignores_the_terminator_of_a_payload(swarm, connect_device, name, terminator):
+    route = f"route add {name} --topic {name} --cell recorder/{name} --method record"
+    swarm.run_command(route, "--map", "OFF=false")
+    device = connect_device()
+    for payload in ["6.3", '{"ph": 6.3}', "OFF", "Online"]:
+        device.publish_message(name, payload + terminator)
+    device.publish_message(f"stat/{name}/POWER", "ON" + terminator)
+    assert swarm.list_records(name) == [6.3, {"ph": 6.3}, False, "Online", "ON"]
+    swarm.run_command("route remove", name)

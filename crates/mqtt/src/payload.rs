@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cellswarm_api::Route;
+use cellswarm_types::trim_terminators;
 use serde::de::IgnoredAny;
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -22,14 +23,15 @@ pub fn convert_inbound_payload(
 ) -> Result<Bytes, DropReason> {
     let selected = select_field(route, payload)?;
     let Ok(text) = str::from_utf8(&selected) else { return Ok(selected) };
-    let bare_text = remove_quotes(text);
+    let trimmed_text = trim_terminators(text);
+    let bare_text = remove_quotes(trimmed_text);
     let replacement = route.values.get(&*bare_text);
     let converted = match (replacement, has_text_payload) {
         (Some(replacement), true) => replacement.into(),
         (Some(replacement), false) => convert_to_json(replacement)?,
         (None, true) if route.field.is_some() => bare_text,
-        (None, true) => text.into(),
-        (None, false) => convert_to_json(text)?,
+        (None, true) => trimmed_text.into(),
+        (None, false) => convert_to_json(trimmed_text)?,
     };
     Ok(if converted == text { selected.clone() } else { converted.into_owned().into() })
 }
@@ -45,8 +47,7 @@ pub fn convert_outbound_payload(route: &Route, payload: &Bytes) -> Result<Bytes,
 fn select_field(route: &Route, payload: &Bytes) -> Result<Bytes, DropReason> {
     let Some(field) = &route.field else { return Ok(payload.clone()) };
     let text = String::from_utf8_lossy(payload);
-    // Firmware in C may send the terminator of its string.
-    let text = text.trim_end_matches('\0');
+    let text = trim_terminators(&text);
     let document = if is_json(text) {
         text.into()
     } else {

@@ -278,3 +278,8 @@ pub enum TimerSchedule {
     /// Fires at each local time of the site that matches `expression`.
     Cron { expression: String },
 }
+
+/// Removes what devices and shells append to a text payload: the NUL of a C string, and line breaks.
+pub fn trim_terminators(text: &str) -> &str {
+    text.trim_end_matches(['\0', '\r', '\n'])
+}
