@@ -6,8 +6,9 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from paho.mqtt.packettypes import PacketTypes
 from raw_client import DISCONNECT, PUBACK, RawClient, encode_connect, encode_packet
-from support import pause_nodes, run_swarm, wait_until
+from support import build_properties, pause_nodes, run_swarm, wait_until
 
 SESSION_TAKEN_OVER, SERVER_BUSY = 0x8E, 0x89
 
@@ -142,3 +143,30 @@ def test_reports_a_takeover_only_after_another_connection(swarm, connect_device)
         connect_device(node_index=1, client_id="replaced")
     assert only_device.wait_for_disconnection() == SERVER_BUSY
     assert replaced_device.wait_for_disconnection() == SESSION_TAKEN_OVER
+
+
+@pytest.mark.parametrize("qos", [0, 1, 2])
+def test_drops_a_publish_that_expires_during_an_outage(swarm, connect_device, name, qos):
+    device, topic = connect_device(), f"cells/recorder/{name}/record"
+    device.publish_message(topic, 0)
+    with pause_majority(swarm):
+        for payload, seconds in [(1, 1), (2, 600)]:
+            properties = build_properties(PacketTypes.PUBLISH, MessageExpiryInterval=seconds)
+            device.client.publish(topic, payload, qos, properties=properties)
+        time.sleep(1.5)
+    wait_until(lambda: 2 in swarm.list_records(name))
+    assert swarm.list_records(name) == [0, 2]
+    wait_until(lambda: swarm.count_drops(name) == {"expired": 1})
+    if qos == 1:
+        assert [device.wait_for_callback("publish")[1].is_failure for _ in "12"] == [True, False]
+
+
+def test_reports_a_publish_whose_connection_closed_before_connack(swarm, name):
+    with pause_nodes(swarm.nodes[:1]):
+        for token in ["invalid", swarm.token]:
+            client = RawClient(swarm.get_port(0))
+            client.send_bytes(encode_connect(token, name))
+            client.send_publish(f"cells/recorder/{name}/record", 6.3)
+            client.close_socket()
+    wait_until(lambda: swarm.read_metric("refused_connections_total") == 2)
+    assert swarm.count_drops(name) == {"connection_closed": 1}

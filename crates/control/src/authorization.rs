@@ -134,7 +134,7 @@ impl Control {
             Box::pin(self.require_padded_cell(&cell, deadline)).await?;
         }
         let operation = Operation::Call { method, payload, is_read_only, min_deployment };
-        Ok(Request { cell, message_id, original_id: None, operation })
+        Ok(Request { message_id, ..Request::new(cell, operation) })
     }
 
     /// A name with surrounding whitespace is a mistake, unless an earlier version created its cell.

@@ -5,16 +5,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cellswarm_control::Deadline;
+use cellswarm_control::{Credential, Deadline};
 use cellswarm_types::{CellError, ErrorCode};
 use futures_util::FutureExt;
 use rmqtt_codec::error::DecodeError;
 use rmqtt_codec::types::QoS;
-use rmqtt_codec::v5::{Connect, ConnectAck, ConnectAckReason};
+use rmqtt_codec::v5::{Connect, ConnectAck, ConnectAckReason, Packet};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::MqttServer;
 use crate::connection::{Connection, Link};
+use crate::drops::DropReason;
 use crate::inbound::{MAX_PENDING_PUBLISHES, PublishQueue};
 use crate::pattern::is_valid_topic;
 use crate::retry::OPERATION_TIMEOUT;
@@ -105,6 +106,7 @@ pub async fn accept_client(
     let arrival = Arrival { read_time: Instant::now(), socket_delay: packets.get_input_age() };
     // A CONNECT that waited at a paused node must not take over from the client's next connection.
     if !connect.client_id.is_empty() && packets.is_abandoned().await {
+        report_unread_publishes(&server, &mut packets, &connect, refusal).await;
         let error = ConnectError(
             ConnectAckReason::UnspecifiedError,
             "the client closed the connection before CONNACK".into(),
@@ -134,6 +136,32 @@ pub async fn accept_client(
     let link = Link::new(session, packets, record, connect.receive_max);
     let keep_alive = Duration::from_secs(connect.keep_alive.into());
     Some(Connection::new(link, publishes, termination, keep_alive, provisional_filters).into())
+}
+
+/// Records a drop for each publish behind the CONNECT of a closed connection, if its token is valid.
+async fn report_unread_publishes(
+    server: &MqttServer,
+    packets: &mut PacketStream,
+    connect: &Connect,
+    refusal: Option<Refusal>,
+) {
+    let mut topics = Vec::new();
+    while let Ok(Some(header)) = poll_fn(|context| packets.poll_header(context)).await
+        && let Ok(Some(packet)) =
+            poll_fn(|context| packets.poll_packet(context, header, true)).await
+    {
+        if let Packet::Publish(publish) = packet {
+            topics.push(publish.topic);
+        }
+    }
+    if topics.is_empty() || authenticate_client(server, connect, refusal).await.is_err() {
+        return;
+    }
+    let message =
+        "the client closed the connection before CONNACK; wait for it, or send DISCONNECT";
+    let reason = DropReason::new("connection_closed", message);
+    let client_label = format!("{:.80}", &*connect.client_id);
+    topics.iter().for_each(|topic| server.record_dropped_publish(&client_label, topic, &reason));
 }
 
 async fn refuse_client(
@@ -178,6 +206,16 @@ fn validate_connect(connect: &Connect, refusal: Option<Refusal>) -> Result<(), C
     Err(ConnectError(code, reason.into()))
 }
 
+async fn authenticate_client(
+    server: &MqttServer,
+    connect: &Connect,
+    refusal: Option<Refusal>,
+) -> Result<Arc<Credential>, ConnectError> {
+    validate_connect(connect, refusal)?;
+    let token = String::from_utf8_lossy(connect.password.as_deref().unwrap_or_default());
+    Ok(server.control.authenticate(&token, Deadline::after(OPERATION_TIMEOUT)).await?)
+}
+
 async fn admit_client(
     server: &Arc<MqttServer>,
     packets: &mut PacketStream,
@@ -185,10 +223,7 @@ async fn admit_client(
     arrival: Arrival,
     refusal: Option<Refusal>,
 ) -> Result<Admission, ConnectError> {
-    validate_connect(connect, refusal)?;
-    let token = String::from_utf8_lossy(connect.password.as_deref().unwrap_or_default());
-    let credential =
-        server.control.authenticate(&token, Deadline::after(OPERATION_TIMEOUT)).await?;
+    let credential = authenticate_client(server, connect, refusal).await?;
     packets.record_authentication();
     server.control.wait_for_clocks().await;
     let client_id = match &*connect.client_id {

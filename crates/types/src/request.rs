@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BackupNumber, CellError, CellId, CellName, CommandDelivery, Config, CurrentValues,
-    DeploymentNumber, ErrorCode, ErrorRecord, Event, EventPosition, EventStream, FencingToken,
-    KeyState, MessageId, ReplicaId, SendAttempt, SwarmTime, TimerDescription, Version, codec,
+    DeploymentNumber, ErrorCode, ErrorRecord, Event, EventPosition, EventStream, Expiry,
+    FencingToken, KeyState, MessageId, ReplicaId, SendAttempt, SwarmTime, TimerDescription,
+    Version, codec,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,13 +21,15 @@ pub struct Request {
     /// A second ID, for a message that can arrive again under another `message_id`. If the cell has
     /// an outcome for it, that becomes the outcome of `message_id` too, without `sequence` details.
     pub original_id: Option<Box<MessageId>>,
+    /// After it, a `Call` that has no outcome yet fails with `expired`.
+    pub expiry: Option<Box<Expiry>>,
     pub operation: Operation,
 }
 
 impl Request {
     /// Returns a request without a message ID.
     pub fn new(cell: CellName, operation: Operation) -> Self {
-        Self { cell, message_id: None, original_id: None, operation }
+        Self { cell, message_id: None, original_id: None, expiry: None, operation }
     }
 }
 

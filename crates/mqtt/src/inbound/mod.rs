@@ -29,11 +29,11 @@ use call_order::CallOrder;
 pub use calls::CALL_TIMEOUT;
 use calls::{CallQueue, CallState};
 use cellswarm_control::Reservation;
-use cellswarm_types::{CellId, ErrorCode};
+use cellswarm_types::{CellId, ErrorCode, Expiry};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 pub use read_ahead::Intake;
-use read_ahead::ReadAhead;
+use read_ahead::{ReadAhead, ReceivedPublish};
 use receipts::{Receipt, Receipts};
 use resends::ResendFilter;
 pub use resolution::{
@@ -79,6 +79,7 @@ type Resolution = (Box<Publish>, Progress, RouteResults<ResolvedCall>);
 struct Progress {
     /// Numbers the publishes of a connection.
     arrival_index: u64,
+    expiry: Option<Box<Expiry>>,
     /// The hashes of the names of the routes that have a call.
     called_routes: SmallVec<[u64; 1]>,
     /// The cells that those calls may change.
@@ -310,14 +311,15 @@ impl PublishQueue {
         if link.packets.is_version_5() && publish.qos != QoS::AtMostOnce && !publish.dup {
             self.check_receive_maximum()?;
         }
+        let received = ReceivedPublish { expiry: create_expiry(link, &publish), publish, header };
         match intake {
             Intake::Start => {
                 self.read_ahead.record_start();
-                self.start_publish(link, publish, header)?
+                self.start_publish(link, received)?
             }
-            Intake::Hold => self.read_ahead.push_publish(publish, header),
+            Intake::Hold => self.read_ahead.push_publish(received),
             Intake::Discard | Intake::Wait => link.session.record_dropped_publish(
-                &publish.topic,
+                &received.publish.topic,
                 &DropReason::new("connection_closed", create_discard_reason().message),
             ),
         }
@@ -345,11 +347,11 @@ impl PublishQueue {
     fn start_publish(
         &mut self,
         link: &mut Link,
-        publish: Box<Publish>,
-        header: FixedHeader,
+        ReceivedPublish { publish, header, expiry }: ReceivedPublish,
     ) -> Result<(), CloseReason> {
         self.arrival_count += 1;
-        let progress = Progress { arrival_index: self.arrival_count, ..Progress::default() };
+        let progress =
+            Progress { arrival_index: self.arrival_count, expiry, ..Progress::default() };
         if self.is_answered_resend(&publish) {
             // A second answer could acknowledge a new publish that reuses the packet ID.
         } else if let (QoS::ExactlyOnce, Some(packet_id)) = (publish.qos, publish.packet_id)
@@ -509,11 +511,11 @@ impl PublishQueue {
             self.poll_resolution(context, link);
         }
         while !self.is_full()
-            && let Some((publish, header)) = self.read_ahead.pop_publish(|publish| {
+            && let Some(received) = self.read_ahead.pop_publish(|publish| {
                 self.reservation.try_resize(self.active_bytes + count_publish_bytes(publish))
             })
         {
-            self.start_publish(link, publish, header)?;
+            self.start_publish(link, received)?;
             self.poll_resolution(context, link);
         }
         Ok(())
@@ -627,7 +629,7 @@ impl PublishQueue {
                 session.record_dropped_publish(&pending.publish.topic, &reason);
             }
         }
-        while let Some((publish, _)) = self.read_ahead.pop_publish(|_| true) {
+        while let Some(ReceivedPublish { publish, .. }) = self.read_ahead.pop_publish(|_| true) {
             session.record_dropped_publish(&publish.topic, &reason);
         }
     }
@@ -662,6 +664,7 @@ impl PublishQueue {
         for result in &mut calls {
             let Ok(ResolvedCall { request, route_hash }) = result else { continue };
             let cell = request.operation.needs_message_id().then(|| request.cell.id());
+            request.expiry.clone_from(&progress.expiry);
             progress.called_routes.push(route_hash.by_name);
             if cell.is_some_and(|cell| self.has_later_call(cell, progress.arrival_index)) {
                 *result = Err(create_superseded_reason(had_calls));
@@ -927,6 +930,16 @@ fn create_superseded_reason(has_other_calls: bool) -> DropReason {
         true => reason,
         false => DropReason { code: PublishAckReason::ImplementationSpecificError, ..reason },
     }
+}
+
+/// The Message Expiry Interval includes the time for which `publish` is known to have been in the socket.
+fn create_expiry(link: &Link, publish: &Publish) -> Option<Box<Expiry>> {
+    let interval_seconds = publish.properties.as_ref()?.message_expiry_interval?;
+    let now = link.session.server.control.node().read_clock().get_instant();
+    Some(Box::new(Expiry {
+        start: now.subtract_ms(link.packets.get_input_age().as_millis() as u64),
+        lifetime_ms: u64::from(interval_seconds.get()) * 1000,
+    }))
 }
 
 fn create_discard_reason() -> CloseReason {

@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use cellswarm_control::Reservation;
+use cellswarm_types::Expiry;
 use rmqtt_codec::types::Publish;
 use tokio::time::Instant;
 
@@ -29,8 +30,16 @@ pub enum Intake {
     Wait,
 }
 
+/// A publish that has been read, and has not started.
+pub struct ReceivedPublish {
+    pub publish: Box<Publish>,
+    pub header: FixedHeader,
+    /// From its Message Expiry Interval.
+    pub expiry: Option<Box<Expiry>>,
+}
+
 pub struct ReadAhead {
-    publishes: VecDeque<(Box<Publish>, FixedHeader)>,
+    publishes: VecDeque<ReceivedPublish>,
     byte_count: usize,
     reservation: Reservation,
     /// Since when a publish has waited, and none has started.
@@ -50,7 +59,7 @@ impl ReadAhead {
     }
 
     pub fn list_publishes(&self) -> impl ExactSizeIterator<Item = &Publish> {
-        self.publishes.iter().map(|(publish, _)| &**publish)
+        self.publishes.iter().map(|received| &*received.publish)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -82,23 +91,23 @@ impl ReadAhead {
         if self.has_discarded { Intake::Discard } else { Intake::Wait }
     }
 
-    pub fn push_publish(&mut self, publish: Box<Publish>, header: FixedHeader) {
-        self.byte_count += count_publish_bytes(&publish);
-        self.publishes.push_back((publish, header));
+    pub fn push_publish(&mut self, received: ReceivedPublish) {
+        self.byte_count += count_publish_bytes(&received.publish);
+        self.publishes.push_back(received);
     }
 
     /// Removes the oldest publish, if `can_start` accepts it.
     pub fn pop_publish(
         &mut self,
         can_start: impl FnOnce(&Publish) -> bool,
-    ) -> Option<(Box<Publish>, FixedHeader)> {
-        let (publish, header) = self.publishes.pop_front_if(|(publish, _)| can_start(publish))?;
-        self.byte_count -= count_publish_bytes(&publish);
+    ) -> Option<ReceivedPublish> {
+        let received = self.publishes.pop_front_if(|received| can_start(&received.publish))?;
+        self.byte_count -= count_publish_bytes(&received.publish);
         if self.publishes.is_empty() {
             self.publishes = VecDeque::new();
         }
         self.record_start();
-        Some((publish, header))
+        Some(received)
     }
 
     /// Call it whenever a publish starts.

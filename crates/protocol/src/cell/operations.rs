@@ -75,6 +75,9 @@ impl Transaction<'_> {
         ) {
             self.exclude_new_cell_from_backup();
         }
+        if let Some(answer) = self.refuse_expired_request(request) {
+            return Step::Answer(answer);
+        }
         // Some other operations read or replace the whole value.
         if !matches!(request.operation, Operation::Call { .. } | Operation::Send(_)) {
             self.store_sender_entries();
@@ -160,6 +163,10 @@ impl Transaction<'_> {
         if let Operation::Send(send) = &request.operation {
             return self.finish_incoming_send(send, outcome);
         }
+        // The run may have waited for a worker, and its outcome for a majority.
+        if let Some(answer) = self.refuse_expired_request(request) {
+            return answer;
+        }
         let is_read_only = matches!(request.operation, Operation::Call { is_read_only: true, .. });
         let kind = match request.message_id.map(|id| id.kind) {
             Some(SenderKind::Connection { issued_at_s, .. }) => {
@@ -196,6 +203,18 @@ impl Transaction<'_> {
             _ => {}
         }
         self.record_result(request, result)
+    }
+
+    /// Stores the failure of a new request that has expired, so that its successors can run.
+    fn refuse_expired_request(&mut self, request: &Request) -> Option<Answer> {
+        let expiry = request.expiry.as_deref()?;
+        self.clock.has_expired(expiry.start, expiry.lifetime_ms).then(|| {
+            let message = format!(
+                "the message did not run within its expiry of {} ms, and had no effect",
+                expiry.lifetime_ms
+            );
+            self.record_result(request, Err(ErrorCode::Expired.with_message(message)))
+        })
     }
 
     pub(super) fn create_answer(&self, result: Result<Bytes, CellError>) -> Answer {

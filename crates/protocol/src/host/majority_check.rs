@@ -1,8 +1,8 @@
-//! Keeps a host without a majority from proposing the effect of a send that has an expiry.
+//! Keeps a host without a majority from proposing the effect of a message that has an expiry.
 //!
 //! A proposal cannot be withdrawn: it may commit whenever the majority returns. So the outcome of the
-//! send's run waits for the commit of a version that was proposed after the send arrived, and is
-//! discarded if the send has expired by then. A confirmation round would not detect stalled disks. Only
+//! message's run waits for the commit of a version that was proposed after it arrived, and is
+//! discarded if it has expired by then. A confirmation round would not detect stalled disks. Only
 //! a majority that is lost between the two commits can still delay the effect.
 
 use std::time::Duration;
@@ -13,7 +13,7 @@ use super::Host;
 use super::execution::Job;
 use crate::context::Context;
 
-/// For this long, a passed check also covers the other sends that had arrived before it.
+/// For this long, a passed check also covers the other messages that had arrived before it.
 const REUSE_DURATION: Duration = Duration::from_millis(100);
 
 pub(super) struct MajorityCheck {
@@ -32,8 +32,12 @@ impl Host {
         outcome: &RunOutcome,
     ) -> bool {
         let Job::Request(delivery) = job else { return true };
-        let Operation::Send(send) = &delivery.forwarded.request.operation else { return true };
-        if send.content.expiry.is_none() || outcome.result.is_err() || outcome.is_read_only {
+        let request = &delivery.forwarded.request;
+        let has_expiry = match &request.operation {
+            Operation::Send(send) => send.content.expiry.is_some(),
+            _ => request.expiry.is_some(),
+        };
+        if !has_expiry || outcome.result.is_err() || outcome.is_read_only {
             return true;
         }
         if let Some(check) = &mut self.majority_check
