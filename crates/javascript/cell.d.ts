@@ -4,7 +4,7 @@
 //   A payload that does not match its type annotation is refused before the method runs.
 // - `readOnly` (optional): the names of the methods that change nothing. They need no disk write.
 // - `textPayload` (optional): the names of the methods that receive their payload as a string,
-//   such as `ON`, instead of parsed JSON.
+//   such as `ON`, instead of parsed JSON. The JSON string `"ON"` gives the same.
 // - `migrate` (optional): `(cell: Cell, sourceDeployment: number) => void`. It runs before the
 //   first method after an upgrade, in the same transaction.
 

@@ -133,7 +133,7 @@ def test_fault_27_acknowledges_every_permanent_failure_in_version_3(
     ("topic", "payload", "expected_records", "expected_drops"),
     [
         ("stat/{}/POWER", "ON", ["ON"], {}),
-        ("stat/{}/POWER", '"ON"', ['"ON"'], {}),
+        ("stat/{}/POWER", '"ON"', ["ON"], {}),
         ("stat/{}/POWER", "nan", ["nan"], {}),
         ("tele/{}/LWT", "ON", ["ON"], {}),
         ("tele/{}/LWT", r'{"a": -inf, "nan": "\" nan \\"}', [{"a": None, "nan": '" nan \\'}], {}),

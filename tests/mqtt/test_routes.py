@@ -29,7 +29,7 @@ def test_preserves_every_digit_of_a_float(swarm, connect_device, name):
     assert json.dumps(readings) in json.dumps(swarm.run_command(f"call recorder/{name} list"))
 
 
-def test_passes_a_string_of_a_send_or_timer_to_a_text_method(swarm, name, tmp_path):
+def test_passes_a_string_of_a_call_send_or_timer_to_a_text_method(swarm, name, tmp_path):
     source = """
     export const textPayload = ["forward"];
     export default {
@@ -39,7 +39,7 @@ def test_passes_a_string_of_a_send_or_timer_to_a_text_method(swarm, name, tmp_pa
     """
     (tmp_path / "switch.js").write_text(source)
     swarm.run_command("deploy --type text-switch", tmp_path / "switch.js")
-    swarm.read_json(f"/v1/cells/text-switch/{name}/forward", b'"quoted"')
+    swarm.call_method(f"text-switch/{name}", "forward", '"quoted"')
     swarm.call_method(f"text-switch/{name}", "start")
     wait_until(lambda: len(swarm.list_records(name)) == 2)
     assert swarm.list_records(name) == ['"quoted"', "OFF"]

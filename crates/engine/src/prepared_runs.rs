@@ -98,8 +98,6 @@ impl PreparedRuns {
                     && prepared.method == actual.method
                     && prepared.payload == actual.payload
                     && prepared.is_read_only == actual.is_read_only
-                    && (prepared.is_committed_work == actual.is_committed_work
-                        || !actual.payload.starts_with(b"\""))
                     && prepared.calendar == actual.calendar
             })?;
         let outcome = self.runs[index].outcome.take();

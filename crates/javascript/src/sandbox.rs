@@ -1,5 +1,6 @@
 //! A QuickJS runtime that has evaluated one script. It has no I/O.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::mem::ManuallyDrop;
 use std::rc::Rc;
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use cellswarm_engine::script::protocol::{Command, RunTask, Slice, describe_cpu_limit};
 use cellswarm_engine::{Language, Method, ModuleDescription};
 use cellswarm_handler_api::limits::MAX_MEMORY_BYTES;
-use cellswarm_types::{ErrorCode, codec};
+use cellswarm_types::{ErrorCode, codec, trim_terminators};
 use rquickjs::context::intrinsic;
 use rquickjs::{Context, Ctx, Function, Object, Runtime, Value, qjs};
 
@@ -163,12 +164,6 @@ impl Sandbox {
         let Some((method, function)) = entry else {
             return send_command(context, &self.state, Command::RejectUnknownMethod);
         };
-        // A script can give a send or a timer only a JSON payload.
-        let text =
-            (method.has_text_payload && task.is_committed_work && payload.starts_with(b"\""))
-                .then(|| serde_json::from_slice::<String>(payload).ok())
-                .flatten();
-        let payload = text.as_ref().map_or(payload, String::as_bytes);
         let payload = self.decode_payload(context, method, payload)?.map_err(|cause| {
             let error = ErrorCode::HandlerError.with_message(format!("invalid payload: {cause}"));
             fail_run(context, &self.state, error)
@@ -207,7 +202,9 @@ impl Sandbox {
     ) -> rquickjs::Result<Result<RawValue<'js>, String>> {
         let Ok(text) = str::from_utf8(payload) else { return Ok(Err("it is not UTF-8".into())) };
         let value = match text.strip_prefix('\u{feff}').unwrap_or(text) {
-            _ if method.has_text_payload => RawContext::new(context).create_string(text)?,
+            _ if method.has_text_payload => {
+                RawContext::new(context).create_string(&decode_text(text))?
+            }
             "" => RawContext::new(context).create_undefined(),
             json => match decode_value(context, json.as_bytes())
                 .or_else(|json| json.parse_with_quickjs(context))
@@ -267,4 +264,12 @@ fn evaluate_prelude<'js>(
     prelude.iter().try_fold(Value::new_undefined(context.clone()), |_, bytecode| {
         evaluate_module(context, bytecode)?.get::<_, Function>("default")?.call((host.clone(),))
     })
+}
+
+/// Returns the argument of a `textPayload` method. Sends, timers and the client libraries encode it as
+/// a JSON string, and devices send it as it is.
+fn decode_text(payload: &str) -> Cow<'_, str> {
+    let text = trim_terminators(payload);
+    let string = text.starts_with('"').then(|| serde_json::from_str(text).ok());
+    string.flatten().map_or(text.into(), Cow::Owned)
 }

@@ -29,8 +29,7 @@ pub fn convert_inbound_payload(
     let converted = match (replacement, has_text_payload) {
         (Some(replacement), true) => replacement.into(),
         (Some(replacement), false) => convert_to_json(replacement)?,
-        (None, true) if route.field.is_some() => bare_text,
-        (None, true) => trimmed_text.into(),
+        (None, true) => text.into(),
         (None, false) => convert_to_json(trimmed_text)?,
     };
     Ok(if converted == text { selected.clone() } else { converted.into_owned().into() })

@@ -79,7 +79,6 @@ impl TaskSettings {
             cell: invocation.cell.as_str(),
             method: &invocation.method,
             payload: Slice(&invocation.payload),
-            is_committed_work: invocation.is_committed_work,
             migration_source: invocation.get_migration_source(deployment.number),
             unix_ms: invocation.calendar.unix_ms,
             is_time_verified: invocation.calendar.is_verified,

@@ -62,8 +62,6 @@ pub struct RunTask<'a> {
     pub limits: RunLimits,
     /// If true, the child waits for the result of each call, so that an error has its stack.
     pub is_synchronous: bool,
-    /// True if a cell has encoded `payload`, for a send or a timer.
-    pub is_committed_work: bool,
 }
 
 /// The entries that the run will probably read.

@@ -155,12 +155,7 @@ impl TestCell {
     ) -> Result<Option<Value>> {
         match operation {
             Operation::Call { method, mut payload } => {
-                let is_text =
-                    deployment.find_method(&method).is_some_and(|method| method.has_text_payload);
-                let payload = match payload.pop() {
-                    Some(Value::String(text)) if is_text => text,
-                    value => value.map(|value| value.to_string()).unwrap_or_default(),
-                };
+                let payload = payload.pop().map(|value| value.to_string()).unwrap_or_default();
                 return self.run_method(deployment, &method, payload.into(), false, response);
             }
             Operation::AdvanceTime(duration_ms) => {

@@ -78,8 +78,17 @@ fn text_payloads_bypass_json() {
         r#"export const textPayload = ["relay"];
         export default { relay: (cell, text) => cell.emitText("power", text) };"#,
     );
-    let effects = driver.run_method("relay", "ON").result.unwrap();
-    assert_eq!(effects.events, [EmittedEvent::new("power", "ON".into())]);
+    for (payload, expected) in [
+        ("ON", "ON"),
+        ("ON\r\n\0", "ON"),
+        (r#""ON""#, "ON"),
+        (r#""\"ON\"\n""#, "\"ON\"\n"),
+        (r#""ON" or "OFF""#, r#""ON" or "OFF""#),
+        (r#"{"on": 1}"#, r#"{"on": 1}"#),
+    ] {
+        let effects = driver.run_method("relay", payload).result.unwrap();
+        assert_eq!(effects.events, [EmittedEvent::new("power", expected.into())]);
+    }
 }
 
 #[test]
