@@ -38,7 +38,7 @@ export class CellEvent {
   }
 }
 
-/** Events after the last delivered one are no longer stored. Read the cell's current state. */
+/** Events after the last delivered one have expired, or are no longer stored. */
 export interface Gap {
   kind: "gap";
   /** Set in a subscription to a pattern. */
@@ -128,7 +128,7 @@ export class CellFence implements Fence<CellEvent | Gap> {
         ? undefined
         : createEvent(token, name, { ...fields, payload: data }, delayMs);
     this.cursor = event?.token ?? token;
-    return event;
+    return name === undefined ? undefined : (event ?? { kind: "gap" });
   }
 }
 
@@ -150,7 +150,7 @@ export class PatternFence implements Fence<CellEvent | Gap | UnavailableCell> {
     if (name === "$gap") return { kind: "gap", cell };
     const event = createEvent(token, name, body, delayMs);
     this.#tokensByCell.set(cell, event?.token ?? token);
-    return event;
+    return event ?? { kind: "gap", cell };
   }
 }
 

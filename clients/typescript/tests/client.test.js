@@ -211,7 +211,8 @@ test("time in buffers counts toward the expiry", async () => {
   await client.call(cell, "switchOn", { expiresInMs: 60_000, fallback: "OFF" });
   await setTimeout(2000);
   for (const subscription of subscriptions) {
-    const [fallback, event] = await takeNotifications(subscription, 2);
+    const [gap, fallback, event] = await takeNotifications(subscription, 3);
+    assert.equal(gap.kind, "gap");
     assert.deepEqual(
       [fallback, event].map(({ payload, isFallback }) => [
         new TextDecoder().decode(payload),

@@ -137,6 +137,9 @@ impl PatternSubscription {
         )?
         .apply_delay(delay);
         self.tokens.insert(cell.clone(), event.as_ref().map_or(token, |event| event.token));
-        Ok(event.map(|event| PatternNotification::Event(cell, event)))
+        Ok(Some(match event {
+            Some(event) => PatternNotification::Event(cell, event),
+            None => PatternNotification::Gap(cell),
+        }))
     }
 }

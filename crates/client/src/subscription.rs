@@ -115,7 +115,7 @@ impl Fence {
                 let event = decode_event(token, &message.time, name, message.data, message.expiry)?;
                 let event = event.apply_delay(message.delay);
                 self.cursor = event.as_ref().map(|event| event.token);
-                event.map(Notification::Event)
+                Some(event.map_or(Notification::Gap, Notification::Event))
             }
             _ => None,
         };

@@ -94,6 +94,8 @@ function describeExpiry({ expiryTime, fallback, isFallback, isReplaced }) {
 }
 
 function formatEventRow(event, hasNames) {
+  const gap = event.name === GAP_EVENT ? JSON.parse(event.payload) : {};
+  if (gap.expired) return [formatTime(gap.time), gap.expired, "", "expired"];
   const [time, name, payload] = event.time
     ? [formatTime(event.time), event.name, truncateText(event.payload)]
     : ["…", "", "Entries that are no longer stored"];

@@ -270,7 +270,7 @@ pub struct EventBatch {
     /// those that the reader has passed, or that are in `events`, may be omitted.
     pub ended_values: Vec<EndedValue>,
     /// The one-shot commands that `events` omits because they had expired, without their payloads.
-    /// Empty for a reader with [`CurrentValues::Never`].
+    /// A reader with [`CurrentValues::Never`] gets no `ended_values`, so it also gets the expired values.
     pub expired_commands: Vec<Event>,
     /// The highest token of an ended value that the cell has evicted. Any one-shot command with a
     /// lower token may have been cancelled. Only a read of the cell sets it.

@@ -50,7 +50,7 @@ class Event:
 
 @dataclass(frozen=True)
 class Gap:
-    """Events after the last delivered one are no longer stored. Read the cell's current state."""
+    """Events after the last delivered one have expired, or are no longer stored."""
 
     cell: str | None = None
     """Set in a subscription to a pattern."""
@@ -238,7 +238,7 @@ class Subscription(_EventStream[Event | Gap]):
         event = _create_event(token, name, fields.get("data", ""), fields)
         if delivered := _apply_delay(event, self._clock.get_delay()):
             self.cursor = delivered.token
-        return delivered
+        return delivered or Gap()
 
 
 class PatternSubscription(_EventStream[Event | Gap | UnavailableCell]):
@@ -267,4 +267,4 @@ class PatternSubscription(_EventStream[Event | Gap | UnavailableCell]):
         event = _create_event(data["token"], name, data["payload"], data)
         if delivered := _apply_delay(event, self._clock.get_delay()):
             self._tokens_by_cell[cell] = _parse_token(delivered.token)
-        return delivered
+        return delivered or Gap(cell)

@@ -215,7 +215,7 @@ fn format_content(content: &Content, prefix: &str) -> String {
             format!("{time}  {prefix}{id}  log    {}", escape_control_characters(text))
         }
         Content::Gap { stream: Stream::Events } => {
-            format!("{prefix}gap: some events are no longer stored")
+            format!("{prefix}gap: some events have expired or are no longer stored")
         }
         Content::Gap { stream: Stream::Logs } => {
             format!("{prefix}gap: some log lines are no longer stored")

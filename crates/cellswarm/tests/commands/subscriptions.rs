@@ -28,6 +28,14 @@ async fn time_in_buffers_counts_toward_the_expiry() {
     client.call(&cell, "start", "").await.unwrap();
     tokio::time::sleep(Duration::from_secs(2)).await;
 
+    assert_eq!(subscription.receive_notification().await.unwrap(), Notification::Gap);
+    loop {
+        match pattern_subscription.receive_notification().await.unwrap() {
+            PatternNotification::Gap(_) => break,
+            PatternNotification::Event(_, event) => assert_eq!(event.name, "ready"),
+            PatternNotification::Unavailable(_) => {}
+        }
+    }
     for (name, payload) in [("pump", "OFF"), ("fan", "ON")] {
         let Ok(Notification::Event(event)) = subscription.receive_notification().await else {
             panic!("expected the event {name}");

@@ -71,13 +71,18 @@ async fn streams_the_cells_that_match_the_query_and_the_token() {
 }
 
 #[tokio::test]
-async fn replays_no_expired_event() {
+async fn replays_an_expired_event_as_a_gap() {
     let swarm = start_swarm().await;
     swarm.build_call(1, "source/a/pulse", "1").send().expect_json();
     tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
-    let mut events =
-        swarm.build_request(2, SUBSCRIBE).with_header("Last-Event-ID: 0-0-0").open_stream();
-    assert_eq!(events.read_event().unwrap()[0], "pulsed");
+    for (request, position) in [(SUBSCRIBE, "0-0-0"), ("GET /v1/events?type=source", "0")] {
+        let header = format!("Last-Event-ID: {position}");
+        let mut events = swarm.build_request(2, request).with_header(&header).open_stream();
+        let [name, data, _] = events.read_event().unwrap();
+        assert_eq!(name, "$gap");
+        assert_contains(&data, r#""expired":"#);
+        assert_eq!(events.read_event().unwrap()[0], "pulsed");
+    }
 }
 
 #[tokio::test]

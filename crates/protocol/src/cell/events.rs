@@ -107,8 +107,8 @@ impl Transaction<'_> {
         };
         let expired_commands = events
             .extract_if(.., |event| self.has_event_expired(event))
-            .filter(|event| !event.is_retained && current_values != CurrentValues::Never)
-            .map(|command| Event { payload: Bytes::new(), ..command })
+            .filter(|event| !event.is_retained || current_values == CurrentValues::Never)
+            .map(|command| Event { payload: Bytes::new(), fallback: None, ..command })
             .collect();
         let includes_current_values = match current_values {
             CurrentValues::Never => false,

@@ -349,7 +349,7 @@ test("the events of a cell mention those that have expired", async () => {
   await client.call("relay/doser", "pulse", { expiresInMs: 1 });
   await submitField("Cell", "relay/doser");
   await waitForText("#cell-name", "relay/doser");
-  await waitForText("#events", /(OFF.*){3}/);
+  await waitForText("#events", /(OFF.*powerexpired.*){3}/);
   await waitForText("#cell p.hint", "Events that expired");
   await client.call("relay/doser", "pulse", { expiresInMs: 3000, fallback: "OFF" });
   await waitForText("#events", "ONexpired, then OFF");

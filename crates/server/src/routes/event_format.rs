@@ -11,6 +11,7 @@ use cellswarm_api::{
 use cellswarm_types::{CellError, CellName, Event, FencingToken};
 use jiff::Timestamp;
 use serde::Serialize;
+use serde_json::json;
 
 /// Ends the comment of `format_stream_time`.
 pub const HEARTBEAT: &str = "\n";
@@ -54,8 +55,7 @@ impl StreamFormat {
         lifetime: Option<Duration>,
     ) -> String {
         let CurrentValueInfo { name, token, payload, expiry } = describe_event(event, lifetime);
-        let time = Timestamp::from_millisecond(event.time as i64).unwrap_or_default();
-        let (token, time) = (Some(token), Some(format!("{time:.3}")));
+        let (token, time) = (Some(token), Some(format_event_time(event)));
         match self {
             Self::OneCell => {
                 let fields = [
@@ -84,12 +84,26 @@ impl StreamFormat {
         }
     }
 
+    /// Returns a gap that names `event`. It has no payload, which a client could act on.
+    pub fn format_expired_event(self, cell: &CellName, event: &Event) -> String {
+        let mut data = json!({"expired": event.name, "time": format_event_time(event)});
+        if self == Self::ManyCells {
+            data["cell"] = cell.to_string().into();
+            data["token"] = event.token.to_string().into();
+        }
+        format_json_message(GAP_EVENT, &data)
+    }
+
     pub fn format_gap(self, cell: &CellName, token: FencingToken) -> String {
         match self {
             Self::OneCell => format_message(GAP_EVENT, "{}"),
             Self::ManyCells => format_cell_status(GAP_EVENT, cell, Some(token)),
         }
     }
+}
+
+fn format_event_time(event: &Event) -> String {
+    format!("{:.3}", Timestamp::from_millisecond(event.time as i64).unwrap_or_default())
 }
 
 /// An ID without data sets the client's resume position and dispatches no event.

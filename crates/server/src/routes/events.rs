@@ -365,6 +365,8 @@ impl Subscription {
                         chunk += &self.format.format_event(&cell, &event, lifetime);
                     } else if let Some(fallback) = event.create_fallback() {
                         chunk += &self.format.format_event(&cell, &fallback, None);
+                    } else {
+                        chunk += &self.format.format_expired_event(&cell, &event);
                     }
                 }
             }
@@ -403,15 +405,19 @@ impl Subscription {
         Ok(())
     }
 
-    fn queue_batch(&mut self, EventBatch { cell, events, mut gap, cursor, .. }: EventBatch) {
+    fn queue_batch(&mut self, batch: EventBatch) {
+        let EventBatch { cell, events, expired_commands, mut gap, cursor, .. } = batch;
         let position =
             (events.is_empty() && self.format == StreamFormat::OneCell).then_some(cursor);
         let format = self.format;
         let format_gap = |token| Message::Text(format.format_gap(&cell, token));
-        for event in events {
+        let get_expiry_time = |event: Event| (self.subscriber.get_expiry_time(&event), event);
+        let mut events: Vec<_> = events.into_iter().map(get_expiry_time).collect();
+        events.extend(expired_commands.into_iter().map(|event| (Some(Instant::now()), event)));
+        events.sort_by_key(|(_, event)| event.token);
+        for (expires_at, event) in events {
             // A client drops the events that follow a gap with a higher token.
             self.queue_messages(gap.take_if(|token| *token < event.token).map(format_gap));
-            let expires_at = self.subscriber.get_expiry_time(&event);
             self.queue_messages([Message::Event { cell: cell.clone(), event, expires_at }]);
         }
         self.queue_messages(gap.map(format_gap));

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use cellswarm_client::{CellName, Client, FencingToken, Notification};
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -99,10 +99,16 @@ async fn read_committed_commands(
             Notification::Event(event) => {
                 let command: RelayCommand = serde_json::from_slice(&event.payload)?;
                 if !command.on {
+                    ensure!(
+                        !commands.is_empty() || command.dose_id == 1,
+                        "{pump} no longer stores its events before dose {}",
+                        command.dose_id
+                    );
                     commands.extend([RelayCommand { on: true, ..command }, command]);
                 }
             }
-            Notification::Gap => bail!("{pump} no longer stores all of its events"),
+            // Each expired "on" is a gap.
+            Notification::Gap => {}
         }
     }
     Ok(commands)
