@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed for HTTP.
+Fixed for HTTP. Fixed for the binary protocol, unless the client keeps writing to the paused node.
 
 ## Found by
 
@@ -21,7 +21,8 @@ Only the timeout of a `PUT` or `DELETE` [counted from the kernel's receipt](aban
 So does that of a `POST`, which includes a rollback and a recovery.
 
 No promise bounds when a call with an unknown outcome takes effect, and none can: a write that a minority has accepted may commit at the next failover.
-The binary protocol is unchanged. The kernel reports only the age of a socket's newest data, which says little about the earlier calls of a pipeline.
+The kernel reports only the age of a socket's newest data. That is a lower bound for the earlier calls of a pipeline, so the binary protocol uses it too.
+It asks the kernel only if the previous input is 100 ms old, which costs a busy connection nothing.
 
 ## Cost
 

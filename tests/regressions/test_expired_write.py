@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import socket
 import time
 from urllib.parse import urlsplit
 
@@ -35,3 +36,27 @@ def test_refuses_a_mode_change_that_expired_during_a_pause(swarm):
 def test_refuses_a_call_that_expired_during_a_pause(swarm):
     expect_expiry_during_pause(swarm, swarm.nodes[0], "POST", "/v1/cells/recorder/a/record", "7")
     assert swarm.list_records("a") == []
+
+
+def encode_binary_call(cell, method, payload):
+    """Each length must be below 128, and the timeout below 16,384 ms."""
+    has_method_and_timeout, tag, prefix_length, timeout_ms = 0x03, 1, 0, 1000 * TIMEOUT_SECONDS
+    frame = bytes([has_method_and_timeout, tag, prefix_length, len(cell), *cell, len(method)])
+    frame += method + bytes([timeout_ms % 128 + 128, timeout_ms // 128]) + payload
+    return bytes([len(frame)]) + frame
+
+
+def test_refuses_a_binary_call_that_expired_during_a_pause(swarm):
+    address = urlsplit(swarm.nodes[0]["url"])
+    upgrade = (
+        f"GET /v1/pipeline HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {swarm.token}\r\n"
+        "Connection: upgrade\r\nUpgrade: cellswarm/1\r\n\r\n"
+    )
+    with socket.create_connection((address.hostname, address.port), timeout=60) as connection:
+        connection.sendall(upgrade.encode())
+        assert connection.recv(4096).startswith(b"HTTP/1.1 101")
+        with pause_nodes(swarm.nodes[:1]):
+            connection.sendall(encode_binary_call(b"recorder/binary", b"record", b"7"))
+            time.sleep(TIMEOUT_SECONDS + 0.2)
+        assert b"after its timeout" in connection.recv(4096)
+    assert swarm.list_records("binary") == []

@@ -6,6 +6,7 @@
 //! responses. Otherwise clients that send without reading could exhaust the node's memory.
 
 use std::io;
+use std::os::fd::RawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -25,7 +26,8 @@ use slab::Slab;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 
-use crate::http::to_status_code;
+use crate::http::{create_deadline, to_status_code};
+use crate::listener::get_input_age;
 use crate::state::ServerState;
 
 const READ_BUFFER_BYTES: usize = 2 << 10;
@@ -43,11 +45,16 @@ const SCREENING_DURATION: Duration = Duration::from_secs(1);
 const OVERLOAD_READ_PAUSE: Duration = Duration::from_millis(80);
 /// The input that one screening covers, unless a single frame is longer.
 const MAX_SCREENED_BYTES: usize = 64 << 10;
+/// A read within this time of the previous input has waited too briefly to justify a system call.
+const MIN_MEASURED_INPUT_AGE: Duration = Duration::from_millis(100);
 
 pub struct Session {
     state: Arc<ServerState>,
     credential: Arc<Credential>,
+    socket: RawFd,
     input: Vec<u8>,
+    /// All of `input` had reached the socket by this time, from which its timeouts count.
+    input_time: Instant,
     output: Vec<u8>,
     response_codec: ResponseCodec,
     /// Indexed by the tag that is passed to the node.
@@ -69,13 +76,15 @@ struct PendingRequest {
 }
 
 impl Session {
-    pub fn new(state: Arc<ServerState>, credential: Arc<Credential>) -> Self {
+    pub fn new(state: Arc<ServerState>, credential: Arc<Credential>, socket: RawFd) -> Self {
         let (result_sender, results) = mpsc::unbounded_channel();
         let memory = credential.memory.create_share();
         Self {
             state,
             credential,
+            socket,
             input: Vec::new(),
+            input_time: Instant::now(),
             output: Vec::new(),
             response_codec: ResponseCodec::default(),
             requests: Slab::new(),
@@ -135,6 +144,7 @@ impl Session {
                     if self.needs_screening() {
                         self.read_available_input(&mut reader)?;
                     }
+                    self.record_input_time();
                 }
             }
             if screening.is_terminated() && !self.input.is_empty() {
@@ -149,6 +159,13 @@ impl Session {
             needs_flush |= !self.output.is_empty();
         }
         writer.shutdown().await
+    }
+
+    fn record_input_time(&mut self) {
+        let now = Instant::now();
+        let may_have_waited = now - self.input_time >= MIN_MEASURED_INPUT_AGE;
+        let age = if may_have_waited { get_input_age(self.socket) } else { Duration::ZERO };
+        self.input_time = now.checked_sub(age).unwrap_or(now);
     }
 
     fn can_accept_request(&mut self) -> bool {
@@ -255,6 +272,8 @@ impl Session {
         is_screened: bool,
     ) -> Result<(), CellError> {
         let cell = frame.cell.parse()?;
+        let age = self.requests[tag].start_time - self.input_time;
+        let deadline = create_deadline(frame.timeout_ms.min(MAX_TIMEOUT_MS), age)?;
         if !self.reserve_request_bytes(frame.payload.len()) {
             return Err(ErrorCode::Overloaded
                 .with_message("this token's memory for payloads is in use; retry later"));
@@ -264,7 +283,6 @@ impl Session {
         let payload = Bytes::copy_from_slice(frame.payload);
         let call =
             Call { cell, method: frame.method.to_owned(), payload, message_id: frame.message_id };
-        let deadline = Deadline::after(Duration::from_millis(frame.timeout_ms.min(MAX_TIMEOUT_MS)));
         let (control, credential) = (self.state.control.clone(), self.credential.clone());
         let (tag, results) = (tag as u64, self.result_sender.clone());
         let mut submission = Box::pin(async move {

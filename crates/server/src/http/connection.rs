@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::http::header::CONNECTION;
+use axum::http::header::UPGRADE;
 use axum::http::{HeaderValue, Method, Request, StatusCode};
 use axum::response::IntoResponse;
 use cellswarm_api::paths;
@@ -22,7 +23,7 @@ use tokio::net::TcpListener;
 use tower_service::Service;
 
 use super::body::DrainingBody;
-use super::extractors::{RequestAge, RequestOwner};
+use super::extractors::{RequestAge, RequestOwner, RequestSocket};
 use super::response_budget::reserve_response;
 use super::{ApiError, ApiResult};
 use crate::listener::{Admission, ClientStream, accept_connections, get_input_age};
@@ -70,6 +71,9 @@ async fn serve_connection(
         request.extensions_mut().insert(owner.clone());
         if matches!(*request.method(), Method::POST | Method::PUT | Method::DELETE) {
             request.extensions_mut().insert(RequestAge(get_input_age(socket)));
+        }
+        if request.headers().contains_key(UPGRADE) {
+            request.extensions_mut().insert(RequestSocket(socket));
         }
         let routed = check_admission(admission, request.uri().path(), state)
             .map(|()| router.clone().call(request));

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::fmt::Display;
+use std::os::fd::RawFd;
 use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use axum::http::{Extensions, HeaderMap, Method, Uri};
 use cellswarm_api::Scope;
 use cellswarm_api::headers::{self, DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS};
 use cellswarm_control::{ClientMemory, Control, Credential, Deadline, Resource, build_message_id};
-use cellswarm_types::{CellName, ErrorCode, MessageId};
+use cellswarm_types::{CellError, CellName, ErrorCode, MessageId};
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
@@ -209,20 +210,23 @@ fn find_event_source_token(parts: &Parts) -> Option<&str> {
 #[derive(Clone)]
 pub(super) struct RequestAge(pub Duration);
 
+/// The socket of a request that has an `Upgrade` header.
+#[derive(Clone, Copy)]
+pub struct RequestSocket(pub RawFd);
+
+/// Fails if a request that has waited for `age` is past its timeout.
+pub fn create_deadline(timeout_ms: u64, age: Duration) -> Result<Deadline, CellError> {
+    Duration::from_millis(timeout_ms).checked_sub(age).map(Deadline::after).ok_or_else(|| {
+        ErrorCode::Unavailable.with_message(format!(
+            "this node read the request after its timeout of {timeout_ms} ms; retry"
+        ))
+    })
+}
+
 pub fn parse_deadline(headers: &HeaderMap, extensions: &Extensions) -> ApiResult<Deadline> {
     let age = extensions.get().map_or(Duration::ZERO, |&RequestAge(age)| age);
     match parse_header(headers, headers::TIMEOUT_MS)?.unwrap_or(DEFAULT_TIMEOUT_MS) {
-        timeout_ms @ 1..=MAX_TIMEOUT_MS => Duration::from_millis(timeout_ms)
-            .checked_sub(age)
-            .map(Deadline::after)
-            .ok_or_else(|| {
-                ApiError::new(
-                    ErrorCode::Unavailable,
-                    format!(
-                        "this node read the request after its timeout of {timeout_ms} ms; retry"
-                    ),
-                )
-            }),
+        timeout_ms @ 1..=MAX_TIMEOUT_MS => Ok(create_deadline(timeout_ms, age)?),
         timeout_ms => Err(ApiError::new_invalid(format!(
             "header Cell-Timeout-Ms is {timeout_ms}, but must be 1 to {MAX_TIMEOUT_MS}"
         ))),

@@ -10,7 +10,7 @@ use hyper_util::rt::TokioIo;
 use utoipa_axum::routes;
 
 use super::ApiRouter;
-use crate::http::{ApiError, ApiResult, Caller};
+use crate::http::{ApiError, ApiResult, Caller, RequestSocket};
 use crate::pipeline::Session;
 
 pub fn create_router() -> ApiRouter {
@@ -27,8 +27,9 @@ async fn upgrade_connection(caller: Caller, request: Request) -> ApiResult<Respo
             "this route needs the header \"Upgrade: {UPGRADE_PROTOCOL}\""
         )));
     }
+    let &RequestSocket(socket) = request.extensions().get().expect("the request has `Upgrade`");
     let upgrade = hyper::upgrade::on(request);
-    let session = Session::new(caller.state.clone(), caller.credential);
+    let session = Session::new(caller.state.clone(), caller.credential, socket);
     caller.state.connection_tasks.spawn(async move {
         if let Ok(stream) = upgrade.await
             && let Err(error) = session.serve_connection(TokioIo::new(stream)).await
