@@ -61,7 +61,7 @@ export async function refreshOverview(signal) {
     ["nodes up", `${liveCount} / ${nodes.length}`, liveCount < nodes.length ? "warning" : "good"],
     [`cells (${formatNumber(cells.system)} system)`, formatCount(cells.total)],
     ["unavailable", formatCount(cells.unavailable), cells.unavailable ? "error" : countClass],
-    ["at risk", formatNumber(cells.at_risk), cells.at_risk ? "warning" : "good"],
+    ["at risk", formatCount(cells.at_risk), cells.at_risk ? "warning" : countClass],
     ["messages/s", formatNumber(status.messages_per_second)],
     ["errors/s", status.errors_per_second.toFixed(1), status.errors_per_second ? "error" : "good"],
     ["repair kB/s", formatNumber(status.repair_bytes_per_second / 1000)],

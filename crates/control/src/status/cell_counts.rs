@@ -109,14 +109,15 @@ impl Control {
         _caller: ReplicaId,
         scenario: FailureScenario,
     ) -> Result<CellCounts, CellError> {
-        self.count_cells(&scenario).await
+        self.count_cells(&scenario, &self.get_members()).await
     }
 
     pub(super) async fn count_cells(
         &self,
         scenario: &FailureScenario,
+        members: &[Member],
     ) -> Result<CellCounts, CellError> {
-        let (members, local_replica) = (self.get_members(), self.node.get_replica_id());
+        let local_replica = self.node.get_replica_id();
         let profiles =
             members.iter().filter(|member| is_live_member(member)).map(|member| &member.profile);
         let live: BTreeSet<_> = profiles.clone().map(|profile| profile.replica).collect();
@@ -148,6 +149,13 @@ impl Control {
         }
         Ok(counts)
     }
+}
+
+/// A cell is counted by its first live replica, so the counts of two nodes add up only if this is equal.
+pub(super) fn hash_live_members(members: &[Member]) -> u64 {
+    let live_members = members.iter().filter(|member| is_live_member(member));
+    // Replica IDs are random.
+    live_members.fold(0, |hash, member| hash.wrapping_add(member.profile.replica.0))
 }
 
 pub(super) fn merge_counts(left: CellCounts, right: CellCounts) -> CellCounts {

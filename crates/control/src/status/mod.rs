@@ -52,10 +52,14 @@ impl Control {
         }
         let (reports, mut missing_cells) =
             tokio::join!(self.query_live_members(&ReportRequest), self.count_missing_cells());
-        missing_cells.is_partial |= self.find_missing_member(&reports).is_some();
+        let members = self.get_members();
+        let live_members_hash = cell_counts::hash_live_members(&members);
+        missing_cells.is_partial |=
+            reports.values().any(|report| report.live_members_hash != live_members_hash)
+                || reports.len() != members.iter().filter(|member| is_live_member(member)).count();
         let replica_count =
             self.node.watch_genesis().borrow().as_ref().map_or(0, |genesis| genesis.replica_count);
-        let mut status = build_status(&self.get_members(), replica_count, reports);
+        let mut status = build_status(&members, replica_count, reports);
         status.cells = cell_counts::merge_counts(missing_cells, status.cells);
         status.floating_addresses = self.describe_floating_addresses(&status.nodes);
         status.time = self.get_time_status().await.unwrap_or_default();

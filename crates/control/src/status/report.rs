@@ -11,6 +11,7 @@ use cellswarm_types::{CellError, CellName, LatencyHistogram, ReplicaId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::cell_counts::hash_live_members;
 use crate::{Control, PeerService, ServiceId};
 
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
@@ -30,6 +31,8 @@ impl PeerService for ReportRequest {
 pub(super) struct NodeReport {
     pub health: NodeHealth,
     pub cells: CellCounts,
+    /// Of the members with which `cells` was counted.
+    pub live_members_hash: u64,
     pub errors_per_second: f64,
     pub failing_timer_count: u64,
     pub parked_timer_count: u64,
@@ -45,6 +48,7 @@ pub(super) struct Sample {
     statistics: NodeStatistics,
     network: NodeNetwork,
     cells: CellCounts,
+    live_members_hash: u64,
     message_counts: BTreeMap<CellName, u64>,
 }
 
@@ -72,13 +76,16 @@ impl Control {
     }
 
     async fn take_sample(&self) -> Result<Sample, CellError> {
-        let scenario = FailureScenario::default();
+        let (scenario, members) = (FailureScenario::default(), self.get_members());
         let used_cells = self.node.filter_replicas(|replica| {
             let is_used = replica.message_count > 0 && !replica.header.name.is_system();
             is_used.then_some((replica.header.name, replica.message_count))
         });
-        let (statistics, cells, used_cells) =
-            tokio::try_join!(self.node.get_statistics(), self.count_cells(&scenario), used_cells)?;
+        let (statistics, cells, used_cells) = tokio::try_join!(
+            self.node.get_statistics(),
+            self.count_cells(&scenario, &members),
+            used_cells
+        )?;
         let message_counts = used_cells.into_iter().collect();
         Ok(Sample {
             time: Instant::now(),
@@ -87,6 +94,7 @@ impl Control {
             network: self.describe_network(),
             statistics,
             cells,
+            live_members_hash: hash_live_members(&members),
             message_counts,
         })
     }
@@ -135,6 +143,7 @@ fn build_report(previous: &Sample, current: &Sample) -> NodeReport {
     NodeReport {
         health,
         cells: current.cells.clone(),
+        live_members_hash: current.live_members_hash,
         errors_per_second: get_rate(|node| {
             let protocol = &node.runtime.protocol;
             let cell_error_count: u64 = protocol.cell_errors_total.values().flatten().sum();
