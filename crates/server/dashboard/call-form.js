@@ -6,8 +6,8 @@ import { getElement, setChildren, truncateText } from "./dom.js";
 
 const KEY_PREFIX = "cellswarm-messages:";
 const MAX_UNANSWERED_MESSAGES = 20;
-/** Two presses of a key within this time are one command, like a double click. */
-const DOUBLE_PRESS_MS = 500;
+/** Two taps, clicks or key presses within this time are one command, unless the form was edited. */
+const DOUBLE_PRESS_MS = 1000;
 const DUPLICATE_NOTE =
   "The message ran earlier and did not run again, so its reply may be out of date.";
 /** These errors come from the cell's record of the message ID, so they hold for every attempt. */
@@ -133,7 +133,7 @@ export function openCallForm(cell, signal) {
   getElement("retry").onclick = () => submitMessage(() => sendLastMessage(cell, true));
   // A double click, a double press or a held key is one command. Returning false cancels the event.
   getElement("send").onclick = ({ detail: clickCount, timeStamp }) => {
-    const isDoublePress = clickCount === 0 && timeStamp - lastPressTime < DOUBLE_PRESS_MS;
+    const isDoublePress = timeStamp - lastPressTime < DOUBLE_PRESS_MS;
     lastPressTime = timeStamp;
     return clickCount < 2 && !isDoublePress;
   };

@@ -139,6 +139,7 @@ function createStreamFollower(cell, stream, signal) {
 /** Returns a function that refreshes the page and returns the time until the next refresh. */
 export function openCellPage(cell, signal) {
   setChildren("cell-name", cell);
+  getElement("state-prefix").value = "";
   clearValue("Unknown");
   renderTable("methods", [], [], "Unknown");
   openCallForm(cell, signal);

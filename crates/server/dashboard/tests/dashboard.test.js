@@ -95,6 +95,11 @@ async function dropReply(route) {
   await route.abort();
 }
 
+/** Waits until a further Send of an unchanged form is no double press. */
+function waitForSeparatePress() {
+  return setTimeout(1100);
+}
+
 function openOverview() {
   return page.getByRole("link", { name: "cellswarm" }).click();
 }
@@ -149,6 +154,7 @@ test("a double click doses once, and a new message doses again", async () => {
   await getButton("Send").dispatchEvent("click", { detail: 2 });
   assert.match(await page.locator("#reply").innerText(), /dose 1/);
   assert.equal(await client.call("doser/acid", "count"), 1);
+  await waitForSeparatePress();
   await getButton("Send").click();
   await waitForText("#reply", "dose 2");
   await waitForText("#logs", /\d{4}-\d\d-\d\d.*dosed 5/);
@@ -177,25 +183,38 @@ test("a name is trimmed, and a late reply stays off another cell's page", async 
   assert.equal(await page.locator("#reply").innerText(), "");
 });
 
-test("two presses of Enter dose once", async () => {
+test("two presses of any kind dose once", async () => {
   await openDoser("doser/twice");
   const paths = [];
   const recordPath = (request) => paths.push(new URL(request.url()).pathname);
   page.on("request", recordPath);
   // The events have the times of a double press, however slow the reply is.
-  const pressSend = (timeStamp) =>
-    getButton("Send").evaluate((button, value) => {
-      const event = new button.ownerDocument.defaultView.MouseEvent("click", { cancelable: true });
-      button.dispatchEvent(Object.defineProperty(event, "timeStamp", { value }));
-    }, timeStamp);
+  const pressSend = (timeStamp, clickCount = 0) =>
+    getButton("Send").evaluate(
+      (button, [value, detail]) => {
+        const { MouseEvent } = button.ownerDocument.defaultView;
+        const event = new MouseEvent("click", { cancelable: true, detail });
+        button.dispatchEvent(Object.defineProperty(event, "timeStamp", { value }));
+      },
+      [timeStamp, clickCount],
+    );
   await pressSend(1000);
   await waitForText("#reply", "dose 1");
   await pressSend(1100);
+  await pressSend(1600, 1);
+  await pressSend(2300, 1);
   assert.match(await page.locator("#reply").innerText(), /dose 1/);
-  await pressSend(2000);
+  await pressSend(3400);
   await waitForText("#reply", "dose 2");
   page.off("request", recordPath);
   assert.equal(paths.filter((path) => path.endsWith("/dose")).length, 2);
+});
+
+test("a key prefix does not hide the state of the next cell", async () => {
+  await page.getByLabel("Key prefix").fill("absent");
+  await waitForText("#state", "None");
+  await openDoser("doser/acid");
+  await waitForText("#state", "count");
 });
 
 test("a Send during another message is reported as not sent", async () => {
@@ -243,6 +262,7 @@ test("an unknown outcome outlasts a failed Send and a refused Retry", async () =
   await getButton("Send").click();
   await waitForText("#reply-note", "outcome is unknown");
   await page.route("**/version", (route) => route.abort(), { times: 1 });
+  await waitForSeparatePress();
   await getButton("Send").click();
   await waitForText("#reply-note", /was not sent.*outcome is unknown/);
   const json = { error: "forbidden", message: "scripted" };
