@@ -5,7 +5,7 @@ from pathlib import Path
 
 import paho.mqtt.client as mqtt
 import pytest
-from support import Device, find_free_port, run_process, wait_until
+from support import ONE_SHOT, Device, find_free_port, run_process, wait_until
 
 NODE_RED_DIRECTORY = Path(__file__).with_name("node-red")
 
@@ -103,5 +103,7 @@ def test_collects_the_alarms_of_all_cells_in_node_red(swarm, name, tmp_path):
         for index in range(1, 30):
             swarm.emit_events(f"{name}-{index}", ("alarm", f"tank {index} is empty"))
         wait_until(lambda: alarm_path.read_text().count(name) >= 30)
+        swarm.emit_events("site", ("alarm", {"message": "the tank is low"}, ONE_SHOT))
+        wait_until(lambda: 'site: {"message":"the tank is low"}' in alarm_path.read_text())
     lines = [line for line in alarm_path.read_text().splitlines() if name in line]
     assert sorted(lines) == sorted(f"{name}-{index}: tank {index} is empty" for index in range(30))
