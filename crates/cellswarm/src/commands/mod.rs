@@ -81,7 +81,7 @@ pub enum Command {
     Drain(drain::Arguments),
     /// Move a node's replicas to other nodes, and remove it permanently
     Decommission(decommission::Arguments),
-    /// Restart or upgrade every node, with no cell unavailable
+    /// Restart every node with no cell unavailable; an upgrade needs the same wire version
     Reboot(reboot::Arguments),
     /// Copy every cell and type to a file
     Backup(backup::Arguments),
