@@ -53,7 +53,10 @@ declare module "cellswarm:test" {
     takeEvents(): RecordedEvent[];
     takeSends(): RecordedSend[];
     takeLogLines(): string[];
-    /** Delivers the recorded sends to `destinations`, and runs their `onReply` or `onError`. */
+    /**
+     * Delivers the recorded sends to `destinations`, and runs their `onReply` or `onError`. A send fails
+     * with `expired` if this cell's clock has advanced by its `expiresInMs`.
+     */
     deliverSends(...destinations: TestCell[]): void;
   }
 }

@@ -6,6 +6,7 @@
 pub mod limits;
 mod local_time;
 mod manual_clock;
+mod manual_outbox;
 mod random;
 mod state;
 mod state_key;
@@ -13,6 +14,7 @@ mod transaction;
 
 pub use local_time::{encode_local_time, get_utc_offset_ms};
 pub use manual_clock::ManualClock;
+pub use manual_outbox::ManualOutbox;
 pub use random::RandomSequence;
 pub use state::StateOverlay;
 pub use state_key::{StateKey, scan_prefix};

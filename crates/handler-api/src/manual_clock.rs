@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cellswarm_calendar::find_next_cron_time;
-use cellswarm_types::{CalendarTime, EmittedEvent, TimerSchedule, TimerSetting};
+use cellswarm_types::{
+    CalendarTime, ClockReading, EmittedEvent, TimerSchedule, TimerSetting, Timestamp,
+};
 
 #[derive(Clone, Default)]
 pub struct ManualClock {
@@ -20,6 +22,11 @@ pub struct ManualClock {
 impl ManualClock {
     pub fn calendar(&self) -> &CalendarTime {
         &self.calendar
+    }
+
+    /// Returns a reading that measures the advances of this clock.
+    pub fn read_elapsed_time(&self) -> ClockReading {
+        ClockReading::from_timestamp(Timestamp(self.elapsed_ms.saturating_mul(1000)))
     }
 
     /// Changes calendar time without changing the remaining delays.

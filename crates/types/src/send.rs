@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CellError, CellId, CellName, ClockInstant, Version};
+use crate::{CellError, CellId, CellName, ClockInstant, ErrorCode, Version};
 
 /// Identifies a backup: the swarm time of its start. 0 means none.
 pub type BackupNumber = u64;
@@ -63,4 +63,9 @@ pub enum SendStatus {
     },
     /// The destination has no entry of the source, and has evicted entries that follow `since`.
     NeedsSince,
+}
+
+pub fn create_send_expiry_error() -> CellError {
+    ErrorCode::Expired
+        .with_message("the send was not delivered within expiresInMs, and had no effect")
 }

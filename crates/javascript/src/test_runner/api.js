@@ -66,7 +66,7 @@ export class TestCell {
   #index;
   /** @type {import("cellswarm:test").RecordedEvent[]} */
   #events = [];
-  /** @type {import("cellswarm:test").RecordedSend[]} */
+  /** @type {[sequence: number, send: import("cellswarm:test").RecordedSend][]} */
   #sends = [];
   /** @type {string[]} */
   #logLines = [];
@@ -138,7 +138,8 @@ export class TestCell {
   }
 
   takeSends() {
-    return this.#sends.splice(0);
+    this.#applyOperation({ ClearSends: null });
+    return this.#sends.splice(0).map(([, send]) => send);
   }
 
   takeLogLines() {
@@ -147,13 +148,14 @@ export class TestCell {
 
   /** @param {TestCell[]} destinations */
   deliverSends(...destinations) {
-    for (const send of [...this.#sends]) {
-      const { destination, method, payload, onReply, onError } = send;
+    for (const entry of [...this.#sends]) {
+      const [sequence, { destination, method, payload, onReply, onError }] = entry;
       const cell = destinations.find(({ name }) => name === destination);
       if (!cell) continue;
-      this.#sends.splice(this.#sends.indexOf(send), 1);
+      this.#sends.splice(this.#sends.indexOf(entry), 1);
       let callback, outcome;
       try {
+        this.#applyOperation({ RemoveSend: sequence });
         [callback, outcome] = [onReply, { reply: cell.call(method, payload) }];
       } catch (failure) {
         if (!onError || !(failure instanceof Error)) throw failure;

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cellswarm_engine::testing::EngineDriver;
 use cellswarm_engine::{Method, inspect_module};
-use cellswarm_handler_api::{ManualClock, get_utc_offset_ms};
+use cellswarm_handler_api::{ManualClock, ManualOutbox, get_utc_offset_ms};
 use cellswarm_types::{CalendarTime, CellName, DeploymentNumber, Effects, Invocation, Table};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -43,6 +43,8 @@ pub enum Operation {
     GetTimerDelay(String),
     GetCurrentValue(String),
     DeleteCell,
+    RemoveSend(u64),
+    ClearSends,
     GetState(String),
     PutState(String, Value),
 }
@@ -53,7 +55,8 @@ struct Response {
     value: Option<Value>,
     error: Option<String>,
     events: Vec<Value>,
-    sends: Vec<Value>,
+    /// Each with its sequence in the outbox.
+    sends: Vec<(u64, Value)>,
     log_lines: Vec<String>,
 }
 
@@ -101,6 +104,7 @@ impl TestCells {
                     state,
                     state_deployment,
                     clock,
+                    outbox: ManualOutbox::default(),
                     run_count: 0,
                 });
                 Ok(json!(self.cells.len() - 1))
@@ -143,6 +147,7 @@ struct TestCell {
     state: Table,
     state_deployment: DeploymentNumber,
     clock: ManualClock,
+    outbox: ManualOutbox,
     run_count: u64,
 }
 
@@ -192,6 +197,10 @@ impl TestCell {
                 (self.state, self.state_deployment) = Default::default();
                 self.clock.apply_deletion();
             }
+            Operation::RemoveSend(sequence) => {
+                self.outbox.remove_send(&self.clock.read_elapsed_time(), sequence)?
+            }
+            Operation::ClearSends => self.outbox.clear_sends(),
             Operation::GetState(key) => {
                 return Ok(self.state.get(key.as_bytes()).and_then(decode_value));
             }
@@ -254,7 +263,8 @@ impl TestCell {
             record
         }));
         effects.events.into_iter().for_each(|event| self.clock.record_event(event));
-        response.sends.extend(effects.sends.iter().map(|send| {
+        let first_sequence = self.outbox.add_sends(&self.clock.read_elapsed_time(), &effects.sends);
+        response.sends.extend((first_sequence..).zip(&effects.sends).map(|(sequence, send)| {
             let fields = json!({
                 "destination": send.destination,
                 "method": send.method,
@@ -262,7 +272,7 @@ impl TestCell {
                 "onError": send.on_error,
                 "expiresInMs": send.expires_in_ms,
             });
-            create_record(fields, &send.payload)
+            (sequence, create_record(fields, &send.payload))
         }));
     }
 }

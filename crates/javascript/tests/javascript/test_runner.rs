@@ -15,7 +15,7 @@ fn collect_errors(path: &Path) -> Vec<String> {
     results.map(|result| result.error.unwrap_or_default()).collect()
 }
 
-/// The tests can load `cell.ts`, whose method `emit` passes its payload as the options of an event.
+/// The tests can load `cell.ts`, whose methods `emit` and `send` pass their payload as options.
 fn run_tests(source: &str) -> Vec<String> {
     let directory = tempfile::tempdir().unwrap();
     let (path, import) = (
@@ -23,7 +23,11 @@ fn run_tests(source: &str) -> Vec<String> {
         "import { TestCell, assert, test } from 'cellswarm:test';",
     );
     fs::write(&path, format!("{import}{source}")).unwrap();
-    let cell = "export default { emit: (cell, options) => cell.emitText('pump', 'ON', options) };";
+    let cell = "export default {
+      emit: (cell, options) => cell.emitText('pump', 'ON', options),
+      send: (cell, options) => cell.send('pump/a', 'emit', {}, options),
+      recordError: (cell, { error }) => cell.state.put('error', error),
+    };";
     fs::write(directory.path().join("cell.ts"), cell).unwrap();
     collect_errors(&path)
 }
@@ -64,4 +68,20 @@ fn tests_of_the_greenhouse_pass() {
         let errors = collect_errors(&directory.join(format!("{name}.test.ts")));
         assert!(!errors.is_empty() && errors.concat().is_empty(), "{name}: {errors:?}");
     }
+}
+
+#[test]
+fn expired_send_has_no_effect_and_runs_its_error_callback() {
+    let errors = run_tests(
+        "for (const [delayMs, expected] of [[999, ['ON', undefined]], [1000, [undefined, 'expired']]])
+          test(`${delayMs}`, () => {
+            const [source, pump] = [new TestCell('cell.ts'), new TestCell('cell.ts', 'pump/a')];
+            source.advanceTime(5000);
+            source.call('send', { expiresInMs: 1000, onError: 'recordError' });
+            source.advanceTime(delayMs);
+            source.deliverSends(pump);
+            assert.equal([pump.getCurrentValue('pump'), source.getState('error')], expected);
+          });",
+    );
+    assert_eq!(errors, ["", ""]);
 }

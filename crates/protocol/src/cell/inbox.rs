@@ -13,7 +13,7 @@ use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     CellError, CellId, CellName, ErrorCode, ErrorSource, Invocation, MAX_EFFECT_PAYLOAD_BYTES,
     RunOutcome, Section, SendAttempt, SendContent, SendReceipt, SendStatus, SourceProgress, Value,
-    Version,
+    Version, create_send_expiry_error,
 };
 use serde::{Deserialize, Serialize};
 
@@ -129,7 +129,7 @@ impl Transaction<'_> {
             return Step::Answer(self.record_incoming_send(send, result));
         }
         if is_expired {
-            return Step::Answer(self.record_incoming_send(send, Err(create_expiry_error())));
+            return Step::Answer(self.record_incoming_send(send, Err(create_send_expiry_error())));
         }
         Step::Run(Invocation {
             min_catalog_revision: if is_mutation_active("ignore_catalog_revision") {
@@ -149,7 +149,7 @@ impl Transaction<'_> {
     ) -> Answer {
         // The run may have waited for a worker, and its outcome for a majority.
         if self.has_send_expired(send) {
-            return self.record_incoming_send(send, Err(create_expiry_error()));
+            return self.record_incoming_send(send, Err(create_send_expiry_error()));
         }
         let (was_deleted, is_read_only) = (is_deleted(self.value), outcome.is_read_only);
         let reply_bytes = outcome.result.as_ref().map_or(0, |effects| effects.reply.len());
@@ -276,9 +276,4 @@ impl Transaction<'_> {
         let receipt = SendReceipt { status, backup: self.get_backup_number() };
         self.create_answer(Ok(encode(&receipt).into()))
     }
-}
-
-pub(crate) fn create_expiry_error() -> CellError {
-    ErrorCode::Expired
-        .with_message("the send was not delivered within expiresInMs, and had no effect")
 }

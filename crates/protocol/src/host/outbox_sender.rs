@@ -14,13 +14,12 @@ use bytes::Bytes;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     CellId, CellName, CellResult, ErrorCode, Operation, Request, Section, SendAttempt, SendReceipt,
-    SendStatus, SourceProgress, Timestamp, Value, Version,
+    SendStatus, SourceProgress, Timestamp, Value, Version, create_send_expiry_error,
 };
 
 use super::send_window::{RETRY_DELAY, SendOutcome, SendState, SendWindow, WINDOW_LENGTH};
 use super::sends::{HostRequestKey, submit_host_request};
 use crate::cell::backup_snapshot::get_backup_number;
-use crate::cell::inbox::create_expiry_error;
 use crate::cell::outbox::{OutboxContent, OutboxKey, get_outbox_entry, list_outbox_keys};
 use crate::context::Context;
 
@@ -187,7 +186,7 @@ impl OutboxSender {
     pub(super) fn take_outcome(&mut self, version: Version) -> Option<(OutboxKey, SendOutcome)> {
         if let Some(key) = self.expired_keys.pop() {
             self.expiry_version = Some(version);
-            return Some((key, SendOutcome { result: Err(create_expiry_error()), backup: 0 }));
+            return Some((key, SendOutcome { result: Err(create_send_expiry_error()), backup: 0 }));
         }
         let destination = self.answered_destinations.pop_first()?;
         let (sequence, outcome) = self.windows.get_mut(&destination)?.take_outcome(version)?;
