@@ -1,6 +1,9 @@
 """A real Mosquitto bridge and a real Node-RED flow."""
 
 import json
+import re
+import subprocess
+import time
 from pathlib import Path
 
 import paho.mqtt.client as mqtt
@@ -10,9 +13,9 @@ from support import ONE_SHOT, Device, find_free_port, run_process, wait_until
 NODE_RED_DIRECTORY = Path(__file__).with_name("node-red")
 
 
-@pytest.fixture
-def connect_to_bridge(swarm, name, tmp_path):
-    """Starts Mosquitto with a bridge that sets only the address, the token and the topics."""
+@pytest.fixture(params=["mqttv311", "mqttv50"])
+def connect_to_bridge(request, swarm, name, tmp_path):
+    """Starts Mosquitto with a bridge that sets only the address, token, version and topics."""
     port, log_path, devices = find_free_port(), tmp_path / "mosquitto.log", []
     configuration = f"""
         listener {port} 127.0.0.1
@@ -21,6 +24,7 @@ def connect_to_bridge(swarm, name, tmp_path):
         address 127.0.0.1:{swarm.get_port(0)}
         remote_username bridge
         remote_password {swarm.token}
+        bridge_protocol_version {request.param}
         topic tele/# out 1
         topic cells/+/+/+ out 1
         topic cmnd/# in 1
@@ -69,6 +73,35 @@ def test_fault_27_applies_a_bridges_other_publishes_once(swarm, connect_to_bridg
     wait_until(lambda: 49 in swarm.list_records(name))
     assert swarm.list_records(name) == list(range(50))
     assert swarm.count_drops(f"/{name}/") == {reason: 1 for _, _, reason in failures}
+
+
+def test_documented_bridge_keeps_its_session_and_delivers_no_expired_command(swarm, name, tmp_path):
+    page = (Path(__file__).parents[2] / "docs/mqtt.md").read_text()
+    bridge = re.search(r"connection cellswarm\n(.*?)```", page, re.DOTALL)[1]
+    bridge = bridge.replace("10.0.0.200:1883", swarm.nodes[0]["mqtt"]).replace("TOKEN", swarm.token)
+    port, log_path, path = find_free_port(), tmp_path / "broker.log", tmp_path / "broker.conf"
+    path.write_text(f"listener {port} 127.0.0.1\nallow_anonymous true\nconnection {name}\n{bridge}")
+    topic = f"cmnd/{name}/POWER"
+    device = f"mosquitto_sub -h 127.0.0.1 -p {port} -c -i pump -q 1 -W 30 -t {topic}".split()
+
+    def emit_command(payload, lifetime_ms):
+        swarm.emit_events(name, ("pump", {"on": payload}, {**ONE_SHOT, "expiresInMs": lifetime_ms}))
+
+    def wait_for_commands(count):
+        pattern = f"Received PUBLISH .*{topic}"
+        wait_until(lambda: len(re.findall(pattern, log_path.read_text())) == count)
+
+    with run_process(["mosquitto", "-v", "-c", path], log_path):
+        wait_until(lambda: "Received SUBACK" in log_path.read_text())
+        subprocess.run([*device, "-E"], check=True)
+        emit_command("expired", 2000)
+        emit_command("valid", 60_000)
+        wait_for_commands(2)
+        time.sleep(3)
+        assert subprocess.check_output([*device, "-C", "1"], text=True) == "valid\n"
+    emit_command("missed", 60_000)
+    with run_process(["mosquitto", "-v", "-c", path], log_path):
+        wait_for_commands(1)
 
 
 def test_collects_the_alarms_of_all_cells_in_node_red(swarm, name, tmp_path):

@@ -35,6 +35,8 @@ const RESUMING_CLAIM_TIMEOUT: Duration = Duration::from_millis(2000);
 /// How long the CONNACK of a clean start without its record waits for this node's disk.
 const STORE_TIMEOUT: Duration = Duration::from_millis(1500);
 
+const BRIDGE_WILL_PREFIX: &str = "$SYS/broker/connection/";
+
 /// Why the listener does not admit a connection.
 #[derive(Clone, Copy, Debug)]
 pub enum Refusal {
@@ -118,6 +120,13 @@ pub async fn accept_client(
             Ok(admission) => admission,
             Err(error) => return refuse_client(&server, packets, &connect.client_id, error).await,
         };
+    if packets.is_bridge() && !packets.is_version_5() {
+        tracing::warn!(
+            client = &*session.client_label,
+            "an MQTT 3.1.1 bridge can deliver a command after its expiry; set \
+             `bridge_protocol_version mqttv50`"
+        );
+    }
     // No Maximum Packet Size is stated: a larger publish is discarded visibly here, not in the client.
     packets.queue_packet(ConnectAck {
         session_present: is_session_present,
@@ -235,6 +244,17 @@ async fn admit_client(
     Ok(open_session(session.into(), connect, arrival).await?)
 }
 
+/// With MQTT 5, a bridge of Mosquitto 2.0 cannot state a Session Expiry Interval, so `cleansession false`
+/// would lose the commands that are emitted while it is away. The topic of its will identifies it.
+fn select_session_expiry(connect: &Connect) -> u32 {
+    let is_bridge =
+        connect.last_will.as_ref().is_some_and(|will| will.topic.starts_with(BRIDGE_WILL_PREFIX));
+    match connect.session_expiry_interval_secs {
+        0 if is_bridge && !connect.clean_start => MAX_SESSION_EXPIRY_SECONDS,
+        seconds => seconds.min(MAX_SESSION_EXPIRY_SECONDS),
+    }
+}
+
 async fn open_session(
     session: Arc<Session>,
     connect: &Connect,
@@ -242,7 +262,7 @@ async fn open_session(
 ) -> Result<Admission, CellError> {
     let server = session.server.clone();
     let will = connect.last_will.as_ref().map(|will| Arc::new(Will::new(&session, will)));
-    let expiry_seconds = connect.session_expiry_interval_secs.min(MAX_SESSION_EXPIRY_SECONDS);
+    let expiry_seconds = select_session_expiry(connect);
     let connection_id = rand::random();
     let age = arrival.read_time.elapsed() + arrival.socket_delay;
     let mut request = ClaimRequest {
