@@ -12,7 +12,7 @@ use tokio::task::LocalSet;
 use tokio::time::Instant;
 
 use crate::arrivals::ArrivalSampler;
-use crate::recorder::Measurements;
+use crate::recorder::{AnswerObserver, Measurements};
 use crate::worker::Worker;
 use crate::{Phase, PhaseReport, Target, Verification, Workload};
 
@@ -26,7 +26,8 @@ pub struct LoadGenerator {
 enum Command {
     CreateCells(Arc<AtomicU64>, oneshot::Sender<Result<()>>),
     ReadInitialCounters(oneshot::Sender<Result<()>>),
-    RunPhase(Phase, Instant, oneshot::Sender<Measurements>),
+    ReplayWrites(Phase, Arc<AtomicU64>, oneshot::Sender<Result<()>>),
+    RunPhase(Phase, Instant, Option<Arc<dyn AnswerObserver>>, oneshot::Sender<Measurements>),
     VerifyCounters(oneshot::Sender<Verification>),
 }
 
@@ -76,7 +77,23 @@ impl LoadGenerator {
         self.created_count.load(Ordering::Relaxed)
     }
 
+    /// Sends the writes of `phase` as fast as the target answers, and adds their number to
+    /// `sent_count`. Their answers are checked, not timed.
+    pub async fn replay_writes(&self, phase: Phase, sent_count: &Arc<AtomicU64>) -> Result<()> {
+        let results = self
+            .broadcast_command(|sender| Command::ReplayWrites(phase, sent_count.clone(), sender));
+        results.await?.into_iter().collect()
+    }
+
     pub async fn run_phase(&self, phase: Phase) -> Result<PhaseReport> {
+        self.run_observed_phase(phase, None).await
+    }
+
+    pub async fn run_observed_phase(
+        &self,
+        phase: Phase,
+        observer: Option<Arc<dyn AnswerObserver>>,
+    ) -> Result<PhaseReport> {
         phase.validate()?;
         let wall_time = SystemTime::now();
         let delay = phase
@@ -84,7 +101,9 @@ impl LoadGenerator {
             .and_then(|time| time.duration_since(wall_time).ok())
             .unwrap_or_default();
         let start_time = Instant::now() + delay;
-        let results = self.broadcast_command(|sender| Command::RunPhase(phase, start_time, sender));
+        let results = self.broadcast_command(|sender| {
+            Command::RunPhase(phase, start_time, observer.clone(), sender)
+        });
         let measurements =
             results.await?.into_iter().reduce(Measurements::merge).unwrap_or_default();
         Ok(PhaseReport::new(&phase, wall_time + delay + phase.warm_up, measurements))
@@ -140,8 +159,12 @@ async fn serve_commands(
             Command::ReadInitialCounters(sender) => {
                 let _ = sender.send(worker.read_initial_counters().await);
             }
-            Command::RunPhase(phase, start_time, sender) => {
-                let _ = sender.send(worker.run_phase(&mut sampler, phase, start_time).await);
+            Command::ReplayWrites(phase, sent_count, sender) => {
+                let _ = sender.send(worker.replay_writes(&mut sampler, phase, &sent_count).await);
+            }
+            Command::RunPhase(phase, start_time, observer, sender) => {
+                let _ =
+                    sender.send(worker.run_phase(&mut sampler, phase, start_time, observer).await);
             }
             Command::VerifyCounters(sender) => {
                 let _ = sender.send(worker.verify_counters().await);

@@ -21,6 +21,7 @@ mod workload;
 pub use device_path::*;
 pub use generator::LoadGenerator;
 pub use ledger::Verification;
+pub use recorder::{Answer, AnswerObserver};
 pub use report::*;
 pub use search::RateSearch;
 pub use swarm_target::{BlobMethods, CounterMethods, MethodCall, SwarmTarget};

@@ -4,6 +4,7 @@
 //! succeeds. On a healthy cell it is the latency of one message.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
@@ -12,6 +13,21 @@ use tokio::time::Instant;
 use crate::Phase;
 
 const HISTOGRAM_SIGNIFICANT_DIGITS: u8 = 2;
+
+/// The outcome of one measured message.
+pub struct Answer {
+    pub cell_number: u64,
+    /// The index of the address to which the message's device was connected, if it has a device.
+    pub ingress_index: Option<usize>,
+    /// From the end of the warm-up.
+    pub scheduled_offset: Duration,
+    pub is_late: bool,
+}
+
+/// Every thread of a generator calls it.
+pub trait AnswerObserver: Send + Sync {
+    fn record_answer(&self, answer: &Answer);
+}
 
 /// The measurements of one interval of the time series.
 #[derive(Clone)]
@@ -93,16 +109,29 @@ struct CellAvailability {
     next_interval_index: usize,
 }
 
+pub(crate) struct SentMessage {
+    pub cell_index: usize,
+    pub cell_number: u64,
+    pub ingress_index: Option<usize>,
+    pub scheduled_time: Instant,
+}
+
 pub(crate) struct Recorder {
     phase: Phase,
     /// The end of the warm-up.
     start_time: Instant,
     cells: Vec<CellAvailability>,
     measurements: Measurements,
+    observer: Option<Arc<dyn AnswerObserver>>,
 }
 
 impl Recorder {
-    pub fn new(phase: Phase, start_time: Instant, cell_count: usize) -> Self {
+    pub fn new(
+        phase: Phase,
+        start_time: Instant,
+        cell_count: usize,
+        observer: Option<Arc<dyn AnswerObserver>>,
+    ) -> Self {
         let interval_count = phase.duration.as_nanos().div_ceil(phase.interval.as_nanos());
         let intervals = vec![Samples::default(); interval_count as usize];
         Self {
@@ -110,6 +139,7 @@ impl Recorder {
             start_time,
             cells: vec![CellAvailability::default(); cell_count],
             measurements: Measurements { intervals, ..Measurements::default() },
+            observer,
         }
     }
 
@@ -123,16 +153,26 @@ impl Recorder {
     pub fn record_answer(
         &mut self,
         now: Instant,
-        cell_index: usize,
-        scheduled_time: Instant,
+        message: &SentMessage,
         error_code: Option<&'static str>,
     ) {
+        let SentMessage { cell_index, cell_number, ingress_index, scheduled_time } = *message;
         self.cells[cell_index].outstanding_count -= 1;
         if error_code.is_none() {
             self.record_success(now, cell_index);
         }
         let latency = now - scheduled_time;
         let is_late = error_code.is_some() || latency > self.phase.latency_limit;
+        if let Some(observer) = &self.observer
+            && let Some(scheduled_offset) = scheduled_time.checked_duration_since(self.start_time)
+        {
+            observer.record_answer(&Answer {
+                cell_number,
+                ingress_index,
+                scheduled_offset,
+                is_late,
+            });
+        }
         let Some(samples) = self.get_samples(scheduled_time) else { return };
         samples.late_count += u64::from(is_late);
         if let Some(code) = error_code {

@@ -10,6 +10,16 @@ pub trait Target: 'static {
 
     fn read_counter(&self, cell_number: u64) -> impl Future<Output = Result<u64, Failure>>;
 
+    /// Replaces `create_cell` for a cell that exists.
+    fn open_cell(&self, cell_number: u64) -> impl Future<Output = Result<u64, Failure>> {
+        self.read_counter(cell_number)
+    }
+
+    /// Returns the index of the address through which the sender's next write goes, if it is known.
+    fn get_ingress_index(&self, _cell_number: u64, _sender_index: usize) -> Option<usize> {
+        None
+    }
+
     fn prepare_write(
         &self,
         cell_number: u64,

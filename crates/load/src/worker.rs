@@ -2,6 +2,7 @@
 
 use std::cell::{RefCell, RefMut};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::arrivals::{Action, Arrival, ArrivalSampler, list_thread_cells};
 use crate::ledger::{Ledger, Violation};
-use crate::recorder::{Measurements, Recorder};
+use crate::recorder::{AnswerObserver, Measurements, Recorder, SentMessage};
 use crate::{Failure, Phase, Target, Verification, Workload};
 
 /// Bounds the generator's memory. A message beyond it is not sent, and counts as an error.
@@ -40,19 +41,12 @@ pub(crate) struct Worker<T> {
 /// A message that has been counted as sent. Its phase lasts until every one has been dropped.
 struct TimedMessage {
     recorder: Rc<RefCell<Recorder>>,
-    cell_index: usize,
-    scheduled_time: Instant,
+    sent: SentMessage,
 }
 
 impl TimedMessage {
     fn record_answer(&self, error_code: Option<&'static str>) {
-        let Self { recorder, cell_index, scheduled_time } = self;
-        recorder.borrow_mut().record_answer(
-            Instant::now(),
-            *cell_index,
-            *scheduled_time,
-            error_code,
-        );
+        self.recorder.borrow_mut().record_answer(Instant::now(), &self.sent, error_code);
     }
 
     fn record_result<V>(&self, result: &Result<V, Failure>) {
@@ -83,8 +77,33 @@ impl<T: Target> Worker<T> {
     }
 
     pub async fn read_initial_counters(&self) -> Result<()> {
-        let read_counter = async |cell_number| self.target.read_counter(cell_number).await;
-        self.initialize_ledgers(self.read_concurrency, read_counter).await
+        let open_cell = async |cell_number| self.target.open_cell(cell_number).await;
+        self.initialize_ledgers(self.read_concurrency, open_cell).await
+    }
+
+    /// Sends the writes that `phase` would, each as soon as an earlier one has its answer.
+    pub async fn replay_writes(
+        &self,
+        sampler: &mut ArrivalSampler,
+        phase: Phase,
+        sent_count: &AtomicU64,
+    ) -> Result<()> {
+        let send_write = async |Arrival { cell_index, action, .. }| {
+            sent_count.fetch_add(1, Ordering::Relaxed);
+            let Action::Write { sender_index, .. } = action else { return Ok(()) };
+            let (cell_number, deadline) =
+                (self.cell_numbers[cell_index], Instant::now() + RETRY_TIMEOUT);
+            let prepare_write = async || self.target.prepare_write(cell_number, sender_index).await;
+            let mut write = retry_until(deadline, prepare_write).await?;
+            let lower_bound = self.borrow_ledger(cell_index).start_write();
+            let value =
+                retry_until(deadline, async || self.target.send_write(&mut write).await).await?;
+            let result = self.borrow_ledger(cell_index).acknowledge_write(value, lower_bound);
+            self.record_check(cell_index, result);
+            anyhow::Ok(())
+        };
+        let arrivals = stream::iter(sampler.generate_arrivals(phase.rate, phase.duration));
+        arrivals.map(Ok).try_for_each_concurrent(self.read_concurrency, send_write).await
     }
 
     async fn initialize_ledgers(
@@ -110,9 +129,11 @@ impl<T: Target> Worker<T> {
         sampler: &mut ArrivalSampler,
         phase: Phase,
         start_time: Instant,
+        observer: Option<Arc<dyn AnswerObserver>>,
     ) -> Measurements {
         let initial_statistics = self.target.list_statistics();
-        let recorder = Recorder::new(phase, start_time + phase.warm_up, self.cell_numbers.len());
+        let recorder =
+            Recorder::new(phase, start_time + phase.warm_up, self.cell_numbers.len(), observer);
         let recorder = Rc::new(RefCell::new(recorder));
         let arrivals = sampler.generate_arrivals(phase.rate, phase.warm_up + phase.duration);
         for (index, Arrival { offset, cell_index, action }) in arrivals.enumerate() {
@@ -123,8 +144,15 @@ impl<T: Target> Worker<T> {
                 yield_now().await;
             }
             recorder.borrow_mut().record_send(Instant::now(), cell_index, scheduled_time);
-            let message = TimedMessage { recorder: recorder.clone(), cell_index, scheduled_time };
-            self.spawn_message(message, action);
+            let cell_number = self.cell_numbers[cell_index];
+            let ingress_index = match action {
+                Action::Read => None,
+                Action::Write { sender_index, .. } => {
+                    self.target.get_ingress_index(cell_number, sender_index)
+                }
+            };
+            let sent = SentMessage { cell_index, cell_number, ingress_index, scheduled_time };
+            self.spawn_message(TimedMessage { recorder: recorder.clone(), sent }, action);
         }
         while Rc::strong_count(&recorder) > 1 {
             sleep(DRAIN_POLL_INTERVAL).await;
@@ -189,7 +217,7 @@ impl<T: Target> Worker<T> {
     }
 
     async fn run_read(self: Rc<Self>, message: TimedMessage) {
-        let cell_index = message.cell_index;
+        let cell_index = message.sent.cell_index;
         let lower_bound = self.borrow_ledger(cell_index).get_lower_bound();
         let result = self.target.read_counter(self.cell_numbers[cell_index]).await;
         message.record_result(&result);
@@ -207,7 +235,7 @@ impl<T: Target> Worker<T> {
         sender_index: usize,
         is_duplicated: bool,
     ) {
-        let cell_index = message.cell_index;
+        let cell_index = message.sent.cell_index;
         let mut write =
             match self.target.prepare_write(self.cell_numbers[cell_index], sender_index).await {
                 Ok(write) => write,

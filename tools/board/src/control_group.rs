@@ -14,6 +14,7 @@ use crate::read_cpu_seconds;
 const ROOT: &str = "/sys/fs/cgroup";
 const NAME_PREFIX: &str = "cellswarm-board-";
 const CPU_PERIOD_US: u32 = 10_000;
+const MIN_CPU_QUOTA_US: f64 = 1000.0;
 const CPU_PROBE_DURATION: Duration = Duration::from_millis(500);
 /// Allows for the probe's start outside the cgroup, and for the scheduler's tick.
 const CPU_PROBE_TOLERANCE: f64 = 1.25;
@@ -46,6 +47,23 @@ fn list_hierarchies() -> BTreeSet<PathBuf> {
     ["memory", "cpu"].map(get_hierarchy).into()
 }
 
+fn get_memory_setting(byte_count: u64) -> (&'static str, String) {
+    (select_by_version("memory.limit_in_bytes", "memory.max"), byte_count.to_string())
+}
+
+/// A quota that would be below the kernel's minimum gets a longer period instead.
+fn list_cpu_settings(core_count: f64) -> Vec<(&'static str, String)> {
+    let quota_us = (core_count * f64::from(CPU_PERIOD_US)).round().max(MIN_CPU_QUOTA_US);
+    let period_us = (MIN_CPU_QUOTA_US / core_count).round().max(CPU_PERIOD_US.into());
+    select_by_version(
+        vec![
+            ("cpu.cfs_period_us", period_us.to_string()),
+            ("cpu.cfs_quota_us", quota_us.to_string()),
+        ],
+        vec![("cpu.max", format!("{quota_us} {period_us}"))],
+    )
+}
+
 /// Returns the other processes of the board that `pid` is on, if any.
 pub(crate) fn list_child_ids(pid: u32) -> impl Iterator<Item = u32> {
     let read_members = || {
@@ -64,11 +82,7 @@ impl ControlGroup {
         for path in group.list_directories() {
             fs::create_dir(&path).with_context(|| format!("cannot create {}", path.display()))?;
         }
-        for (file_name, value) in group.list_settings() {
-            fs::write(group.get_path(file_name), &value).with_context(|| {
-                format!("cannot set {file_name} to {value}; enable its cgroup controller")
-            })?;
-        }
+        group.write_settings(&group.list_settings()).context("enable the cgroup controller")?;
         let swap_path = group.get_path(select_by_version("memory.swappiness", "memory.swap.max"));
         if swap_path.exists() {
             fs::write(swap_path, "0")?;
@@ -121,6 +135,46 @@ impl ControlGroup {
         Ok(fs::write(self.get_path(file_name), value)?)
     }
 
+    /// Sets the quota to `factor` times that of the group's limits.
+    pub fn scale_cpu_quota(&self, factor: f64) -> Result<()> {
+        self.write_settings(&list_cpu_settings(self.limits.core_count * factor))
+    }
+
+    /// Lowers the memory limit by `byte_count`, for pages that the kernel charges to another group.
+    /// With cgroups of version 1, it fails if the group uses more than the remainder.
+    pub fn charge_memory(&self, byte_count: u64) -> Result<()> {
+        self.write_settings(&[get_memory_setting(
+            self.limits.memory_bytes.saturating_sub(byte_count),
+        )])
+    }
+
+    /// Returns the group's counters and gauges. The memory includes the page cache.
+    pub fn list_metrics(&self) -> Vec<(&'static str, f64)> {
+        let read_number = |file_name: &str, label: &str| {
+            let text = fs::read_to_string(self.get_path(file_name)).ok()?;
+            text.lines().find_map(|line| line.strip_prefix(label)?.parse::<f64>().ok())
+        };
+        let (label, unit) = select_by_version(("throttled_time ", 1e-9), ("throttled_usec ", 1e-6));
+        let metrics = [
+            ("throttled_seconds_total", read_number("cpu.stat", label).map(|time| time * unit)),
+            (
+                "throttled_period_seconds_total",
+                read_number("cpu.stat", "nr_throttled ")
+                    .map(|count| count * f64::from(CPU_PERIOD_US) / 1e6),
+            ),
+            ("page_cache_bytes", read_number("memory.stat", select_by_version("cache ", "file "))),
+            ("memory_limit_bytes", read_number(get_memory_setting(0).0, "")),
+        ];
+        metrics.into_iter().filter_map(|(name, value)| Some((name, value?))).collect()
+    }
+
+    fn write_settings(&self, settings: &[(&'static str, String)]) -> Result<()> {
+        settings.iter().try_for_each(|(file_name, value)| {
+            fs::write(self.get_path(file_name), value)
+                .with_context(|| format!("cannot set {file_name} of {} to {value}", self.name))
+        })
+    }
+
     /// Fails unless the limits are set for the process `pid`.
     pub fn verify_process(&self, pid: u32) -> Result<()> {
         for directory in self.list_directories() {
@@ -165,16 +219,9 @@ impl ControlGroup {
 
     /// Returns each control file with its content, in the order of writing.
     fn list_settings(&self) -> Vec<(&'static str, String)> {
-        let memory_limit = self.limits.memory_bytes.to_string();
-        let quota_us = (self.limits.core_count * f64::from(CPU_PERIOD_US)).round();
-        select_by_version(
-            vec![
-                ("memory.limit_in_bytes", memory_limit.clone()),
-                ("cpu.cfs_period_us", CPU_PERIOD_US.to_string()),
-                ("cpu.cfs_quota_us", quota_us.to_string()),
-            ],
-            vec![("memory.max", memory_limit), ("cpu.max", format!("{quota_us} {CPU_PERIOD_US}"))],
-        )
+        let mut settings = list_cpu_settings(self.limits.core_count);
+        settings.push(get_memory_setting(self.limits.memory_bytes));
+        settings
     }
 
     fn list_directories(&self) -> impl Iterator<Item = PathBuf> {

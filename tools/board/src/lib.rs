@@ -1,9 +1,11 @@
-//! Imposes a small board's link, memory and CPU limits on Linux processes, from outside them.
+//! Imposes a small board's link, memory, CPU and card limits on Linux processes, from outside them.
 //!
 //! It requires root, iproute2, nftables and util-linux, and knows nothing about cellswarm.
 
 #![cfg(target_os = "linux")]
 
+mod card;
+mod card_check;
 mod control_group;
 mod lan;
 mod link_check;
@@ -12,6 +14,8 @@ mod network;
 mod process_usage;
 mod tunnel;
 
+pub use card::{CARD_PATH_VARIABLE, Card, CardState, MAX_COMMAND_BYTES, get_monotonic_ns};
+pub use card_check::{CardMeasurement, evict_file, measure_card};
 pub use control_group::{BoardLimits, ControlGroup};
 pub use lan::Lan;
 pub use link_check::{LinkMeasurement, verify_links};

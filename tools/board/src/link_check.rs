@@ -30,8 +30,7 @@ pub struct LinkMeasurement {
 }
 
 pub fn verify_links(network: &Network) -> Result<LinkMeasurement> {
-    verify_rate_limits(&network.router, network.boards.len())?;
-    network.boards.values().try_for_each(|board| verify_rate_limits(board, 1))?;
+    network.verify_rate_limits()?;
     let (board, client) = connect_sockets(network)?;
     let mtu = ip_mtu(&board)? as usize;
     ensure!(mtu == MTU_BYTES, "the MTU is {mtu}, expected {MTU_BYTES}");
@@ -50,7 +49,15 @@ pub fn verify_links(network: &Network) -> Result<LinkMeasurement> {
     Ok(measurement)
 }
 
-fn verify_rate_limits(namespace: &Namespace, expected_count: usize) -> Result<()> {
+impl Network {
+    /// Reads back the configuration of every board's link. The boards may have traffic.
+    pub fn verify_rate_limits(&self) -> Result<()> {
+        verify_device_rates(&self.router, self.boards.len())?;
+        self.boards.values().try_for_each(|board| verify_device_rates(board, 1))
+    }
+}
+
+fn verify_device_rates(namespace: &Namespace, expected_count: usize) -> Result<()> {
     let rate = format!("rate {}Mbit", LINK_BITS_PER_SECOND / 1_000_000);
     let count = namespace.run_tool(&["tc", "qdisc", "show"], "")?.matches(&rate).count();
     ensure!(count == expected_count, "{count} devices have `{rate}`, expected {expected_count}");

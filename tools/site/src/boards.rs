@@ -5,12 +5,16 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, ensure};
-use cellswarm_board::{BoardLimits, ControlGroup, Network, get_board_address};
+use cellswarm_board::{
+    BoardLimits, CARD_PATH_VARIABLE, Card, CardMeasurement, ControlGroup, LINK_BITS_PER_SECOND,
+    Network, get_board_address,
+};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -22,12 +26,14 @@ const LISTEN_PORT: u16 = 7400;
 const HTTP_PORT: u16 = 7401;
 pub const MQTT_PORT: u16 = 1883;
 const JOIN_ADDRESS_COUNT: usize = 8;
+/// Multiplies the CPU quota and the link rate while the limits are lifted.
+const SETUP_SPEED_FACTOR: u64 = 20;
 
 /// The process ID of each running node, by board index.
 pub type ProcessIds = Arc<Mutex<BTreeMap<usize, u32>>>;
 
 pub struct NodePaths<'a> {
-    /// The `cellswarm` binary. The slow disk library is in the same directory.
+    /// The `cellswarm` binary.
     pub binary: &'a Path,
     pub key_file: &'a Path,
     pub data_directory: &'a Path,
@@ -37,7 +43,13 @@ pub struct NodePaths<'a> {
 struct Board {
     command: Command,
     child: Option<Child>,
-    control_group: ControlGroup,
+    hardware: Arc<Hardware>,
+}
+
+/// The parts of a board that outlive its node.
+pub struct Hardware {
+    pub control_group: ControlGroup,
+    pub card: Card,
 }
 
 /// Dropping it kills the nodes and removes their cgroups.
@@ -50,10 +62,45 @@ pub fn format_board_url(index: usize) -> String {
     format!("https://{}:{HTTP_PORT}", get_board_address(index))
 }
 
+fn find_slow_disk_library() -> Result<PathBuf> {
+    let library = std::env::current_exe()?.with_file_name(SLOW_DISK_LIBRARY);
+    ensure!(library.exists(), "{} is missing; build cellswarm-slow-disk", library.display());
+    Ok(library)
+}
+
+/// Fails if a process on a card in `disk_directory` exceeds one of the card's limits.
+pub fn verify_card(disk_directory: &Path) -> Result<CardMeasurement> {
+    let (card, directory) = (Card::create()?, tempfile::tempdir_in(disk_directory)?);
+    card.has_queue.store(true, Relaxed);
+    let mut command = Command::new(std::env::current_exe()?);
+    command.arg("measure-card").arg(directory.path()).stderr(Stdio::inherit());
+    command.env("LD_PRELOAD", find_slow_disk_library()?).env(CARD_PATH_VARIABLE, card.get_path());
+    let measurement: CardMeasurement = serde_json::from_slice(&command.output()?.stdout)?;
+    measurement.ensure_within_limits().map(|()| measurement)
+}
+
+/// Raises the CPU quota and link rate and removes the card's queue, or restores all three.
+pub fn set_limits_lifted(
+    scenario: &Scenario,
+    network: &Network,
+    hardware: &BTreeMap<usize, Arc<Hardware>>,
+    is_lifted: bool,
+) -> Result<()> {
+    let factor = if is_lifted { SETUP_SPEED_FACTOR } else { 1 };
+    for hardware in hardware.values() {
+        hardware.control_group.scale_cpu_quota(factor as f64)?;
+        hardware.card.has_queue.store(scenario.use_cards && !is_lifted, Relaxed);
+    }
+    network.set_link_rate(LINK_BITS_PER_SECOND * factor)
+}
+
 impl Boards {
     pub fn start(scenario: &Scenario, network: &Network, paths: &NodePaths) -> Result<Self> {
-        let library = paths.binary.with_file_name(SLOW_DISK_LIBRARY);
-        ensure!(library.exists(), "{} is missing; build cellswarm-slow-disk", library.display());
+        let library = find_slow_disk_library()?;
+        // The first reader of a page is charged for it, and no board should pay for all.
+        let mut binary = File::open(paths.binary)
+            .with_context(|| format!("cannot open the node's binary {}", paths.binary.display()))?;
+        std::io::copy(&mut binary, &mut std::io::sink())?;
         ControlGroup::remove_stale_groups()?;
         let limits =
             BoardLimits { memory_bytes: MEMORY_LIMIT_BYTES, core_count: scenario.cores_per_board };
@@ -67,14 +114,22 @@ impl Boards {
             let mut command = namespace.build_command();
             control_group.wrap_command(&mut command);
             add_node_arguments(&mut command, scenario, paths, index);
-            command.env("LD_PRELOAD", &library).process_group(0);
+            let card = Card::create()?;
+            card.has_queue.store(scenario.use_cards, Relaxed);
+            command.env("LD_PRELOAD", &library).env(CARD_PATH_VARIABLE, card.get_path());
+            command.process_group(0);
+            let hardware = Arc::new(Hardware { control_group, card });
             command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log_file);
-            boards.boards.insert(index, Board { command, child: None, control_group });
+            boards.boards.insert(index, Board { command, child: None, hardware });
             if index < scenario.board_count {
                 boards.start_node(index)?;
             }
         }
         Ok(boards)
+    }
+
+    pub fn list_hardware(&self) -> BTreeMap<usize, Arc<Hardware>> {
+        self.boards.iter().map(|(&index, board)| (index, board.hardware.clone())).collect()
     }
 
     /// Does nothing if the board is on another machine, as does [`Self::stop_node`].
@@ -102,7 +157,7 @@ impl Boards {
     /// Fails unless every node is in its cgroups and has loaded the slow disk library.
     pub fn verify_limits(&self) -> Result<()> {
         for (index, &pid) in self.process_ids.lock().iter() {
-            self.boards[index].control_group.verify_process(pid)?;
+            self.boards[index].hardware.control_group.verify_process(pid)?;
             let mappings = std::fs::read_to_string(format!("/proc/{pid}/maps"))?;
             ensure!(mappings.contains(SLOW_DISK_LIBRARY), "board {index} has no slow disk");
         }
@@ -119,7 +174,7 @@ impl Boards {
             {
                 crashes.push(format!("board {index} exited ({status})"));
             }
-            if board.control_group.count_oom_kills()? > 0 {
+            if board.hardware.control_group.count_oom_kills()? > 0 {
                 crashes.push(format!("board {index} ran out of memory"));
             }
         }

@@ -1,5 +1,6 @@
 //! Runs and times a scenario's operator commands during its load.
 
+use std::path::Path;
 use std::process::Stdio;
 use std::time::{Instant, SystemTime};
 
@@ -9,9 +10,10 @@ use tokio::process::Command;
 
 use crate::faults::sleep_until;
 
-/// Runs `cellswarm` with each of `command_lines` in turn, from `start_time`. Returns the seconds
+/// Runs `binary` with each of `command_lines` in turn, from `start_time`. Returns the seconds
 /// that each took, or `None` if it failed.
 pub async fn time_commands(
+    binary: &Path,
     command_lines: &[String],
     config: &ClientConfig,
     start_time: SystemTime,
@@ -21,7 +23,7 @@ pub async fn time_commands(
     let mut durations = Vec::new();
     sleep_until(start_time).await;
     for command_line in command_lines {
-        let mut command = Command::new(std::env::current_exe()?.with_file_name("cellswarm"));
+        let mut command = Command::new(binary);
         command.args(command_line.split(' ')).stdout(Stdio::null()).kill_on_drop(true);
         command.env("CELLSWARM_URL", config.urls.join(",")).env("CELLSWARM_TOKEN", &config.token);
         let command_start_time = Instant::now();

@@ -78,9 +78,14 @@ impl Connectivity {
 pub struct Timeline(Vec<(f64, Arc<Connectivity>)>);
 
 impl Timeline {
-    fn new(faults: &[ResolvedFault]) -> Self {
+    pub fn new(faults: &[ResolvedFault]) -> Self {
         let times = list_event_times(faults).into_iter();
         Self(times.map(|seconds| (seconds, Connectivity::new(faults, seconds).into())).collect())
+    }
+
+    pub fn get_down_boards(&self, seconds: f64) -> &[usize] {
+        let past_states = &self.0[..self.0.partition_point(|(start, _)| *start <= seconds)];
+        past_states.last().map_or(&[], |(_, state)| &state.down_boards)
     }
 
     /// Returns the states that overlap `period`, each with the seconds of the overlap.

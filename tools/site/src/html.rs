@@ -46,7 +46,16 @@ pub fn render_report(results: &Results, summary: &Summary) -> Result<String> {
         }
         write!(page, "</figcaption>{}</figure>", render_chart(scenario, series)?)?;
     }
-    page += "</div><h2>Figures</h2><table>";
+    page += "</div>";
+    for table in &summary.tables {
+        write!(page, "<h2>{}</h2><table>", encode_text(&table.title))?;
+        for row in &table.rows {
+            page += "<tr>";
+            row.iter().try_for_each(|text| write!(page, "<td>{}", encode_text(text)))?;
+        }
+        page += "</table>";
+    }
+    page += "<h2>Figures</h2><table>";
     for (name, value) in &summary.figures {
         write!(page, "<tr><td>{}<td>{value:.2}", encode_text(name))?;
     }

@@ -1,6 +1,8 @@
 //! Runs this machine's share of a scenario's loads.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, anyhow, ensure};
@@ -12,6 +14,8 @@ use cellswarm_load::{
 };
 
 use crate::boards::MQTT_PORT;
+use crate::faults::Timeline;
+use crate::lateness::LatenessRecorder;
 use crate::results::{INTERVAL_SECONDS, LoadResult};
 use crate::scenario::{Load, Scenario};
 
@@ -19,6 +23,8 @@ use crate::scenario::{Load, Scenario};
 pub const WARM_UP: Duration = Duration::from_secs(5);
 /// The concurrency with which all cells are read before and after the traffic.
 pub const READ_REQUESTS_PER_BOARD: usize = 16;
+/// Multiplies that concurrency while the disks are aged.
+const AGING_CONCURRENCY_FACTOR: usize = 16;
 /// A send also runs the router and wakes the node, so this rate takes about a quarter of a core.
 const MAX_RATE_PER_THREAD: f64 = 2_500.0;
 const CAPACITY_STEP_DURATION: Duration = Duration::from_secs(3);
@@ -110,7 +116,9 @@ impl Load {
 pub struct LoadRunner {
     pub generator: LoadGenerator,
     pub load_index: usize,
-    rate: f64,
+    pub recorder: Arc<LatenessRecorder>,
+    workload: Workload,
+    pub rate: f64,
     period: Range<f64>,
     capacity: Option<f64>,
 }
@@ -121,6 +129,7 @@ impl LoadRunner {
         scenario: &Scenario,
         layout: &NetworkLayout,
         config: &ClientConfig,
+        timeline: &Arc<Timeline>,
     ) -> Result<Vec<Self>> {
         let mut runners = Vec::new();
         for (load_index, load) in scenario.loads.iter().enumerate() {
@@ -157,12 +166,39 @@ impl LoadRunner {
             runners.push(Self {
                 generator,
                 load_index,
+                recorder: LatenessRecorder::new(scenario, load, layout, timeline.clone())?.into(),
+                workload,
                 rate,
                 period: scenario.get_load_period(load),
                 capacity: None,
             });
         }
         Ok(runners)
+    }
+
+    /// Sends the writes of `duration` of this load, as fast as the nodes answer, and counts them in
+    /// `sent_count`. They go directly to each cell's host, which costs less than the device path.
+    pub async fn age_cells(
+        &self,
+        scenario: &Scenario,
+        config: &ClientConfig,
+        duration: Duration,
+        sent_count: &Arc<AtomicU64>,
+    ) -> Result<()> {
+        let load = &scenario.loads[self.load_index];
+        if self.rate == 0.0 || load.slow_iterations.is_some() {
+            return Ok(());
+        }
+        let methods = BlobMethods { size: load.get_state_size()?, layout: load.layout };
+        let read_concurrency = self.workload.read_concurrency * AGING_CONCURRENCY_FACTOR;
+        let workload = &Workload { read_concurrency, ..self.workload.clone() };
+        let generator = match load.devices_per_board {
+            0 => start_generator(load, workload, config, || methods),
+            _ => start_generator(load, workload, config, || SensorMethods(methods)),
+        }?;
+        generator.read_initial_counters().await?;
+        generator.replay_writes(Phase::new(self.rate, duration), sent_count).await?;
+        generator.verify_counters().await?.ensure_passed()
     }
 
     /// Sets the rate of a load with `measures_capacity`.
@@ -197,7 +233,9 @@ impl LoadRunner {
             start_time: Some(start_time + Duration::from_secs_f64(start) - warm_up),
             ..Phase::new(self.rate, Duration::from_secs_f64(end - start))
         };
-        let mut result = LoadResult::from(self.generator.run_phase(phase).await?);
+        let mut result = LoadResult::from(
+            self.generator.run_observed_phase(phase, Some(self.recorder.clone())).await?,
+        );
         result.statistics.extend(self.capacity.map(|capacity| (CAPACITY.to_owned(), capacity)));
         Ok(result)
     }

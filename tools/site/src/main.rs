@@ -3,8 +3,10 @@
 
 mod boards;
 mod commands;
+mod disks;
 mod faults;
 mod html;
+mod lateness;
 mod loads;
 mod monitor;
 mod results;
@@ -13,6 +15,7 @@ mod scenario;
 mod summary;
 mod swarm;
 mod sweep;
+mod tables;
 mod verdicts;
 
 use std::fs;
@@ -44,13 +47,20 @@ enum Command {
         #[arg(required = true)]
         directories: Vec<PathBuf>,
     },
+    /// Time file operations in a directory. `run` starts it on a card
+    #[command(hide = true)]
+    MeasureCard { directory: PathBuf },
 }
 
 fn main() -> Result<()> {
     let Arguments { command, output } = Arguments::parse();
-    fs::create_dir_all(&output).with_context(|| format!("cannot create {}", output.display()))?;
     let parts = match command {
+        Command::MeasureCard { directory } => {
+            let measurement = cellswarm_board::measure_card(&directory)?;
+            return Ok(serde_json::to_writer(std::io::stdout(), &measurement)?);
+        }
         Command::Run(options) => {
+            create_directory(&output)?;
             let results = run::run_scenario(&options, &output)?;
             results.write_file(&output)?;
             if results.machine_count > 1 {
@@ -67,7 +77,12 @@ fn main() -> Result<()> {
     write_report(&Results::merge(parts)?, &output)
 }
 
+fn create_directory(path: &Path) -> Result<()> {
+    fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))
+}
+
 fn write_report(results: &Results, output_directory: &Path) -> Result<()> {
+    create_directory(output_directory)?;
     let summary = Summary::new(results);
     let report_path = output_directory.join("report.html");
     fs::write(output_directory.join("summary.json"), serde_json::to_vec_pretty(&summary)?)?;

@@ -3,7 +3,9 @@
 //! Samples are taken at multiples of the interval in Unix time, so those of all machines align.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
@@ -13,19 +15,24 @@ use cellswarm_board::{
 use cellswarm_client::{Client, ClientConfig};
 use parking_lot::Mutex;
 
-use crate::boards::ProcessIds;
+use crate::boards::{Hardware, ProcessIds};
 use crate::faults::sleep_until;
 use crate::results::{Metrics, merge_metric};
 use crate::swarm::create_board_client;
 
 /// The metrics for which a sample also has `max_NAME`, the highest value of any node.
-const MAXIMUM_METRICS: [&str; 5] = [
+const MAXIMUM_METRICS: [&str; 7] = [
+    "memory_limit_bytes",
+    "executable_bytes",
     "resident_bytes",
     "peak_resident_bytes",
     "replicas",
     "hosted_cells",
     "send_queue_delay_seconds",
 ];
+
+/// The counters of the link, the card and the cgroup, which outlive the process.
+const BOARD_PREFIXES: [&str; 3] = ["link_", "card_", "throttled_"];
 
 #[derive(Default)]
 struct BoardMetrics {
@@ -48,6 +55,8 @@ pub struct Monitor {
     state: Arc<Mutex<State>>,
     process_ids: ProcessIds,
     interval: Duration,
+    /// Whether each board's memory limit is lowered by its node's resident file pages.
+    charges_executable: Arc<AtomicBool>,
 }
 
 pub fn to_unix_seconds(time: SystemTime) -> u64 {
@@ -56,20 +65,29 @@ pub fn to_unix_seconds(time: SystemTime) -> u64 {
 
 impl Monitor {
     pub fn start(
-        indices: &[usize],
+        hardware: &BTreeMap<usize, Arc<Hardware>>,
         process_ids: ProcessIds,
         config: &ClientConfig,
         interval: Duration,
     ) -> Result<Self> {
-        let monitor = Self { state: Arc::default(), process_ids, interval };
-        for (position, &index) in indices.iter().enumerate() {
+        let monitor = Self {
+            state: Arc::default(),
+            process_ids,
+            interval,
+            charges_executable: Arc::default(),
+        };
+        for (position, (&index, board)) in hardware.iter().enumerate() {
             // Simultaneous scrapes would be a burst of CPU use that real boards do not share.
-            let delay = interval.mul_f64(position as f64 / indices.len() as f64 / 2.0);
+            let delay = interval.mul_f64(position as f64 / hardware.len() as f64 / 2.0);
             let client = create_board_client(config, index, interval / 2)?;
-            tokio::spawn(monitor.clone().scrape_board(index, client, delay));
+            tokio::spawn(monitor.clone().scrape_board(index, Arc::downgrade(board), client, delay));
         }
         tokio::spawn(monitor.clone().record_samples());
         Ok(monitor)
+    }
+
+    pub fn start_charging_executable(&self) {
+        self.charges_executable.store(true, Relaxed);
     }
 
     /// Returns the samples by their time in seconds after `start_unix_seconds`.
@@ -85,7 +103,13 @@ impl Monitor {
         seconds
     }
 
-    async fn scrape_board(self, index: usize, client: Client, delay: Duration) {
+    async fn scrape_board(
+        self,
+        index: usize,
+        hardware: Weak<Hardware>,
+        client: Client,
+        delay: Duration,
+    ) {
         loop {
             self.wait_for_sample_time().await;
             tokio::time::sleep(delay).await;
@@ -93,6 +117,16 @@ impl Monitor {
             let body = client.get_bytes("/metrics").await.unwrap_or_default();
             let mut metrics = parse_metrics(&String::from_utf8_lossy(&body));
             metrics.extend(read_process_metrics(pid).unwrap_or_default());
+            let Some(hardware) = hardware.upgrade() else { return };
+            if let Some(&byte_count) = metrics.get("executable_bytes")
+                && self.charges_executable.load(Relaxed)
+            {
+                // The board keeps its earlier limit, and the check of its resident memory applies.
+                let _ = hardware.control_group.charge_memory(byte_count as u64);
+            }
+            let counters = hardware.card.list_counters().into_iter();
+            let counters = counters.chain(hardware.control_group.list_metrics());
+            metrics.extend(counters.map(|(name, value)| (name.to_owned(), value)));
             self.state.lock().boards.entry(index).or_default().update_metrics(pid, metrics);
         }
     }
@@ -102,6 +136,7 @@ impl Monitor {
             let time = self.wait_for_sample_time().await;
             let mut sample = read_machine_metrics().unwrap_or_default();
             let process_ids = self.process_ids.lock().clone();
+            sample.insert("running_boards".to_owned(), process_ids.len() as f64);
             let mut state = self.state.lock();
             for (index, board) in &state.boards {
                 board.add_to_sample(&mut sample, process_ids.contains_key(index));
@@ -115,8 +150,8 @@ impl BoardMetrics {
     fn update_metrics(&mut self, pid: u32, metrics: Metrics) {
         if std::mem::replace(&mut self.pid, pid) != pid {
             for (name, value) in std::mem::take(&mut self.latest) {
-                // Link counters belong to the namespace, which outlives the process.
-                if is_counter(&name) && !name.starts_with("link_") {
+                let is_of_board = BOARD_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
+                if is_counter(&name) && !is_of_board {
                     merge_metric(&mut self.earlier_counters, &name, value);
                 }
             }
@@ -152,7 +187,12 @@ fn parse_metrics(text: &str) -> Metrics {
 fn read_process_metrics(pid: u32) -> Option<Metrics> {
     let (resident_bytes, peak_resident_bytes) = read_resident_bytes(pid)?;
     let link = read_proc_numbers(&format!("{pid}/net/dev"), "eth0:")?;
+    let read_number = |file_name, label| {
+        read_proc_numbers(&format!("{pid}/{file_name}"), label)?.first().copied()
+    };
     Some(Metrics::from([
+        ("executable_bytes".to_owned(), read_number("status", "RssFile:")? * 1024.0),
+        ("kernel_read_bytes_total".to_owned(), read_number("io", "read_bytes:").unwrap_or(0.0)),
         ("resident_bytes".to_owned(), resident_bytes),
         ("peak_resident_bytes".to_owned(), peak_resident_bytes),
         ("cpu_seconds_total".to_owned(), read_cpu_seconds(pid)?),

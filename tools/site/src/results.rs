@@ -1,14 +1,15 @@
 //! The raw measurements of one machine, and their combination over all machines of a run.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use cellswarm_board::LinkMeasurement;
+use cellswarm_board::{CardMeasurement, LinkMeasurement};
 use cellswarm_load::{PhaseReport, Verification};
 use serde::{Deserialize, Serialize};
 
+use crate::lateness::Lateness;
 use crate::scenario::Scenario;
 
 const RESULTS_FILE_NAME: &str = "results.json";
@@ -34,7 +35,11 @@ pub struct Results {
     pub machine_count: usize,
     pub start_unix_seconds: u64,
     pub link: LinkMeasurement,
+    pub card: Option<CardMeasurement>,
     pub creation_seconds: f64,
+    /// The seconds of load that the disks had received at time 0.
+    pub disk_age_seconds: f64,
+    pub lateness: Lateness,
     /// One per load of the scenario.
     pub loads: Vec<LoadResult>,
     /// One per fault of the scenario.
@@ -221,16 +226,25 @@ impl Results {
         tolerance.reported_count = tolerance.reported_count.max(other_tolerance.reported_count);
         tolerance.actual_count = tolerance.actual_count.min(other_tolerance.actual_count);
         self.crashes.extend(other.crashes);
+        self.lateness.add_counts(other.lateness);
     }
 
-    /// Sums the intervals of a load that start within `period`, in scenario time.
-    pub fn sum_intervals(&self, load_index: usize, period: &Range<f64>) -> Interval {
+    /// Returns the intervals of a load that start within `period`, in scenario time.
+    pub fn list_intervals(
+        &self,
+        load_index: usize,
+        period: &Range<f64>,
+    ) -> impl Iterator<Item = Interval> {
         let start_seconds = self.scenario.loads[load_index].start_seconds;
         let get_index =
             |seconds: f64| ((seconds - start_seconds) / INTERVAL_SECONDS).ceil() as usize;
-        let intervals = self.loads[load_index].intervals.iter();
-        let intervals = intervals.take(get_index(period.end)).skip(get_index(period.start));
-        intervals.fold(Interval::default(), |sum, &interval| sum + interval)
+        let intervals = self.loads[load_index].intervals.iter().copied();
+        intervals.take(get_index(period.end)).skip(get_index(period.start))
+    }
+
+    pub fn sum_intervals(&self, load_index: usize, period: &Range<f64>) -> Interval {
+        self.list_intervals(load_index, period)
+            .fold(Interval::default(), |sum, interval| sum + interval)
     }
 
     pub fn sum_all_loads(&self, period: &Range<f64>) -> Interval {
@@ -262,7 +276,20 @@ impl Results {
     /// Returns a counter's mean increase per second during the scenario, or NaN without samples.
     pub fn get_mean_rate(&self, name: &str) -> f64 {
         // A sample holds values that were read up to one interval before it.
-        let period = self.scenario.sample_interval_seconds as f64..=self.scenario.duration_seconds;
+        self.get_rate(
+            name,
+            self.scenario.sample_interval_seconds as f64..=self.scenario.duration_seconds,
+        )
+    }
+
+    /// Returns the mean of a gauge's samples in `period`, or NaN without samples.
+    pub fn get_mean(&self, name: &str, period: &Range<f64>) -> f64 {
+        let values = self.list_values(name).into_iter().filter(|(time, _)| period.contains(time));
+        values.clone().map(|(_, value)| value).sum::<f64>() / values.count() as f64
+    }
+
+    /// Returns a counter's mean increase per second in `period`, or NaN without two samples.
+    pub fn get_rate(&self, name: &str, period: RangeInclusive<f64>) -> f64 {
         let mut values =
             self.list_values(name).into_iter().filter(|(time, _)| period.contains(time));
         values

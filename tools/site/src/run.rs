@@ -1,8 +1,10 @@
 //! Runs this machine's part of a scenario: setup, the timed part, and the final checks.
 
+use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,21 +14,23 @@ use cellswarm_launcher::{SwarmSetup, wait_for_termination};
 use cellswarm_load::Verification;
 use futures_util::future::try_join_all;
 
-use crate::boards::{Boards, NodePaths, ProcessIds};
+use crate::boards::{Boards, Hardware, NodePaths, ProcessIds, set_limits_lifted, verify_card};
 use crate::commands::time_commands;
-use crate::faults::{ResolvedFault, inject_faults, list_down_boards, resolve_faults, sleep_until};
+use crate::disks::{evict_directory, read_disk_age, write_disk_age};
+use crate::faults::{
+    ResolvedFault, Timeline, inject_faults, list_down_boards, resolve_faults, sleep_until,
+};
+use crate::lateness::Counts;
 use crate::loads::{LoadRunner, WARM_UP};
 use crate::monitor::{Monitor, to_unix_seconds};
 use crate::results::{LoadResult, Results, UNAPPLIED_WRITES};
-use crate::scenario::Scenario;
+use crate::scenario::{LoadRole, Scenario};
 use crate::swarm::initialize_swarm;
 use crate::sweep::CellSweeper;
 use crate::verdicts::{get_repair_start_seconds, list_verdicts};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 const CRASH_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// Exists beside the boards' disks once they hold every cell.
-const CREATION_MARKER_NAME: &str = "cells-created";
 
 #[derive(clap::Args)]
 pub struct RunOptions {
@@ -36,6 +40,9 @@ pub struct RunOptions {
     /// Replace a top-level key of the scenario, in TOML syntax
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<String>,
+    /// The `cellswarm` binary that the boards run [default: the one beside this program]
+    #[arg(long, value_name = "FILE")]
+    node_binary: Option<PathBuf>,
     /// Where to create the temporary directory that holds the boards' disks
     #[arg(long, value_name = "DIR", default_value = "/var/tmp")]
     disk_dir: PathBuf,
@@ -75,8 +82,15 @@ pub fn run_scenario(options: &RunOptions, output_directory: &Path) -> Result<Res
     let launch_time = Instant::now();
     let network = Network::create(layout)?;
     let link = verify_links(&network).context("the link limits are not in force")?;
+    std::fs::create_dir_all(&options.disk_dir).context("cannot create --disk-dir")?;
+    let card = scenario.use_cards.then(|| verify_card(&options.disk_dir)).transpose();
+    let card = card.context("the card limits are not in force")?;
+    let binary = match &options.node_binary {
+        Some(path) => std::path::absolute(path)?,
+        None => std::env::current_exe()?.with_file_name("cellswarm"),
+    };
     network.client.move_current_thread()?;
-    let site = Site { options, scenario, faults, network, launch_time };
+    let site = Site { options, binary, scenario, faults, network, launch_time };
     site.print_progress(&format!("created {} boards", site.network.boards.len()));
     let results = tokio::runtime::Runtime::new()?.block_on(async {
         tokio::select! {
@@ -84,11 +98,12 @@ pub fn run_scenario(options: &RunOptions, output_directory: &Path) -> Result<Res
             _ = wait_for_termination() => bail!("the run was interrupted"),
         }
     })?;
-    Ok(Results { link, ..results })
+    Ok(Results { link, card, ..results })
 }
 
 struct Site<'a> {
     options: &'a RunOptions,
+    binary: PathBuf,
     scenario: Scenario,
     faults: Vec<ResolvedFault>,
     network: Network,
@@ -102,6 +117,7 @@ struct Clients {
     runners: Vec<LoadRunner>,
     sweeper: Arc<CellSweeper>,
     creation_seconds: f64,
+    disk_age_seconds: f64,
 }
 
 impl Site<'_> {
@@ -116,7 +132,7 @@ impl Site<'_> {
         let data_directory = if *reuse_disks { disk_dir } else { temporary_directory.path() };
         let new_key_file = data_directory.join("swarm.key");
         let paths = NodePaths {
-            binary: &std::env::current_exe()?.with_file_name("cellswarm"),
+            binary: &self.binary,
             key_file: self.options.key_file.as_ref().unwrap_or(&new_key_file),
             data_directory,
             log_directory: &output_directory.join("logs"),
@@ -124,15 +140,23 @@ impl Site<'_> {
         if self.options.key_file.is_none() && !new_key_file.exists() {
             SwarmSetup { binary: paths.binary, key_file: paths.key_file }.create_key_file().await?;
         }
+        evict_directory(data_directory)?;
         let mut boards = Boards::start(&self.scenario, &self.network, &paths)?;
         let clients = tokio::select! {
-            clients = self.prepare_clients(&paths, boards.process_ids.clone()) => clients?,
+            clients = self.prepare_clients(&paths, boards.process_ids.clone(), boards.list_hardware()) => clients?,
             crashes = wait_for_crashes(&mut boards) => {
                 bail!("{}; see {}", crashes?.join(", "), paths.log_directory.display())
             }
         };
         boards.verify_limits()?;
-        let results = self.measure_scenario(&clients, &mut boards).await?;
+        if self.scenario.use_cards {
+            clients.monitor.start_charging_executable();
+        }
+        let results = tokio::select! {
+            results = self.measure_scenario(&clients, &mut boards) => results?,
+            never = self.print_traffic(&clients.runners) => match never {},
+        };
+        write_disk_age(data_directory, results.disk_age_seconds + self.scenario.duration_seconds)?;
         self.report_unverified_results(&results, output_directory)?;
         self.verify_cells(&clients, &mut boards, results).await
     }
@@ -141,51 +165,109 @@ impl Site<'_> {
         &self,
         paths: &NodePaths<'_>,
         process_ids: ProcessIds,
+        hardware: BTreeMap<usize, Arc<Hardware>>,
     ) -> Result<Clients> {
         let scenario = &self.scenario;
+        let lifts_limits = scenario.use_cards || scenario.disk_age_seconds > 0.0;
+        if lifts_limits {
+            set_limits_lifted(scenario, &self.network, &hardware, true)?;
+        }
         let layout =
             &NetworkLayout { board_count: scenario.board_count, ..self.network.layout.clone() };
         let config = initialize_swarm(paths, layout).await?;
         self.print_progress("initialized the swarm");
         let monitor = Monitor::start(
-            &Vec::from_iter(self.network.boards.keys().copied()),
+            &hardware,
             process_ids,
             &config,
             Duration::from_secs(scenario.sample_interval_seconds),
         )?;
-        let mut runners = LoadRunner::start_all(scenario, layout, &config)?;
+        let mut runners =
+            LoadRunner::start_all(scenario, layout, &config, &Timeline::new(&self.faults).into())?;
         let creation_start_time = Instant::now();
-        let marker_path = paths.data_directory.join(CREATION_MARKER_NAME);
-        for runner in &runners {
-            if marker_path.exists() {
-                runner.generator.read_initial_counters().await?;
-            } else {
-                self.create_cells(runner).await?;
-            }
-        }
-        std::fs::write(marker_path, "")?;
+        let disk_age_seconds = self.prepare_cells(&runners, &config, paths.data_directory).await?;
         self.print_progress("locating every cell");
         let creation_seconds = creation_start_time.elapsed().as_secs_f64();
+        let sweeper = Arc::new(CellSweeper::locate_cells(scenario, layout, &config).await?);
+        if lifts_limits {
+            set_limits_lifted(scenario, &self.network, &hardware, false)?;
+            self.network.verify_rate_limits()?;
+        }
         for runner in &mut runners {
             runner.measure_capacity(scenario, layout).await?;
         }
-        let sweeper = Arc::new(CellSweeper::locate_cells(scenario, layout, &config).await?);
         self.print_progress("created and located all cells");
-        Ok(Clients { config, monitor, runners, sweeper, creation_seconds })
+        Ok(Clients { config, monitor, runners, sweeper, creation_seconds, disk_age_seconds })
     }
 
-    async fn create_cells(&self, runner: &LoadRunner) -> Result<()> {
-        let mut creation = std::pin::pin!(runner.generator.create_cells());
-        loop {
-            if let Ok(result) = tokio::time::timeout(PROGRESS_INTERVAL, &mut creation).await {
-                return result;
+    /// Creates and ages the cells as far as the disks need it, and returns the disks' age.
+    async fn prepare_cells(
+        &self,
+        runners: &[LoadRunner],
+        config: &ClientConfig,
+        data_directory: &Path,
+    ) -> Result<f64> {
+        let stored_age = read_disk_age(data_directory);
+        if stored_age.is_none() {
+            for LoadRunner { generator, load_index, .. } in runners {
+                let name = &self.scenario.loads[*load_index].name;
+                let describe =
+                    || format!("created {} cells of {name}", generator.get_created_count());
+                self.run_with_progress(generator.create_cells(), describe).await?;
             }
-            let name = &self.scenario.loads[runner.load_index].name;
-            self.print_progress(&format!(
-                "created {} cells of {name}",
-                runner.generator.get_created_count()
-            ));
+            write_disk_age(data_directory, 0.0)?;
         }
+        let age_seconds = stored_age.unwrap_or_default();
+        let missing_seconds = (self.scenario.disk_age_seconds - age_seconds).max(0.0);
+        if missing_seconds > 0.0 {
+            let (duration, sent_count) =
+                (Duration::from_secs_f64(missing_seconds), Arc::<AtomicU64>::default());
+            let aging = runners
+                .iter()
+                .map(|runner| runner.age_cells(&self.scenario, config, duration, &sent_count));
+            let total_count =
+                missing_seconds * runners.iter().map(|runner| runner.rate).sum::<f64>();
+            let describe = || {
+                format!(
+                    "aged the disks with {} of {total_count:.0} messages",
+                    sent_count.load(Ordering::Relaxed)
+                )
+            };
+            self.run_with_progress(try_join_all(aging), describe).await?;
+            write_disk_age(data_directory, age_seconds + missing_seconds)?;
+        }
+        if stored_age.is_some() || missing_seconds > 0.0 {
+            for runner in runners {
+                runner.generator.read_initial_counters().await?;
+            }
+        }
+        Ok(age_seconds + missing_seconds)
+    }
+
+    async fn run_with_progress<F: Future>(
+        &self,
+        future: F,
+        describe: impl Fn() -> String,
+    ) -> F::Output {
+        let mut future = std::pin::pin!(future);
+        loop {
+            match tokio::time::timeout(PROGRESS_INTERVAL, &mut future).await {
+                Ok(output) => return output,
+                Err(_) => self.print_progress(&describe()),
+            }
+        }
+    }
+
+    async fn print_traffic(&self, runners: &[LoadRunner]) -> std::convert::Infallible {
+        let describe = || {
+            let mut counts = Counts::default();
+            for runner in runners {
+                counts += std::mem::take(&mut runner.recorder.recording.lock().recent_counts);
+            }
+            let rate = counts.message_count / PROGRESS_INTERVAL.as_secs();
+            format!("{rate} answers and errors/s, {:.2}% late", counts.get_late_percent())
+        };
+        self.run_with_progress(std::future::pending(), describe).await
     }
 
     fn select_start_time(&self) -> Result<SystemTime> {
@@ -206,7 +288,7 @@ impl Site<'_> {
         let (load_results, recoveries, command_seconds, repair_seconds) = tokio::try_join!(
             try_join_all(clients.runners.iter().map(|runner| runner.send_traffic(start_time))),
             inject_faults(scenario, faults, start_time, network, boards, &clients.sweeper),
-            time_commands(commands, &clients.config, start_time),
+            time_commands(&self.binary, commands, &clients.config, start_time),
             async { Ok(self.measure_repair(&clients.sweeper, start_time).await) },
         )?;
         sleep_until(start_time + Duration::from_secs_f64(scenario.duration_seconds)).await;
@@ -216,6 +298,7 @@ impl Site<'_> {
             machine_count: network.layout.count_machines(),
             start_unix_seconds: to_unix_seconds(start_time),
             creation_seconds: clients.creation_seconds,
+            disk_age_seconds: clients.disk_age_seconds,
             loads: vec![LoadResult::default(); scenario.loads.len()],
             recoveries,
             command_seconds,
@@ -226,6 +309,11 @@ impl Site<'_> {
         };
         for (runner, result) in clients.runners.iter().zip(load_results) {
             results.loads[runner.load_index] = result;
+            if scenario.loads[runner.load_index].role == LoadRole::Held {
+                results
+                    .lateness
+                    .add_counts(std::mem::take(&mut runner.recorder.recording.lock().lateness));
+            }
         }
         Ok(results)
     }
@@ -249,7 +337,7 @@ impl Site<'_> {
         };
         Results { verification, ..results.clone() }.write_file(output_directory)?;
         for verdict in list_verdicts(results) {
-            if ["failover", "load held"].contains(&verdict.check) {
+            if ["failover", "load held", "every window held"].contains(&verdict.check) {
                 self.print_progress(&format!("on this machine: {}", verdict.details));
             }
         }

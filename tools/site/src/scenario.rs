@@ -35,6 +35,10 @@ pub struct Scenario {
     pub board_count: usize,
     /// The CPU quota of a node with its child processes.
     pub cores_per_board: f64,
+    /// Gives each board a card's command queue, and charges its memory for the node's executable.
+    pub use_cards: bool,
+    /// Before the run, the disks receive the writes of this much load, unless they already have.
+    pub disk_age_seconds: f64,
     pub strip_size: usize,
     /// The sizes of the first strips. The remaining ones have `strip_size` boards.
     pub first_strip_sizes: Vec<usize>,
@@ -65,6 +69,8 @@ impl Default for Scenario {
             boot_period_seconds: 0.0,
             board_count: 300,
             cores_per_board: 0.2,
+            use_cards: false,
+            disk_age_seconds: 0.0,
             strip_size: 25,
             first_strip_sizes: Vec::new(),
             unlabeled_strips: Vec::new(),
@@ -215,7 +221,7 @@ impl Scenario {
             _ => None,
         });
         for size in sizes.into_iter().chain(&mut self.first_strip_sizes).chain(join_counts) {
-            *size = (*size as f64 * factor).round() as usize;
+            *size = ((*size as f64 * factor).round() as usize).max(usize::from(*size > 0));
         }
         for load in self.loads.iter_mut().filter(|load| load.cell_count > 1) {
             load.cell_count = (load.cell_count as f64 * factor).round() as u64;
@@ -283,6 +289,7 @@ impl Scenario {
             self.board_count >= DEFAULT_REPLICA_COUNT,
             "board_count must be at least {DEFAULT_REPLICA_COUNT}"
         );
+        ensure!(self.disk_age_seconds >= 0.0, "disk_age_seconds must be at least 0");
         ensure!(self.cores_per_board >= 0.1, "cores_per_board must be at least 0.1");
         ensure!(
             self.boot_period_seconds == 0.0 || self.checks_regained_majorities,

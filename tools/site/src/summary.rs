@@ -5,16 +5,18 @@ use std::fmt;
 use serde::Serialize;
 
 use crate::results::{Metrics, Results};
+use crate::tables::{Table, build_lateness_table, build_timeline};
 use crate::verdicts::{Verdict, list_verdicts};
 
 pub const MEBIBYTE: f64 = (1 << 20) as f64;
-const SECONDS_PER_DAY: f64 = 86_400.0;
+pub const SECONDS_PER_DAY: f64 = 86_400.0;
 
 #[derive(Serialize)]
 pub struct Summary {
     pub verdicts: Vec<Verdict>,
     /// Rates are means over the scenario, faults included.
     pub figures: Metrics,
+    pub tables: Vec<Table>,
 }
 
 impl Summary {
@@ -32,7 +34,9 @@ impl Summary {
             );
         }
         figures.retain(|_, value| value.is_finite());
-        Self { verdicts: list_verdicts(results), figures }
+        let mut tables = vec![build_timeline(results), build_lateness_table(results)];
+        tables.retain(|table| table.rows.len() > 1);
+        Self { verdicts: list_verdicts(results), figures, tables }
     }
 }
 
@@ -64,7 +68,38 @@ fn compute_site_figures(results: &Results) -> Metrics {
         ("node.max_replicas", results.get_maximum("max_replicas")),
         ("repair.copied_mib", results.get_mean_rate("snapshot_bytes_total") * duration / MEBIBYTE),
     ];
-    figures.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()
+    let get_daily_gb = |name| get_node_rate(name) * SECONDS_PER_DAY / 1e9;
+    let get_mean_mib = |name| {
+        results.get_mean(name, &(0.0..duration))
+            / results.get_mean("running_boards", &(0.0..duration))
+            / MEBIBYTE
+    };
+    let card_figures = [
+        ("card.age_seconds", results.disk_age_seconds),
+        ("card.busy_percent", get_node_rate("card_busy_seconds_total") * 100.0),
+        ("card.gb_per_day_in_4_kib_pages", get_daily_gb("card_written_4_kib_page_bytes_total")),
+        ("card.gb_per_day_in_16_kib_pages", get_daily_gb("card_written_16_kib_page_bytes_total")),
+        (
+            "card.read_ms",
+            1e3 * get_node_rate("card_read_wait_seconds_total") / get_node_rate("card_reads_total"),
+        ),
+        (
+            "card.read_ms_due_to_machine",
+            1e3 * get_node_rate("card_read_excess_seconds_total")
+                / get_node_rate("card_reads_total"),
+        ),
+        (
+            "card.sync_ms",
+            1e3 * get_node_rate("card_sync_seconds_total") / get_node_rate("card_syncs_total"),
+        ),
+        ("card.syncs_per_second", get_node_rate("card_syncs_total")),
+        ("message.card_reads", get_message_cost("card_reads_total")),
+        ("message.card_read_bytes", get_message_cost("card_read_bytes_total")),
+        ("node.executable_mib", get_mean_mib("executable_bytes")),
+        ("node.page_cache_mib", get_mean_mib("page_cache_bytes")),
+    ];
+    let card_figures = card_figures.into_iter().filter(|_| results.scenario.use_cards);
+    figures.into_iter().chain(card_figures).map(|(name, value)| (name.to_owned(), value)).collect()
 }
 
 impl Verdict {
@@ -78,6 +113,8 @@ impl fmt::Display for Summary {
         for (name, value) in &self.figures {
             writeln!(formatter, "{name} = {value:.2}")?;
         }
+        writeln!(formatter)?;
+        self.tables.iter().try_for_each(|table| table.fmt(formatter))?;
         self.verdicts.iter().try_for_each(|verdict| {
             writeln!(formatter, "{} {}: {}", verdict.get_label(), verdict.check, verdict.details)
         })

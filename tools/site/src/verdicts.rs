@@ -1,6 +1,7 @@
 //! Decides from a run's results whether each promise held. A missing measurement fails its check.
 
 mod goodput;
+mod windows;
 
 use std::ops::Range;
 
@@ -8,6 +9,7 @@ use cellswarm_client::ErrorCode;
 use cellswarm_load::{COMMANDS_EXPECTED, COMMANDS_ON_TIME, COMMANDS_RECEIVED};
 use serde::Serialize;
 
+pub use self::windows::sum_checked_intervals;
 use crate::boards::MEMORY_LIMIT_BYTES;
 use crate::results::{
     INTERVAL_SECONDS, Interval, Recovery, Results, StripTolerance, UNAPPLIED_WRITES,
@@ -29,6 +31,10 @@ const MIN_GOODPUT_PERCENT: f64 = 50.0;
 const MIN_REFUSED_PERCENT: f64 = 95.0;
 /// The slow disk's mean sync latency is 11.3 ms.
 const MIN_MEAN_COMMIT_MS: f64 = 10.0;
+/// The share of a node's reads and writes that its card must have counted. The rest may be the file
+/// system's metadata, or pages that were written twice between two syncs.
+const MIN_CHARGED_PERCENT: f64 = 80.0;
+const MAX_UNCHARGED_BYTES_PER_SECOND: f64 = 10_000.0;
 
 #[derive(Debug, Serialize)]
 pub struct Verdict {
@@ -40,6 +46,7 @@ pub struct Verdict {
 pub fn list_verdicts(results: &Results) -> Vec<Verdict> {
     let scenario = &results.scenario;
     let mut verdicts = vec![check_profile(results), check_answers(results), check_memory(results)];
+    verdicts.extend(scenario.use_cards.then(|| check_card(results)));
     verdicts.push(match get_repair_start_seconds(scenario) {
         Some(start_seconds) => check_repair(results, start_seconds),
         None => check_placement(results),
@@ -61,6 +68,9 @@ pub fn list_verdicts(results: &Results) -> Vec<Verdict> {
                 verdicts.push(check_counts(results, index));
             } else {
                 verdicts.extend(periods.iter().map(|period| check_latency(results, index, period)));
+                verdicts.extend(
+                    windows::check_windows(results, index).filter(|_| scenario.checks_latency),
+                );
             }
             // After a fault, a relay that reconnects gets only its current command.
             let checks_commands =
@@ -95,7 +105,7 @@ fn list_disruptions(scenario: &Scenario) -> impl Iterator<Item = Range<f64>> {
 
 /// Returns the periods in which a recovery time is checked instead of the latency. They include
 /// the messages whose latency limit has not passed when the fault starts.
-fn list_exempt_periods(scenario: &Scenario) -> Vec<Range<f64>> {
+pub fn list_exempt_periods(scenario: &Scenario) -> Vec<Range<f64>> {
     let outages = scenario.faults.iter().filter(|fault| fault.stops_nodes()).map(|fault| {
         let Range { start, end } = scenario.get_fault_period(fault);
         start..if fault.is_site_outage() {
@@ -134,6 +144,50 @@ fn check_profile(results: &Results) -> Verdict {
         link.send_mbit_per_second, link.receive_mbit_per_second, link.loss_percent
     );
     Verdict { check: "board profile", has_passed: commit_ms >= MIN_MEAN_COMMIT_MS, details }
+}
+
+/// The run has already failed if the probe exceeded a limit. This detects nodes whose file
+/// operations did not pass the card, and boards that were not charged for their executable.
+fn check_card(results: &Results) -> Verdict {
+    let Some(card) = results.card else {
+        return Verdict {
+            check: "card",
+            has_passed: false,
+            details: "no card was measured".to_owned(),
+        };
+    };
+    let period = 0.0..results.scenario.duration_seconds;
+    let get_rate = |name| results.get_mean_rate(name) / results.scenario.board_count as f64;
+    let [read_rate, kernel_read_rate, write_rate, node_write_rate] = [
+        "card_read_bytes_total",
+        "kernel_read_bytes_total",
+        "card_written_4_kib_page_bytes_total",
+        "disk_written_bytes_total",
+    ]
+    .map(get_rate);
+    let [limit_mib, executable_mib] = ["memory_limit_bytes", "executable_bytes"].map(|name| {
+        results.get_mean(name, &period) / results.get_mean("running_boards", &period) / MEBIBYTE
+    });
+    let details = format!(
+        "a probe got {:.0} reads/s, {:.0} writes/s, {:.1} and {:.1} MB/s; a card read {:.0} kB/s \
+         (the kernel counted {:.0}) and wrote {:.0} (the node counted {:.0}); the memory limit was \
+         {limit_mib:.1} MiB beside {executable_mib:.1} of executable",
+        card.reads_per_second,
+        card.writes_per_second,
+        card.read_mb_per_second,
+        card.write_mb_per_second,
+        read_rate / 1e3,
+        kernel_read_rate / 1e3,
+        write_rate / 1e3,
+        node_write_rate / 1e3
+    );
+    let is_charged = |card_rate: f64, rate: f64| {
+        card_rate + MAX_UNCHARGED_BYTES_PER_SECOND >= rate * MIN_CHARGED_PERCENT / 100.0
+    };
+    let has_passed = is_charged(read_rate, kernel_read_rate)
+        && is_charged(write_rate, node_write_rate)
+        && limit_mib + executable_mib <= MEMORY_LIMIT_BYTES as f64 / MEBIBYTE + 1.0;
+    Verdict { check: "card", has_passed, details }
 }
 
 fn check_answers(results: &Results) -> Verdict {

@@ -1,101 +1,27 @@
-//! An `LD_PRELOAD` library that gives a process an SD card's sync latency and volatile write cache.
+//! An `LD_PRELOAD` library that puts a process's regular files on an emulated SD card: syncs of 3 to
+//! 40 ms, a volatile write cache, and one command queue. `journal/site-testbed.md` compares the
+//! alternatives.
 //!
-//! `fsync` and `fdatasync` sleep for 3 to 40 ms and never sync the backing disk. A `pwrite` within
-//! a file's length stays in this process's memory until that file's next sync has ended, so SIGKILL
-//! discards it as a power loss would. Writes that extend a file and directory operations are not
-//! cached. `journal/site-testbed.md` compares the alternatives.
-//!
-//! # Invariant
-//!
-//! Cached writes of one file never overlap, and `pread` never misses one: an overlapping read or
-//! write first writes them back, as a kernel may at any time.
+//! This file replaces libc's functions. The testbed compares the card's counters with the kernel's,
+//! which detects I/O that does not pass them.
 
 #![cfg(all(target_os = "linux", target_pointer_width = "64"))]
 
-use std::f64::consts::TAU;
-use std::ffi::c_int;
-use std::mem::MaybeUninit;
-use std::os::fd::{BorrowedFd, OwnedFd};
-use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+mod commands;
+mod files;
+mod page_cleaning;
+mod write_cache;
 
-// rustix makes system calls without libc, so it does not call the functions that are defined here.
-use rustix::fs::fstat;
-use rustix::io::{Result, fcntl_dupfd_cloexec, pread, pwrite};
+use std::ffi::{c_int, c_long, c_void};
+use std::io::{IoSlice, IoSliceMut};
+use std::os::fd::BorrowedFd;
 
-const MIN_SYNC_SECONDS: f64 = 0.003;
-const MEDIAN_SYNC_SECONDS: f64 = 0.010;
-const MAX_SYNC_SECONDS: f64 = 0.040;
-/// The standard deviation of the logarithm of the sync latency.
-const SYNC_LOG_DEVIATION: f64 = 0.5;
-/// The cache counts toward the memory of the process.
-const MAX_CACHED_BYTES: usize = 256 << 10;
+use libc::iovec;
+use rustix::io::Result;
 
-static CACHE: Mutex<Vec<CachedWrite>> = Mutex::new(Vec::new());
+use crate::files::{is_card_file, read_file, reset_descriptor, sync_file, write_file};
 
-struct CachedWrite {
-    file: OwnedFd,
-    inode: u64,
-    offset: u64,
-    bytes: Vec<u8>,
-}
-
-impl CachedWrite {
-    fn overlaps_range(&self, inode: u64, offset: u64, length: usize) -> bool {
-        self.inode == inode
-            && self.offset < offset + length as u64
-            && offset < self.offset + self.bytes.len() as u64
-    }
-
-    fn write_back(self) -> Result<()> {
-        let mut index = 0;
-        while index < self.bytes.len() {
-            index += pwrite(&self.file, &self.bytes[index..], self.offset + index as u64)?;
-        }
-        Ok(())
-    }
-}
-
-fn lock_cache() -> MutexGuard<'static, Vec<CachedWrite>> {
-    CACHE.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-fn flush_writes(is_selected: impl Fn(&CachedWrite) -> bool) -> Result<()> {
-    lock_cache().extract_if(.., |write| is_selected(write)).try_for_each(CachedWrite::write_back)
-}
-
-fn write_file(file: BorrowedFd, bytes: &[u8], offset: u64) -> Result<usize> {
-    let status = fstat(file)?;
-    flush_writes(|write| write.overlaps_range(status.st_ino, offset, bytes.len()))?;
-    let cached_bytes: usize = lock_cache().iter().map(|write| write.bytes.len()).sum();
-    let extends_file = offset + bytes.len() as u64 > status.st_size as u64;
-    if extends_file || cached_bytes + bytes.len() > MAX_CACHED_BYTES {
-        return pwrite(file, bytes, offset);
-    }
-    let file = fcntl_dupfd_cloexec(file, 0)?;
-    lock_cache().push(CachedWrite { file, inode: status.st_ino, offset, bytes: bytes.to_vec() });
-    Ok(bytes.len())
-}
-
-fn read_file(file: BorrowedFd, buffer: &mut [MaybeUninit<u8>], offset: u64) -> Result<usize> {
-    let inode = fstat(file)?.st_ino;
-    flush_writes(|write| write.overlaps_range(inode, offset, buffer.len()))?;
-    Ok(pread(file, buffer, offset)?.0.len())
-}
-
-fn sync_file(file: BorrowedFd) -> Result<usize> {
-    let inode = fstat(file)?.st_ino;
-    std::thread::sleep(sample_sync_latency());
-    flush_writes(|write| write.inode == inode).map(|()| 0)
-}
-
-/// Samples a clamped log-normal distribution with the Box-Muller transform.
-fn sample_sync_latency() -> Duration {
-    let radius = (-2.0 * (1.0 - rand::random::<f64>()).ln()).sqrt();
-    let normal = radius * (TAU * rand::random::<f64>()).cos();
-    let seconds = MEDIAN_SYNC_SECONDS * (SYNC_LOG_DEVIATION * normal).exp();
-    Duration::from_secs_f64(seconds.clamp(MIN_SYNC_SECONDS, MAX_SYNC_SECONDS))
-}
+type Transfer = unsafe fn(c_int, &[iovec], Option<u64>) -> isize;
 
 fn to_return_value(result: Result<usize>) -> isize {
     result.map(|count| count as isize).unwrap_or_else(|error| {
@@ -105,27 +31,82 @@ fn to_return_value(result: Result<usize>) -> isize {
     })
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pwrite64(
-    file: BorrowedFd,
-    bytes: *const u8,
-    length: usize,
-    offset: u64,
-) -> isize {
-    // SAFETY: the caller of `pwrite64` passes `length` readable bytes.
-    to_return_value(write_file(file, unsafe { std::slice::from_raw_parts(bytes, length) }, offset))
+/// # Safety
+///
+/// `descriptor` is open, and each of `vectors` describes writable memory.
+unsafe fn read_vectors(descriptor: c_int, vectors: &[iovec], offset: Option<u64>) -> isize {
+    let mut vectors = vectors.to_vec();
+    // SAFETY: `IoSliceMut` has the layout of `iovec`, and only the kernel accesses the memory.
+    let (file, buffers) = unsafe {
+        let buffers = vectors.as_mut_ptr().cast::<IoSliceMut>();
+        (BorrowedFd::borrow_raw(descriptor), std::slice::from_raw_parts_mut(buffers, vectors.len()))
+    };
+    to_return_value(read_file(file, buffers, offset))
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pread64(
-    file: BorrowedFd,
-    buffer: *mut MaybeUninit<u8>,
-    length: usize,
-    offset: u64,
+/// # Safety
+///
+/// `descriptor` is open, and each of `vectors` describes readable memory.
+unsafe fn write_vectors(descriptor: c_int, vectors: &[iovec], offset: Option<u64>) -> isize {
+    // SAFETY: `IoSlice` has the layout of `iovec`.
+    let (file, slices) = unsafe {
+        let slices = vectors.as_ptr().cast::<IoSlice>();
+        (BorrowedFd::borrow_raw(descriptor), std::slice::from_raw_parts(slices, vectors.len()))
+    };
+    to_return_value(write_file(file, slices, offset))
+}
+
+/// # Safety
+///
+/// `pointer` and `length` are the arguments of a vectored call if `is_vectored`, and otherwise one
+/// buffer. They are valid for the system call `number`, which `transfer` replaces for a card's file.
+unsafe fn dispatch_call(
+    (number, transfer, is_vectored): (c_long, Transfer, bool),
+    descriptor: c_int,
+    (pointer, length): (*mut c_void, usize),
+    offset: Option<u64>,
 ) -> isize {
-    // SAFETY: the caller of `pread64` passes `length` writable bytes.
-    let buffer = unsafe { std::slice::from_raw_parts_mut(buffer, length) };
-    to_return_value(read_file(file, buffer, offset))
+    // SAFETY: the caller's arguments are passed on with their meaning.
+    unsafe {
+        if length == 0 || !is_card_file(descriptor) {
+            libc::syscall(number, descriptor, pointer, length, offset.unwrap_or(0), 0_u64) as isize
+        } else if is_vectored {
+            transfer(descriptor, std::slice::from_raw_parts(pointer.cast(), length), offset)
+        } else {
+            transfer(descriptor, &[iovec { iov_base: pointer, iov_len: length }], offset)
+        }
+    }
+}
+
+macro_rules! replace_functions {
+    ($($name:ident($length_type:ty $(, $offset:ident)?) => $number:ident, $transfer:ident, $is_vectored:literal;)*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(
+            descriptor: c_int,
+            pointer: *mut c_void,
+            length: $length_type
+            $(, $offset: u64)?
+        ) -> isize {
+            let (buffer, offset) = ((pointer, length as usize), None$(.or(Some($offset)))?);
+            // SAFETY: the caller follows the contract of libc's function of this name.
+            unsafe { dispatch_call((libc::$number, $transfer, $is_vectored), descriptor, buffer, offset) }
+        }
+    )*};
+}
+
+replace_functions! {
+    read(usize) => SYS_read, read_vectors, false;
+    pread(usize, offset) => SYS_pread64, read_vectors, false;
+    pread64(usize, offset) => SYS_pread64, read_vectors, false;
+    readv(c_int) => SYS_readv, read_vectors, true;
+    preadv(c_int, offset) => SYS_preadv, read_vectors, true;
+    preadv64(c_int, offset) => SYS_preadv, read_vectors, true;
+    write(usize) => SYS_write, write_vectors, false;
+    pwrite(usize, offset) => SYS_pwrite64, write_vectors, false;
+    pwrite64(usize, offset) => SYS_pwrite64, write_vectors, false;
+    writev(c_int) => SYS_writev, write_vectors, true;
+    pwritev(c_int, offset) => SYS_pwritev, write_vectors, true;
+    pwritev64(c_int, offset) => SYS_pwritev, write_vectors, true;
 }
 
 #[unsafe(no_mangle)]
@@ -136,4 +117,11 @@ extern "C" fn fsync(file: BorrowedFd) -> c_int {
 #[unsafe(no_mangle)]
 extern "C" fn fdatasync(file: BorrowedFd) -> c_int {
     fsync(file)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn close(descriptor: c_int) -> c_int {
+    reset_descriptor(descriptor);
+    // SAFETY: the caller owns `descriptor`.
+    unsafe { libc::syscall(libc::SYS_close, descriptor) as c_int }
 }

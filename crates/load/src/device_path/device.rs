@@ -78,7 +78,7 @@ struct Device {
     settings: Arc<DeviceSettings>,
     group: Rc<DeviceGroup>,
     client_id: String,
-    node_index: usize,
+    node_index: Rc<Cell<usize>>,
     requests: mpsc::Receiver<Request>,
     filters: Vec<String>,
     unacknowledged: HashMap<NonZeroU16, Request>,
@@ -89,7 +89,7 @@ struct Device {
 pub(super) fn start_device(
     settings: Arc<DeviceSettings>,
     group: Rc<DeviceGroup>,
-    node_index: usize,
+    node_index: Rc<Cell<usize>>,
 ) -> mpsc::Sender<Request> {
     let (sender, requests) = mpsc::channel(MAX_QUEUE_LENGTH);
     let device = Device {
@@ -112,19 +112,21 @@ impl Device {
             && let Err(error) = self.run_connection().await
         {
             let addresses = &self.settings.addresses;
-            self.group.last_error.replace(format!("{}: {error:#}", addresses[self.node_index]));
+            self.group
+                .last_error
+                .replace(format!("{}: {error:#}", addresses[self.node_index.get()]));
             self.group.reconnect_count.update(|count| count + 1);
-            self.group.live_nodes.borrow_mut().remove(&self.node_index);
+            self.group.live_nodes.borrow_mut().remove(&self.node_index.get());
             if !self.settings.use_message_ids {
                 self.unacknowledged.clear();
             }
             sleep(RECONNECT_DELAY).await;
-            self.node_index = self.group.select_live_node(addresses.len());
+            self.node_index.set(self.group.select_live_node(addresses.len()));
         }
     }
 
     async fn run_connection(&mut self) -> Result<()> {
-        let address = self.settings.addresses[self.node_index];
+        let address = self.settings.addresses[self.node_index.get()];
         let opening = open_mqtt_stream(address, &self.settings.token, &self.client_id);
         let mut stream = timeout(CONNECT_TIMEOUT, opening).await??;
         for filter in self.filters.clone() {
@@ -187,7 +189,9 @@ impl Device {
         }
         let packet_id = self.allocate_packet_id();
         let packet = self.build_packet(request.action.clone(), packet_id);
-        if let Action::Subscribe { filter } = &request.action {
+        if let Action::Subscribe { filter } = &request.action
+            && !self.filters.contains(filter)
+        {
             self.filters.push(filter.clone());
         }
         if self.settings.use_qos_0 && matches!(packet, Packet::Publish(_)) {
@@ -213,7 +217,7 @@ impl Device {
                 bail!("the node refused a subscription")
             }
             Packet::PublishAck { packet_id } | Packet::SubscribeAck { packet_id, .. } => {
-                self.group.live_nodes.borrow_mut().insert(self.node_index, Instant::now());
+                self.group.live_nodes.borrow_mut().insert(self.node_index.get(), Instant::now());
                 if let Some(Request { outcome, .. }) = self.unacknowledged.remove(&packet_id) {
                     let _ = outcome.send(Outcome::Completed);
                 }

@@ -69,7 +69,8 @@ impl CounterMethods for SensorMethods {
     }
 
     fn build_write_call(&self, cell_number: u64) -> MethodCall {
-        self.format_reading(cell_number, 0, TEMPERATURES.start, 0)
+        let temperature = rand::random_range(TEMPERATURES.start..=COMMAND_TEMPERATURE);
+        self.format_reading(cell_number, 0, temperature, 0)
     }
 
     fn parse_counter(reply: &Reply) -> Result<u64, ClientError> {
@@ -159,8 +160,9 @@ pub fn start_broker_generator<T: Target<Write: Send> + Send>(
             let group = Rc::<DeviceGroup>::default();
             let indices = settings.devices.clone().skip(thread_index).step_by(thread_count);
             let node_indices = indices.map(|index| index % settings.addresses.len());
-            let devices = node_indices.map(|index| DeviceHandle {
-                requests: start_device(settings.clone(), group.clone(), index),
+            let devices = node_indices.map(Cell::new).map(Rc::new).map(|node_index| DeviceHandle {
+                requests: start_device(settings.clone(), group.clone(), node_index.clone()),
+                node_index,
                 sender_id: rand::random(),
                 last_sequence: Cell::new(0),
             });
@@ -180,6 +182,7 @@ pub fn start_broker_generator<T: Target<Write: Send> + Send>(
 
 struct DeviceHandle {
     requests: mpsc::Sender<Request>,
+    node_index: Rc<Cell<usize>>,
     sender_id: u64,
     last_sequence: Cell<u64>,
 }
@@ -212,6 +215,14 @@ impl<T> DeviceTarget<T> {
     /// Returns the device at `offset` among those of the cell: its relay, then its probes.
     fn get_device(&self, cell_number: u64, offset: usize) -> &DeviceHandle {
         &self.devices[(cell_number as usize / self.thread_count + offset) % self.devices.len()]
+    }
+
+    async fn subscribe_relay(&self, cell_number: u64) -> Result<(), Failure> {
+        if !self.settings.has_relays {
+            return Ok(());
+        }
+        let filter = format!("{}{cell_number}/events/relay", self.topic_prefix);
+        self.run_action(self.get_device(cell_number, 0), Action::Subscribe { filter }).await
     }
 
     async fn publish_reading(&self, cell_number: u64, probe: usize) -> Result<(), Failure> {
@@ -259,11 +270,17 @@ impl<T: Target<Write: Send> + Send> Target for DeviceTarget<T> {
 
     async fn create_cell(&self, cell_number: u64) -> Result<u64, Failure> {
         let counter = self.cells.create_cell(cell_number).await?;
-        if self.settings.has_relays {
-            let filter = format!("{}{cell_number}/events/relay", self.topic_prefix);
-            self.run_action(self.get_device(cell_number, 0), Action::Subscribe { filter }).await?;
-        }
-        Ok(counter)
+        self.subscribe_relay(cell_number).await.map(|()| counter)
+    }
+
+    async fn open_cell(&self, cell_number: u64) -> Result<u64, Failure> {
+        let counter = self.cells.read_counter(cell_number).await?;
+        self.subscribe_relay(cell_number).await.map(|()| counter)
+    }
+
+    fn get_ingress_index(&self, cell_number: u64, probe: usize) -> Option<usize> {
+        let uses_http = (1..=self.settings.http_sender_count).contains(&probe);
+        (!uses_http).then(|| self.get_device(cell_number, 1 + probe).node_index.get())
     }
 
     async fn read_counter(&self, cell_number: u64) -> Result<u64, Failure> {

@@ -68,21 +68,71 @@ fn set_final_metric(results: &mut Results, name: &str, value: f64) {
 fn permits_late_messages_only_during_recovery() {
     assert!(list_failed_checks(|results| delay_messages(results, 10..15)).is_empty());
     assert!(list_failed_checks(|results| delay_messages(results, 30..40)).is_empty());
-    assert_eq!(list_failed_checks(|results| delay_messages(results, 10..16)), ["load held"]);
+    assert_eq!(
+        list_failed_checks(|results| delay_messages(results, 10..16)),
+        ["load held", "every window held"]
+    );
     assert_eq!(
         list_failed_checks(|results| delay_messages(results, 30..41)),
-        ["full rate", "load held"]
+        ["full rate", "load held", "every window held"]
     );
 }
 
 #[test]
 fn attributes_only_the_last_250_ms_before_a_fault_to_it() {
-    for (interval_index, expected_checks) in [(30 * 4 - 1, vec![]), (30 * 4 - 2, vec!["load held"])]
+    for (interval_index, expected_checks) in
+        [(30 * 4 - 1, vec![]), (30 * 4 - 2, vec!["load held", "every window held"])]
     {
         let failed_checks = list_failed_checks(|results| {
             results.loads[0].intervals[interval_index].late_count = 25
         });
         assert_eq!(failed_checks, expected_checks);
+    }
+}
+
+#[test]
+fn detects_a_late_window_in_a_run_that_is_held_on_average() {
+    // The late messages are on both sides of 30 s, so windows at multiples of 30 s would miss them.
+    for (late_count, expected_checks) in [(15, vec![]), (16, vec!["every window held"])] {
+        let failed_checks = list_failed_checks(|results| {
+            results.scenario.faults.clear();
+            results.loads[0].intervals[29 * 4].late_count = late_count;
+            results.loads[0].intervals[31 * 4].late_count = late_count;
+        });
+        assert_eq!(failed_checks, expected_checks);
+    }
+}
+
+#[test]
+fn detects_file_operations_or_an_executable_that_a_board_was_not_charged_for() {
+    for (name, value, expected_checks) in [
+        ("card_read_bytes_total", 6e10, vec![]),
+        ("card_read_bytes_total", 3e10, vec!["card"]),
+        ("card_written_4_kib_page_bytes_total", 3e10, vec!["card"]),
+        ("memory_limit_bytes", 64.0 * MEBIBYTE, vec!["card"]),
+    ] {
+        let failed_checks = list_failed_checks(|results| {
+            (results.scenario.use_cards, results.card) = (true, Some(Default::default()));
+            let counter_names = [
+                "card_read_bytes_total",
+                "kernel_read_bytes_total",
+                "card_written_4_kib_page_bytes_total",
+                "disk_written_bytes_total",
+            ];
+            let gauges = [
+                ("running_boards", 1.0),
+                ("memory_limit_bytes", 48.0 * MEBIBYTE),
+                ("executable_bytes", 16.0 * MEBIBYTE),
+            ];
+            for (time, count) in [(2, 0.0), (58, 6e10)] {
+                let metrics = counter_names.map(|name| (name, count)).into_iter().chain(gauges);
+                results
+                    .samples
+                    .insert(time, metrics.map(|(name, value)| (name.to_owned(), value)).collect());
+            }
+            results.samples.get_mut(&58).unwrap().insert(name.to_owned(), value);
+        });
+        assert_eq!(failed_checks, expected_checks, "{name}");
     }
 }
 
