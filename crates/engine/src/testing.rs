@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_types::{
-    CellError, CellName, DeploymentNumber, Engine, Invocation, RunOutcome, RunStatus, Table,
+    BaseLocation, CellError, CellName, DeploymentNumber, Engine, Invocation, RunOutcome, RunStatus,
+    Section, StoredBase, Table, Value,
 };
 
 use crate::{CellEngine, Limits, TypeRegistry};
@@ -17,6 +18,9 @@ pub struct EngineDriver {
     pub engine: CellEngine,
     pub registry: TypeRegistry,
     pub state: Table,
+    /// The encoded value from which evicted pages of `state` are read.
+    base: Bytes,
+    pub miss_count: usize,
     cell: CellName,
     state_deployment: DeploymentNumber,
     run_count: u64,
@@ -37,6 +41,8 @@ impl EngineDriver {
             engine: CellEngine::new(registry.clone(), limits, handle_outcome),
             registry,
             state: Table::default(),
+            base: Bytes::new(),
+            miss_count: 0,
             cell: CellName::new("test", "cell").expect("the name is valid"),
             state_deployment: 0,
             run_count: 0,
@@ -84,10 +90,36 @@ impl EngineDriver {
         }
     }
 
-    /// Executes `invocation` and applies its writes.
+    /// Evicts every page of the state, which must be long enough to have pages.
+    pub fn evict_state(&mut self) {
+        self.read_pages(&cellswarm_types::KeyRange::ALL);
+        let mut value = Value::default();
+        value[Section::State] = self.state.iter().collect();
+        self.base = value.encode();
+        let base = StoredBase::new(BaseLocation::default(), 0, &self.base);
+        self.state = std::mem::take(&mut value[Section::State]);
+        self.state.change_base(&base.expect("the state has pages"), 0);
+        self.state.evict_unused_pages(false);
+    }
+
+    pub fn read_pages(&mut self, keys: &cellswarm_types::KeyRange) {
+        if let Some(read) = self.state.plan_read(keys) {
+            let bytes = &self.base[read.location.offset as usize..][..read.length];
+            self.state.restore_pages(read, Some(bytes)).expect("the base is intact");
+        }
+    }
+
+    /// Executes `invocation`, again after each miss, and applies its writes.
     pub fn run_invocation(&mut self, invocation: Invocation) -> RunOutcome {
         let is_read_only = invocation.is_read_only;
+        let repetition = (!self.state.is_complete()).then(|| invocation.clone());
         let outcome = self.execute_invocation(invocation);
+        if let Some((miss, invocation)) = outcome.miss.as_ref().zip(repetition) {
+            self.miss_count += 1;
+            self.read_pages(&miss.keys);
+            let (state, random_seed) = (self.state.clone(), miss.random_seed);
+            return self.run_invocation(Invocation { state, random_seed, ..invocation });
+        }
         if let (Ok(effects), false) = (&outcome.result, is_read_only) {
             self.state_deployment = outcome.deployment;
             effects.apply_writes(&mut self.state);

@@ -16,6 +16,6 @@ pub use local_time::{encode_local_time, get_utc_offset_ms};
 pub use manual_clock::ManualClock;
 pub use manual_outbox::ManualOutbox;
 pub use random::RandomSequence;
-pub use state::StateOverlay;
+pub use state::{KeyList, StateOverlay};
 pub use state_key::{StateKey, scan_prefix};
 pub use transaction::{Transaction, parse_destination};

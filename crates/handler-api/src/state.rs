@@ -4,12 +4,16 @@
 //!
 //! `writes` holds a deletion only for a key that exists before the run, so its size is bounded by the state
 //! limits however many operations a run performs.
+//!
+//! Each operation first checks that its keys are in memory. The first failure is kept, so the run
+//! ends as a miss whatever the handler does with the error.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use cellswarm_types::{CellError, Effects, ErrorCode, RangeWrite, Table};
+use cellswarm_types::{CellError, Effects, ErrorCode, KeyRange, RangeWrite, StateMiss, Table};
 
 use crate::limits::{MAX_KEY_BYTES, MAX_KEY_COUNT, check_limit};
 use crate::state_key::{StateKey, scan_prefix};
@@ -17,6 +21,9 @@ use crate::state_key::{StateKey, scan_prefix};
 /// A shorter value is written whole, and so is one with more edited ranges.
 const MIN_RANGE_WRITE_VALUE_BYTES: usize = 1024;
 const MAX_EDITED_RANGE_COUNT: usize = 16;
+
+/// Keys in byte order, and the number of entries that were visited to find them.
+pub type KeyList<'a> = (Vec<&'a [u8]>, usize);
 
 struct Write {
     value: Option<Vec<u8>>,
@@ -32,17 +39,43 @@ pub struct StateOverlay {
     byte_count: usize,
     key_count: usize,
     max_state_bytes: usize,
+    missed_keys: OnceCell<KeyRange>,
 }
 
 impl StateOverlay {
     pub(crate) fn new(committed: Table, max_state_bytes: usize) -> Self {
         let (byte_count, key_count) = (committed.byte_count(), committed.len());
-        let (earlier_writes, writes) = Default::default();
-        Self { committed, earlier_writes, writes, byte_count, key_count, max_state_bytes }
+        let (earlier_writes, writes, missed_keys) = Default::default();
+        Self {
+            committed,
+            earlier_writes,
+            writes,
+            byte_count,
+            key_count,
+            max_state_bytes,
+            missed_keys,
+        }
     }
 
-    pub(crate) fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        self.get_current(&StateKey::new(key))
+    /// Returns the first keys that the run has needed, and that are not in memory.
+    pub(crate) fn get_missed_keys(&self) -> Option<&KeyRange> {
+        self.missed_keys.get()
+    }
+
+    fn record_miss(&self, keys: KeyRange) -> CellError {
+        self.missed_keys.get_or_init(|| keys);
+        StateMiss::create_error()
+    }
+
+    fn require_key(&self, key: &[u8]) -> Result<StateKey, CellError> {
+        match self.committed.check_key(key) {
+            Ok(()) => Ok(StateKey::new(key)),
+            Err(_) => Err(self.record_miss(KeyRange::Key(Bytes::copy_from_slice(key)))),
+        }
+    }
+
+    pub(crate) fn get(&self, key: &[u8]) -> Result<Option<&[u8]>, CellError> {
+        Ok(self.get_current(&self.require_key(key)?))
     }
 
     fn get_current(&self, key: &StateKey) -> Option<&[u8]> {
@@ -50,7 +83,7 @@ impl StateOverlay {
     }
 
     pub(crate) fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), CellError> {
-        let key = StateKey::new(key);
+        let key = self.require_key(key)?;
         self.reserve_entry(&key, value.len())?;
         self.writes.insert(key, Write { value: Some(value.to_vec()), edited_ranges: None });
         Ok(())
@@ -62,7 +95,7 @@ impl StateOverlay {
         offset: usize,
         data: &[u8],
     ) -> Result<(), CellError> {
-        let key = &StateKey::new(key);
+        let key = &self.require_key(key)?;
         let length = self.get_current(key).map_or(0, <[u8]>::len);
         check_limit("the offset of a ranged write", offset, length)?;
         let end = offset + data.len();
@@ -87,9 +120,9 @@ impl StateOverlay {
         Ok(())
     }
 
-    pub(crate) fn delete(&mut self, key: &[u8]) {
-        let key = &StateKey::new(key);
-        let Some(value) = self.get_current(key) else { return };
+    pub(crate) fn delete(&mut self, key: &[u8]) -> Result<(), CellError> {
+        let key = &self.require_key(key)?;
+        let Some(value) = self.get_current(key) else { return Ok(()) };
         self.byte_count -= key.len() + value.len();
         self.key_count -= 1;
         if self.get_original(key).is_some() {
@@ -97,10 +130,13 @@ impl StateOverlay {
         } else {
             self.writes.remove(key);
         }
+        Ok(())
     }
 
-    /// Returns the keys with `prefix` in order, and the number of entries that were visited.
-    pub(crate) fn list_keys<'a>(&'a self, prefix: &'a [u8]) -> (Vec<&'a [u8]>, usize) {
+    pub(crate) fn list_keys<'a>(&'a self, prefix: &'a [u8]) -> Result<KeyList<'a>, CellError> {
+        if self.committed.check_prefix(prefix).is_err() {
+            return Err(self.record_miss(KeyRange::Prefix(Bytes::copy_from_slice(prefix))));
+        }
         let mut keys: Vec<&[u8]> = self.committed.scan_prefix(prefix).map(|(key, _)| key).collect();
         keys.extend(scan_prefix(&self.earlier_writes, prefix).map(|(key, _)| key));
         keys.extend(scan_prefix(&self.writes, prefix).map(|(key, _)| key));
@@ -113,7 +149,7 @@ impl StateOverlay {
             let written = self.writes.get(key).map(|write| &write.value);
             written.or_else(|| self.earlier_writes.get(key)).is_none_or(Option::is_some)
         });
-        (keys, visited_count)
+        Ok((keys, visited_count))
     }
 
     pub(crate) fn has_writes(&self) -> bool {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cellswarm_types::{
     CellError, CellName, CellSend, DeploymentNumber, Effects, EmittedEvent, ErrorCode, Invocation,
-    MAX_EFFECTS_PER_RUN, MAX_PAYLOAD_BYTES, RunOutcome, TimerSchedule, TimerSetting,
+    MAX_EFFECTS_PER_RUN, MAX_PAYLOAD_BYTES, RunOutcome, StateMiss, TimerSchedule, TimerSetting,
     validate_identifier,
 };
 
@@ -20,7 +20,7 @@ use crate::limits::{
 };
 use crate::local_time::encode_local_time;
 use crate::random::RandomSequence;
-use crate::state::StateOverlay;
+use crate::state::{KeyList, StateOverlay};
 
 /// Calling order: `new`; the migration hook, if [`Self::get_migration_source`] returns a
 /// deployment; [`Self::begin_method`]; the method; [`Self::finish`].
@@ -77,12 +77,11 @@ impl Transaction {
         self.is_read_only = self.invocation.is_read_only || is_declared_read_only;
     }
 
-    pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {
+    pub fn get_value(&self, key: &[u8]) -> Result<Option<&[u8]>, CellError> {
         self.state.get(key)
     }
 
-    /// Returns the keys with `prefix` in byte order, and the number of entries that were visited.
-    pub fn list_keys<'a>(&'a self, prefix: &'a [u8]) -> (Vec<&'a [u8]>, usize) {
+    pub fn list_keys<'a>(&'a self, prefix: &'a [u8]) -> Result<KeyList<'a>, CellError> {
         self.state.list_keys(prefix)
     }
 
@@ -99,8 +98,7 @@ impl Transaction {
 
     pub fn delete_value(&mut self, key: &[u8]) -> Result<(), CellError> {
         self.check_writable("delete state")?;
-        self.state.delete(key);
-        Ok(())
+        self.state.delete(key)
     }
 
     pub fn emit_event(&mut self, event: EmittedEvent) -> Result<(), CellError> {
@@ -203,6 +201,11 @@ impl Transaction {
         self.invocation.is_read_only || self.is_read_only
     }
 
+    /// True if the run has needed an evicted page. Its outcome is then a miss, whatever its result.
+    pub fn has_missed_state(&self) -> bool {
+        self.state.get_missed_keys().is_some()
+    }
+
     pub fn finish(self, result: Result<(), CellError>) -> RunOutcome {
         self.finish_in_batch(result, false).0
     }
@@ -219,6 +222,10 @@ impl Transaction {
         result: Result<(), CellError>,
         has_successor: bool,
     ) -> (RunOutcome, Option<StateOverlay>) {
+        if let Some(keys) = self.state.get_missed_keys() {
+            let miss = StateMiss { keys: keys.clone(), random_seed: self.invocation.random_seed };
+            return (RunOutcome::from_miss(self.deployment, miss), None);
+        }
         let result = match result {
             Ok(()) if self.discards_writes() => {
                 Ok(Effects { reply: self.effects.reply, ..Effects::default() })
@@ -235,6 +242,7 @@ impl Transaction {
             log_lines: self.log_lines,
             has_read_time: self.has_read_time,
             is_read_only: self.is_read_only,
+            miss: None,
         };
         (outcome, (has_successor && !self.state.has_writes()).then_some(self.state))
     }

@@ -82,9 +82,9 @@ proptest! {
             if result.is_ok() {
                 model = next_model;
             }
-            prop_assert_eq!(transaction.get_value(&key), model.get(&key).map(Vec::as_slice));
+            prop_assert_eq!(transaction.get_value(&key).unwrap(), model.get(&key).map(Vec::as_slice));
             let expected_keys = Vec::from_iter(model.keys().filter(|item| item.starts_with(&key)));
-            prop_assert_eq!(transaction.list_keys(&key).0, expected_keys);
+            prop_assert_eq!(transaction.list_keys(&key).unwrap().0, expected_keys);
         }
         for (key, value) in transaction.finish(Ok(())).result.unwrap().writes {
             table.set(&key, value);

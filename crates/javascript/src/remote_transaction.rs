@@ -144,7 +144,7 @@ impl RemoteTransaction {
         Ok(&self.calendar)
     }
 
-    /// Also returns the state that the run leaves. If that is unknown, the batch must end.
+    /// Also returns the state that the run leaves. If that is unknown, no run may inherit it.
     pub fn finish(mut self, result: Result<(), Failure>) -> (Channel, Option<StateCache>) {
         let (mut read_keys, mut encoded_keys) = (Vec::new(), &self.read_keys[..]);
         while self.has_missed_value

@@ -17,7 +17,7 @@ use crate::process_limits::{
 };
 use crate::remote_transaction::{RemoteTransaction, query_node};
 use crate::sandbox::Sandbox;
-use crate::state_cache::{RetainedCaches, StateCache};
+use crate::state_cache::RetainedCaches;
 
 /// No run of a batch starts after this, so that the batch ends while the event loop still waits.
 const MAX_BATCH_CPU_TIME: Duration = Duration::from_millis(4);
@@ -51,7 +51,8 @@ fn execute_batch(
     scripts: &mut ScriptCache,
     states: &mut RetainedCaches,
 ) -> io::Result<Channel> {
-    let mut state = StateCache::default();
+    // What the previous run has left, if that is known.
+    let mut previous_state = None;
     let mut deadline = CpuDeadline::new(channel.sent_cpu_time, MAX_BATCH_CPU_TIME);
     loop {
         let task = match codec::decode_next(&mut tasks).map_err(io::Error::other)? {
@@ -64,10 +65,14 @@ fn execute_batch(
             }
             Task::Run(task) => task,
         };
-        if let Some(excerpt) = &task.state {
-            states.offer_cache(state);
-            state = states.take_cache(excerpt);
-        }
+        let state = match (&task.state, previous_state) {
+            (Some(excerpt), previous_state) => {
+                states.offer_cache(previous_state.unwrap_or_default());
+                states.take_cache(excerpt)
+            }
+            (None, Some(previous_state)) => previous_state,
+            (None, None) => return Ok(channel),
+        };
         if *scripts.zone != *task.zone {
             scripts.zone = task.zone.into();
             // Top-level code may have used the time zone.
@@ -75,15 +80,12 @@ fn execute_batch(
         }
         let (zone, sandbox) = (scripts.zone.clone(), scripts.load_script(&task, &mut channel));
         let transaction = RemoteTransaction::new(channel, &task, zone, state);
-        let next_state;
-        (channel, next_state) = match sandbox {
+        (channel, previous_state) = match sandbox {
             Ok(sandbox) => sandbox.run_task(&task, transaction),
-            Err(failure) => (transaction.finish(Err(failure)).0, None),
+            Err(failure) => return Ok(transaction.finish(Err(failure)).0),
         };
-        let Some(next_state) = next_state else { return Ok(channel) };
-        state = next_state;
         if tasks.is_empty() || deadline.has_passed() {
-            states.offer_cache(state);
+            states.offer_cache(previous_state.unwrap_or_default());
             return Ok(channel);
         }
     }

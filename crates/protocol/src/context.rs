@@ -315,9 +315,15 @@ impl Context<'_> {
         self.get_status(self.local_replica()) == PeerStatus::Draining
     }
 
-    /// Gives `invocation` its run ID and random seed, and starts it. Returns the run ID too.
-    pub fn run_handler(&mut self, owner: RunOwner, invocation: Invocation) -> (u64, RunStatus) {
-        let (run_id, random_seed) = (self.allocate_id(), self.draw_random());
+    /// Gives `invocation` its run ID and `random_seed` or a new one, and starts it. Returns the run ID too.
+    pub fn run_handler(
+        &mut self,
+        owner: RunOwner,
+        invocation: Invocation,
+        random_seed: Option<u64>,
+    ) -> (u64, RunStatus) {
+        let (run_id, random_seed) =
+            (self.allocate_id(), random_seed.unwrap_or_else(|| self.draw_random()));
         let status = self.environment.run_handler(Invocation { run_id, random_seed, ..invocation });
         if matches!(status, RunStatus::Deferred) {
             self.node.deferred_runs.insert(run_id, owner);

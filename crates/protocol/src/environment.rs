@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use cellswarm_types::{
-    CellId, CellResult, ClockReading, Engine, LogPosition, LogRecord, PeerStatus, Priority,
-    ReplicaId, ReplicaSet, SwarmTime, Timestamp,
+    CellId, CellResult, ClockReading, Engine, LogPosition, LogRecord, PageRead, PeerStatus,
+    Priority, ReplicaId, ReplicaSet, SwarmTime, Timestamp,
 };
 
 /// Chosen by the caller of [`crate::Protocol::submit_request`], and returned with the result.
@@ -50,6 +50,12 @@ pub trait Environment: Engine {
     /// Asks for a call of [`crate::Protocol::handle_loaded_value`] with the value that results
     /// from exactly the records appended so far. The protocol never repeats a request.
     fn request_value(&mut self, cell: CellId, load_id: u64);
+
+    /// Asks for a call of [`crate::Protocol::handle_read_pages`]. The protocol verifies the bytes.
+    fn request_pages(&mut self, read_id: u64, read: PageRead);
+
+    /// Asks the store to write a new base of `cell` soon. It may ignore this.
+    fn request_fold(&mut self, cell: CellId);
 
     /// False while the disk is failed, full or stalled. The protocol then neither votes nor hosts.
     fn is_disk_healthy(&self) -> bool;

@@ -6,7 +6,8 @@ use cellswarm_types::codec::decode;
 use cellswarm_types::memory::MemoryState;
 use cellswarm_types::{
     CellId, CellName, Config, LoadedValue, LogPosition, RecordHeader, ReplicaId, Request,
-    RunOutcome, StoredCell, SubscriberId, SubscriptionCommand, Timestamp, UpdateResult, Value,
+    RunOutcome, StoredBase, StoredCell, SubscriberId, SubscriptionCommand, Timestamp, UpdateResult,
+    Value,
 };
 
 use crate::context::{Context, NodeState, RunOwner};
@@ -142,7 +143,10 @@ impl Protocol {
     /// Reports that a checkpoint could not fold the deltas of `cell`.
     pub fn handle_damaged_value(&mut self, environment: &mut dyn Environment, cell: CellId) {
         let (components, context) = &mut self.split(environment);
-        components.replicas.update(context, cell, Replica::verify_stored_value);
+        components.replicas.update(context, cell, |replica, context| {
+            replica.discard_partial_value(context);
+            replica.verify_stored_value(context);
+        });
     }
 
     pub fn handle_loaded_value(
@@ -161,6 +165,28 @@ impl Protocol {
         for (from, epoch, message) in messages {
             components.replicas.handle_message(context, from, cell, epoch, message);
         }
+    }
+
+    /// `bytes` is `None` if the read has failed.
+    pub fn handle_read_pages(
+        &mut self,
+        environment: &mut dyn Environment,
+        read_id: u64,
+        bytes: Option<&[u8]>,
+    ) {
+        let (components, context) = &mut self.split(environment);
+        components.replicas.handle_read_pages(context, read_id, bytes);
+    }
+
+    /// Reports a new base of `cell`. Call it before the previous one becomes unreadable.
+    pub fn handle_fold(
+        &mut self,
+        environment: &mut dyn Environment,
+        cell: CellId,
+        base: &StoredBase,
+    ) {
+        let (components, context) = &mut self.split(environment);
+        components.replicas.handle_fold(context, cell, base);
     }
 
     pub fn handle_run_outcome(

@@ -51,6 +51,11 @@ pub struct Statistics {
     pub reconfigurations_total: u64,
     pub retransmissions_total: u64,
     pub value_loads_total: u64,
+    /// The runs that were repeated because a page of their state was not in memory.
+    pub page_misses_total: u64,
+    pub page_reads_total: u64,
+    /// The reads of pages that a load of the whole value had to replace.
+    pub failed_page_reads_total: u64,
     /// Stored values that differed from their host's.
     pub damaged_values_total: u64,
     pub snapshot_bytes_total: u64,

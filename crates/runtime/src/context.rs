@@ -178,6 +178,12 @@ impl<E: Engine> Environment for Context<E> {
         self.disk.request_value(self.local.now, cell, load_id);
     }
 
+    fn request_pages(&mut self, _: u64, read: cellswarm_types::PageRead) {
+        unreachable!("the store reports no bases, so no value has a page at {:?}", read.location);
+    }
+
+    fn request_fold(&mut self, _: CellId) {}
+
     fn is_disk_healthy(&self) -> bool {
         self.local.is_disk_verified && self.disk.get_health(self.local.now) == DiskHealth::Healthy
     }

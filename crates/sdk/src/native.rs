@@ -48,16 +48,16 @@ pub fn read_name() -> String {
 
 pub fn read_range(key: &[u8], offset: usize, length: usize) -> Option<Vec<u8>> {
     let copy_range = |value: &[u8]| value.iter().skip(offset).take(length).copied().collect();
-    call_host(|transaction| Ok(transaction.get_value(key).map(copy_range)))
+    call_host(|transaction| Ok(transaction.get_value(key)?.map(copy_range)))
 }
 
 pub fn get_length(key: &[u8]) -> Option<usize> {
-    call_host(|transaction| Ok(transaction.get_value(key).map(<[u8]>::len)))
+    call_host(|transaction| Ok(transaction.get_value(key)?.map(<[u8]>::len)))
 }
 
 pub fn list_keys(prefix: &[u8]) -> Vec<Vec<u8>> {
     call_host(|transaction| {
-        Ok(transaction.list_keys(prefix).0.into_iter().map(Vec::from).collect())
+        Ok(transaction.list_keys(prefix)?.0.into_iter().map(Vec::from).collect())
     })
 }
 

@@ -119,6 +119,13 @@ fn register_cell_metrics(registry: &mut Registry, statistics: &NodeStatistics) {
         ("reconfigurations", "Changes of replica sets", cells.reconfigurations_total),
         ("retransmissions", "Protocol messages sent again", cells.retransmissions_total),
         ("value_loads", "Cell values read from disk", cells.value_loads_total),
+        ("page_misses", "Runs repeated for a page that was not in memory", cells.page_misses_total),
+        ("page_reads", "Reads of pages of cells' states", cells.page_reads_total),
+        (
+            "failed_page_reads",
+            "Page reads replaced by a value's load",
+            cells.failed_page_reads_total,
+        ),
         ("damaged_values", "Cell values that failed their checksum", cells.damaged_values_total),
         ("snapshot_bytes", "Bytes of whole values sent", cells.snapshot_bytes_total),
         ("takeovers", "Activations of cells that had lost their host", cells.takeovers_total),

@@ -3,7 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CalendarTime, CellError, CellName, ContentId, DeploymentNumber, SwarmTime, Table};
+use crate::{
+    CalendarTime, CellError, CellName, ContentId, DeploymentNumber, ErrorCode, KeyRange, SwarmTime,
+    Table,
+};
 
 /// The size limit of a message payload and of a reply.
 pub const MAX_PAYLOAD_BYTES: usize = 512 << 10;
@@ -59,6 +62,7 @@ pub struct Invocation {
     pub cell: CellName,
     pub method: String,
     pub payload: Bytes,
+    /// Pages of it may be evicted. A run that needs one ends with [`RunOutcome::from_miss`].
     pub state: Table,
     /// If true, a write or any other effect is a `handler_error`.
     pub is_read_only: bool,
@@ -128,9 +132,29 @@ pub struct RunOutcome {
     pub has_read_time: bool,
     /// True if the method has started as a read-only one. Its only effect is then its reply.
     pub is_read_only: bool,
+    /// If present, `result` is `unavailable`, and the run must be repeated with more of its state.
+    pub miss: Option<Box<StateMiss>>,
+}
+
+/// A run has needed keys of an evicted page.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateMiss {
+    pub keys: KeyRange,
+    /// The repetition needs the same seed. Otherwise random choices would favor the keys in memory.
+    pub random_seed: u64,
+}
+
+impl StateMiss {
+    pub fn create_error() -> CellError {
+        ErrorCode::Unavailable.with_message("a page of the cell's state is not in memory")
+    }
 }
 
 impl RunOutcome {
+    pub fn from_miss(deployment: DeploymentNumber, miss: StateMiss) -> Self {
+        Self { miss: Some(miss.into()), ..Self::new(deployment, Err(StateMiss::create_error())) }
+    }
+
     /// Returns the outcome of a run that has neither logged nor read the time.
     pub fn new(deployment: DeploymentNumber, result: Result<Effects, CellError>) -> Self {
         Self {
@@ -139,6 +163,7 @@ impl RunOutcome {
             log_lines: Vec::new(),
             has_read_time: false,
             is_read_only: false,
+            miss: None,
         }
     }
 

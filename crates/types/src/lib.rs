@@ -3,6 +3,7 @@
 //! Types that derive `Serialize` are part of the wire or disk format. The encoding is positional,
 //! so reordering their fields or variants changes that format.
 
+mod base;
 mod clock;
 pub mod codec;
 mod delivery_log;
@@ -16,7 +17,6 @@ mod identifier;
 pub mod memory;
 mod message_id;
 pub mod mutation;
-mod page;
 pub mod patch;
 mod pattern;
 mod peer;
@@ -31,6 +31,7 @@ mod table;
 mod time;
 mod value;
 
+pub use base::*;
 pub use clock::*;
 pub use delivery_log::*;
 pub use delta::*;

@@ -8,8 +8,8 @@ use std::ops::{Index, IndexMut};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Table;
 use crate::codec::{DecodeError, decode_next, encode_into};
+use crate::{StoredBase, Table, Version};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Section {
@@ -53,6 +53,17 @@ impl Value {
     pub fn decode(mut input: &[u8]) -> Result<Self, DecodeError> {
         let tables = decode_next(&mut input).ok().filter(|_| input.is_empty());
         Ok(Self { tables: tables.ok_or(DecodeError("value"))? })
+    }
+
+    /// Lets this value, which is that of `version`, evict pages of its state and read them from `base`.
+    /// `base_value` is the decoded base.
+    pub fn attach_base(&mut self, base: &StoredBase, base_value: &Self, version: Version) {
+        self[Section::State].attach_base(base, &base_value[Section::State], version);
+    }
+
+    /// True if no page is evicted.
+    pub fn is_complete(&self) -> bool {
+        self[Section::State].is_complete()
     }
 
     /// True if the value has timers or undelivered sends.

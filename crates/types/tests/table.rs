@@ -19,7 +19,7 @@ fn generate_key() -> impl Strategy<Value = Vec<u8>> {
         .prop_map(|(prefix_length, suffix)| [vec![1; prefix_length], suffix].concat())
 }
 
-/// Some values share a page with many others, and some need their own.
+/// Some values share a leaf with many others, and some need their own.
 fn generate_value() -> impl Strategy<Value = Vec<u8>> {
     let length = prop_oneof![2 => 0..3usize, 6 => 0..600usize, 1 => 2000..2100usize];
     (any::<u8>(), length).prop_map(|(byte, length)| vec![byte; length])
@@ -60,7 +60,7 @@ fn memory_is_as_estimated_and_close_to_the_length_of_the_entries() {
 }
 
 #[test]
-fn removing_entries_releases_their_pages() {
+fn removing_entries_releases_their_leaves() {
     let remaining_bytes = measure_table(|| {
         let mut table = create_table(10_000, 20);
         for index in (0..10_000u32).filter(|index| index % 37 != 0) {
@@ -111,7 +111,9 @@ proptest! {
                 prop_assert!(table.iter_from(start).rev().eq(entries.rev()));
             }
             let previous_key = expected.keys().rfind(|&other| *other < key);
-            prop_assert_eq!(table.get_with_previous_key(&key), (previous_key.map(Vec::as_slice), expected.get(&key).map(Vec::as_slice)));
+            let mut prefixes = (0..=key.len()).map(|length| &key[..length]);
+            let short_key = prefixes.find(|&prefix| previous_key.map(Vec::as_slice) < Some(prefix));
+            prop_assert_eq!(table.get_with_short_key(&key), (short_key.unwrap(), expected.get(&key).map(Vec::as_slice)));
         }
         let byte_count = expected.iter().map(|(key, value)| key.len() + value.len()).sum();
         prop_assert_eq!((table.len(), table.byte_count()), (expected.len(), byte_count));

@@ -27,21 +27,24 @@ fn create_excerpt<'a>(
     predicted_keys: &'a [String],
 ) -> StateExcerpt<'a> {
     let state = &invocation.state;
-    let is_complete =
-        state.len() <= MAX_SMALL_STATE_KEYS && state.byte_count() <= MAX_SMALL_STATE_BYTES;
+    let is_complete = state.len() <= MAX_SMALL_STATE_KEYS
+        && state.byte_count() <= MAX_SMALL_STATE_BYTES
+        && state.is_complete();
     let entries = if is_complete {
         state.iter().map(|(key, value)| (Slice(key), Some(Slice(value)))).collect()
     } else {
         let mut free_bytes = MAX_PREFETCHED_BYTES;
         let read_entry = |key| {
-            let value = state.get(key);
+            let value = state.try_get(key).ok()?;
             free_bytes = free_bytes.checked_sub(value.map_or(0, <[u8]>::len))?;
             Some((Slice(key), value.map(Slice)))
         };
         predicted_keys.iter().map(String::as_bytes).filter_map(read_entry).collect()
     };
-    let max_query_count =
-        2 + state.len() / ENTRIES_PER_QUERY + state.byte_count() / MAX_PREFETCHED_BYTES;
+    let max_query_count = match state.is_complete() {
+        true => 2 + state.len() / ENTRIES_PER_QUERY + state.byte_count() / MAX_PREFETCHED_BYTES,
+        false => usize::MAX,
+    };
     StateExcerpt { id: state.get_content_id(), entries, is_complete, max_query_count }
 }
 
@@ -126,13 +129,16 @@ impl Exchange {
     ) -> io::Result<Option<Result<(), Failure>>> {
         loop {
             match codec::decode_next(frame).map_err(io::Error::other)? {
-                HostCall::Command(_) if self.has_failed_command() => {}
+                HostCall::Command(_) if self.first_error.is_some() => {}
                 HostCall::Command(command) => {
                     self.has_written_state |= command.writes_state();
                     self.first_error = self.apply_command(command).err();
                 }
                 HostCall::Query(query) => {
-                    self.answer_query(query, output);
+                    if let Err(error) = self.answer_query(query, output) {
+                        output.append_message(&Err::<(), _>(&error));
+                        self.first_error = Some(error);
+                    }
                     return Ok(None);
                 }
                 HostCall::Finish { result, read_keys } => {
@@ -141,14 +147,17 @@ impl Exchange {
                         let method = invocation.method.clone();
                         self.script.predicted_keys.lock().insert(method, keys);
                     }
-                    return Ok(Some(result));
+                    // After a miss the script has run on wrong assumptions, so its limits say nothing.
+                    let has_missed_state = self.transaction.has_missed_state();
+                    return Ok(Some(if has_missed_state { Ok(()) } else { result }));
                 }
             }
         }
     }
 
+    /// A miss does not count, because no client sees its error.
     pub fn has_failed_command(&self) -> bool {
-        self.first_error.is_some()
+        self.first_error.is_some() && !self.transaction.has_missed_state()
     }
 
     /// See [`Transaction::finish_in_batch`].
@@ -188,30 +197,33 @@ impl Exchange {
         Ok(())
     }
 
-    fn answer_query(&self, query: Query, output: &mut Output) {
+    /// Sends nothing if it returns an error.
+    fn answer_query(&self, query: Query, output: &mut Output) -> Result<(), CellError> {
         fn send_answer(output: &mut Output, answer: impl serde::Serialize) {
             output.append_message(&Ok::<_, CellError>(answer));
         }
         let transaction = &self.transaction;
-        let list_keys = |prefix| transaction.list_keys(prefix).0.into_iter();
+        let list_keys = |prefix| transaction.list_keys(prefix).map(|(keys, _)| keys.into_iter());
         match query {
-            _ if let Some(error) = &self.first_error => output.append_message(&Err::<(), _>(error)),
+            _ if let Some(error) = &self.first_error => return Err(error.clone()),
             Query::Status => send_answer(output, ()),
             Query::Code => send_answer(output, &self.script.code),
             Query::Value { key, offset, length } => {
-                let value = transaction.get_value(key.as_bytes());
+                let value = transaction.get_value(key.as_bytes())?;
                 send_answer(output, value.map(|value| Slice(get_range(value, offset, length))));
             }
             Query::Length { key } => {
-                send_answer(output, transaction.get_value(key.as_bytes()).map(<[u8]>::len))
+                send_answer(output, transaction.get_value(key.as_bytes())?.map(<[u8]>::len))
             }
             Query::Keys { prefix } => {
-                send_answer(output, Vec::from_iter(list_keys(prefix.as_bytes()).map(Slice)))
+                send_answer(output, Vec::from_iter(list_keys(prefix.as_bytes())?.map(Slice)))
             }
             Query::State => {
-                let read_entry = |key| (Slice(key), transaction.get_value(key).map(Slice));
-                send_answer(output, Vec::from_iter(list_keys(b"").map(read_entry)));
+                let read_entry = |key| Ok((Slice(key), transaction.get_value(key)?.map(Slice)));
+                let entries: Result<Vec<_>, CellError> = list_keys(b"")?.map(read_entry).collect();
+                send_answer(output, entries?);
             }
         }
+        Ok(())
     }
 }

@@ -163,6 +163,12 @@ impl ScriptProcess {
         });
         match result {
             Ok(result) => Ok(self.finish_run(started, result)),
+            // The script may have caught the error of its miss, and then exceeded a limit.
+            Err(_) if started.exchange.transaction.has_missed_state() => Ok(Attempt {
+                outcome: started.exchange.finish_run(Ok(()), false).0,
+                is_exhausted: false,
+                consumed_fuel: 0,
+            }),
             Err(error) => Err(started
                 .connection
                 .diagnose_failure(error, started.exchange.settings.limits.cpu_time)),

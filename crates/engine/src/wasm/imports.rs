@@ -223,7 +223,7 @@ fn define_failure_imports(linker: &mut Linker<HostState>) -> Result<(), LinkerEr
 fn define_state_imports(linker: &mut Linker<HostState>) -> Result<(), LinkerError> {
     define_imports!(linker, |transaction, memory| {
         fn read_value(key: u64, offset: u32, output: u64) {
-            let Some(value) = transaction.get_value(memory.read_bytes(key)?) else {
+            let Some(value) = transaction.get_value(memory.read_bytes(key)?)? else {
                 return Ok(ABSENT);
             };
             memory.write_output(output, value.get(offset as usize..).unwrap_or_default())
@@ -240,7 +240,7 @@ fn define_state_imports(linker: &mut Linker<HostState>) -> Result<(), LinkerErro
         }
         // Each key in the output follows its length as a little-endian `u16`.
         fn list_keys(prefix: u64, output: u64) {
-            let (keys, visited_count) = transaction.list_keys(memory.read_bytes(prefix)?);
+            let (keys, visited_count) = transaction.list_keys(memory.read_bytes(prefix)?)?;
             let mut encoded_keys = Vec::new();
             for key in keys {
                 encoded_keys.extend((key.len() as u16).to_le_bytes());

@@ -78,6 +78,18 @@ fn blob_edit_changes_only_its_range() {
 }
 
 #[test]
+fn evicted_pages_change_no_outcome() {
+    let [mut paged, mut whole] = [(); 2].map(|()| EngineDriver::new(load_example("blob")));
+    let fill = ("fill", r#"{"key_count":200,"value_bytes":128}"#);
+    let calls = [fill, ("edit", r#"{"index":77}"#), ("checksum", ""), fill, ("get", "")];
+    for (method, payload) in calls {
+        assert_eq!(paged.run_method(method, payload), whole.run_method(method, payload));
+        paged.evict_state();
+    }
+    assert_eq!(paged.miss_count, 5);
+}
+
+#[test]
 fn blob_checksum_depends_on_the_seed_and_not_on_the_layout() {
     let compute_checksum = |key_count: usize, seed: u64| {
         let mut driver = EngineDriver::new(load_example("blob"));

@@ -3,7 +3,7 @@
 use cellswarm_engine::Limits;
 use cellswarm_engine::testing::{EngineDriver, assert_error};
 use cellswarm_handler_api::RandomSequence;
-use cellswarm_types::{Engine, ErrorCode, Invocation, RunOutcome};
+use cellswarm_types::{Engine, ErrorCode, Invocation, KeyRange, RunOutcome};
 use serde_json::json;
 
 use crate::{create_driver, inspect_script};
@@ -86,6 +86,78 @@ fn outcomes_are_those_of_single_runs_whatever_the_forecast() {
         }
     }
     assert!(prepared_count > 0, "no prepared outcome was used");
+}
+
+fn add_padding(driver: &mut EngineDriver) {
+    for number in 0..30 {
+        driver.state.set(format!("{number}-padding").as_bytes(), Some(vec![b'1'; 400].into()));
+    }
+    driver.state.set(b"blob", Some(vec![0; 5000].into()));
+}
+
+#[test]
+fn evicted_pages_change_no_outcome_of_single_or_prepared_runs() {
+    let (mut driver, mut reference) = (create_driver(SCRIPT), create_driver(SCRIPT));
+    [&mut driver, &mut reference].into_iter().for_each(add_padding);
+    let mut random = RandomSequence::new(2);
+    let create_invocation = |driver: &mut EngineDriver, payload: &str| Invocation {
+        calendar: Default::default(),
+        ..driver.create_invocation("run", payload)
+    };
+    for round in 0..200 {
+        driver.evict_state();
+        driver.read_pages(&KeyRange::Prefix(format!("{}", round % 3).into()));
+        let payloads = Vec::from_iter((0..4).map(|_| generate_payload(&mut random)));
+        let forecast = payloads.iter().map(|payload| create_invocation(&mut driver, payload));
+        let forecast = Vec::from_iter(forecast.filter(|_| round % 2 == 0));
+        driver.engine.prepare_runs(forecast);
+        if round % 50 == 25 {
+            [&driver, &reference].iter().for_each(|driver| driver.deploy_module(SCRIPT));
+        }
+        for payload in &payloads {
+            let [actual, expected] = [&mut driver, &mut reference].map(|driver| {
+                let invocation = create_invocation(driver, payload);
+                run_invocation(driver, invocation).0
+            });
+            assert_eq!(actual, expected, "round {round}, payload {payload}");
+        }
+        driver.read_pages(&KeyRange::ALL);
+        assert_eq!(driver.state, reference.state);
+    }
+    assert!(driver.miss_count > 200, "{} misses", driver.miss_count);
+}
+
+#[test]
+fn script_cannot_catch_a_miss() {
+    let mut driver = crate::create_evaluator();
+    add_padding(&mut driver);
+    let failures = ["'caught'", "throw 1", "for (;;);", "new Uint8Array(1 << 30)"];
+    for (index, failure) in failures.into_iter().enumerate() {
+        driver.evict_state();
+        let source = format!("try {{ cell.state.getLength('blob') }} catch {{ {failure} }}");
+        assert_eq!(driver.call_method("run", &source).as_deref(), Ok("5000"));
+        assert_eq!(driver.miss_count, index + 1);
+    }
+}
+
+#[test]
+fn miss_does_not_end_the_batch_of_other_cells() {
+    let mut driver = create_driver(SCRIPT);
+    add_padding(&mut driver);
+    driver.evict_state();
+    let payloads = ["[[3,5,0]]", "[[0,7,1]]", "[]"];
+    let mut count_prepared_runs = || {
+        driver.run_method("run", "[]");
+        let forecast = payloads.iter().enumerate().map(|(index, payload)| Invocation {
+            cell: format!("test/{index}").parse().unwrap(),
+            ..driver.create_invocation("run", payload)
+        });
+        let forecast = forecast.collect();
+        driver.engine.prepare_runs(forecast);
+        driver.engine.count_prepared_runs()
+    };
+    // A batch may also end because the machine is busy.
+    assert!((0..1000).any(|_| count_prepared_runs() == payloads.len()));
 }
 
 #[test]

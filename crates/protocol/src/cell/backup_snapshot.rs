@@ -60,11 +60,12 @@ impl Transaction<'_> {
 
     /// True if the cell has never stored anything but a snapshot and a calendar floor.
     pub(super) fn is_cell_empty(&self) -> bool {
-        Section::ALL.into_iter().all(|section| {
-            self.value[section]
-                .iter()
-                .all(|(key, _)| is_snapshot_key(section, key) || is_floor_key(section, key))
-        })
+        self.value[Section::State].is_empty()
+            && Section::ALL.into_iter().all(|section| {
+                self.value[section]
+                    .iter()
+                    .all(|(key, _)| is_snapshot_key(section, key) || is_floor_key(section, key))
+            })
     }
 
     /// Makes the current value the snapshot of `backup`, unless the cell has reached that backup.

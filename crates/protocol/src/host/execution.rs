@@ -52,7 +52,7 @@ pub(super) struct DeferredJob {
 struct Blocked(Option<Timestamp>);
 
 fn get_state_id(record: &Record) -> Option<ContentId> {
-    record.get_value().map(|value| value[Section::State].get_content_id())
+    record.get_partial_value().map(|value| value[Section::State].get_content_id())
 }
 
 fn has_delta_memory(context: &Context) -> bool {
@@ -106,7 +106,8 @@ impl Host {
     pub(super) fn can_start_requests(&self, context: &Context, record: &Record) -> bool {
         self.deferred_job.is_none()
             && self.pending_work.is_some()
-            && record.get_value().is_some()
+            && self.page_misses.is_none()
+            && record.get_partial_value().is_some()
             && record.get_next_config().is_none()
             && self.replication.count_uncommitted_bytes() <= MAX_UNCOMMITTED_BYTES
             && self.gate.byte_count() <= MAX_CELL_ANSWER_BYTES
@@ -146,6 +147,7 @@ impl Host {
                 break;
             }
             if !self.has_runnable_step(context, record, queue) {
+                self.page_misses.take_if(|_| self.deferred_job.is_none());
                 return self
                     .deferred_job
                     .is_none()
@@ -167,7 +169,10 @@ impl Host {
             if record.is_on_disk() && !self.try_start_load(context, record, queue) {
                 return None;
             }
-            record.load_value(context)?;
+            record.load_partial_value(context)?;
+            if !self.load_required_pages(context, record, queue) {
+                return None;
+            }
             let prepared_count = context.environment.count_prepared_runs();
             let state_id = (prepared_count < initial_prepared_count).then(|| get_state_id(record));
             if let Err(Blocked(time)) = self.run_step(context, record, queue) {
@@ -237,7 +242,7 @@ impl Host {
     }
 
     /// Returns false if other hosts must load first. The scheduler then polls this one in its turn.
-    fn try_start_load(
+    pub(super) fn try_start_load(
         &self,
         context: &mut Context,
         record: &Record,
@@ -426,7 +431,8 @@ impl Host {
             invocation.max_queue_delay =
                 Some(compute_max_run_delay(delivery.get_deadline() - context.now));
         }
-        match context.run_handler(RunOwner::Host(record.cell), invocation) {
+        let random_seed = self.page_misses.as_ref().and_then(|misses| misses.get_random_seed());
+        match context.run_handler(RunOwner::Host(record.cell), invocation, random_seed) {
             (_, RunStatus::Finished(outcome)) => {
                 self.finish_job(context, record, queue, job, outcome)
             }
@@ -462,6 +468,14 @@ impl Host {
         job: Job,
         outcome: RunOutcome,
     ) -> Result<(), Blocked> {
+        if self.detect_miss(context, record, &outcome) {
+            // The same job is the next one. A timer is still stored and due.
+            self.was_last_job_timer = matches!(job, Job::Request(_));
+            if let Job::Request(delivery) = job {
+                queue.push_front(delivery);
+            }
+            return Ok(());
+        }
         if is_engine_failure(&outcome) {
             return Err(self.postpone_job(context, record, queue, job));
         }
@@ -537,14 +551,15 @@ impl Host {
         }
     }
 
-    /// Runs `body` on the resident value, and updates the state that derives from the value.
+    /// Runs `body` on the resident value, whose state may lack pages, and updates the state that derives from the value.
     pub fn transact<T>(
         &mut self,
         context: &mut Context,
         record: &mut Record,
         body: impl FnOnce(&mut Transaction) -> T,
     ) -> T {
-        let (header, value) = record.load_value(context).expect("`execute` has loaded the value");
+        let (header, value) =
+            record.load_partial_value(context).expect("`execute` has loaded the value");
         let swarm_time = context.environment.get_swarm_time();
         let (outbox, now) = (self.outbox.as_ref(), context.now);
         let is_destination_stalled = |destination| {

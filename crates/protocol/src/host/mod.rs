@@ -14,6 +14,7 @@ mod inbox_evictor;
 mod majority_check;
 mod outbox_sender;
 mod output_gate;
+mod page_misses;
 mod pending_work;
 mod reorder_buffer;
 mod replication;
@@ -37,6 +38,7 @@ use inbox_evictor::InboxEvictor;
 use majority_check::MajorityCheck;
 use outbox_sender::OutboxSender;
 use output_gate::OutputGate;
+use page_misses::PageMisses;
 use pending_work::PendingWork;
 use reorder_buffer::ReorderBuffer;
 use replication::Replication;
@@ -97,6 +99,7 @@ pub(crate) struct Host {
     inbox: Option<Box<InboxEvictor>>,
     may_need_inbox_eviction: bool,
     deferred_job: Option<Box<DeferredJob>>,
+    page_misses: Option<Box<PageMisses>>,
     majority_check: Option<Box<MajorityCheck>>,
     pub admission: HostAdmission,
     pub fan_in: FanIn,
@@ -133,6 +136,7 @@ impl Host {
             inbox: None,
             may_need_inbox_eviction: false,
             deferred_job: None,
+            page_misses: None,
             majority_check: None,
             admission: HostAdmission::default(),
             fan_in: FanIn::default(),
@@ -269,12 +273,13 @@ impl Host {
                     _ => record.header().status.clone(),
                 };
             assert!(
-                record.get_value().is_some() || !self.has_unproposed_changes(),
+                record.get_partial_value().is_some() || !self.has_unproposed_changes(),
                 "the value of {} was evicted with unproposed changes",
                 record.header().name
             );
-            let delta =
-                record.get_value().map(|value| self.changes.take_delta(value)).unwrap_or_default();
+            let value = record.get_partial_value_mut();
+            let delta = value.map(|value| self.changes.take_paged_delta(value, self.version));
+            let delta = delta.unwrap_or_default();
             let merge_factor =
                 SATURATED_LINK_BATCH_INTERVAL.div_duration_f32(context.now - self.proposed_at);
             self.gains_from_merging = self.version > self.replication.proposed_version() + 1

@@ -115,7 +115,7 @@ impl Host {
         let (outbox, committed) =
             (self.outbox.get_or_insert_default(), self.replication.committed());
         if outbox.is_scan_due(context.now, committed) || is_mutation_active("send_before_commit") {
-            let (header, value) = record.load_value(context)?;
+            let (header, value) = record.load_partial_value(context)?;
             let had_outcomes = outbox.has_outcomes();
             let source = Source { name: &header.name, value, version: self.version, committed };
             outbox.scan_outbox(context, source);
@@ -136,7 +136,7 @@ impl Host {
             return None;
         }
         let cell = record.cell;
-        let (_, value) = record.load_value(context)?;
+        let (_, value) = record.load_partial_value(context)?;
         if !needs_inbox_eviction(value, context.settings.max_inbox_bytes) {
             // The run of a send may still add an entry.
             self.may_need_inbox_eviction = self.deferred_job.is_some();

@@ -303,7 +303,7 @@ impl Ingress {
             ..Invocation::new(request.cell.clone(), method, payload)
         };
         pending.stage = Stage::Running { has_directory_time: directory_unix_ms.is_some() };
-        match context.run_handler(RunOwner::Ingress(counter), invocation).1 {
+        match context.run_handler(RunOwner::Ingress(counter), invocation, None).1 {
             RunStatus::Finished(outcome) => {
                 self.handle_run_outcome(context, replicas, counter, outcome)
             }

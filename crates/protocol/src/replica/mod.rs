@@ -5,6 +5,7 @@
 mod acceptor;
 mod candidate;
 mod maintenance;
+mod paging;
 mod pre_vote;
 mod quarantine;
 mod reconfiguration;

@@ -1,4 +1,4 @@
-//! Queues the hosts that need their value from the disk. See journal/bugs/k29-loads-outlive-requests.md.
+//! Queues the hosts that need their value, or pages of it, from the disk. See journal/bugs/k29-loads-outlive-requests.md.
 //!
 //! # Invariant
 //!
@@ -23,6 +23,8 @@ pub(crate) struct ValueLoads {
     queues: [VecDeque<(Timestamp, CellId)>; WorkClass::COUNT],
     classes: FxHashMap<CellId, WorkClass>,
     selector: ClassSelector,
+    /// By read ID.
+    page_reads: FxHashMap<u64, CellId>,
     /// The cell that [`Self::select_next_cell`] has just returned.
     selected_cell: Option<CellId>,
 }
@@ -50,6 +52,16 @@ impl ValueLoads {
     /// True if a load that nothing waits for must not start.
     pub fn is_busy(&self) -> bool {
         self.pending_count >= MAX_RUNNING_LOADS
+    }
+
+    /// Call it for every read of pages, beside [`Self::record_load`].
+    pub fn record_page_read(&mut self, read_id: u64, cell: CellId) {
+        self.page_reads.insert(read_id, cell);
+    }
+
+    /// Returns the cell of the read.
+    pub fn finish_page_read(&mut self, read_id: u64) -> Option<CellId> {
+        self.page_reads.remove(&read_id).inspect(|&cell| self.finish_load(cell))
     }
 
     pub fn finish_load(&mut self, cell: CellId) {

@@ -142,6 +142,7 @@ impl ScriptedCluster {
         let node = &mut self.nodes[index];
         node.environment.log.truncate(node.environment.synced_count);
         node.environment.loads.clear();
+        node.environment.page_reads.clear();
         node.protocol = create_protocol(index, self.last_id, &mut node.environment);
         (node.is_running, node.is_syncing) = (true, true);
     }
@@ -243,6 +244,14 @@ impl ScriptedCluster {
                     load_id,
                     value.ok_or_else(Box::default),
                 );
+            }
+            for (read_id, PageRead { location, length }) in
+                Vec::from_iter(environment.page_reads.extract_if(.., |_| *is_loading))
+            {
+                let (number, file) = &environment.base_file;
+                let bytes = (*number == location.file)
+                    .then(|| file[location.offset as usize..][..length].to_vec());
+                protocol.handle_read_pages(environment, read_id, bytes.as_deref());
             }
             protocol.advance(environment);
             for (peer, bytes) in environment.sent.drain(..) {

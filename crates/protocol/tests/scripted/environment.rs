@@ -46,6 +46,10 @@ pub struct TestEnvironment {
     pub synced_count: usize,
     pub sent: Vec<(ReplicaId, Vec<u8>)>,
     pub loads: Vec<(CellId, u64, Option<Value>)>,
+    /// The number and contents of the only file with a base.
+    pub base_file: (u64, Vec<u8>),
+    pub page_reads: Vec<(u64, PageRead)>,
+    pub requested_folds: Vec<CellId>,
     pub results: BTreeMap<RequestId, CellResult>,
 }
 
@@ -117,6 +121,9 @@ impl Engine for TestEnvironment {
         }
         if let Some(effects) = crate::sends::run_sending_method(&invocation) {
             return RunStatus::Finished(RunOutcome::new(1, Ok(effects)));
+        }
+        if let Some(outcome) = crate::paging::run_paged_method(&invocation) {
+            return RunStatus::Finished(outcome);
         }
         if invocation.payload.starts_with(b"read_time") {
             let time = invocation.calendar.unix_ms.to_string();
@@ -236,6 +243,14 @@ impl Environment for TestEnvironment {
     fn request_value(&mut self, cell: CellId, load_id: u64) {
         let (_, value) = self.replay_cells(|other| other == cell).remove(&cell).unwrap();
         self.loads.push((cell, load_id, value));
+    }
+
+    fn request_pages(&mut self, read_id: u64, read: PageRead) {
+        self.page_reads.push((read_id, read));
+    }
+
+    fn request_fold(&mut self, cell: CellId) {
+        self.requested_folds.push(cell);
     }
 
     fn is_disk_healthy(&self) -> bool {

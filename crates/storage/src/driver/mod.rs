@@ -61,6 +61,7 @@ impl Command {
 }
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "an event is moved twice, and never stored")]
 pub enum StorageEvent {
     /// Every record up to `position` is durable. The write and sync took `duration`.
     Synced {

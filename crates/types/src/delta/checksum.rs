@@ -1,5 +1,7 @@
 //! A checksum of a whole [`Value`] that a change updates in time linear in the changed entries.
 
+use std::ops::Bound;
+
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Section, Value};
@@ -10,9 +12,9 @@ pub(super) struct Checksum(pub u32);
 
 impl Checksum {
     pub fn from_value(value: &Value) -> Self {
-        let mut checksum = Self::default();
+        let mut checksum = Self(value[Section::State].sum_evicted_hashes() as u32);
         for section in Section::ALL {
-            for (key, entry) in value[section].iter() {
+            for (key, entry) in value[section].iter_resident(Bound::Unbounded) {
                 checksum.replace_hash(0, KeyHash::new(section, key).hash_entry(Some(entry)));
             }
         }
@@ -22,6 +24,11 @@ impl Checksum {
     pub fn replace_hash(&mut self, original_hash: u32, current_hash: u32) {
         self.0 = self.0.wrapping_sub(original_hash).wrapping_add(current_hash);
     }
+}
+
+/// The low half is what the entry adds to a [`Checksum`].
+pub(crate) fn hash_state_entry(key: &[u8], entry: &[u8]) -> u64 {
+    xxh3_64_with_seed(entry, KeyHash::new(Section::State, key).0)
 }
 
 /// The hash of a section and a key.

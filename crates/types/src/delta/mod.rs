@@ -20,14 +20,15 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 pub use change::list_changed_sections;
+pub(crate) use checksum::hash_state_entry;
 use checksum::{Checksum, KeyHash};
 pub use packing::DeltaPacker;
 use smallvec::SmallVec;
 
 use crate::codec::{DecodeError, LengthField, decode_next, encode_into};
-use crate::page::get_key_prefix;
 use crate::patch::{apply_patch_into, create_patch_into, create_range_patch_into};
-use crate::{RangeWrite, Section, Table, Value};
+use crate::table::{Change, ChangeLog, Edit, get_key_prefix};
+use crate::{RangeWrite, Section, Table, Value, Version};
 
 const KEY_LENGTH: LengthField = LengthField { shift: 5, max_value: 7 };
 const SECTION_MASK: u8 = 7;
@@ -126,12 +127,27 @@ impl DeltaBuilder {
 
     /// Returns the delta of all changes to `value` since the previous call.
     pub fn take_delta(&mut self, value: &Value) -> Bytes {
+        self.encode_delta(value, None)
+    }
+
+    /// Like [`Self::take_delta`], and lets `value` evict the changed pages. The delta creates `version`.
+    pub fn take_paged_delta(&mut self, value: &mut Value, version: Version) -> Bytes {
+        if !value[Section::State].is_paged() {
+            return self.take_delta(value);
+        }
+        let mut state_changes = ChangeLog::default();
+        let delta = self.encode_delta(value, Some(&mut state_changes));
+        value[Section::State].record_changes(version, &state_changes);
+        delta
+    }
+
+    fn encode_delta(&mut self, value: &Value, mut state_changes: Option<&mut ChangeLog>) -> Bytes {
         let (mut output, mut patch) =
             (Vec::with_capacity(48 + 24 * self.originals.len()), Vec::with_capacity(64));
         let long_entry = self.long_entry;
         for (ChangedKey { section, key, .. }, original) in std::mem::take(&mut self.originals) {
-            let (previous_key, current) = value[section].get_with_previous_key(&key);
-            let prefix = shorten_key(previous_key, &key);
+            // Changes are in key order, so the lower keys are the same when this one is applied.
+            let (prefix, current) = value[section].get_with_short_key(&key);
             if let Some(checksum) = &mut self.checksum {
                 let key_hash = KeyHash::new(section, &key);
                 let original_hash = match (long_entry, &original) {
@@ -146,7 +162,15 @@ impl DeltaBuilder {
                     self.long_entry = Some((key_hash, current_hash));
                 }
             }
-            let mut write_change = |kind: u8, key: &[u8], operand: Option<&[u8]>| {
+            let mut write_change = |edit: Edit| {
+                if let (Some(changes), Section::State) = (&mut state_changes, section) {
+                    changes.push_change(Change { version_step: 0, key: &key, edit });
+                }
+                let (kind, key, operand) = match edit {
+                    Edit::Delete => (DELETE_KIND, prefix, None),
+                    Edit::Put(entry) => (PUT_KIND, &key[..], Some(entry)),
+                    Edit::Patch(patch) => (PATCH_KIND, prefix, Some(patch)),
+                };
                 output.push(KEY_LENGTH.get_bits(key.len()) | kind | section as u8);
                 KEY_LENGTH.encode_extension(key.len(), &mut output);
                 output.extend_from_slice(key);
@@ -157,23 +181,21 @@ impl DeltaBuilder {
             };
             match (original, current) {
                 (Original::Entry(original), current) if original.as_deref() == current => {}
-                (_, None) => write_change(DELETE_KIND, prefix, None),
+                (_, None) => write_change(Edit::Delete),
                 (Original::Range { offset, bytes }, Some(current)) => {
                     let data = &current[offset..][..bytes.len()];
                     if *data != *bytes {
                         create_range_patch_into(offset, data, &mut patch);
-                        write_change(PATCH_KIND, prefix, Some(&patch));
+                        write_change(Edit::Patch(&patch));
                     }
                 }
-                (Original::Entry(None), Some(current)) => {
-                    write_change(PUT_KIND, &key, Some(current))
-                }
+                (Original::Entry(None), Some(current)) => write_change(Edit::Put(current)),
                 (Original::Entry(Some(original)), Some(current)) => {
                     create_patch_into(&original, current, &mut patch);
                     if prefix.len() + patch.len() < key.len() + current.len() {
-                        write_change(PATCH_KIND, prefix, Some(&patch));
+                        write_change(Edit::Patch(&patch));
                     } else {
-                        write_change(PUT_KIND, &key, Some(current));
+                        write_change(Edit::Put(current));
                     }
                 }
             }
@@ -184,15 +206,6 @@ impl DeltaBuilder {
         }
         output.into()
     }
-}
-
-/// Returns the shortest prefix of `key` that is above `previous_key`. Changes are in key order, so
-/// that key is the same when the change to `key` is applied.
-fn shorten_key<'a>(previous_key: Option<&[u8]>, key: &'a [u8]) -> &'a [u8] {
-    let length = previous_key.map_or(0, |previous_key| {
-        std::iter::zip(previous_key, key).take_while(|(left, right)| left == right).count() + 1
-    });
-    &key[..length]
 }
 
 /// A value to which deltas are being applied. One check at the end covers all of them.
@@ -208,8 +221,11 @@ impl UnverifiedValue {
         Self { value, expected_checksum: None }
     }
 
-    /// After an error the value is partly changed and must be discarded.
+    /// After an error the value is partly changed and must be discarded. No page may be evicted.
     pub fn apply_delta(&mut self, mut delta: &[u8]) -> Result<(), DecodeError> {
+        if !delta.is_empty() {
+            self.value[Section::State].detach_base();
+        }
         let mut buffer = Vec::new();
         while let Some(&header) = delta.split_off_first() {
             let table = &mut self.value[Section::ALL[usize::from(header & SECTION_MASK)]];

@@ -19,15 +19,15 @@ pub(crate) struct EndOffsets {
 }
 
 #[derive(Clone)]
-pub(crate) struct Page {
-    /// Of the first key. A search among pages thus reads no buffer of most of them.
+pub(crate) struct Leaf {
+    /// Of the first key. A search among leaves thus reads no buffer of most of them.
     key_prefix: u64,
     offsets: Box<[EndOffsets]>,
     keys: Box<[u8]>,
     values: Box<[u8]>,
 }
 
-impl Page {
+impl Leaf {
     pub const ALLOCATION_COUNT: usize = 3;
 
     /// `entries` must be in key order.
@@ -121,7 +121,7 @@ impl Page {
         previous
     }
 
-    /// The value of a page's only entry, which every large value is, moves without a copy.
+    /// The value of a leaf's only entry, which every large value is, moves without a copy.
     pub fn replace_value(&mut self, index: usize, value: Bytes) -> Bytes {
         let (_, range) = self.get_byte_ranges(index..index + 1);
         for end in &mut self.offsets[index..] {

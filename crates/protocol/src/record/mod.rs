@@ -3,13 +3,17 @@
 //! # Invariant
 //!
 //! The header changes only together with a log record. A resident value equals the stored one,
-//! except for a host's changes that it has not proposed yet.
+//! except for a host's changes that it has not proposed yet. Only a caller that asks for a partial
+//! value gets one with evicted pages.
+
+mod paging;
 
 use bytes::Bytes;
 use cellswarm_types::{
-    Ballot, CellId, Config, Epoch, LastValidValue, LoadedValue, LogPosition, LogRecord,
+    Ballot, CellId, Config, Epoch, KeyRange, LastValidValue, LoadedValue, LogPosition, LogRecord,
     RecordHeader, RecordUpdate, ReplicaId, UnverifiedValue, Value, ValueId, ValueStatus,
 };
+use paging::ResidentValue;
 
 use crate::context::Context;
 use crate::message::{Message, RegisterMessage};
@@ -37,7 +41,7 @@ enum ValueSlot {
     #[default]
     OnDisk,
     Loading(Box<PendingLoad>),
-    Resident(Box<Value>),
+    Resident(Box<ResidentValue>),
     /// A follower applies each delta of a busy cell, so that a takeover need not fold the log.
     Standby(Box<UnverifiedValue>),
     /// The stored deltas fail to apply, or fail their checksum.
@@ -98,10 +102,10 @@ impl Record {
 
     /// Accounts for another node's `delta`, which is applied in memory only if `is_standby`.
     pub fn follow_delta(&mut self, delta: &[u8], is_standby: bool) {
-        if let ValueSlot::Resident(value) = &mut self.value
+        if let Some(value) = self.get_partial_value_mut()
             && !delta.is_empty()
         {
-            self.value = match is_standby {
+            self.value = match is_standby && value.is_complete() {
                 true => ValueSlot::Standby(Box::new(UnverifiedValue::new(std::mem::take(value)))),
                 false => ValueSlot::OnDisk,
             };
@@ -118,24 +122,41 @@ impl Record {
     pub fn estimate_value_bytes(&self) -> usize {
         match &self.value {
             ValueSlot::Standby(value) => value.estimate_memory_bytes(),
-            _ => self.get_value().map_or(0, Value::estimate_memory_bytes),
+            ValueSlot::Resident(resident) => resident.estimate_memory_bytes(),
+            _ => 0,
         }
     }
 
-    pub fn get_value(&self) -> Option<&Value> {
-        match &self.value {
-            ValueSlot::Resident(value) => Some(value),
-            _ => None,
-        }
+    /// Pages of the state may be evicted.
+    pub fn get_partial_value(&self) -> Option<&Value> {
+        if let ValueSlot::Resident(resident) = &self.value { Some(&resident.value) } else { None }
     }
 
-    /// Returns the header and the value, or starts to load the value and returns `None`.
+    pub fn get_partial_value_mut(&mut self) -> Option<&mut Value> {
+        self.get_resident_value().map(|resident| &mut resident.value)
+    }
+
+    fn get_resident_value(&mut self) -> Option<&mut ResidentValue> {
+        if let ValueSlot::Resident(resident) = &mut self.value { Some(resident) } else { None }
+    }
+
+    /// Returns the header and the whole value, or starts to load what is missing and returns `None`.
     pub fn load_value(&mut self, context: &mut Context) -> Option<(&RecordHeader, &mut Value)> {
+        self.load_partial_value(context)?;
+        self.request_pages(context, &KeyRange::ALL);
+        self.load_partial_value(context).filter(|(_, value)| value.is_complete())
+    }
+
+    /// Like [`Self::load_value`], but pages of the state may be evicted. Its counts are still exact.
+    pub fn load_partial_value(
+        &mut self,
+        context: &mut Context,
+    ) -> Option<(&RecordHeader, &mut Value)> {
         self.value = match std::mem::take(&mut self.value) {
             // After a wrong checksum, the load finds the last valid value.
             ValueSlot::Standby(value) => value
                 .verify_checksum()
-                .map_or(ValueSlot::OnDisk, |value| ValueSlot::Resident(Box::new(value))),
+                .map_or(ValueSlot::OnDisk, |value| ValueSlot::Resident(ResidentValue::new(value))),
             slot => slot,
         };
         if matches!(self.value, ValueSlot::OnDisk) {
@@ -152,17 +173,22 @@ impl Record {
             self.value = ValueSlot::Loading(Box::new(load));
         }
         match &mut self.value {
-            ValueSlot::Resident(value) => Some((&self.header, value)),
+            ValueSlot::Resident(resident) => Some((&self.header, &mut resident.value)),
             _ => None,
         }
     }
 
     /// Keeps `message`, in place of any earlier one from its sender, until the current load ends.
     pub fn defer_message(&mut self, message: DeferredMessage) {
-        if let ValueSlot::Loading(load) = &mut self.value {
-            load.messages.retain(|(sender, ..)| *sender != message.0);
-            load.messages.truncate(MAX_DEFERRED_MESSAGES - 1);
-            load.messages.push(message);
+        let messages = match &mut self.value {
+            ValueSlot::Loading(load) => Some(&mut load.messages),
+            ValueSlot::Resident(resident) => resident.get_deferred_messages(),
+            _ => None,
+        };
+        if let Some(messages) = messages {
+            messages.retain(|(sender, ..)| *sender != message.0);
+            messages.truncate(MAX_DEFERRED_MESSAGES - 1);
+            messages.push(message);
         }
     }
 
@@ -179,9 +205,9 @@ impl Record {
         let messages = std::mem::take(&mut load.messages);
         self.value = match value {
             Ok(loaded) => {
-                let mut value = Box::new(loaded.clone());
+                let mut value = loaded.clone();
                 match value.apply_delta(&load.later_deltas) {
-                    Ok(()) => ValueSlot::Resident(value),
+                    Ok(()) => ValueSlot::Resident(ResidentValue::new(value)),
                     Err(_) => ValueSlot::Damaged(Box::new(LastValidValue {
                         id: load.value_id,
                         value: loaded,
@@ -197,9 +223,10 @@ impl Record {
     pub fn is_persisted(&self, context: &Context) -> bool {
         self.last_position <= context.node.synced_position
             && matches!(self.value, ValueSlot::OnDisk | ValueSlot::Resident(_))
+            && !self.is_reading_pages()
     }
 
-    /// True if [`Self::load_value`] would start a load.
+    /// True if [`Self::load_partial_value`] would start a load.
     pub fn is_on_disk(&self) -> bool {
         matches!(self.value, ValueSlot::OnDisk)
     }
@@ -216,12 +243,13 @@ impl Record {
     /// True if storing the value from memory costs much less than a checkpoint's fold of its deltas.
     pub fn is_rewrite_due(&self) -> bool {
         self.delta_bytes >= MIN_REWRITE_DELTA_BYTES
+            && self.get_partial_value().is_none_or(Value::is_complete)
             && (1..=self.delta_bytes / REWRITE_DELTA_FACTOR).contains(&self.estimate_value_bytes())
     }
 
     /// Replaces the stored value by the resident one, which must have no unproposed changes.
     pub fn store_resident_value(&mut self, context: &mut Context) {
-        if let Some(value) = self.get_value() {
+        if let Some(value) = self.get_partial_value().filter(|value| value.is_complete()) {
             self.last_position =
                 Self::store(context, self.header.clone(), value.encode()).last_position;
             self.delta_bytes = 0;
@@ -239,7 +267,7 @@ impl Record {
 
     /// `value` must equal the stored value.
     pub fn set_resident_value(&mut self, value: Value) {
-        self.value = ValueSlot::Resident(Box::new(value));
+        self.value = ValueSlot::Resident(ResidentValue::new(value));
     }
 
     pub fn evict_value(&mut self) {

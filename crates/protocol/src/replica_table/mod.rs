@@ -5,14 +5,16 @@
 //! A node with no record of an epoch never votes in it, and never enters an epoch twice. So a
 //! tombstone stays for as long as the replica ID does.
 
+mod value_cache;
+
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use cellswarm_types::memory::{BACKLOG_VALUE_BYTES, DORMANT_REPLICAS_PER_REPLICA};
+use cellswarm_types::memory::DORMANT_REPLICAS_PER_REPLICA;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    Ballot, CellId, CellName, Config, Epoch, LogRecord, RecordHeader, ReplicaId, StoredCell,
-    Timestamp, ValueId, ValueStatus,
+    Ballot, CellId, CellName, Config, Epoch, LogRecord, RecordHeader, ReplicaId, Section,
+    StoredCell, Timestamp, ValueId, ValueStatus,
 };
 use rustc_hash::FxHashMap;
 
@@ -28,11 +30,6 @@ use crate::record::Record;
 use crate::replica::{Replica, request_snapshot, unpack_snapshot};
 use crate::run_forecast::RunForecast;
 use crate::subscription::Notice;
-
-/// Bounds the work of one eviction pass, in which every value may be in use.
-const MAX_EVICTION_STEPS: usize = 512;
-/// The fixed cost of a load equals that of reading and decoding this many bytes.
-const LOAD_OVERHEAD_BYTES: u32 = 32 << 10;
 
 struct Entry {
     replica: Replica,
@@ -86,7 +83,12 @@ impl Entry {
         context.node.uncommitted_delta_bytes -= self.delta_bytes as usize;
         self.delta_bytes = delta_bytes as u32;
         if value_bytes > 0 && !std::mem::replace(&mut self.is_in_eviction_queue, true) {
-            context.node.resident_cells.push_back(self.replica.record.cell);
+            let (record, cells) = (&self.replica.record, &mut context.node.resident_cells);
+            // The unused pages of a value that was loaded whole are the first to go.
+            match record.get_partial_value().is_some_and(|value| value[Section::State].is_paged()) {
+                true => cells.push_front(record.cell),
+                false => cells.push_back(record.cell),
+            }
         }
     }
 }
@@ -101,6 +103,7 @@ pub(crate) struct ReplicaTable {
     dormant: DormantTable,
     /// True if a replica has become dormant since the last `release_memory`.
     has_spare_capacity: bool,
+    next_fold_request_at: Timestamp,
 }
 
 impl ReplicaTable {
@@ -430,31 +433,5 @@ impl ReplicaTable {
             self.insert_replica(cell, Replica::new(Record::store(context, header, value), false));
         }
         true
-    }
-
-    /// Evicts values, least recently requested first, until they fit the cache budget. A value stays
-    /// in proportion to the cost of its load per byte, so a large one displaces few small ones.
-    pub fn evict_values(&mut self, context: &mut Context) {
-        for _ in 0..MAX_EVICTION_STEPS.min(2 * context.node.resident_cells.len()) {
-            let excess_bytes = (context.node.statistics.resident_value_bytes as usize)
-                .saturating_sub(context.settings.value_cache_bytes);
-            if excess_bytes == 0 {
-                return;
-            }
-            let Some(cell) = context.node.resident_cells.pop_front() else { return };
-            let Some(entry) = self.entries.get_mut(&cell) else { continue };
-            entry.idle_pass_count = entry.idle_pass_count.saturating_add(1);
-            let max_pass_count = 1 + LOAD_OVERHEAD_BYTES / entry.value_bytes.max(1 << 10);
-            let is_urgent = excess_bytes > BACKLOG_VALUE_BYTES / 2;
-            if u32::from(entry.idle_pass_count) <= if is_urgent { 1 } else { max_pass_count } {
-                context.node.resident_cells.push_back(cell);
-                continue;
-            }
-            entry.is_in_eviction_queue = false;
-            if entry.replica.can_evict_value(excess_bytes > BACKLOG_VALUE_BYTES) {
-                entry.replica.record.evict_value();
-            }
-            entry.account_for_memory(context);
-        }
     }
 }
