@@ -44,6 +44,8 @@ so expiring readings for an unavailable cell do not fill the quota.
 
 ## Quotas
 
+[The outbox limits](outbox-limits.md) have replaced these.
+
 A call may fill a destination's quota, a run for another cell's send twice that, and a timer three
 times. A run for a send waits rather than losing its own send, because that backpressure keeps a
 chain of cells lossless. The cost is that such a run can wait for an unavailable third cell.

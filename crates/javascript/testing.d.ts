@@ -55,7 +55,8 @@ declare module "cellswarm:test" {
     takeLogLines(): string[];
     /**
      * Delivers the recorded sends to `destinations`, and runs their `onReply` or `onError`. A send fails
-     * with `expired` if this cell's clock has advanced by its `expiresInMs`.
+     * with `expired` if this cell's clock has advanced by its `expiresInMs`. Sends count toward
+     * the limits of the outbox until they are delivered or taken.
      */
     deliverSends(...destinations: TestCell[]): void;
   }

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open.
+Fixed by the [new outbox limits](../outbox-limits.md). The rest of this entry describes release 0.5.0.
 
 ## Found by
 
@@ -27,4 +27,5 @@ None.
 
 ## Test
 
-None.
+In `scripted/send_graphs`: `growing_ring_drains_and_keeps_the_sends_of_its_timers`, `hub_with_full_outboxes_drains`
+and `ring_of_20_cells_drains_without_loss`.

@@ -40,4 +40,4 @@ device is not told of the failure.
 `tests/regressions/test_full_outbox.py`. In `scripted/sends.rs`:
 `stalled_destination_holds_back_no_timer_and_each_excess_send_is_reported`,
 `publish_waits_for_a_draining_outbox_and_fails_for_a_stalled_one`,
-`timer_that_outruns_its_destination_loses_no_send_and_blocks_no_publish_for_ever` and `failed_callbacks_hold_back_no_timer`.
+`timer_that_outruns_its_destination_loses_no_send_and_blocks_no_publish` and `failed_callbacks_hold_back_no_timer`.

@@ -2,8 +2,7 @@
 
 ## Status
 
-Partly fixed. Open for responses that are larger or more than their requests, and for outboxes that final one-shot timers have filled.
-`doctor` reports those. A cycle of over 16 cells is neither resolved nor reported.
+Fixed by the [new outbox limits](../outbox-limits.md). The rest of this entry describes release 0.5.0.
 
 ## Found by
 
@@ -35,6 +34,5 @@ The sends of a saturated cycle can leave a `stop` a reserve of 51 sends to its n
 
 ## Test
 
-`tests/regressions/test_send_cycles.py`. In `scripted/sends.rs`: `cells_that_answer_each_other_drain_the_outboxes_that_their_timers_have_filled`,
-`cycle_of_three_cells_drains_after_a_partition`, `cells_that_answer_each_other_and_a_further_cell_drain_after_a_partition` and
-`known_issue_cells_deadlock_if_their_responses_exceed_the_reserve`.
+`tests/regressions/test_send_cycles.py`, `scripted/send_graphs`, and `cells_that_answer_each_other_drain_after_their_timers_have_used_the_reserve`
+in `scripted/sends.rs`.

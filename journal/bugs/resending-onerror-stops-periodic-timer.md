@@ -2,7 +2,7 @@
 
 ## Status
 
-Open.
+Fixed by the [new outbox limits](../outbox-limits.md). The rest of this entry describes release 0.5.0.
 
 ## Found by
 
@@ -31,4 +31,4 @@ None.
 
 ## Test
 
-`known_issue_resending_callbacks_stop_a_periodic_timer` in `scripted/sends.rs`.
+`resending_callbacks_stop_no_periodic_timer` in `scripted/sends.rs`.

@@ -2,8 +2,7 @@
 
 ## Status
 
-Partly fixed. The three reported cases are fixed. A burst of over 768 KiB of failing callbacks still blocks later sends from
-the same source to the same destination.
+Fixed by the [new outbox limits](../outbox-limits.md). The rest of this entry describes release 0.5.0.
 
 ## Found by
 
@@ -35,6 +34,5 @@ source gets about four large replies a second. About 70 unavailable sources with
 
 ## Test
 
-In `scripted/sends.rs`: `sources_that_release_no_outcomes_block_no_other_source`, `failed_callbacks_block_no_other_send_and_refuse_only_their_own`,
-`failed_callbacks_are_bounded_and_leave_capacity_for_other_destinations` and
-`known_issue_burst_of_failed_callbacks_blocks_later_sends_to_their_destination`.
+In `scripted/sends.rs`: `sources_that_release_no_outcomes_block_no_other_source`, `failed_callbacks_block_no_other_send` and
+`burst_of_failed_callbacks_blocks_no_send_and_drops_the_oldest_with_a_report`.

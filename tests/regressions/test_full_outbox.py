@@ -55,12 +55,12 @@ def test_reading_for_a_full_outbox_does_not_block_a_stop(swarm, connect_raw):
 def test_reading_beyond_the_reserve_is_reported_and_does_not_block_a_stop(swarm, connect_raw):
     client = connect_raw("panel", is_clean=True)
     cell = start_outage(swarm)
-    for packet_id in range(1, 8):
+    for packet_id in range(1, 12):
         client.send_publish(f"cells/{cell}/report", 256, qos=1, packet_id=packet_id)
-    client.send_publish(f"cells/{cell}/stop", 0, qos=1, packet_id=8)
+    client.send_publish(f"cells/{cell}/stop", 0, qos=1, packet_id=12)
     wait_until(lambda: swarm.call_method(cell, "getPump") == "OFF")
     description = swarm.read_json(f"/v1/cells/{cell}")
-    assert description["outbox_count"] == 6 * 256
+    assert description["outbox_count"] == 10 * 256
     assert "outbox_full" in str(description["errors"])
 
 

@@ -330,11 +330,9 @@ def test_first_resumption_retries_a_stored_refusal(start_swarm, tmp_path, monkey
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
     swarm = start_swarm()
     source = """export default {
-      echo: (cell, payload) => payload,
-      confirm() { throw Error("broken"); },
+      echo(cell, payload) { if (true) cell.send(cell.name, "echo", payload); },
       dose(cell) {
-        for (let index = 0; index < 200; index++)
-          cell.send("doser/peer", "echo", "x".repeat(300), { onReply: "confirm" });
+        for (let index = 0; index < 15; index++) cell.send(cell.name, "echo", "x".repeat(8000));
       },
     };"""
 
@@ -346,8 +344,6 @@ def test_first_resumption_retries_a_stored_refusal(start_swarm, tmp_path, monkey
     def is_dose_refused():
         status, body = swarm.send_request("POST", "/v1/cells/doser/a/dose")
         assert status in (200, 429) or body["error"] == "outbox_full"
-        if status == 200:
-            wait_until(lambda: is_empty("outbox_count"))
         return status == 422
 
     headers = {"Cell-Timeout-Ms": "30000"}
@@ -355,8 +351,8 @@ def test_first_resumption_retries_a_stored_refusal(start_swarm, tmp_path, monkey
     wait_until(is_dose_refused)
     with spawn_command(swarm, "call", "--all", "doser/a*", "dose", stdout=subprocess.PIPE) as call:
         assert b"outbox_full" in call.communicate()[0]
-    swarm.deploy_source("doser", source.replace("throw", "void"))
-    wait_until(lambda: is_empty("timers"))
+    swarm.deploy_source("doser", source.replace("true", "false"))
+    wait_until(lambda: is_empty("outbox_count"))
     assert not swarm.run_command("call --all doser/a* dose --resume")["is_duplicate"]
 
 

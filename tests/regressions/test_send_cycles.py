@@ -5,13 +5,14 @@ import json
 from support import wait_until
 
 SOURCE = """export const readOnly = ["getCount"];
-const FACTOR = %d;
+const [FACTOR, HOP_COUNT] = [%d, %d];
 export default {
   link(cell, next) { cell.state.put("next", next); },
   start(cell, cells) { for (const name of cells) cell.send(name, "schedule", Date.now() + 1000); },
   schedule(cell, time) { cell.setTimer("fill", { at: time, payload: 9 }); },
   fill(cell, runCount) {
-    for (let index = 0; index < 250; index++) cell.send(cell.state.get("next"), "forward", 2);
+    for (let index = 0; index < 250; index++)
+      cell.send(cell.state.get("next"), "forward", HOP_COUNT);
     if (runCount > 1) cell.setTimer("fill", { delayMs: 0, payload: runCount - 1 });
   },
   forward(cell, hopCount) {
@@ -25,9 +26,9 @@ export default {
 CELLS = ["ring/a", "ring/b", "ring/c"]
 
 
-def start_cycle(swarm, factor):
+def start_cycle(swarm, factor, hop_count=2):
     """Each cell sends 2,250 messages around the cycle, and each hop multiplies them by `factor`."""
-    swarm.deploy_source("ring", SOURCE % factor)
+    swarm.deploy_source("ring", SOURCE % (factor, hop_count))
     for index, cell in enumerate(CELLS):
         swarm.call_method(cell, "link", CELLS[index - 1])
     swarm.call_method("ring/starter", "start", CELLS)
@@ -48,15 +49,18 @@ def test_cycle_of_three_cells_drains_full_outboxes(start_swarm):
     assert counts == dict.fromkeys(CELLS, 3 * 2250)
 
 
-def test_doctor_reports_a_deadlock_until_a_deployment_ends_it(start_swarm):
+def test_growing_cycle_fails_sends_and_is_reported_until_a_deployment_ends_it(start_swarm):
     def get_report():
         status = swarm.read_json("/v1/status")
-        return sorted(status["deadlocked_cells"]), "deadlocked_sends" in json.dumps(
+        assert set(status["deadlocked_cells"]) <= set(CELLS)
+        return bool(status["deadlocked_cells"]), "deadlocked_sends" in json.dumps(
             status["findings"]
         )
 
     swarm = start_swarm()
-    start_cycle(swarm, factor=8)
-    wait_until(lambda: get_report() == (CELLS, True))
-    swarm.deploy_source("ring", SOURCE % 0)
-    wait_until(lambda: get_report() == ([], False))
+    start_cycle(swarm, factor=8, hop_count=20)
+    wait_until(lambda: get_report() == (True, True))
+    errors = [swarm.read_json(f"/v1/cells/{cell}")["errors"] for cell in CELLS]
+    assert "to end a deadlock" in str(errors)
+    swarm.deploy_source("ring", SOURCE % (0, 0))
+    wait_until(lambda: get_report() == (False, False))

@@ -25,7 +25,7 @@ use tempfile::NamedTempFile;
 use crate::progress::create_progress_bar;
 
 const MAGIC: [u8; 16] = *b"cellswarm-backup";
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 const HEADER_BYTES: u64 = (MAGIC.len() + size_of::<u32>()) as u64;
 const MAX_RECORD_BYTES: usize = 16 << 20;
 /// The limit of Linux.

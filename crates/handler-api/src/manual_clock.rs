@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use cellswarm_calendar::find_next_cron_time;
 use cellswarm_types::{
-    CalendarTime, ClockReading, EmittedEvent, TimerSchedule, TimerSetting, Timestamp,
+    CalendarTime, ClockReading, EmittedEvent, RunKind, TimerSchedule, TimerSetting, Timestamp,
 };
 
 #[derive(Clone, Default)]
@@ -90,7 +90,7 @@ impl ManualClock {
 
     /// Advances to the first timer that is due by `end_ms`, removes or reschedules it, and returns
     /// its setting. If there is none, advances to `end_ms`.
-    pub fn advance_to_next_timer(&mut self, end_ms: u64) -> Option<TimerSetting> {
+    pub fn advance_to_next_timer(&mut self, end_ms: u64) -> Option<(TimerSetting, RunKind)> {
         let due_timers = self.timers.iter().filter(|(_, (due_ms, _))| *due_ms <= end_ms);
         let Some((name, (due_ms, setting))) = due_timers.min_by_key(|(_, (due_ms, _))| *due_ms)
         else {
@@ -106,11 +106,13 @@ impl ManualClock {
             }
             TimerSchedule::Cron { .. } => Some(setting.schedule.clone()),
         };
+        let kind =
+            if next_schedule.is_some() { RunKind::RepeatingTimer } else { RunKind::OneShotTimer };
         self.set_timer(
             name,
             next_schedule.map(|schedule| TimerSetting { schedule, ..setting.clone() }),
         );
-        Some(setting)
+        Some((setting, kind))
     }
 
     fn advance_to_time(&mut self, unix_ms: u64) {

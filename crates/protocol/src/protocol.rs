@@ -314,7 +314,7 @@ impl Protocol {
         let Components { ingress, replicas, .. } = &self.components;
         let deadlocked_cells = replicas.iter().filter_map(|replica| {
             let (host, name) = (replica.get_host()?, &replica.record.header().name);
-            host.has_deadlocked_sends(name.id()).then(|| name.to_string())
+            host.has_deadlocked_sends().then(|| name.to_string())
         });
         let list_failures =
             || replicas.iter().filter_map(|replica| replica.get_host()?.summarize_failures());

@@ -6,8 +6,8 @@ use std::mem::take;
 use std::time::Duration;
 
 use cellswarm_handler_api::limits::DEFAULT_MAX_STATE_BYTES;
-use cellswarm_handler_api::{ManualClock, Transaction};
-pub use cellswarm_types::{CalendarTime, CellError, ErrorCode};
+use cellswarm_handler_api::{ManualClock, ManualOutbox, Transaction};
+pub use cellswarm_types::{CalendarTime, CellError, ErrorCode, RunKind};
 use cellswarm_types::{CellName, DeploymentNumber, Effects, Invocation, Table};
 
 use crate::export::{CellType, Method, call_migration_hook};
@@ -31,6 +31,7 @@ pub struct TestCell {
     state_deployment: DeploymentNumber,
     state: Table,
     clock: ManualClock,
+    outbox: ManualOutbox,
     run_count: u64,
     events: Vec<(String, Value)>,
     sends: Vec<SentMessage>,
@@ -47,6 +48,7 @@ impl TestCell {
             state_deployment: 0,
             state: Table::default(),
             clock: ManualClock::default(),
+            outbox: ManualOutbox::default(),
             run_count: 0,
             events: Vec::new(),
             sends: Vec::new(),
@@ -60,7 +62,15 @@ impl TestCell {
         method: &str,
         payload: &(impl Encode + ?Sized),
     ) -> Result<Value, CellError> {
-        let payload = payload.encode();
+        self.execute_run(method, &payload.encode(), RunKind::Call)
+    }
+
+    fn execute_run(
+        &mut self,
+        method: &str,
+        payload: &[u8],
+        kind: RunKind,
+    ) -> Result<Value, CellError> {
         let definition = self.cell_type.methods.iter().find(|candidate| candidate.name == method);
         let is_read_only = definition.is_some_and(|definition| definition.is_read_only);
         self.run_count += 1;
@@ -77,11 +87,17 @@ impl TestCell {
         let names = self.cell_type.methods.iter().map(|method| method.name.into()).collect();
         let transaction =
             Transaction::new(invocation, self.deployment, names, DEFAULT_MAX_STATE_BYTES);
-        let outcome = host::run_transaction(transaction, || self.run_method(definition, &payload));
+        let outcome = host::run_transaction(transaction, || self.run_method(definition, payload));
         self.log_lines.extend(outcome.log_lines);
         let effects = outcome.result?;
         let reply = convert_to_value(&effects.reply);
         if !is_read_only {
+            self.outbox.add_sends(
+                &self.clock.read_elapsed_time(),
+                &self.name,
+                (method, kind),
+                &effects,
+            )?;
             self.commit_effects(effects);
         }
         Ok(reply)
@@ -90,8 +106,8 @@ impl TestCell {
     /// Advances the clock and fires the timers that become due, in order. Stops at the first error.
     pub fn advance_time(&mut self, duration: Duration) -> Result<(), CellError> {
         let end_ms = self.clock.calendar().unix_ms + duration.as_millis() as u64;
-        while let Some(timer) = self.clock.advance_to_next_timer(end_ms) {
-            self.call(&timer.method, &crate::Raw(timer.payload))?;
+        while let Some((timer, kind)) = self.clock.advance_to_next_timer(end_ms) {
+            self.execute_run(&timer.method, &timer.payload, kind)?;
         }
         Ok(())
     }
@@ -139,7 +155,9 @@ impl TestCell {
         take(&mut self.events)
     }
 
+    /// Sends count toward the limits of the outbox until they are taken.
     pub fn take_sends(&mut self) -> Vec<SentMessage> {
+        self.outbox.clear_sends();
         take(&mut self.sends)
     }
 

@@ -57,9 +57,8 @@ pub enum SendStatus {
     Finished(Result<Bytes, CellError>),
     /// The destination has no capacity now.
     Deferred {
-        /// The cell to which its outbox is too full, the cell for which that one waits, and so on.
-        /// Empty if the cause is not a full outbox.
-        wait_chain: Vec<CellId>,
+        /// `None` if the cause is not a full outbox.
+        cause: Option<DeferralCause>,
     },
     /// The destination has no entry of the source, and has evicted entries that follow `since`.
     NeedsSince,
@@ -68,4 +67,27 @@ pub enum SendStatus {
 pub fn create_send_expiry_error() -> CellError {
     ErrorCode::Expired
         .with_message("the send was not delivered within expiresInMs, and had no effect")
+}
+
+/// Why the run of a send does not fit the outbox of its destination.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeferralCause {
+    /// The cell that must first complete sends from that outbox.
+    pub blocker: CellId,
+    /// True if the run would fit the limit of a cycle.
+    pub has_headroom: bool,
+    /// Present if `blocker` defers those sends in turn.
+    pub probe: Option<WaitProbe>,
+}
+
+/// Names one of the deferred sends for which a send waits, directly or through other cells.
+/// The derived `Ord` follows field order, and the greatest probe is passed on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WaitProbe {
+    /// Exceeds the rank of each probe that `source` had seen for this destination.
+    pub rank: u64,
+    pub source: CellId,
+    pub sequence: u64,
+    /// From the [`DeferralCause`] of that send.
+    pub has_headroom: bool,
 }

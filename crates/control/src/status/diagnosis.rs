@@ -101,8 +101,8 @@ impl<'a> Diagnosis<'a> {
             self.add_finding(
                 Error,
                 "deadlocked_sends",
-                "Cells in a cycle have full outboxes, and wait for each other".into(),
-                "See `deadlocked_cells` in `cellswarm status --json`. Deploy code that sends less until their outboxes have drained.",
+                "Cells in a cycle have full outboxes, and fail sends to end their deadlock".into(),
+                "See `deadlocked_cells` in `cellswarm status --json`. Deploy code that sends no more than it receives.",
             );
         }
     }

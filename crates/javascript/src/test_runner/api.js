@@ -89,8 +89,13 @@ export class TestCell {
 
   /** @param {string} method @param {unknown} payload */
   call(method, payload) {
+    return this.#runMethod("Call", method, payload);
+  }
+
+  /** @param {string} kind @param {string} method @param {unknown} payload */
+  #runMethod(kind, method, payload) {
     return this.#applyOperation({
-      Call: { method, payload: payload === undefined ? [] : [payload] },
+      Call: { kind, method, payload: payload === undefined ? [] : [payload] },
     });
   }
 
@@ -153,17 +158,20 @@ export class TestCell {
       const cell = destinations.find(({ name }) => name === destination);
       if (!cell) continue;
       this.#sends.splice(this.#sends.indexOf(entry), 1);
-      let callback, outcome;
+      let callback, outcome, hasArrived;
       try {
         this.#applyOperation({ RemoveSend: sequence });
-        [callback, outcome] = [onReply, { reply: cell.call(method, payload) }];
+        hasArrived = true;
+        [callback, outcome] = [onReply, { reply: cell.#runMethod("Send", method, payload) }];
       } catch (failure) {
         if (!onError || !(failure instanceof Error)) throw failure;
         const [error, message] = failure.message.split(/: (.*)/s);
+        // On a node, the send would wait for the outbox of its destination.
+        if (hasArrived && error === "outbox_full") throw failure;
         [callback, outcome] = [onError, { error, message }];
       }
-      if (callback)
-        this.call(callback, { destination, method, payload: payload ?? null, ...outcome });
+      const argument = { destination, method, payload: payload ?? null, ...outcome };
+      if (callback) this.#runMethod("Callback", callback, argument);
     }
   }
 }

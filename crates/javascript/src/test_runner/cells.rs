@@ -8,7 +8,9 @@ use bytes::Bytes;
 use cellswarm_engine::testing::EngineDriver;
 use cellswarm_engine::{Method, inspect_module};
 use cellswarm_handler_api::{ManualClock, ManualOutbox, get_utc_offset_ms};
-use cellswarm_types::{CalendarTime, CellName, DeploymentNumber, Effects, Invocation, Table};
+use cellswarm_types::{
+    CalendarTime, CellName, DeploymentNumber, Effects, Invocation, RunKind, Table,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -33,6 +35,7 @@ pub enum Operation {
     Call {
         method: String,
         payload: Vec<Value>,
+        kind: RunKind,
     },
     AdvanceTime(u64),
     SetTime {
@@ -159,20 +162,20 @@ impl TestCell {
         response: &mut Response,
     ) -> Result<Option<Value>> {
         match operation {
-            Operation::Call { method, mut payload } => {
+            Operation::Call { method, mut payload, kind } => {
                 let payload = payload.pop().map(|value| value.to_string()).unwrap_or_default();
-                return self.run_method(deployment, &method, payload.into(), false, response);
+                return self.run_method(deployment, &method, payload.into(), kind, response);
             }
             Operation::AdvanceTime(duration_ms) => {
                 let (end_ms, mut firing_count) =
                     (self.clock.calendar().unix_ms.saturating_add(duration_ms), 0);
-                while let Some(timer) = self.clock.advance_to_next_timer(end_ms) {
+                while let Some((timer, kind)) = self.clock.advance_to_next_timer(end_ms) {
                     firing_count += 1;
                     ensure!(
                         firing_count <= MAX_FIRING_COUNT,
                         "over {MAX_FIRING_COUNT} timers fired in one step"
                     );
-                    self.run_method(deployment, &timer.method, timer.payload, true, response)?;
+                    self.run_method(deployment, &timer.method, timer.payload, kind, response)?;
                 }
             }
             Operation::SetTime { unix_ms, time_zone, is_verified } => {
@@ -217,7 +220,7 @@ impl TestCell {
         deployment: &mut Deployment,
         method: &str,
         payload: Bytes,
-        is_committed_work: bool,
+        kind: RunKind,
         response: &mut Response,
     ) -> Result<Option<Value>> {
         let is_read_only = deployment.find_method(method).is_some_and(|method| method.is_read_only);
@@ -234,19 +237,22 @@ impl TestCell {
             state_deployment: self.state_deployment,
             calendar: self.clock.calendar().clone(),
             random_seed: self.run_count,
-            is_committed_work,
+            is_committed_work: kind != RunKind::Call,
             ..Invocation::new(self.name.clone(), method, payload)
         });
         response.log_lines.extend(outcome.log_lines);
         let effects = outcome.result?;
         let reply = decode_value(&effects.reply);
         if !is_read_only {
-            self.commit_effects(effects, response);
+            let clock = self.clock.read_elapsed_time();
+            let first_sequence =
+                self.outbox.add_sends(&clock, &self.name, (method, kind), &effects)?;
+            self.commit_effects(effects, first_sequence, response);
         }
         Ok(reply)
     }
 
-    fn commit_effects(&mut self, effects: Effects, response: &mut Response) {
+    fn commit_effects(&mut self, effects: Effects, first_sequence: u64, response: &mut Response) {
         self.state_deployment = self.deployment.1;
         effects.apply_writes(&mut self.state);
         for (name, setting) in effects.timers {
@@ -263,7 +269,6 @@ impl TestCell {
             record
         }));
         effects.events.into_iter().for_each(|event| self.clock.record_event(event));
-        let first_sequence = self.outbox.add_sends(&self.clock.read_elapsed_time(), &effects.sends);
         response.sends.extend((first_sequence..).zip(&effects.sends).map(|(sequence, send)| {
             let fields = json!({
                 "destination": send.destination,

@@ -85,3 +85,17 @@ fn expired_send_has_no_effect_and_runs_its_error_callback() {
     );
     assert_eq!(errors, ["", ""]);
 }
+
+#[test]
+fn undelivered_sends_fill_the_outbox() {
+    let errors = run_tests(
+        "const fillOutbox = () => {
+          const source = new TestCell('cell.ts');
+          for (let index = 0; index < 1024; index++) source.call('send', {});
+          return source;
+        };
+        test('full', () => fillOutbox().call('send', {}));
+        test('taken', () => { const source = fillOutbox(); source.takeSends(); source.call('send', {}); });",
+    );
+    assert!(errors[0].contains("outbox_full") && errors[1].is_empty(), "{errors:?}");
+}

@@ -1,9 +1,8 @@
 //! Prepares a handler's run, and applies all of its effects or none.
 
 use bytes::Bytes;
-use cellswarm_types::{CellError, DeploymentNumber, Invocation, RunOutcome, Section};
+use cellswarm_types::{CellError, DeploymentNumber, Invocation, RunKind, RunOutcome, Section};
 
-use super::outbox_quota::RunKind;
 use super::timers::RetryCondition;
 use super::{MetadataKey, Transaction};
 
@@ -68,13 +67,12 @@ impl Transaction<'_> {
         if is_read_only || outcome.is_read_only {
             return Ok(effects.reply);
         }
-        let refusals = self.check_outbox_capacity(&effects.sends, kind)?;
-        self.check_failed_callbacks(&effects.sends, kind)?;
+        let admissions = self.admit_sends(&effects.sends, kind)?;
         self.check_timer_changes(&effects.timers)?;
         self.reserve_event_capacity(&effects.events)?;
 
-        // A final timer parks only the timers that were due before it.
-        if kind != RunKind::FinalTimer {
+        // A one-shot timer parks only the timers that were due before it.
+        if kind != RunKind::OneShotTimer {
             self.park_overtaken_failures(&effects);
         }
         let condition = (!effects.timers.is_empty()).then(|| RetryCondition::from_setter(&effects));
@@ -83,8 +81,8 @@ impl Transaction<'_> {
         effects.range_writes.iter().for_each(|write| self.write_range(write));
         effects.state_id.inspect(|&id| self.value[Section::State].set_content_id(id));
         effects.events.into_iter().for_each(|event| self.publish_event(event));
-        std::iter::zip(effects.sends, refusals)
-            .for_each(|(send, refusal)| self.enqueue_send(send, refusal));
+        std::iter::zip(effects.sends, admissions)
+            .for_each(|(send, admission)| self.enqueue_send(send, admission));
         if !effects.timers.is_empty() {
             self.anchor_delays();
         }

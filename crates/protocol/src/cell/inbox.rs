@@ -160,26 +160,28 @@ impl Transaction<'_> {
             )));
         }
         let sends = outcome.result.as_ref().map_or(&[][..], |effects| &effects.sends);
-        let (kind, wait_chain) = self.classify_incoming_send(send.source.id(), sends);
-        match self.apply_outcome(outcome, kind, false) {
+        let result = match self.classify_incoming_send(send, sends) {
+            Ok(kind) => self.apply_outcome(outcome, kind, false),
             // A committed send must not be lost to backpressure, so its source repeats it.
-            Err(error) if error.code == ErrorCode::OutboxFull => {
-                self.create_receipt(SendStatus::Deferred { wait_chain })
-            }
-            result => {
-                let answer = self.record_incoming_send(send, result.clone());
-                let Err(error) = &result else { return answer };
-                // An error record would list a cell that is deleted, or that no write was meant for.
-                let creates_cell =
-                    !was_deleted && !is_read_only && error.code != ErrorCode::UnknownType;
-                if creates_cell || !is_deleted(self.value) {
-                    self.record_error(ErrorSource::Call, &send.content.method, None, error);
-                } else {
-                    self.count_error(ErrorSource::Call);
-                }
-                answer
-            }
+            Err(cause) => return self.create_receipt(SendStatus::Deferred { cause: Some(cause) }),
+        };
+        let result = result.map_err(|error| match error.code {
+            ErrorCode::OutboxFull => error.code.with_message(format!(
+                "the send failed to end a deadlock of full outboxes in a cycle of cells: {}",
+                error.message
+            )),
+            _ => error,
+        });
+        let answer = self.record_incoming_send(send, result.clone());
+        let Err(error) = &result else { return answer };
+        // An error record would list a cell that is deleted, or that no write was meant for.
+        let creates_cell = !was_deleted && !is_read_only && error.code != ErrorCode::UnknownType;
+        if creates_cell || !is_deleted(self.value) {
+            self.record_error(ErrorSource::Call, &send.content.method, None, error);
+        } else {
+            self.count_error(ErrorSource::Call);
         }
+        answer
     }
 
     /// Drops what `source` no longer needs, which may be its whole entry.
@@ -224,7 +226,7 @@ impl Transaction<'_> {
             _ => 2,
         };
         if 2 * self.get_metadata::<usize>(MetadataKey::InboxBytes) >= factor * max_bytes {
-            return Some(SendStatus::Deferred { wait_chain: Vec::new() });
+            return Some(SendStatus::Deferred { cause: None });
         }
         let may_be_evicted =
             entry.is_none() && send.since < self.get_metadata(MetadataKey::InboxHorizon);

@@ -5,7 +5,7 @@
 
 pub(crate) mod backup_snapshot;
 pub(crate) mod calendar;
-mod callback_quota;
+mod callback_table;
 mod command_floors;
 mod current_values;
 mod deduplication;
@@ -24,6 +24,7 @@ mod outbox_quota;
 mod reply_blocks;
 mod reply_list;
 pub(crate) mod restoration;
+pub(crate) mod send_cycles;
 mod sender_compaction;
 mod sender_entry;
 mod session_quota;
@@ -43,6 +44,7 @@ use cellswarm_types::{
 pub(crate) use deduplication::SenderCache;
 pub(crate) use forecast::ForecastIds;
 pub(crate) use operations::{Answer, Step};
+use send_cycles::{CycleRemedy, DetectedCycle, WaitState};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -140,8 +142,10 @@ pub(crate) struct NodeView<'a> {
     pub hosting_duration: Duration,
     /// True for a destination to which the cell has completed no send for seconds.
     pub is_destination_stalled: &'a dyn Fn(CellId) -> bool,
-    /// Returns the wait chain of a destination's last deferral, unless it has completed all sends since.
-    pub get_wait_chain: &'a dyn Fn(CellId) -> &'a [CellId],
+    /// Returns `None` for a destination without undelivered sends.
+    pub get_wait_state: &'a dyn Fn(CellId) -> Option<&'a WaitState>,
+    /// Returns the strongest remedy that any destination has for a source.
+    pub find_remedy: &'a dyn Fn(CellId) -> Option<CycleRemedy>,
 }
 
 /// One atomic step of a cell. It creates a version if it changes anything.
@@ -161,6 +165,8 @@ pub(crate) struct Transaction<'a> {
     snapshot_state: SnapshotState,
     /// The failures of this transaction, indexed by [`ErrorSource`].
     pub error_counts: [u64; ErrorSource::ALL.len()],
+    /// The host must pass these to its outbox.
+    pub detected_cycles: Vec<DetectedCycle>,
     is_changed: bool,
     /// The events and log lines that the transaction has added.
     segments: Vec<Segment>,
@@ -191,6 +197,7 @@ impl<'a> Transaction<'a> {
             clock,
             node,
             error_counts: Default::default(),
+            detected_cycles: Vec::new(),
             is_changed: false,
             segments: Vec::new(),
         };

@@ -6,15 +6,14 @@ use bytes::Bytes;
 use cellswarm_types::codec::encode;
 use cellswarm_types::{
     CellDescription, CellError, CellResult, ErrorCode, ErrorSource, Event, Invocation, KeyState,
-    Operation, ReplicaId, Request, Response, RunOutcome, Section, SenderKind, StatePage, Version,
-    get_generation_start,
+    Operation, ReplicaId, Request, Response, RunKind, RunOutcome, Section, SenderKind, StatePage,
+    Version, get_generation_start,
 };
 use serde::Serialize;
 
 use super::deletion::is_deleted;
 use super::directory::{LookupResult, create_collision_error};
 use super::error_log::list_errors;
-use super::outbox_quota::RunKind;
 use super::{MetadataKey, Transaction};
 
 /// The state limit for `Transact`. The engine enforces the limit for handlers.
@@ -169,9 +168,7 @@ impl Transaction<'_> {
         }
         let is_read_only = matches!(request.operation, Operation::Call { is_read_only: true, .. });
         let kind = match request.message_id.map(|id| id.kind) {
-            Some(SenderKind::Connection { issued_at_s, .. }) => {
-                RunKind::Publish { age_s: self.get_time_s().saturating_sub(issued_at_s) }
-            }
+            Some(SenderKind::Connection { .. }) => RunKind::Publish,
             _ => RunKind::Call,
         };
         let is_read_outdated = matches!(request.operation, Operation::Call { min_deployment, .. }

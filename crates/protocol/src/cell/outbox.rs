@@ -5,9 +5,11 @@
 //! The removal of a send commits together with the scheduling of its callback, so that runs once.
 
 use bytes::Bytes;
+use cellswarm_types::codec::decode_next;
+use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellError, CellId, CellName, CellSend, ErrorCode, ErrorSource, Section, SendContent,
-    SourceProgress, SwarmTime, Value, Version, get_generation, get_generation_start,
+    CellError, CellId, CellName, CellSend, ErrorCode, ErrorSource, RunKind, Section, SendAdmission,
+    SendContent, SourceProgress, SwarmTime, Value, Version, get_generation, get_generation_start,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -61,6 +63,23 @@ pub(crate) enum OutboxContent {
         due_time: SwarmTime,
     },
     Send(StoredSend),
+    /// A send that counts toward the reserve of a kind of run.
+    ReservedSend(RunKind, StoredSend),
+}
+
+/// Returns the reserve toward which a stored [`OutboxEntry`] counts, without decoding its send.
+pub(super) fn decode_reserve(mut entry: &[u8]) -> Option<RunKind> {
+    /// Has the variants of [`OutboxContent`].
+    #[derive(Deserialize)]
+    enum ContentPrefix {
+        Format2Send,
+        Activation,
+        Send,
+        ReservedSend(RunKind),
+    }
+    let (_, _, prefix): (Version, &[u8], _) =
+        decode_next(&mut entry).expect("outbox entries are written or validated by this module");
+    if let ContentPrefix::ReservedSend(kind) = prefix { Some(kind) } else { None }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,7 +105,7 @@ impl OutboxContent {
                 Some(StoredSend { content, on_reply: None, on_error: None })
             }
             Self::Activation { .. } => None,
-            Self::Send(send) => Some(send),
+            Self::Send(send) | Self::ReservedSend(_, send) => Some(send),
         }
     }
 }
@@ -153,8 +172,7 @@ fn format_callback_argument(
 }
 
 impl Transaction<'_> {
-    /// Stores `send`, or fails it with `refusal`.
-    pub(super) fn enqueue_send(&mut self, send: CellSend, refusal: Option<CellError>) {
+    pub(super) fn enqueue_send(&mut self, send: CellSend, admission: SendAdmission) {
         let CellSend { destination, method, payload, on_reply, on_error, expires_in_ms } = send;
         let content = SendContent {
             method,
@@ -165,9 +183,14 @@ impl Transaction<'_> {
             has_client_id: false,
         };
         let send = StoredSend { content, on_reply, on_error };
-        match refusal {
-            None => self.enqueue_entry(destination, OutboxContent::Send(send)),
-            Some(error) => {
+        match admission {
+            SendAdmission::Stored { reserve: None } => {
+                self.enqueue_entry(destination, OutboxContent::Send(send))
+            }
+            SendAdmission::Stored { reserve: Some(kind) } => {
+                self.enqueue_entry(destination, OutboxContent::ReservedSend(kind, send))
+            }
+            SendAdmission::Refused(error) => {
                 let sequence = self.allocate_send_sequence();
                 self.report_send_outcome(sequence, &destination, &send, &Err(error));
             }
@@ -192,8 +215,8 @@ impl Transaction<'_> {
     pub fn finish_send(&mut self, key: OutboxKey, result: &Result<Bytes, CellError>) -> bool {
         let Some(entry) = get_outbox_entry(self.value, key) else { return true };
         if let Some(send) = entry.content.into_send() {
-            if let Some(method) = send.select_callback(result)
-                && !self.has_callback_capacity(&entry.destination, method)
+            if send.select_callback(result).is_some()
+                && !self.has_callback_capacity(&entry.destination)
             {
                 return false;
             }
@@ -218,19 +241,23 @@ impl Transaction<'_> {
         send: &StoredSend,
         result: &Result<Bytes, CellError>,
     ) {
+        if result.is_err() && is_mutation_active("omit_send_failure") {
+            return;
+        }
         // The send may have succeeded or failed, so either callback could be wrong.
         if let Err(error @ CellError { code: ErrorCode::AlreadyApplied, .. }) = result {
             let method = &send.content.method;
-            return self.record_send_error(destination, method, error);
+            return self.record_send_error(Some(destination), method, error);
         }
         if let Some(method) = send.select_callback(result) {
             let argument = format_callback_argument(destination, &send.content, result);
             let name = format!("{CALLBACK_PREFIX}{sequence:016x}");
+            self.reserve_callback_capacity(argument.as_bytes());
             self.schedule_callback(&name, method.clone(), argument.into());
         }
         if let Err(error @ CellError { code, message, .. }) = result {
             let method = &send.content.method;
-            self.record_send_error(destination, method, error);
+            self.record_send_error(Some(destination), method, error);
             self.report_failure(
                 "send_failed",
                 &json!({"destination": destination, "method": method, "error": code, "message": message}),
@@ -238,12 +265,17 @@ impl Transaction<'_> {
         }
     }
 
-    fn record_send_error(&mut self, destination: &CellName, method: &str, error: &CellError) {
+    pub(super) fn record_send_error(
+        &mut self,
+        destination: Option<&CellName>,
+        method: &str,
+        error: &CellError,
+    ) {
         // An error record would list a deleted cell again.
         if has_deletion_marker(self.value) {
             self.count_error(ErrorSource::Send);
         } else {
-            self.record_error(ErrorSource::Send, method, Some(destination.as_str()), error);
+            self.record_error(ErrorSource::Send, method, destination.map(CellName::as_str), error);
         }
     }
 

@@ -565,8 +565,8 @@ impl Host {
         let is_destination_stalled = |destination| {
             outbox.is_some_and(|outbox| outbox.is_destination_stalled(now, destination))
         };
-        let get_wait_chain =
-            |destination| outbox.map_or(&[][..], |outbox| outbox.get_wait_chain(destination));
+        let get_wait_state = |destination| outbox?.get_wait_state(destination);
+        let find_remedy = |source| outbox?.find_remedy(source);
         let mut transaction = Transaction::new(
             header,
             value,
@@ -581,7 +581,8 @@ impl Host {
                 adopted_version: self.adopted_version,
                 hosting_duration: context.now - *self.started_at.get_or_insert(context.now),
                 is_destination_stalled: &is_destination_stalled,
-                get_wait_chain: &get_wait_chain,
+                get_wait_state: &get_wait_state,
+                find_remedy: &find_remedy,
             },
         );
         let output = body(&mut transaction);
@@ -590,6 +591,7 @@ impl Host {
             context.environment.raise_swarm_time(transaction.time());
         }
         self.event_gate.withhold_segments(transaction.take_segments());
+        let detected_cycles = std::mem::take(&mut transaction.detected_cycles);
         if transaction.version() > self.version || self.pending_work.is_none() {
             self.version = transaction.version();
             context.node.latest_backup = context.node.latest_backup.max(get_backup_number(value));
@@ -599,6 +601,9 @@ impl Host {
                 self.version += 1;
             }
             self.pending_work = Some(work);
+        }
+        if let Some(outbox) = &mut self.outbox {
+            outbox.start_remedies(detected_cycles);
         }
         output
     }

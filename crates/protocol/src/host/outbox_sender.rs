@@ -13,14 +13,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellId, CellName, CellResult, ErrorCode, Operation, Request, Section, SendAttempt, SendReceipt,
-    SendStatus, SourceProgress, Timestamp, Value, Version, create_send_expiry_error,
+    CellId, CellName, CellResult, ErrorCode, Operation, Request, SEND_STALL_TIMEOUT, Section,
+    SendAttempt, SendReceipt, SendStatus, SourceProgress, Timestamp, Value, Version,
+    create_send_expiry_error,
 };
 
 use super::send_window::{RETRY_DELAY, SendOutcome, SendState, SendWindow, WINDOW_LENGTH};
 use super::sends::{HostRequestKey, submit_host_request};
 use crate::cell::backup_snapshot::get_backup_number;
 use crate::cell::outbox::{OutboxContent, OutboxKey, get_outbox_entry, list_outbox_keys};
+use crate::cell::send_cycles::{CycleRemedy, DetectedCycle, WaitState};
 use crate::context::Context;
 
 /// Above this count only the first send of each window starts,
@@ -30,8 +32,6 @@ const MAX_SENDS_IN_FLIGHT: usize = 512;
 /// Destinations whose last attempt failed have their own limit, so they cannot block the others.
 const MAX_RETRIES_IN_FLIGHT: usize = 128;
 const EXPIRY_SCAN_INTERVAL: Duration = Duration::from_secs(1);
-/// A destination is stalled if no send to it completes in this time, which covers a failover.
-const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// At most this much of the time between two scans counts, because the node may have been paused.
 const STALL_SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// From this size, which is below every quota, an outbox is scanned at that interval.
@@ -79,24 +79,35 @@ impl OutboxSender {
 
     pub(super) fn is_destination_stalled(&self, now: Timestamp, destination: CellId) -> bool {
         self.windows.get(&destination).is_some_and(|window| {
-            window.waited_duration + self.get_time_since_scan(now) >= STALL_TIMEOUT
+            window.waited_duration + self.get_time_since_scan(now) >= SEND_STALL_TIMEOUT
         })
     }
 
-    pub(super) fn get_wait_chain(&self, destination: CellId) -> &[CellId] {
-        self.windows.get(&destination).map_or(&[], |window| &window.wait_chain)
+    pub(super) fn get_wait_state(&self, destination: CellId) -> Option<&WaitState> {
+        self.windows.get(&destination).map(|window| &window.wait_state)
     }
 
-    /// True if a stalled destination waits for the sends that `source`, the cell of this outbox, has for it.
-    pub(super) fn is_deadlocked(&self, source: CellId) -> bool {
-        self.windows.iter().any(|(&destination, window)| {
-            window.waited_duration >= STALL_TIMEOUT
-                && window.wait_chain.windows(2).any(|edge| edge == [source, destination])
-        })
+    pub(super) fn find_remedy(&self, source: CellId) -> Option<CycleRemedy> {
+        self.windows.values().filter_map(|window| window.wait_state.get_remedy(source)).max()
     }
 
-    fn set_wait_chain(&mut self, destination: CellId, wait_chain: Vec<CellId>) {
-        self.windows.entry(destination).and_modify(|window| window.wait_chain = wait_chain);
+    /// True while the cell fails incoming sends to end a deadlock.
+    pub(super) fn is_failing_sends(&self) -> bool {
+        self.windows.values().any(|window| window.wait_state.is_failing_sends())
+    }
+
+    pub(super) fn start_remedies(&mut self, cycles: Vec<DetectedCycle>) {
+        for DetectedCycle { source, destination, remedy } in cycles {
+            if let Some(window) = self.windows.get_mut(&destination) {
+                window.wait_state.start_remedy(source, remedy);
+            }
+        }
+    }
+
+    /// Returns `None` if the send `key` waits for its predecessor, and so shows no other cause.
+    fn get_wait_state_of_send(&mut self, key: OutboxKey) -> Option<&mut WaitState> {
+        let window = self.windows.get_mut(&key.destination)?;
+        window.is_first_unanswered(key.sequence).then_some(&mut window.wait_state)
     }
 
     fn get_time_since_scan(&self, now: Timestamp) -> Duration {
@@ -135,14 +146,22 @@ impl OutboxSender {
                     let request_key = HostRequestKey::OwnProgress { key, since };
                     return submit_host_request(context, source.id(), request_key, request);
                 }
-                Ok(SendReceipt { status: SendStatus::Deferred { wait_chain }, .. }) => {
-                    self.set_wait_chain(key.destination, wait_chain);
+                Ok(SendReceipt { status: SendStatus::Deferred { cause }, .. }) => {
+                    if let Some(state) = self.get_wait_state_of_send(key) {
+                        match cause {
+                            Some(cause) => state.handle_deferral(source.id(), key.sequence, cause),
+                            None => state.end_wait(),
+                        }
+                    }
                     None
                 }
                 Err(_) => None,
             },
             Err(error) if error.code == ErrorCode::Unavailable => {
-                self.set_wait_chain(key.destination, Vec::new());
+                // A cycle with an unavailable cell waits like a chain.
+                if let Some(state) = self.get_wait_state_of_send(key) {
+                    *state = WaitState::default();
+                }
                 None
             }
             // Another attempt may still create the destination, on nodes that have memory for it.
@@ -209,6 +228,7 @@ impl OutboxSender {
         (self.scanned_version, self.next_scan_at) = (source.committed, None);
         self.update_waited_durations(context.now, source);
         self.drop_removed_sends(source);
+        self.end_remedies(source);
         // A later host would see the expired sends again, so no other may take their position yet.
         if self.expired_keys.is_empty()
             && self.expiry_version.is_none_or(|version| source.is_committed(version))
@@ -263,6 +283,21 @@ impl OutboxSender {
             });
             !window.sends.is_empty()
         });
+    }
+
+    fn end_remedies(&mut self, source: Source) {
+        let windows =
+            self.windows.iter_mut().filter(|(_, window)| window.wait_state.has_remedies());
+        let mut states: BTreeMap<_, _> = windows
+            .map(|(&destination, window)| (destination, (&mut window.wait_state, 0)))
+            .collect();
+        if states.is_empty() {
+            return;
+        }
+        for key in list_outbox_keys(source.value) {
+            states.entry(key.destination).and_modify(|(_, send_count)| *send_count += 1);
+        }
+        states.into_values().for_each(|(state, send_count)| state.update_send_count(send_count));
     }
 
     fn fill_windows(&mut self, context: &Context, source: Source) {

@@ -9,7 +9,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellswarm_types::{BackupNumber, CellError, CellId, Timestamp, Version};
+use cellswarm_types::{BackupNumber, CellError, Timestamp, Version};
+
+use crate::cell::send_cycles::WaitState;
 
 pub(super) const WINDOW_LENGTH: usize = 64;
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -41,8 +43,7 @@ pub(super) struct SendWindow {
     pub waited_duration: Duration,
     /// The number of failed attempts since the last answer, up to [`MAX_RETRY_DELAY_FACTOR`].
     pub failure_count: u32,
-    /// From the destination's last answer that it has no capacity for a send.
-    pub wait_chain: Vec<CellId>,
+    pub wait_state: WaitState,
 }
 
 impl SendWindow {
@@ -53,6 +54,13 @@ impl SendWindow {
 
     pub fn contains(&self, sequence: u64) -> bool {
         self.sends.back().is_some_and(|&(last_sequence, _)| sequence <= last_sequence)
+    }
+
+    /// True if every earlier send has an outcome, so that `sequence` does not wait for a predecessor.
+    pub fn is_first_unanswered(&self, sequence: u64) -> bool {
+        let mut sends = self.sends.iter();
+        let first = sends.find(|send| matches!(send.1, SendState::Unsent | SendState::InFlight));
+        first.is_some_and(|send| send.0 == sequence)
     }
 
     pub fn count_in_flight(&self) -> usize {
@@ -71,6 +79,7 @@ impl SendWindow {
             Some(outcome) => {
                 *state = SendState::Answered(Box::new(outcome));
                 (self.failure_count, self.retry_at) = (0, now);
+                self.wait_state.end_wait();
             }
             None => self.schedule_retry(now, sequence),
         }

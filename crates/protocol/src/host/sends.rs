@@ -66,9 +66,9 @@ impl Host {
         }
     }
 
-    /// True if the sends of `cell`, which this host runs, have stalled in a cycle of full outboxes.
-    pub fn has_deadlocked_sends(&self, cell: CellId) -> bool {
-        self.outbox.as_ref().is_some_and(|outbox| outbox.is_deadlocked(cell))
+    /// True while the cell fails incoming sends to end a deadlock in a cycle of full outboxes.
+    pub fn has_deadlocked_sends(&self) -> bool {
+        self.outbox.as_ref().is_some_and(|outbox| outbox.is_failing_sends())
     }
 
     pub(super) fn has_send_results(&self) -> bool {

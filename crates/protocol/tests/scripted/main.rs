@@ -24,6 +24,7 @@ mod relay;
 mod repair;
 mod reply_memory;
 mod run_forecast;
+mod send_graphs;
 mod sends;
 mod session_quota;
 mod streams;

@@ -14,9 +14,8 @@ pub const SINK: &str = "test/remote";
 
 /// `send` commits the sends that its payload encodes, and `send_later` does so in a timer.
 /// `send_repeatedly` also appends one byte for each send, and runs again after 10 ms.
-pub fn run_sending_method(
-    Invocation { method, payload, state, .. }: &Invocation,
-) -> Option<Effects> {
+pub fn run_sending_method(invocation: &Invocation) -> Option<Effects> {
+    let Invocation { method, payload, state, .. } = invocation;
     match method.as_str() {
         "send_repeatedly" => {
             let sends: Vec<CellSend> = codec::decode(payload).unwrap();
@@ -43,7 +42,7 @@ pub fn run_sending_method(
                 TimerSetting::new("send", payload.clone(), TimerSchedule::Delay { delay_ms: 0 });
             Some(Effects { timers: vec![("send".into(), Some(timer))], ..Effects::default() })
         }
-        _ => None,
+        _ => crate::send_graphs::run_graph_method(invocation),
     }
 }
 
@@ -290,17 +289,17 @@ fn timer_commits_only_with_its_sends_and_leaves_a_reserve_for_a_final_timer() {
     let sends = vec![create_send("append_quietly", "x"); 128];
     cluster.call(0, "send_repeatedly", codec::encode(&sends)).unwrap();
     cluster.run_for(500);
-    assert_eq!((read_text(cluster, CELL).len(), count_pending_sends(cluster)), (3072, 3072));
+    assert_eq!((read_text(cluster, CELL).len(), count_pending_sends(cluster)), (2560, 2560));
     assert!(inspect_cell(cluster, CELL).timers[0].error.as_ref().unwrap().contains("outbox_full"));
 
     cluster.call(0, "send_later", codec::encode(&sends[..1])).unwrap();
     cluster.run_for(50);
-    assert_eq!(count_pending_sends(cluster), 3073);
+    assert_eq!(count_pending_sends(cluster), 2561);
 
     cluster.set_filter(|_, _, _| Action::Deliver);
     let is_retried = (0..160).any(|_| {
         cluster.run_for(100);
-        read_text(cluster, CELL).len() > 3072
+        read_text(cluster, CELL).len() > 2560
     });
     assert!(is_retried, "the timer was not retried");
     let cancellation = create_request(CELL, Operation::CancelTimer { name: "repeat".into() });
@@ -315,9 +314,15 @@ fn stalled_destination_holds_back_no_timer_and_each_excess_send_is_reported() {
     let cluster = &mut create_cluster();
     cluster.isolate_nodes(&[0, 1, 2, 3, 4]);
     let mut sends = vec![create_send("append_quietly", "x"); 256];
-    for _ in 0..13 {
+    // These fill the limit and the reserve of timers that send in bulk.
+    for _ in 0..14 {
         cluster.call(0, "send_later", codec::encode(&sends)).unwrap();
         cluster.run_for(400);
+    }
+    // These fill the reserve of other one-shot timers.
+    for _ in 0..64 {
+        cluster.call(0, "send_later", codec::encode(&sends[..8])).unwrap();
+        cluster.run_for(5);
     }
     sends = vec![create_send_with_callbacks("append", "y"); 2];
     sends.push(CellSend::new(OTHER_CELL.parse().unwrap(), "append", Bytes::from("off")));
@@ -329,7 +334,7 @@ fn stalled_destination_holds_back_no_timer_and_each_excess_send_is_reported() {
     let event_count = cluster.get_record(1).unwrap().1[Section::Events].len();
     assert_eq!((arguments.len(), event_count), (2, 2));
     heal_network(cluster);
-    assert_eq!(read_text(cluster, SINK), "x".repeat(13 * 256));
+    assert_eq!(read_text(cluster, SINK), "x".repeat(16 * 256));
 }
 
 #[test]
@@ -342,15 +347,15 @@ fn pause_of_the_source_does_not_count_as_a_stall_of_its_destination() {
         cluster.nodes.iter_mut().for_each(|node| node.is_running = is_running);
         cluster.run_for(duration_ms);
     }
-    assert_eq!((read_text(cluster, CELL).len(), count_pending_sends(cluster)), (3072, 3072));
+    assert_eq!((read_text(cluster, CELL).len(), count_pending_sends(cluster)), (2560, 2560));
 }
 
-/// Returns a cluster in which [`SINK`] is stalled, with a timer's whole quota of sends to it.
+/// Returns a cluster in which [`SINK`] is stalled, with a callback's limit and half its reserve used.
 fn create_cluster_with_stalled_sink() -> ScriptedCluster {
     let mut cluster = create_cluster();
     cluster.isolate_nodes(&[0, 1, 2, 3, 4]);
     let sends = vec![create_send("append_quietly", "x"); 256];
-    for _ in 0..12 {
+    for _ in 0..13 {
         cluster.call(0, "send_later", codec::encode(&sends)).unwrap();
         cluster.run_for(500);
     }
@@ -361,7 +366,7 @@ fn create_cluster_with_stalled_sink() -> ScriptedCluster {
 #[should_panic(expected = "known issue: the timer has committed without its send")]
 fn known_issue_timer_commits_without_its_send_to_a_stalled_destination() {
     let cluster = &mut create_cluster_with_stalled_sink();
-    let sends = codec::encode(&vec![create_send("append_quietly", "y")]);
+    let sends = codec::encode(&vec![create_send("append_quietly", "y"); 128]);
     let setting =
         TimerSetting::new("send_repeatedly", sends.into(), TimerSchedule::Delay { delay_ms: 0 });
     cluster.call(0, "set_timer", codec::encode(&("repeat", Some(setting)))).unwrap();
@@ -387,7 +392,7 @@ fn start_resends(cluster: &mut ScriptedCluster, count: usize) {
 #[test]
 fn callbacks_leave_a_reserve_for_a_final_timer() {
     let cluster = &mut create_cluster_with_stalled_sink();
-    start_resends(cluster, 256);
+    (0..2).for_each(|_| start_resends(cluster, 256));
     let pending_count = count_pending_sends(cluster);
     cluster.call(0, "send_later", codec::encode(&vec![create_send("append", "off")])).unwrap();
     cluster.run_for(100);
@@ -411,14 +416,14 @@ fn callback_that_repeats_a_refused_send_commits_with_a_growing_delay() {
     let count_runs = |cluster: &ScriptedCluster| {
         cluster.get_record(1).unwrap().1[Section::State].get(b"resends").unwrap().len()
     };
-    start_resends(cluster, 256);
+    start_resends(cluster, 360);
     let refused_count =
         inspect_cell(cluster, CELL).timers.iter().filter(|timer| timer.method == "resend").count();
     assert!(refused_count > 0);
-    assert_eq!(count_runs(cluster), 256 + refused_count);
+    assert_eq!(count_runs(cluster), 360 + refused_count);
     // The further runs are due after 1, 3 and 7 s.
     cluster.run_for(5000);
-    assert_eq!(count_runs(cluster), 256 + 3 * refused_count);
+    assert_eq!(count_runs(cluster), 360 + 3 * refused_count);
 }
 
 /// Commits `send_count` sends like the publish `sequence` of an MQTT connection at swarm time 0.
@@ -445,27 +450,27 @@ fn drain_outbox_slowly(cluster: &mut ScriptedCluster, duration_s: usize) {
 #[test]
 fn publish_waits_for_a_draining_outbox_and_fails_for_a_stalled_one() {
     let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
-    (0..6).for_each(|sequence| publish_sends(cluster, sequence, 256).unwrap());
+    (0..10).for_each(|sequence| publish_sends(cluster, sequence, 256).unwrap());
     drain_outbox_slowly(cluster, 10);
-    assert_eq!(publish_sends(cluster, 6, 11), Err(ErrorCode::Overloaded));
+    assert_eq!(publish_sends(cluster, 10, 11), Err(ErrorCode::Overloaded));
     drain_outbox_slowly(cluster, 1);
-    assert_eq!(publish_sends(cluster, 6, 11), Ok(()));
+    assert_eq!(publish_sends(cluster, 10, 11), Ok(()));
     cluster.run_for(5000);
-    assert_eq!(publish_sends(cluster, 7, 1), Err(ErrorCode::OutboxFull));
+    assert_eq!(publish_sends(cluster, 11, 1), Err(ErrorCode::OutboxFull));
     drain_outbox_slowly(cluster, 1);
-    assert_eq!(publish_sends(cluster, 7, 1), Err(ErrorCode::OutboxFull));
+    assert_eq!(publish_sends(cluster, 11, 1), Err(ErrorCode::OutboxFull));
 }
 
 #[test]
-fn timer_that_outruns_its_destination_loses_no_send_and_blocks_no_publish_for_ever() {
+fn timer_that_outruns_its_destination_loses_no_send_and_blocks_no_publish() {
     let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
     let sends = vec![create_send("defer", ""); 128];
     cluster.call(0, "send_repeatedly", codec::encode(&sends)).unwrap();
     cluster.run_for(500);
-    assert_eq!(publish_sends(cluster, 0, 1), Err(ErrorCode::Overloaded));
+    assert_eq!(publish_sends(cluster, 0, 1), Ok(()));
     drain_outbox_slowly(cluster, 10);
-    assert_eq!((read_text(cluster, CELL).len(), count_pending_sends(cluster)), (3072, 3062));
-    assert_eq!(publish_sends(cluster, 0, 1), Err(ErrorCode::OutboxFull));
+    assert_eq!((read_text(cluster, CELL).len(), count_pending_sends(cluster)), (2560, 2551));
+    assert_eq!(publish_sends(cluster, 1, 1), Ok(()));
 }
 
 #[test]
@@ -620,7 +625,7 @@ fn create_send_with_failing_callback() -> CellSend {
 }
 
 #[test]
-fn failed_callbacks_block_no_other_send_and_refuse_only_their_own() {
+fn failed_callbacks_block_no_other_send() {
     let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
     commit_sends(cluster, &vec![create_send_with_failing_callback(); 80]);
     commit_sends(cluster, &vec![create_send_with_callbacks("append", "x"); 80]);
@@ -628,10 +633,7 @@ fn failed_callbacks_block_no_other_send_and_refuse_only_their_own() {
     assert_eq!((read_text(cluster, SINK).len(), list_callback_arguments(cluster).len()), (80, 80));
 
     let failing_send = create_send_with_failing_callback();
-    assert_eq!(
-        cluster.call(0, "send", codec::encode(&[failing_send.clone()][..])),
-        Err(ErrorCode::OutboxFull)
-    );
+    commit_sends(cluster, std::slice::from_ref(&failing_send));
     let other_send = CellSend { destination: OTHER_CELL.parse().unwrap(), ..failing_send };
     commit_sends(cluster, &[other_send, create_send_with_callbacks("append", "y")]);
     cluster.run_for(500);
@@ -644,7 +646,7 @@ fn failed_callbacks_are_bounded_and_leave_capacity_for_other_destinations() {
     commit_sends(cluster, &vec![create_send_with_failing_callback(); 256]);
     cluster.run_for(2500);
     let timer_bytes = cluster.get_record(1).unwrap().1[Section::Timers].byte_count();
-    assert!((768 << 10..1 << 20).contains(&timer_bytes), "{timer_bytes} bytes");
+    assert!((1000 << 10..1050 << 10).contains(&timer_bytes), "{timer_bytes} bytes");
     let send = CellSend {
         destination: OTHER_CELL.parse().unwrap(),
         ..create_send_with_callbacks("append", "x")
@@ -655,19 +657,55 @@ fn failed_callbacks_are_bounded_and_leave_capacity_for_other_destinations() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the send waits behind failed callbacks")]
-fn known_issue_burst_of_failed_callbacks_blocks_later_sends_to_their_destination() {
+fn burst_of_failed_callbacks_blocks_no_send_and_drops_the_oldest_with_a_report() {
     let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
     let mut sends = vec![create_send_with_failing_callback(); 255];
     sends.push(create_send("append", "off"));
     commit_sends(cluster, &sends);
     cluster.run_for(4000);
-    assert!(matches!(&*read_text(cluster, SINK), "" | "off"));
-    assert_eq!(
-        read_text(cluster, SINK),
-        "off",
-        "known issue: the send waits behind failed callbacks"
-    );
+    assert_eq!(read_text(cluster, SINK), "off");
+    let CellDescription { timers, errors, .. } = inspect_cell(cluster, CELL);
+    let drops = errors.iter().find(|error| error.code == ErrorCode::StateTooLarge).unwrap();
+    let drop_count = drops.count as usize;
+    assert_eq!(drop_count + timers.len(), 255);
+    assert_eq!(timers[0].name, format!("$send-{drop_count:016x}"));
+    let (_, value) = cluster.get_record(1).unwrap();
+    let mut events = value[Section::Events].iter().map(|(_, entry)| Event::decode_entry(entry));
+    assert!(events.any(|event| event.unwrap().name == "callback_dropped"));
+}
+
+/// Release 0.5.0 stored up to 1,344 KiB of callbacks, in the same encoding.
+#[test]
+fn callback_table_above_its_limit_keeps_its_size() {
+    let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
+    set_active_mutation(Some("omit_callback_limit"));
+    commit_sends(cluster, &vec![create_send_with_failing_callback(); 200]);
+    cluster.run_for(3000);
+    set_active_mutation(None);
+    (0..5).for_each(|index| cluster.restart_node(index));
+    cluster.run_for(8000);
+    assert_eq!(inspect_cell(cluster, CELL).timers.len(), 200);
+    commit_sends(cluster, &[create_send_with_failing_callback()]);
+    cluster.run_for(1000);
+    assert_eq!(inspect_cell(cluster, CELL).timers.len(), 200);
+}
+
+#[test]
+fn callbacks_that_wait_for_a_slow_destination_are_not_dropped() {
+    assert_only_mutation_fails("ignore_waiting_callbacks", || {
+        let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
+        let slow_sends = codec::encode(&vec![create_send("defer", ""); 256]);
+        for _ in 0..14 {
+            cluster.call(0, "send_later", &slow_sends).unwrap();
+            cluster.run_for(20);
+        }
+        let request = CellSend::new(OTHER_CELL.parse().unwrap(), "get_curve", Bytes::new());
+        commit_sends(cluster, &vec![CellSend { on_reply: Some("resend".into()), ..request }; 200]);
+        drain_outbox_slowly(cluster, 10);
+        let CellDescription { timers, errors, .. } = inspect_cell(cluster, CELL);
+        assert!(!timers.is_empty(), "no callback waits");
+        assert!(errors.iter().all(|error| error.source != ErrorSource::Send), "{errors:?}");
+    });
 }
 
 #[test]
@@ -776,10 +814,8 @@ fn count_responses_after_partition(run_count: usize) -> [usize; 2] {
     assert_eq!(count_pending_sends(cluster), run_count * 256);
     heal_network(cluster);
     cluster.run_for(20_000);
-    let counts = [CELL, SINK].map(|cell| read_text(cluster, cell).len());
-    let expected_cells = if counts == [0; 2] { &[CELL, SINK][..] } else { &[] };
-    assert_eq!(list_deadlocked_cells(cluster), expected_cells);
-    counts
+    assert!(list_deadlocked_cells(cluster).is_empty());
+    [CELL, SINK].map(|cell| read_text(cluster, cell).len())
 }
 
 fn list_deadlocked_cells(cluster: &ScriptedCluster) -> Vec<String> {
@@ -832,11 +868,8 @@ fn cells_that_answer_each_other_drain_the_outboxes_that_their_timers_have_filled
 }
 
 #[test]
-#[should_panic(expected = "known issue: the cells wait for each other")]
-fn known_issue_cells_deadlock_if_their_responses_exceed_the_reserve() {
-    let counts = count_responses_after_partition(13);
-    assert_ne!(counts, [0; 2], "known issue: the cells wait for each other");
-    assert_eq!(counts, [13 * 256; 2]);
+fn cells_that_answer_each_other_drain_after_their_timers_have_used_the_reserve() {
+    assert_eq!(count_responses_after_partition(13), [13 * 256; 2]);
 }
 
 #[test]
@@ -847,7 +880,7 @@ fn forwarded_sends_leave_the_reserve_of_timers_at_a_deferring_destination() {
     };
     let record = CellSend::new("test/archive".parse().unwrap(), "defer", "".into());
     let records = codec::encode(&vec![record.clone(); 256]);
-    for _ in 0..8 {
+    for _ in 0..12 {
         cluster.execute_request(5, create_call(SINK, "send_later", records.clone())).unwrap();
         cluster.run_for(20);
     }
@@ -855,7 +888,7 @@ fn forwarded_sends_leave_the_reserve_of_timers_at_a_deferring_destination() {
     let readings = create_call(OTHER_CELL, "send", codec::encode(&vec![reading; 50]));
     cluster.execute_request(0, readings).unwrap();
     cluster.run_for(5000);
-    assert_eq!(count_pending_sends(cluster), 2048);
+    assert_eq!(count_pending_sends(cluster), 3072);
 }
 
 #[test]
@@ -866,12 +899,12 @@ fn stalled_destinations_that_fill_the_outbox_block_no_other_destination() {
             CellSend::new(format!("test/log{}", index % 8).parse().unwrap(), "defer", "".into())
         })
         .collect();
-    for _ in 0..52 {
+    for _ in 0..35 {
         cluster.call(0, "send_later", codec::encode(&sends)).unwrap();
         cluster.run_for(20);
     }
     cluster.run_for(6000);
-    assert_eq!(count_pending_sends(cluster), 52 * 256);
+    assert_eq!(count_pending_sends(cluster), 35 * 256);
     assert_eq!(cluster.call(0, "send", codec::encode(&sends[..1])), Err(ErrorCode::OutboxFull));
     for method in ["send", "send_later"] {
         cluster.call(0, method, codec::encode(&vec![create_send("append", "x")])).unwrap();
@@ -888,7 +921,7 @@ fn responses_to_a_cell_that_waits_for_a_third_leave_the_reserve_of_timers() {
     };
     let record = CellSend::new("test/archive".parse().unwrap(), "defer", "".into());
     let records = codec::encode(&vec![record.clone(); 256]);
-    for _ in 0..8 {
+    for _ in 0..12 {
         cluster.execute_request(5, create_call(SINK, "send_later", records.clone())).unwrap();
         cluster.run_for(20);
     }
@@ -896,7 +929,7 @@ fn responses_to_a_cell_that_waits_for_a_third_leave_the_reserve_of_timers() {
     cluster.execute_request(5, create_call(SINK, "send", codec::encode(&vec![poll; 50]))).unwrap();
     cluster.run_for(8000);
     let response_count = count_pending_sends(cluster);
-    assert_eq!(response_count, 2048);
+    assert_eq!(response_count, 3072);
 
     let sends = codec::encode(&vec![create_send("append_quietly", "y")]);
     let setting =
@@ -920,8 +953,7 @@ fn create_report() -> CellSend {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the periodic timer fails with outbox_full")]
-fn known_issue_resending_callbacks_stop_a_periodic_timer() {
+fn resending_callbacks_stop_no_periodic_timer() {
     let cluster = &mut create_cluster_with_stalled_sink();
     let schedule = TimerSchedule::Period { delay_ms: 0, period_ms: 100 };
     let setting =
@@ -931,10 +963,11 @@ fn known_issue_resending_callbacks_stop_a_periodic_timer() {
         let timers = inspect_cell(cluster, CELL).timers;
         timers.into_iter().find(|timer| timer.method == "send").unwrap().error
     };
-    cluster.run_for(500);
-    assert_eq!(get_timer_error(cluster), None);
-    cluster.run_for(5500);
-    let error = get_timer_error(cluster);
-    assert!(error.as_ref().is_none_or(|error| error.contains("outbox_full")), "{error:?}");
-    assert_eq!(error, None, "known issue: the periodic timer fails with outbox_full");
+    for _ in 0..12 {
+        cluster.run_for(500);
+        assert_eq!(get_timer_error(cluster), None);
+    }
+    assert!(cluster.get_record(1).unwrap().1[Section::Timers].byte_count() < 1100 << 10);
+    let errors = inspect_cell(cluster, CELL).errors;
+    assert!(errors.iter().any(|error| error.message.contains("was dropped")), "{errors:?}");
 }

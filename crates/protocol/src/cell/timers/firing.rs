@@ -12,8 +12,8 @@ use bytes::Bytes;
 use cellswarm_calendar::LocalTime;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellError, DeploymentNumber, Effects, ErrorCode, ErrorSource, Invocation, RunOutcome, Section,
-    Version,
+    CellError, DeploymentNumber, Effects, ErrorCode, ErrorSource, Invocation, RunKind, RunOutcome,
+    Section, Version,
 };
 use serde_json::json;
 
@@ -23,8 +23,8 @@ use super::order_check::{CheckStep, OrderCheck};
 use super::timer::{Delay, DueTime, FailedFiring, Timer, TimerKind};
 use super::{CALLBACK_PREFIX, list_timers};
 use crate::cell::Transaction;
+use crate::cell::callback_table::is_waiting_for_outbox;
 use crate::cell::outbox::is_refusal_argument;
-use crate::cell::outbox_quota::RunKind;
 use crate::cell::value_migration::get_withheld_version;
 
 const FIRST_RETRY_DELAY_MS: u64 = 1000;
@@ -136,9 +136,9 @@ impl Transaction<'_> {
                 .any(|(other_name, setting)| *other_name == name && setting.is_some())
         });
         let kind = match timer.kind {
-            TimerKind::Delay(_) | TimerKind::At(_) if !sets_itself => RunKind::FinalTimer,
+            TimerKind::Delay(_) | TimerKind::At(_) if !sets_itself => RunKind::OneShotTimer,
             TimerKind::Callback(_) => RunKind::Callback,
-            _ => RunKind::Timer,
+            _ => RunKind::RepeatingTimer,
         };
         let attempt_count = previous_attempt_count.saturating_add(1);
         let Err(error) = self.apply_outcome(outcome, kind, false) else {
@@ -151,14 +151,13 @@ impl Transaction<'_> {
             self.park_earlier_failures(&timer.kind, first_attempt, &run);
             return;
         };
-        // The outbox drains or stalls within seconds. Callbacks can be too many for this rate.
-        let retry_delay_ms = if error.code == ErrorCode::OutboxFull
-            && !matches!(timer.kind, TimerKind::Callback(_))
-        {
-            FIRST_RETRY_DELAY_MS
-        } else {
-            get_retry_delay_ms(attempt_count)
+        // The outbox drains or stalls within seconds.
+        let is_waiting = match kind {
+            RunKind::Callback => is_waiting_for_outbox(error.code.as_str(), &payload),
+            _ => error.code == ErrorCode::OutboxFull,
         };
+        let retry_delay_ms =
+            if is_waiting { FIRST_RETRY_DELAY_MS } else { get_retry_delay_ms(attempt_count) };
         timer.failure = Some(Box::new(FailedFiring {
             retry_delay: Some(Delay::new(&self.clock, retry_delay_ms)),
             attempt_count,
