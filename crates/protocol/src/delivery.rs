@@ -109,6 +109,7 @@ pub(crate) struct Delivery {
 
 impl Delivery {
     pub fn new(sender: ReplicaId, forwarded: Box<ForwardedRequest>, now: Timestamp) -> Self {
+        crate::request_trace::trace_request("received", &forwarded.request);
         Self {
             forwarded,
             received_at: now,

@@ -26,6 +26,7 @@ mod proxy;
 mod record;
 mod replica;
 mod replica_table;
+mod request_trace;
 mod run_forecast;
 mod scheduler;
 mod snapshot;

@@ -76,6 +76,7 @@ impl Protocol {
         policy: OverloadPolicy,
     ) {
         let (components, context) = &mut self.split(environment);
+        crate::request_trace::trace_request("submitted", &request);
         let submission = Submission {
             caller: Caller::Client(request_id, policy),
             request,

@@ -33,6 +33,16 @@ impl Request {
     }
 }
 
+/// One call in this many is traced.
+pub const TRACE_SAMPLING_INTERVAL: u64 = 256;
+
+/// Returns an ID if the call is traced. Its sender and every node compute the same one, so no
+/// message carries it.
+pub fn compute_trace_id(cell: crate::CellId, payload: &[u8]) -> Option<u64> {
+    let hash = xxhash_rust::xxh3::xxh3_64_with_seed(payload, cell.0);
+    hash.is_multiple_of(TRACE_SAMPLING_INTERVAL).then_some(hash / TRACE_SAMPLING_INTERVAL)
+}
+
 /// Every operation is linearizable. On a cell that does not exist, a read-only `Call` sees empty
 /// state, the operations for which [`Operation::creates_cell`] holds create it, and the others
 /// return `unknown_cell`. "Returns" names the type for [`Response::decode_body`].

@@ -81,6 +81,7 @@ impl OutputGate {
     /// Withholds the answer to a request that created `version`.
     pub fn withhold_write(&mut self, mut delivery: Delivery, version: Version, result: CellResult) {
         delivery.forwarded.was_proposed = true;
+        crate::request_trace::trace_request("executed", &delivery.forwarded.request);
         let answer = WithheldAnswer { version, read_round: 0, delivery, result };
         self.byte_count += answer.count_bytes();
         self.writes.push_back(answer);
@@ -128,6 +129,10 @@ impl OutputGate {
                 Some(answer.version) <= committed && answer.read_round <= self.confirmed_round
             }) {
                 self.byte_count -= answer.count_bytes();
+                crate::request_trace::trace_request(
+                    "committed",
+                    &answer.delivery.forwarded.request,
+                );
                 answer.delivery.feedback.proxy = fan_in.assign_proxy(answer.delivery.get_ingress());
                 answer.delivery.reply(context, ReplyStatus::Completed(answer.result));
             }

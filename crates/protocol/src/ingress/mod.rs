@@ -355,6 +355,7 @@ impl Ingress {
         let has_outcome = !result.as_ref().is_err_and(|error| error.code.is_transient());
         self.advance_stream(context, replicas, counter, &pending, has_outcome);
         let Submission { caller, request, .. } = pending.submission;
+        crate::request_trace::trace_request("completed", &request);
         if let (Caller::Client(..), Operation::Call { .. }) = (caller, request.operation) {
             context
                 .node

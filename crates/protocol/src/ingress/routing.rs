@@ -410,5 +410,6 @@ fn send_copy(
         origin: pending.submission.origin,
         request: pending.submission.request.clone(),
     };
+    crate::request_trace::trace_request("sent", &forwarded.request);
     context.send(destination, Message::Request(Box::new(forwarded)));
 }
