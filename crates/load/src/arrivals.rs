@@ -9,8 +9,8 @@ use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::Workload;
 use crate::workload::BURST_DUTY_CYCLE;
+use crate::{Phase, Workload};
 
 pub(crate) struct Arrival {
     /// From the start of the phase.
@@ -36,13 +36,12 @@ pub(crate) struct ArrivalSampler {
 
 impl ArrivalSampler {
     pub fn new(workload: &Workload, thread_index: usize) -> Self {
-        let get_weight =
-            |cell: u64| ((cell - workload.cells.start + 1) as f64).powf(-workload.zipf_exponent);
-        let total_weight: f64 = workload.cells.clone().map(get_weight).sum();
+        let total_weight = workload.sum_weights();
         let probabilities = list_thread_cells(workload, thread_index).map(|cell| {
             let hot_probability =
                 if cell == workload.cells.start { workload.hot_fraction } else { 0.0 };
-            hot_probability + (1.0 - workload.hot_fraction) * get_weight(cell) / total_weight
+            hot_probability
+                + (1.0 - workload.hot_fraction) * workload.get_weight(cell) / total_weight
         });
         let first_cell = workload.cells.start + thread_index as u64;
         Self {
@@ -53,23 +52,25 @@ impl ArrivalSampler {
         }
     }
 
-    /// Returns this thread's part of a Poisson process with `rate` messages per second.
-    pub fn generate_arrivals(
-        &mut self,
-        rate: f64,
-        duration: Duration,
-    ) -> impl Iterator<Item = Arrival> {
+    /// Returns this thread's part of a Poisson process with the rate of `phase`.
+    pub fn generate_arrivals(&mut self, phase: Phase) -> impl Iterator<Item = Arrival> {
+        let (rate, duration, warm_up_seconds) =
+            (phase.rate, phase.warm_up + phase.duration, phase.warm_up.as_secs_f64());
         let mut even_seconds = 0.0;
         std::iter::from_fn(move || {
             let distribution = self.cell_distribution.as_ref()?;
             even_seconds -=
                 (1.0 - self.rng.random::<f64>()).ln() / (rate * distribution.total_weight());
             let cell_index = self.rng.sample(distribution);
-            let offset = Duration::try_from_secs_f64(self.apply_bursts(even_seconds)).ok()?;
+            let seconds = phase.peak.map_or(even_seconds, |peak| {
+                warm_up_seconds + peak.convert_time(even_seconds - warm_up_seconds)
+            });
+            let share = distribution.weight(cell_index).unwrap_or_default();
+            let offset = Duration::try_from_secs_f64(self.apply_bursts(seconds.max(0.0))).ok()?;
             (offset < duration).then(|| Arrival {
                 offset,
                 cell_index,
-                action: self.sample_action(cell_index),
+                action: self.sample_action(cell_index, share),
             })
         })
     }
@@ -87,14 +88,16 @@ impl ArrivalSampler {
         (position.floor() + fraction) * period_seconds
     }
 
-    fn sample_action(&mut self, cell_index: usize) -> Action {
+    fn sample_action(&mut self, cell_index: usize, share: f64) -> Action {
         if self.rng.random_bool(self.workload.read_fraction) {
             return Action::Read;
         }
         let is_hot = self.owns_hot_cell && cell_index == 0;
+        let min_count = if is_hot { self.workload.hot_sender_count } else { 1 };
+        let sender_count = min_count.max((share * self.workload.senders_per_share).ceil() as usize);
         Action::Write {
-            sender_index: if is_hot {
-                self.rng.random_range(0..self.workload.hot_sender_count)
+            sender_index: if is_hot || sender_count > 1 {
+                self.rng.random_range(0..sender_count)
             } else {
                 0
             },
@@ -124,7 +127,7 @@ mod tests {
         let count_matches = |thread_index| {
             let cells: Vec<_> = list_thread_cells(&workload, thread_index).collect();
             let mut sampler = ArrivalSampler::new(&workload, thread_index);
-            let arrivals = sampler.generate_arrivals(10_000.0, Duration::from_secs(10));
+            let arrivals = sampler.generate_arrivals(Phase::new(10_000.0, Duration::from_secs(10)));
             arrivals.filter(|arrival| predicate(cells[arrival.cell_index], arrival.offset)).count()
         };
         let fraction = (0..3).map(count_matches).sum::<usize>() as f64 / 100_000.0;
@@ -146,6 +149,37 @@ mod tests {
     fn hot_cell_can_receive_all_traffic() {
         let workload = Workload { hot_fraction: 1.0, ..Workload::new(50..150) };
         assert_fraction(workload, 1.0, |cell, _| cell == 50);
+    }
+
+    #[test]
+    fn a_peak_multiplies_the_rate_and_no_sender_exceeds_its_share() {
+        let workload =
+            Workload { zipf_exponent: 1.0, senders_per_share: 50.0, ..Workload::new(0..100) };
+        let peak = crate::Peak { start_seconds: 1.0, end_seconds: 2.0, rate_factor: 2.0 };
+        let second = Duration::from_secs(1);
+        let phase = Phase { warm_up: second, peak: Some(peak), ..Phase::new(20_000.0, 3 * second) };
+        let (mut counts, mut sender_counts) = ([0_u32; 4], std::collections::HashMap::new());
+        for arrival in ArrivalSampler::new(&workload, 0).generate_arrivals(phase) {
+            counts[arrival.offset.as_secs() as usize] += 1;
+            let Action::Write { sender_index, .. } = arrival.action else { unreachable!() };
+            *sender_counts.entry((arrival.cell_index, sender_index)).or_insert(0) += 1;
+        }
+        assert_eq!(counts.map(|count| (count + 1000) / 2000), [10, 10, 20, 10]);
+        assert!(sender_counts.values().all(|&count| count < 100_000 / 45));
+    }
+
+    #[test]
+    fn interleaved_workloads_share_one_ranking() {
+        let whole = Workload { zipf_exponent: 0.9, ..Workload::new(0..90) };
+        let sum_part = |index| {
+            Workload {
+                cells: index * 30..index * 30 + 30,
+                rank_progression: (index, 3),
+                ..whole.clone()
+            }
+            .sum_weights()
+        };
+        assert!(((0..3).map(sum_part).sum::<f64>() - whole.sum_weights()).abs() < 1e-9);
     }
 
     #[test]

@@ -114,7 +114,9 @@ impl<M: CounterMethods> Target for SwarmTarget<M> {
     ) -> Result<Message, Failure> {
         let (method, payload) = self.methods.build_write_call(cell_number);
         let cell = self.build_cell_name(cell_number);
-        Ok(self.senders[sender_index].prepare_message(&cell, method, payload).await?)
+        Ok(self.senders[sender_index % self.senders.len()]
+            .prepare_message(&cell, method, payload)
+            .await?)
     }
 
     async fn send_write(&self, write: &mut Message) -> Result<Option<u64>, Failure> {

@@ -102,7 +102,7 @@ impl<T: Target> Worker<T> {
             self.record_check(cell_index, result);
             anyhow::Ok(())
         };
-        let arrivals = stream::iter(sampler.generate_arrivals(phase.rate, phase.duration));
+        let arrivals = stream::iter(sampler.generate_arrivals(phase));
         arrivals.map(Ok).try_for_each_concurrent(self.read_concurrency, send_write).await
     }
 
@@ -135,7 +135,7 @@ impl<T: Target> Worker<T> {
         let recorder =
             Recorder::new(phase, start_time + phase.warm_up, self.cell_numbers.len(), observer);
         let recorder = Rc::new(RefCell::new(recorder));
-        let arrivals = sampler.generate_arrivals(phase.rate, phase.warm_up + phase.duration);
+        let arrivals = sampler.generate_arrivals(phase);
         for (index, Arrival { offset, cell_index, action }) in arrivals.enumerate() {
             let scheduled_time = start_time + offset;
             if scheduled_time > Instant::now() {

@@ -26,6 +26,13 @@ pub struct Workload {
     pub hot_fraction: f64,
     /// The number of senders to the first cell. The other cells have one sender.
     pub hot_sender_count: usize,
+    /// The first cell's Zipf rank, from 0, and the distance between the ranks of consecutive cells.
+    /// With these, several generators share one ranking.
+    #[serde(skip)]
+    pub rank_progression: (u64, u64),
+    /// Gives each cell at least this many senders, times its share of the messages.
+    #[serde(skip)]
+    pub senders_per_share: f64,
     pub read_fraction: f64,
     /// The fraction of acknowledged writes that are sent again. Duplicates are checked, not timed.
     pub duplicate_fraction: f64,
@@ -50,6 +57,8 @@ impl Workload {
             zipf_exponent: 0.0,
             hot_fraction: 0.0,
             hot_sender_count: 1,
+            rank_progression: (0, 1),
+            senders_per_share: 0.0,
             read_fraction: 0.0,
             duplicate_fraction: 0.0,
             burst_factor: 1.0,
@@ -59,6 +68,17 @@ impl Workload {
             read_concurrency: 64,
             seed: 0,
         }
+    }
+
+    /// Returns the relative share of the messages that Zipf's law gives the cell.
+    pub fn get_weight(&self, cell_number: u64) -> f64 {
+        let (first_rank, rank_step) = self.rank_progression;
+        ((first_rank + rank_step * (cell_number - self.cells.start) + 1) as f64)
+            .powf(-self.zipf_exponent)
+    }
+
+    pub fn sum_weights(&self) -> f64 {
+        self.cells.clone().map(|cell_number| self.get_weight(cell_number)).sum()
     }
 
     pub fn validate(&self) -> Result<()> {
@@ -98,6 +118,25 @@ pub struct Phase {
     pub latency_limit: Duration,
     /// When the warm-up starts, to align several generators. `None` or a past time means now.
     pub start_time: Option<SystemTime>,
+    pub peak: Option<Peak>,
+}
+
+/// A part of a phase that has another rate. Its times are from the end of the warm-up.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Peak {
+    pub start_seconds: f64,
+    pub end_seconds: f64,
+    pub rate_factor: f64,
+}
+
+impl Peak {
+    /// Returns the time of the message that a constant rate would send at `seconds`.
+    pub(crate) fn convert_time(&self, seconds: f64) -> f64 {
+        let even_duration = (self.end_seconds - self.start_seconds) * self.rate_factor;
+        let peak_seconds = (seconds - self.start_seconds).clamp(0.0, even_duration);
+        seconds - peak_seconds + peak_seconds / self.rate_factor
+    }
 }
 
 impl Phase {
@@ -109,6 +148,7 @@ impl Phase {
             interval: Duration::from_secs(1),
             latency_limit: Duration::from_millis(250),
             start_time: None,
+            peak: None,
         }
     }
 

@@ -154,9 +154,7 @@ impl ControlGroup {
             let text = fs::read_to_string(self.get_path(file_name)).ok()?;
             text.lines().find_map(|line| line.strip_prefix(label)?.parse::<f64>().ok())
         };
-        let (label, unit) = select_by_version(("throttled_time ", 1e-9), ("throttled_usec ", 1e-6));
         let metrics = [
-            ("throttled_seconds_total", read_number("cpu.stat", label).map(|time| time * unit)),
             (
                 "throttled_period_seconds_total",
                 read_number("cpu.stat", "nr_throttled ")

@@ -7,25 +7,29 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Result, ensure};
 
 use crate::Namespace;
-use crate::tunnel::{TUNNEL_DEVICE, Tunnel, start_tunnel};
+use crate::delay::Delays;
+use crate::tunnel::{Tunnel, start_tunnel};
 
 pub const LINK_BITS_PER_SECOND: u64 = 10_000_000;
 pub(crate) const LOSS_PERCENT: u32 = 1;
 pub(crate) const MTU_BYTES: usize = 1500;
 /// Preamble, frame check sequence and interframe gap, which a veth device does not count.
-pub(crate) const FRAME_OVERHEAD_BYTES: usize = 24;
+pub const FRAME_OVERHEAD_BYTES: usize = 24;
 const MAX_BOARD_COUNT: usize = 1000;
 const SETUP_THREAD_COUNT: usize = 8;
 const MAX_MACHINE_COUNT: usize = 250;
 /// All addresses are in 198.18.0.0/15, which is reserved for benchmarks.
 const ROUTER_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 19, 255, 254);
 const FIRST_BOARD_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
-const ROUTER_MAC: &str = "02:00:00:00:00:01";
-const HOST_MAC: &str = "02:00:00:00:00:02";
+pub(crate) const ROUTER_MAC: &str = "02:00:00:00:00:01";
+pub(crate) const HOST_MAC: &str = "02:00:00:00:00:02";
+/// Without `gso_max_segs 1`, the loss rule would see up to 64 KiB of segments as one packet.
+pub(crate) const DEVICE_OPTIONS: &str = "mtu 1500 gso_max_segs 1 numtxqueues 1 numrxqueues 1";
 
 pub fn get_board_address(board_index: usize) -> Ipv4Addr {
     Ipv4Addr::from_bits(FIRST_BOARD_ADDRESS.to_bits() + board_index as u32)
@@ -87,7 +91,9 @@ pub struct Network {
     /// Its own link has no rate limit, because it represents many devices.
     pub client: Namespace,
     pub(crate) router: Namespace,
-    tunnel: Option<Tunnel>,
+    /// `None` on a single machine.
+    pub tunnel: Option<Arc<Tunnel>>,
+    pub(crate) delays: OnceLock<Delays>,
 }
 
 impl Network {
@@ -99,13 +105,7 @@ impl Network {
         let boards = attach_boards(&router, &layout)?;
         let tunnel =
             (layout.count_machines() > 1).then(|| start_tunnel(&router, &layout)).transpose()?;
-        Ok(Self { layout, boards, client, router, tunnel })
-    }
-
-    /// Blocks until every other machine has called this function or has exited. Call it before
-    /// stopping boards that the other machines' clients may still use.
-    pub fn wait_for_other_machines(&self) {
-        self.tunnel.iter().for_each(Tunnel::wait_for_peers);
+        Ok(Self { layout, boards, client, router, tunnel, delays: OnceLock::new() })
     }
 
     /// Changes the rate of every board's link, which is initially [`LINK_BITS_PER_SECOND`].
@@ -136,7 +136,7 @@ impl Network {
 }
 
 /// Returns `None` for an empty set, which nftables refuses.
-fn format_address_set(boards: &[usize]) -> Option<String> {
+pub(crate) fn format_address_set(boards: &[usize]) -> Option<String> {
     let addresses: Vec<_> =
         boards.iter().map(|&index| get_board_address(index).to_string()).collect();
     (!addresses.is_empty()).then(|| format!("{{ {} }}", addresses.join(", ")))
@@ -144,15 +144,32 @@ fn format_address_set(boards: &[usize]) -> Option<String> {
 
 fn create_router() -> Result<Namespace> {
     let router = Namespace::create()?;
-    router.call_function(|| Ok(std::fs::write("/proc/sys/net/ipv4/ip_forward", "1")?))?;
+    // Delayed packets and those of an uplink arrive on a device that has no route to their source.
+    let settings =
+        [("ip_forward", "1"), ("conf/all/rp_filter", "0"), ("conf/default/rp_filter", "0")];
+    for (name, value) in settings {
+        router
+            .call_function(|| Ok(std::fs::write(format!("/proc/sys/net/ipv4/{name}"), value)?))?;
+    }
     // A drop in the sender's namespace would return an error to its socket, unlike a real loss.
     let rules = format!(
         "table ip site {{
             chain faults {{ }}
+            chain impairments {{ }}
+            chain delays {{ }}
+            chain uplinks {{ }}
+            chain prerouting {{
+                type filter hook prerouting priority 0;
+                meta mark set 0
+                jump delays
+                jump uplinks
+            }}
             chain forward {{
                 type filter hook forward priority 0;
                 jump faults
-                oifname != \"{TUNNEL_DEVICE}\" numgen random mod 100 < {LOSS_PERCENT} drop
+                jump impairments
+                oifname \"board*\" numgen random mod 100 < {LOSS_PERCENT} drop
+                oifname \"client\" numgen random mod 100 < {LOSS_PERCENT} drop
             }}
         }}\n"
     );
@@ -182,12 +199,10 @@ fn attach_boards(router: &Namespace, layout: &NetworkLayout) -> Result<BTreeMap<
 /// Creates a namespace whose `eth0` is connected to the router's device `port`.
 fn attach_host(router: &Namespace, port: &str, address: Ipv4Addr) -> Result<Namespace> {
     let host = Namespace::create()?;
-    // Without `gso_max_segs 1`, the loss rule would see up to 64 KiB of segments as one packet.
-    let options = format!("mtu {MTU_BYTES} gso_max_segs 1 numtxqueues 1 numrxqueues 1");
     // Permanent neighbor entries are exempt from the kernel's limit of 1,024 for all namespaces.
     let router_commands = format!(
-        "link add {port} address {ROUTER_MAC} {options} type veth \
-             peer name eth0 address {HOST_MAC} {options} netns {}
+        "link add {port} address {ROUTER_MAC} {DEVICE_OPTIONS} type veth \
+             peer name eth0 address {HOST_MAC} {DEVICE_OPTIONS} netns {}
          link set {port} up
          route add {address}/32 dev {port}
          neighbor add {address} lladdr {HOST_MAC} dev {port} nud permanent\n",
@@ -216,7 +231,7 @@ fn limit_link(
 }
 
 /// Limits what `device` sends, with a burst of three frames and a queue of 100 ms.
-fn limit_rate(namespace: &Namespace, device: &str, bits_per_second: u64) -> Result<()> {
+pub(crate) fn limit_rate(namespace: &Namespace, device: &str, bits_per_second: u64) -> Result<()> {
     let command = format!(
         "qdisc replace dev {device} root tbf rate {bits_per_second}bit burst 4700 latency 100ms \
          overhead {FRAME_OVERHEAD_BYTES} mpu 84\n"

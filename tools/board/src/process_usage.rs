@@ -35,3 +35,25 @@ pub fn read_resident_bytes(pid: u32) -> Option<(f64, f64)> {
         .sum();
     Some((read_bytes(pid, "VmRSS:")? + child_bytes, read_bytes(pid, "VmHWM:")? + child_bytes))
 }
+
+/// Returns the CPU time of each running thread of `pid`, with its name without a trailing number.
+/// The first thread is `main`, and the children count as `children`.
+pub fn read_thread_seconds(pid: u32) -> Option<Vec<(String, f64)>> {
+    let read_thread = |entry: std::fs::DirEntry| {
+        let text = read_to_string(entry.path().join("stat")).ok()?;
+        let (name, fields) = text.split_once('(')?.1.rsplit_once(") ")?;
+        let ticks = fields.split(' ').skip(11).take(2).map(|field| field.parse::<f64>().ok());
+        let is_main = entry.file_name().to_str()?.parse() == Ok(pid);
+        let name = if is_main {
+            "main"
+        } else {
+            name.trim_end_matches(|letter: char| !letter.is_alphabetic())
+        };
+        Some((name.to_owned(), ticks.sum::<Option<f64>>()? / CLOCK_TICKS_PER_SECOND))
+    };
+    let entries = std::fs::read_dir(format!("/proc/{pid}/task")).ok()?;
+    let own_ticks: f64 = read_proc_numbers(&format!("{pid}/stat"), ") ")?.get(10..12)?.iter().sum();
+    let children =
+        ("children".to_owned(), read_cpu_seconds(pid)? - own_ticks / CLOCK_TICKS_PER_SECOND);
+    Some(entries.flatten().filter_map(read_thread).chain([children]).collect())
+}

@@ -79,7 +79,7 @@ pub fn verify_card(disk_directory: &Path) -> Result<CardMeasurement> {
     measurement.ensure_within_limits().map(|()| measurement)
 }
 
-/// Raises the CPU quota and link rate and removes the card's queue, or restores all three.
+/// Raises the CPU quota and the link rates and removes the card's queue, or restores all three.
 pub fn set_limits_lifted(
     scenario: &Scenario,
     network: &Network,
@@ -90,6 +90,14 @@ pub fn set_limits_lifted(
     for hardware in hardware.values() {
         hardware.control_group.scale_cpu_quota(factor as f64)?;
         hardware.card.has_queue.store(scenario.use_cards && !is_lifted, Relaxed);
+    }
+    if let Some(rate) = scenario.uplink_mbit {
+        // The setup's traffic is in proportion to the boards, not to the uplink.
+        let lifted_rate = LINK_BITS_PER_SECOND * factor * scenario.board_count as u64;
+        network.set_uplink_rate(
+            scenario.count_zones(),
+            if is_lifted { lifted_rate } else { (rate * 1e6) as u64 },
+        )?;
     }
     network.set_link_rate(LINK_BITS_PER_SECOND * factor)
 }
@@ -213,5 +221,7 @@ fn add_node_arguments(command: &mut Command, scenario: &Scenario, paths: &NodePa
         format!("--weight={}", member.weight),
         format!("--grace-period-seconds={}", scenario.grace_period_seconds),
     ]);
-    command.args(&scenario.node_arguments);
+    command.args(scenario.traces_requests.then_some("--log-level=trace"));
+    let zone = format!("zone-{}", scenario.get_zone(index));
+    command.args(scenario.node_arguments.iter().map(|argument| argument.replace("{zone}", &zone)));
 }

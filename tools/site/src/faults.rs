@@ -36,7 +36,8 @@ impl ResolvedFault {
         let end_seconds = self.fault.end_seconds.unwrap_or(f64::INFINITY);
         let times =
             (0..).map(move |rank| end_seconds + f64::from(rank) * self.boot_interval_seconds);
-        self.stopped_boards.iter().copied().zip(times)
+        let permanent_times = std::iter::repeat_n(f64::INFINITY, self.fault.permanent_board_count);
+        self.stopped_boards.iter().copied().zip(permanent_times.chain(times))
     }
 }
 
@@ -144,13 +145,12 @@ pub fn list_replica_boards(placement: &Placement, cell: &CellName) -> Vec<usize>
 }
 
 pub fn resolve_faults(scenario: &Scenario) -> Result<Vec<ResolvedFault>> {
-    let hot_cell = scenario.loads[0].build_cell_name(0)?;
-    let mut resolver = Resolver {
-        scenario,
-        replica_boards: list_replica_boards(&build_placement(scenario), &hot_cell),
-        rng: StdRng::seed_from_u64(scenario.seed),
-    };
+    let mut resolver = Resolver::new(scenario)?;
     scenario.faults.iter().map(|fault| resolver.resolve_fault(fault)).collect()
+}
+
+pub fn resolve_board_set(scenario: &Scenario, set: &BoardSet) -> Result<Vec<usize>> {
+    Resolver::new(scenario)?.list_boards(set)
 }
 
 struct Resolver<'a> {
@@ -159,7 +159,13 @@ struct Resolver<'a> {
     rng: StdRng,
 }
 
-impl Resolver<'_> {
+impl<'a> Resolver<'a> {
+    fn new(scenario: &'a Scenario) -> Result<Self> {
+        let hot_cell = scenario.loads[0].build_cell_name(0)?;
+        let replica_boards = list_replica_boards(&build_placement(scenario), &hot_cell);
+        Ok(Self { scenario, replica_boards, rng: StdRng::seed_from_u64(scenario.seed) })
+    }
+
     fn resolve_fault(&mut self, fault: &Fault) -> Result<ResolvedFault> {
         let (mut stopped_boards, blocked_paths) = match &fault.action {
             FaultAction::PowerLoss(set) | FaultAction::Shutdown(set) => {
@@ -202,6 +208,12 @@ impl Resolver<'_> {
         let (scenario, board_count) = (self.scenario, self.scenario.board_count);
         let boards: Vec<_> = match set {
             BoardSet::All => (0..board_count).collect(),
+            BoardSet::Indices(indices) => {
+                (0..board_count).filter(|index| indices.contains(index)).collect()
+            }
+            BoardSet::Zones(zones) => (0..board_count)
+                .filter(|&index| zones.contains(&scenario.get_zone(index)))
+                .collect(),
             BoardSet::Strips(strips) => (0..board_count)
                 .filter(|&index| strips.contains(&scenario.get_strip(index)))
                 .collect(),

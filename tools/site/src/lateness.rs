@@ -1,7 +1,7 @@
 //! Attributes each message and its lateness to its cell's host and to its ingress.
 
 use std::collections::BTreeMap;
-use std::ops::AddAssign;
+use std::ops::{AddAssign, Range};
 use std::sync::Arc;
 
 use cellswarm_board::NetworkLayout;
@@ -9,8 +9,11 @@ use cellswarm_load::{Answer, AnswerObserver};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::degradation::{DegradedBoard, resolve_degradations};
 use crate::faults::{Timeline, build_placement, list_replica_boards};
+use crate::results::INTERVAL_SECONDS;
 use crate::scenario::{Load, Scenario};
+use crate::verdicts::{FAILOVER_LIMIT_SECONDS, LATENCY_LIMIT_SECONDS, list_exempt_periods};
 
 /// The length of the windows in which a load must be held.
 pub const WINDOW_SECONDS: f64 = 30.0;
@@ -35,6 +38,25 @@ impl AddAssign for Counts {
     }
 }
 
+/// The messages that one degraded board had a part in.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct DegradedCounts {
+    /// To its cells, during the exempt onset.
+    pub onset: Counts,
+    /// To its cells, afterwards.
+    pub hosted: Counts,
+    /// From its devices. They are exempt, and not part of the other fields.
+    pub devices: Counts,
+}
+
+impl AddAssign for DegradedCounts {
+    fn add_assign(&mut self, other: Self) {
+        self.onset += other.onset;
+        self.hosted += other.hosted;
+        self.devices += other.devices;
+    }
+}
+
 /// The messages of the periods in which their load must be held.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Lateness {
@@ -42,10 +64,15 @@ pub struct Lateness {
     pub by_host: BTreeMap<usize, Counts>,
     /// By the board to which the device was connected. It is empty on the direct path.
     pub by_ingress: BTreeMap<usize, Counts>,
+    /// By the index in the schedule of degradations.
+    pub by_degradation: BTreeMap<usize, DegradedCounts>,
 }
 
 impl Lateness {
     pub fn add_counts(&mut self, other: Self) {
+        for (index, counts) in other.by_degradation {
+            *self.by_degradation.entry(index).or_default() += counts;
+        }
         for (boards, other_boards) in
             [(&mut self.by_host, other.by_host), (&mut self.by_ingress, other.by_ingress)]
         {
@@ -59,6 +86,8 @@ impl Lateness {
 #[derive(Default)]
 pub struct Recording {
     pub lateness: Lateness,
+    /// The messages that a degradation exempts, by the index of their interval.
+    pub exempt_counts: BTreeMap<usize, Counts>,
     /// Of the answers since the last progress message.
     pub recent_counts: Counts,
 }
@@ -71,7 +100,9 @@ pub struct LatenessRecorder {
     replica_boards: Vec<Vec<usize>>,
     /// By the index of a device's address.
     ingress_boards: Vec<usize>,
-    exempt_periods: Vec<std::ops::Range<f64>>,
+    exempt_periods: Vec<Range<f64>>,
+    /// By board: the index and the period of each of its degradations.
+    degradations: Vec<Vec<(usize, Range<f64>)>>,
     timeline: Arc<Timeline>,
     pub recording: Mutex<Recording>,
 }
@@ -86,14 +117,29 @@ impl LatenessRecorder {
         let (cells, placement) = (load.get_local_cells(layout), build_placement(scenario));
         let list_boards =
             |number| Ok(list_replica_boards(&placement, &load.build_cell_name(number)?));
+        let mut degradations = vec![Vec::new(); scenario.count_final_boards()];
+        for (index, DegradedBoard { board, period, .. }) in
+            resolve_degradations(scenario)?.into_iter().enumerate()
+        {
+            degradations[board].push((index, period));
+        }
         Ok(Self {
             start_seconds: load.start_seconds,
             first_cell_number: cells.start,
             replica_boards: cells.map(list_boards).collect::<anyhow::Result<_>>()?,
-            ingress_boards: layout.list_boards(layout.machine_index).collect(),
-            exempt_periods: crate::verdicts::list_exempt_periods(scenario),
+            ingress_boards: load.list_ingress_boards(layout),
+            degradations,
+            exempt_periods: list_exempt_periods(scenario),
             timeline,
             recording: Mutex::default(),
+        })
+    }
+
+    /// A degradation includes the messages whose latency limit has not passed when it starts.
+    fn find_degradation(&self, board: usize, seconds: f64) -> Option<&(usize, Range<f64>)> {
+        let mut degradations = self.degradations[board].iter();
+        degradations.find(|(_, period)| {
+            (period.start - LATENCY_LIMIT_SECONDS..period.end).contains(&seconds)
         })
     }
 }
@@ -112,9 +158,68 @@ impl AnswerObserver for LatenessRecorder {
         if self.exempt_periods.iter().any(|period| period.contains(&seconds)) {
             return;
         }
+        let by_degradation = &mut recording.lateness.by_degradation;
+        let mut is_exempt = false;
+        if let Some((index, _)) = ingress.and_then(|board| self.find_degradation(board, seconds)) {
+            by_degradation.entry(*index).or_default().devices += counts;
+            is_exempt = true;
+        } else if let Some((index, period)) = self.find_degradation(host, seconds) {
+            let DegradedCounts { onset, hosted, .. } = by_degradation.entry(*index).or_default();
+            is_exempt = seconds < period.start + FAILOVER_LIMIT_SECONDS;
+            *if is_exempt { onset } else { hosted } += counts;
+        }
+        if is_exempt {
+            let index = (answer.scheduled_offset.as_secs_f64() / INTERVAL_SECONDS) as usize;
+            *recording.exempt_counts.entry(index).or_default() += counts;
+            return;
+        }
         *recording.lateness.by_host.entry(host).or_default() += counts;
         if let Some(ingress) = ingress {
             *recording.lateness.by_ingress.entry(ingress).or_default() += counts;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn exempts_a_degraded_boards_devices_and_for_five_seconds_its_cells() {
+        let lines = [
+            "loads = [{ devices_per_board = 1 }]",
+            "degradations = [{ start_seconds = 10, end_seconds = 40, boards.replicas = [0], kind.sync_ms = 900 }]",
+        ];
+        let scenario = Scenario::load(&[] as &[&str], &lines.map(str::to_owned)).unwrap();
+        let host = resolve_degradations(&scenario).unwrap()[0].board;
+        let other_board = (host + 1) % scenario.board_count;
+        let layout = NetworkLayout::new_local(scenario.board_count);
+        let recorder = LatenessRecorder::new(
+            &scenario,
+            &scenario.loads[0],
+            &layout,
+            Timeline::new(&[]).into(),
+        )
+        .unwrap();
+        for (seconds, ingress, expected_count) in [
+            (9.7, other_board, 0),
+            (9.8, other_board, 1),
+            (14.9, other_board, 1),
+            (15.0, other_board, 0),
+            (39.9, host, 1),
+            (40.0, host, 0),
+        ] {
+            let scheduled_offset = Duration::from_secs_f64(seconds);
+            recorder.record_answer(&Answer {
+                cell_number: 0,
+                ingress_index: Some(ingress),
+                scheduled_offset,
+                is_late: true,
+            });
+            let exempt_counts = std::mem::take(&mut recorder.recording.lock().exempt_counts);
+            assert_eq!(exempt_counts.len(), expected_count, "at {seconds} s");
         }
     }
 }

@@ -1,16 +1,16 @@
 //! Runs this machine's share of a scenario's loads.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, anyhow, ensure};
 use cellswarm_board::{NetworkLayout, get_board_address};
 use cellswarm_client::{CellName, ClientConfig, ClientError, Reply};
 use cellswarm_load::{
-    BlobMethods, CounterMethods, DeviceSettings, LoadGenerator, MethodCall, Phase, SensorMethods,
-    StateSize, SwarmTarget, Workload, start_device_generator,
+    BlobMethods, CounterMethods, DeviceSettings, LoadGenerator, MethodCall, Peak, Phase,
+    PublishTrace, SensorMethods, StateSize, SwarmTarget, Workload, start_device_generator,
 };
 
 use crate::boards::MQTT_PORT;
@@ -58,6 +58,15 @@ impl Load {
     pub fn validate(&self) -> Result<()> {
         self.build_cell_name(u64::MAX)?;
         self.get_state_size()?;
+        ensure!(
+            !self.device_weights.is_empty()
+                && self.device_weights.iter().all(|weight| (1..=100).contains(weight)),
+            "device_weights must have values from 1 to 100"
+        );
+        ensure!(
+            self.max_device_rate.is_none_or(|rate| rate >= 1.0),
+            "max_device_rate must be at least 1"
+        );
         self.build_workload(0..self.cell_count).validate()
     }
 
@@ -77,15 +86,21 @@ impl Load {
         get_bound(layout.machine_index)..get_bound(layout.machine_index + 1)
     }
 
+    /// Returns this machine's boards, each as often as its device weight. Devices take them in turn.
+    pub fn list_ingress_boards(&self, layout: &NetworkLayout) -> Vec<usize> {
+        let weights = self.device_weights.iter().cycle().skip(layout.machine_index);
+        let boards = layout.list_boards(layout.machine_index).zip(weights);
+        boards.flat_map(|(board, &weight)| std::iter::repeat_n(board, weight)).collect()
+    }
+
     fn build_device_settings(
         &self,
         layout: &NetworkLayout,
         config: &ClientConfig,
     ) -> DeviceSettings {
-        let boards = layout.list_boards(layout.machine_index);
-        let addresses: Vec<_> =
-            boards.map(|index| (get_board_address(index), MQTT_PORT).into()).collect();
-        let devices = 0..self.devices_per_board * addresses.len();
+        let boards = self.list_ingress_boards(layout).into_iter();
+        let addresses = boards.map(|index| (get_board_address(index), MQTT_PORT).into()).collect();
+        let devices = 0..self.devices_per_board * layout.list_boards(layout.machine_index).count();
         DeviceSettings {
             use_qos_0: self.use_qos_0,
             use_gateways: self.use_gateways,
@@ -120,6 +135,8 @@ pub struct LoadRunner {
     workload: Workload,
     pub rate: f64,
     period: Range<f64>,
+    /// Its times are from the start of `period`.
+    peak: Option<Peak>,
     capacity: Option<f64>,
 }
 
@@ -130,6 +147,7 @@ impl LoadRunner {
         layout: &NetworkLayout,
         config: &ClientConfig,
         timeline: &Arc<Timeline>,
+        traces: &mpsc::Sender<PublishTrace>,
     ) -> Result<Vec<Self>> {
         let mut runners = Vec::new();
         for (load_index, load) in scenario.loads.iter().enumerate() {
@@ -137,9 +155,17 @@ impl LoadRunner {
             if cells.is_empty() {
                 continue;
             }
-            let share = (cells.end - cells.start) as f64 / load.cell_count as f64;
+            let mut share = (cells.end - cells.start) as f64 / load.cell_count as f64;
+            let mut workload = load.build_workload(cells);
+            if load.ranks_across_machines {
+                workload.rank_progression =
+                    (layout.machine_index as u64, layout.count_machines() as u64);
+                share =
+                    workload.sum_weights() / load.build_workload(0..load.cell_count).sum_weights();
+            }
             let rate = load.rate * scenario.rate_factor * share;
-            let thread_count = (rate / MAX_RATE_PER_THREAD).ceil().max(1.0) as usize;
+            let peak_rate = rate * scenario.peak.map_or(1.0, |peak| peak.rate_factor.max(1.0));
+            let thread_count = (peak_rate / MAX_RATE_PER_THREAD).ceil().max(1.0) as usize;
             let compute_concurrency = |requests_per_board: usize| {
                 (requests_per_board * layout.board_count)
                     .div_ceil(thread_count * layout.count_machines())
@@ -149,7 +175,10 @@ impl LoadRunner {
                 setup_concurrency: compute_concurrency(scenario.setup_requests_per_board.into()),
                 read_concurrency: compute_concurrency(READ_REQUESTS_PER_BOARD),
                 seed: scenario.seed.wrapping_add(load_index as u64),
-                ..load.build_workload(cells)
+                senders_per_share: load
+                    .max_device_rate
+                    .map_or(0.0, |max_rate| peak_rate / max_rate),
+                ..workload
             };
             let methods = BlobMethods { size: load.get_state_size()?, layout: load.layout };
             let generator = match load.slow_iterations {
@@ -157,7 +186,9 @@ impl LoadRunner {
                     start_generator(load, &workload, config, || SlowMethods { iterations })
                 }
                 None if load.devices_per_board > 0 => {
-                    let settings = load.build_device_settings(layout, config);
+                    let traces = scenario.traces_requests.then(|| traces.clone());
+                    let settings =
+                        DeviceSettings { traces, ..load.build_device_settings(layout, config) };
                     let methods = SensorMethods(methods);
                     start_device_generator(settings, config, &workload, &load.name, methods)
                 }
@@ -170,6 +201,11 @@ impl LoadRunner {
                 workload,
                 rate,
                 period: scenario.get_load_period(load),
+                peak: scenario.peak.map(|peak| Peak {
+                    start_seconds: (peak.start_seconds - load.start_seconds).max(0.0),
+                    end_seconds: (peak.end_seconds - load.start_seconds).max(0.0),
+                    ..peak
+                }),
                 capacity: None,
             });
         }
@@ -231,11 +267,16 @@ impl LoadRunner {
             warm_up,
             interval: Duration::from_secs_f64(INTERVAL_SECONDS),
             start_time: Some(start_time + Duration::from_secs_f64(start) - warm_up),
+            peak: self.peak,
             ..Phase::new(self.rate, Duration::from_secs_f64(end - start))
         };
         let mut result = LoadResult::from(
             self.generator.run_observed_phase(phase, Some(self.recorder.clone())).await?,
         );
+        let exempt_counts = std::mem::take(&mut self.recorder.recording.lock().exempt_counts);
+        for (index, counts) in exempt_counts {
+            result.intervals[index].exempt = counts;
+        }
         result.statistics.extend(self.capacity.map(|capacity| (CAPACITY.to_owned(), capacity)));
         Ok(result)
     }

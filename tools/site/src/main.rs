@@ -3,11 +3,13 @@
 
 mod boards;
 mod commands;
+mod degradation;
 mod disks;
 mod faults;
 mod html;
 mod lateness;
 mod loads;
+mod machine;
 mod monitor;
 mod results;
 mod run;
@@ -16,6 +18,8 @@ mod summary;
 mod swarm;
 mod sweep;
 mod tables;
+mod time_table;
+mod traces;
 mod verdicts;
 
 use std::fs;

@@ -10,15 +10,17 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use cellswarm_board::{
-    CLOCK_TICKS_PER_SECOND, read_cpu_seconds, read_proc_numbers, read_resident_bytes,
+    UplinkCounters, read_cpu_seconds, read_proc_numbers, read_resident_bytes, read_thread_seconds,
 };
 use cellswarm_client::{Client, ClientConfig};
 use parking_lot::Mutex;
 
 use crate::boards::{Hardware, ProcessIds};
 use crate::faults::sleep_until;
+use crate::machine::read_machine_metrics;
 use crate::results::{Metrics, merge_metric};
 use crate::swarm::create_board_client;
+use crate::time_table::THREAD_PREFIX;
 
 /// The metrics for which a sample also has `max_NAME`, the highest value of any node.
 const MAXIMUM_METRICS: [&str; 7] = [
@@ -34,6 +36,9 @@ const MAXIMUM_METRICS: [&str; 7] = [
 /// The counters of the link, the card and the cgroup, which outlive the process.
 const BOARD_PREFIXES: [&str; 3] = ["link_", "card_", "throttled_"];
 
+/// The interval of the samples that are kept for each board, if the other interval divides it.
+const BOARD_SAMPLE_INTERVAL_SECONDS: u64 = 10;
+
 #[derive(Default)]
 struct BoardMetrics {
     pid: u32,
@@ -47,6 +52,8 @@ struct State {
     boards: BTreeMap<usize, BoardMetrics>,
     /// By Unix time in seconds.
     samples: BTreeMap<u64, Metrics>,
+    /// By board and Unix time.
+    board_samples: BTreeMap<usize, BTreeMap<u64, Metrics>>,
 }
 
 /// Its tasks run until the Tokio runtime ends.
@@ -69,6 +76,7 @@ impl Monitor {
         process_ids: ProcessIds,
         config: &ClientConfig,
         interval: Duration,
+        uplinks: Option<Arc<UplinkCounters>>,
     ) -> Result<Self> {
         let monitor = Self {
             state: Arc::default(),
@@ -82,7 +90,7 @@ impl Monitor {
             let client = create_board_client(config, index, interval / 2)?;
             tokio::spawn(monitor.clone().scrape_board(index, Arc::downgrade(board), client, delay));
         }
-        tokio::spawn(monitor.clone().record_samples());
+        tokio::spawn(monitor.clone().record_samples(uplinks));
         Ok(monitor)
     }
 
@@ -92,8 +100,19 @@ impl Monitor {
 
     /// Returns the samples by their time in seconds after `start_unix_seconds`.
     pub fn list_samples(&self, start_unix_seconds: u64) -> BTreeMap<i64, Metrics> {
-        let samples = self.state.lock().samples.clone().into_iter();
-        samples.map(|(time, metrics)| (time as i64 - start_unix_seconds as i64, metrics)).collect()
+        shift_times(&self.state.lock().samples, start_unix_seconds)
+    }
+
+    /// Like [`Self::list_samples`], for the resource use of each board.
+    pub fn list_board_samples(
+        &self,
+        start_unix_seconds: u64,
+    ) -> BTreeMap<usize, BTreeMap<i64, Metrics>> {
+        let boards = &self.state.lock().board_samples;
+        boards
+            .iter()
+            .map(|(&index, samples)| (index, shift_times(samples, start_unix_seconds)))
+            .collect()
     }
 
     async fn wait_for_sample_time(&self) -> u64 {
@@ -131,15 +150,24 @@ impl Monitor {
         }
     }
 
-    async fn record_samples(self) {
+    async fn record_samples(self, uplinks: Option<Arc<UplinkCounters>>) {
         loop {
             let time = self.wait_for_sample_time().await;
             let mut sample = read_machine_metrics().unwrap_or_default();
             let process_ids = self.process_ids.lock().clone();
             sample.insert("running_boards".to_owned(), process_ids.len() as f64);
-            let mut state = self.state.lock();
+            let uplink_bytes = uplinks.as_ref().and_then(|uplinks| uplinks.read_sent_bytes());
+            sample.extend(uplink_bytes.map(|count| ("uplink_sent_bytes_total".to_owned(), count)));
+            let state = &mut *self.state.lock();
             for (index, board) in &state.boards {
-                board.add_to_sample(&mut sample, process_ids.contains_key(index));
+                let is_running = process_ids.contains_key(index);
+                board.add_to_sample(&mut sample, is_running);
+                if time.is_multiple_of(BOARD_SAMPLE_INTERVAL_SECONDS) {
+                    let mut board_sample = Metrics::new();
+                    board.add_to_sample(&mut board_sample, is_running);
+                    board_sample.retain(|name, _| is_running && is_resource_counter(name));
+                    state.board_samples.entry(*index).or_default().insert(time, board_sample);
+                }
             }
             state.samples.insert(time, sample);
         }
@@ -171,6 +199,19 @@ impl BoardMetrics {
     }
 }
 
+fn shift_times(
+    samples: &BTreeMap<u64, Metrics>,
+    start_unix_seconds: u64,
+) -> BTreeMap<i64, Metrics> {
+    let get_offset = |time: u64| time as i64 - start_unix_seconds as i64;
+    samples.iter().map(|(&time, metrics)| (get_offset(time), metrics.clone())).collect()
+}
+
+fn is_resource_counter(name: &str) -> bool {
+    let mut prefixes = BOARD_PREFIXES.iter().chain(&["cpu_", THREAD_PREFIX]);
+    is_counter(name) && prefixes.any(|prefix| name.starts_with(prefix))
+}
+
 fn is_counter(name: &str) -> bool {
     name.ends_with("_total")
 }
@@ -190,7 +231,9 @@ fn read_process_metrics(pid: u32) -> Option<Metrics> {
     let read_number = |file_name, label| {
         read_proc_numbers(&format!("{pid}/{file_name}"), label)?.first().copied()
     };
-    Some(Metrics::from([
+    let mut metrics = Metrics::from([
+        ("link_received_bytes_total".to_owned(), *link.first()?),
+        ("link_received_packets_total".to_owned(), *link.get(1)?),
         ("executable_bytes".to_owned(), read_number("status", "RssFile:")? * 1024.0),
         ("kernel_read_bytes_total".to_owned(), read_number("io", "read_bytes:").unwrap_or(0.0)),
         ("resident_bytes".to_owned(), resident_bytes),
@@ -198,20 +241,11 @@ fn read_process_metrics(pid: u32) -> Option<Metrics> {
         ("cpu_seconds_total".to_owned(), read_cpu_seconds(pid)?),
         ("link_sent_bytes_total".to_owned(), *link.get(8)?),
         ("link_sent_packets_total".to_owned(), *link.get(9)?),
-    ]))
-}
-
-fn read_machine_metrics() -> Option<Metrics> {
-    let ticks = read_proc_numbers("stat", "cpu ")?;
-    let (idle_ticks, io_wait_ticks) = (ticks.get(3)?, ticks.get(4)?);
-    Some(Metrics::from([
-        (
-            "machine_idle_seconds_total".to_owned(),
-            (idle_ticks + io_wait_ticks) / CLOCK_TICKS_PER_SECOND,
-        ),
-        ("machine_cores".to_owned(), std::thread::available_parallelism().ok()?.get() as f64),
-        ("testbed_cpu_seconds_total".to_owned(), read_cpu_seconds(std::process::id())?),
-    ]))
+    ]);
+    for (name, seconds) in read_thread_seconds(pid)? {
+        merge_metric(&mut metrics, &format!("{THREAD_PREFIX}{name}_seconds_total"), seconds);
+    }
+    Some(metrics)
 }
 
 #[cfg(test)]

@@ -5,12 +5,15 @@ use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use cellswarm_board::{CardMeasurement, LinkMeasurement};
+use cellswarm_board::{CardMeasurement, LinkMeasurement, TunnelMeasurement};
 use cellswarm_load::{PhaseReport, Verification};
 use serde::{Deserialize, Serialize};
 
-use crate::lateness::Lateness;
+use crate::degradation::injection::DegradationMeasurement;
+use crate::lateness::{Counts, Lateness};
+use crate::machine::MachineResult;
 use crate::scenario::Scenario;
+use crate::traces::TraceEvent;
 
 const RESULTS_FILE_NAME: &str = "results.json";
 pub const INTERVAL_SECONDS: f64 = 0.25;
@@ -36,6 +39,10 @@ pub struct Results {
     pub start_unix_seconds: u64,
     pub link: LinkMeasurement,
     pub card: Option<CardMeasurement>,
+    /// The measured rate between two zones.
+    pub uplink_mbit: Option<f64>,
+    /// By machine index.
+    pub machines: Vec<MachineResult>,
     pub creation_seconds: f64,
     /// The seconds of load that the disks had received at time 0.
     pub disk_age_seconds: f64,
@@ -48,6 +55,12 @@ pub struct Results {
     pub command_seconds: Vec<Option<f64>>,
     /// By scenario time in seconds. Negative times are the setup.
     pub samples: BTreeMap<i64, Metrics>,
+    /// By board and scenario time. A sample is empty while its board is down.
+    pub board_samples: BTreeMap<usize, BTreeMap<i64, Metrics>>,
+    /// By the index in the schedule of degradations.
+    pub degradations: BTreeMap<usize, DegradationMeasurement>,
+    /// Their times are those of machine 0's clock.
+    pub trace_events: Vec<TraceEvent>,
     pub verification: Verification,
     /// The cells without five live voters at the end. They are counted only if a repair is due.
     pub degraded_cell_count: usize,
@@ -82,6 +95,8 @@ pub struct Interval {
     pub error_count: u64,
     pub completed_count: f64,
     pub waiting_cell_count: u64,
+    /// The part of the messages that a degradation exempts.
+    pub exempt: Counts,
     pub p50_ms: f64,
     pub p99_ms: f64,
 }
@@ -113,8 +128,10 @@ impl Recovery {
 impl std::ops::Add for Interval {
     type Output = Self;
 
-    fn add(self, other: Self) -> Self {
+    fn add(mut self, other: Self) -> Self {
+        self.exempt += other.exempt;
         Self {
+            exempt: self.exempt,
             message_count: self.message_count + other.message_count,
             late_count: self.late_count + other.late_count,
             error_count: self.error_count + other.error_count,
@@ -129,7 +146,8 @@ impl std::ops::Add for Interval {
 impl Interval {
     /// Returns NaN, which fails every limit, if there was no message.
     pub fn get_late_percent(&self) -> f64 {
-        100.0 * self.late_count as f64 / self.message_count as f64
+        100.0 * (self.late_count - self.exempt.late_count) as f64
+            / (self.message_count - self.exempt.message_count) as f64
     }
 }
 
@@ -146,6 +164,7 @@ impl From<PhaseReport> for LoadResult {
                 error_count: summary.error_count,
                 completed_count: summary.throughput * INTERVAL_SECONDS,
                 waiting_cell_count: interval.waiting_cell_count,
+                exempt: Counts::default(),
                 p50_ms: summary.p50_ms.unwrap_or(default_ms),
                 p99_ms: summary.p99_ms.unwrap_or(default_ms),
             }
@@ -226,6 +245,10 @@ impl Results {
         tolerance.reported_count = tolerance.reported_count.max(other_tolerance.reported_count);
         tolerance.actual_count = tolerance.actual_count.min(other_tolerance.actual_count);
         self.crashes.extend(other.crashes);
+        self.machines.extend(other.machines);
+        self.board_samples.extend(other.board_samples);
+        self.degradations.extend(other.degradations);
+        self.trace_events.extend(other.trace_events);
         self.lateness.add_counts(other.lateness);
     }
 
@@ -250,6 +273,24 @@ impl Results {
     pub fn sum_all_loads(&self, period: &Range<f64>) -> Interval {
         (0..self.loads.len())
             .fold(Interval::default(), |sum, index| sum + self.sum_intervals(index, period))
+    }
+
+    /// Describes the machine of these results. Call it before they are merged.
+    pub fn describe_machine(&self, tunnel: TunnelMeasurement) -> MachineResult {
+        // JSON has no NaN, which a run without two samples gives.
+        let [task_seconds, core_count, idle_cores, steal_cores] = [
+            self.get_mean("machine_task_seconds", &(0.0..self.scenario.duration_seconds)),
+            self.get_maximum("machine_cores"),
+            self.get_mean_rate("machine_idle_seconds_total"),
+            self.get_mean_rate("machine_steal_seconds_total"),
+        ]
+        .map(|value| value.max(0.0));
+        MachineResult {
+            task_us: task_seconds * 1e6,
+            busy_percent: 100.0 - 100.0 * idle_cores / core_count.max(1.0),
+            steal_percent: 100.0 * steal_cores / core_count.max(1.0),
+            tunnel,
+        }
     }
 
     /// Returns the time and value of each sample of a metric.

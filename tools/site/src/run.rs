@@ -3,19 +3,21 @@
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use cellswarm_board::{Network, NetworkLayout, verify_links};
+use cellswarm_board::{Network, NetworkLayout, UplinkCounters, verify_links, verify_uplink};
 use cellswarm_client::ClientConfig;
 use cellswarm_launcher::{SwarmSetup, wait_for_termination};
-use cellswarm_load::Verification;
+use cellswarm_load::{PublishTrace, Verification};
 use futures_util::future::try_join_all;
 
 use crate::boards::{Boards, Hardware, NodePaths, ProcessIds, set_limits_lifted, verify_card};
 use crate::commands::time_commands;
+use crate::degradation::injection::Injector;
+use crate::degradation::{DegradedBoard, resolve_degradations};
 use crate::disks::{evict_directory, read_disk_age, write_disk_age};
 use crate::faults::{
     ResolvedFault, Timeline, inject_faults, list_down_boards, resolve_faults, sleep_until,
@@ -27,6 +29,7 @@ use crate::results::{LoadResult, Results, UNAPPLIED_WRITES};
 use crate::scenario::{LoadRole, Scenario};
 use crate::swarm::initialize_swarm;
 use crate::sweep::CellSweeper;
+use crate::traces::{TraceEvent, build_device_events, compute_thinning_factor, read_node_events};
 use crate::verdicts::{get_repair_start_seconds, list_verdicts};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
@@ -51,7 +54,7 @@ pub struct RunOptions {
     reuse_disks: bool,
     /// The TCP tunnel endpoint of every machine, in the same order on each
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = resolve_address)]
-    #[arg(requires_all = ["machine_index", "key_file", "start_time"])]
+    #[arg(requires_all = ["machine_index", "key_file"])]
     machines: Vec<SocketAddr>,
     /// This machine's index in --machines
     #[arg(long, value_name = "INDEX", requires = "machines")]
@@ -59,9 +62,6 @@ pub struct RunOptions {
     /// Swarm key from `cellswarm keygen` [default: a new key]
     #[arg(long, value_name = "FILE")]
     key_file: Option<PathBuf>,
-    /// Unix time of the scenario's time 0 [default: when the cells have been created]
-    #[arg(long, value_name = "SECONDS")]
-    start_time: Option<u32>,
 }
 
 fn resolve_address(text: &str) -> Result<SocketAddr> {
@@ -78,10 +78,14 @@ pub fn run_scenario(options: &RunOptions, output_directory: &Path) -> Result<Res
     };
     layout.validate()?;
     let faults = resolve_faults(&scenario)?;
+    let degradations = resolve_degradations(&scenario)?;
     rlimit::increase_nofile_limit(u64::MAX)?;
     let launch_time = Instant::now();
     let network = Network::create(layout)?;
     let link = verify_links(&network).context("the link limits are not in force")?;
+    let uplinks =
+        create_uplinks(&scenario, &network).context("the uplinks' limits are not in force")?;
+    let (uplinks, uplink_mbit) = uplinks.unzip();
     std::fs::create_dir_all(&options.disk_dir).context("cannot create --disk-dir")?;
     let card = scenario.use_cards.then(|| verify_card(&options.disk_dir)).transpose();
     let card = card.context("the card limits are not in force")?;
@@ -90,7 +94,8 @@ pub fn run_scenario(options: &RunOptions, output_directory: &Path) -> Result<Res
         None => std::env::current_exe()?.with_file_name("cellswarm"),
     };
     network.client.move_current_thread()?;
-    let site = Site { options, binary, scenario, faults, network, launch_time };
+    let site =
+        Site { options, binary, scenario, faults, degradations, network, uplinks, launch_time };
     site.print_progress(&format!("created {} boards", site.network.boards.len()));
     let results = tokio::runtime::Runtime::new()?.block_on(async {
         tokio::select! {
@@ -98,7 +103,26 @@ pub fn run_scenario(options: &RunOptions, output_directory: &Path) -> Result<Res
             _ = wait_for_termination() => bail!("the run was interrupted"),
         }
     })?;
-    Ok(Results { link, card, ..results })
+    Ok(Results { link, card, uplink_mbit, ..results })
+}
+
+/// Returns the uplinks' counters and their measured rate, if the scenario has uplinks.
+fn create_uplinks(
+    scenario: &Scenario,
+    network: &Network,
+) -> Result<Option<(Arc<UplinkCounters>, f64)>> {
+    let Some(bits_per_second) = scenario.uplink_mbit.map(|rate| (rate * 1e6) as u64) else {
+        return Ok(None);
+    };
+    let counters = network.create_uplinks(&scenario.list_zones())?;
+    network.set_uplink_rate(scenario.count_zones(), bits_per_second)?;
+    let indices = Vec::from_iter(network.boards.keys().copied());
+    let boards = [indices[0], indices[indices.len() - 1]];
+    ensure!(
+        scenario.get_zone(boards[0]) != scenario.get_zone(boards[1]),
+        "each machine needs boards of two zones"
+    );
+    Ok(Some((counters.into(), verify_uplink(network, boards, bits_per_second)?)))
 }
 
 struct Site<'a> {
@@ -106,7 +130,9 @@ struct Site<'a> {
     binary: PathBuf,
     scenario: Scenario,
     faults: Vec<ResolvedFault>,
+    degradations: Vec<DegradedBoard>,
     network: Network,
+    uplinks: Option<Arc<UplinkCounters>>,
     launch_time: Instant,
 }
 
@@ -116,6 +142,7 @@ struct Clients {
     monitor: Monitor,
     runners: Vec<LoadRunner>,
     sweeper: Arc<CellSweeper>,
+    traces: mpsc::Receiver<PublishTrace>,
     creation_seconds: f64,
     disk_age_seconds: f64,
 }
@@ -152,10 +179,25 @@ impl Site<'_> {
         if self.scenario.use_cards {
             clients.monitor.start_charging_executable();
         }
-        let results = tokio::select! {
+        let mut results = tokio::select! {
             results = self.measure_scenario(&clients, &mut boards) => results?,
             never = self.print_traffic(&clients.runners) => match never {},
         };
+        let tunnel = self
+            .network
+            .tunnel
+            .as_ref()
+            .map(|tunnel| tunnel.take_measurement())
+            .unwrap_or_default();
+        if self.scenario.traces_requests {
+            results.trace_events =
+                self.collect_traces(&clients, paths.log_directory, results.start_unix_seconds)?;
+            results
+                .trace_events
+                .iter_mut()
+                .for_each(|event| event.3 = tunnel.convert_time(event.3));
+        }
+        results.machines = vec![results.describe_machine(tunnel)];
         write_disk_age(data_directory, results.disk_age_seconds + self.scenario.duration_seconds)?;
         self.report_unverified_results(&results, output_directory)?;
         self.verify_cells(&clients, &mut boards, results).await
@@ -168,7 +210,8 @@ impl Site<'_> {
         hardware: BTreeMap<usize, Arc<Hardware>>,
     ) -> Result<Clients> {
         let scenario = &self.scenario;
-        let lifts_limits = scenario.use_cards || scenario.disk_age_seconds > 0.0;
+        let lifts_limits =
+            scenario.use_cards || scenario.disk_age_seconds > 0.0 || scenario.uplink_mbit.is_some();
         if lifts_limits {
             set_limits_lifted(scenario, &self.network, &hardware, true)?;
         }
@@ -181,14 +224,22 @@ impl Site<'_> {
             process_ids,
             &config,
             Duration::from_secs(scenario.sample_interval_seconds),
+            self.uplinks.clone(),
         )?;
-        let mut runners =
-            LoadRunner::start_all(scenario, layout, &config, &Timeline::new(&self.faults).into())?;
+        let (trace_sender, traces) = mpsc::channel();
+        let mut runners = LoadRunner::start_all(
+            scenario,
+            layout,
+            &config,
+            &Timeline::new(&self.faults).into(),
+            &trace_sender,
+        )?;
         let creation_start_time = Instant::now();
         let disk_age_seconds = self.prepare_cells(&runners, &config, paths.data_directory).await?;
         self.print_progress("locating every cell");
         let creation_seconds = creation_start_time.elapsed().as_secs_f64();
         let sweeper = Arc::new(CellSweeper::locate_cells(scenario, layout, &config).await?);
+        self.exchange_maximum(0).await?;
         if lifts_limits {
             set_limits_lifted(scenario, &self.network, &hardware, false)?;
             self.network.verify_rate_limits()?;
@@ -197,7 +248,15 @@ impl Site<'_> {
             runner.measure_capacity(scenario, layout).await?;
         }
         self.print_progress("created and located all cells");
-        Ok(Clients { config, monitor, runners, sweeper, creation_seconds, disk_age_seconds })
+        Ok(Clients {
+            config,
+            monitor,
+            runners,
+            sweeper,
+            traces,
+            creation_seconds,
+            disk_age_seconds,
+        })
     }
 
     /// Creates and ages the cells as far as the disks need it, and returns the disks' age.
@@ -270,23 +329,62 @@ impl Site<'_> {
         self.run_with_progress(std::future::pending(), describe).await
     }
 
-    fn select_start_time(&self) -> Result<SystemTime> {
-        let earliest = to_unix_seconds(SystemTime::now() + WARM_UP) + 1;
-        let seconds = self.options.start_time.map_or(earliest, u64::from);
-        ensure!(
-            seconds >= earliest,
-            "the setup ended {} s too late for --start-time",
-            earliest - seconds
-        );
-        Ok(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds))
+    /// Waits for the other machines, and returns the highest `value` of all.
+    async fn exchange_maximum(&self, value: u64) -> Result<u64> {
+        let Some(tunnel) = self.network.tunnel.clone() else { return Ok(value) };
+        // The runtime's shutdown would wait for one of its own blocking threads.
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        std::thread::spawn(move || sender.send(tunnel.exchange_maximum(value)));
+        receiver.await?
+    }
+
+    /// Returns this machine's events since time 0, by its own clock.
+    fn collect_traces(
+        &self,
+        clients: &Clients,
+        log_directory: &Path,
+        start_unix_seconds: u64,
+    ) -> Result<Vec<TraceEvent>> {
+        let factor = compute_thinning_factor(&self.scenario);
+        let to_unix_us = |time: SystemTime| {
+            time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+        };
+        let traces =
+            clients.traces.try_iter().filter(|trace| trace.trace_id.is_multiple_of(factor));
+        let mut events = Vec::from_iter(traces.flat_map(|trace| {
+            build_device_events(
+                trace.trace_id,
+                to_unix_us(trace.published_at),
+                to_unix_us(trace.acknowledged_at),
+            )
+        }));
+        for &board in self.network.boards.keys() {
+            events.extend(read_node_events(log_directory, board, factor)?);
+        }
+        events.retain(|event| event.3 / 1_000_000 >= start_unix_seconds);
+        Ok(events)
     }
 
     async fn measure_scenario(&self, clients: &Clients, boards: &mut Boards) -> Result<Results> {
         let Self { scenario, faults, network, .. } = self;
-        let start_time = self.select_start_time()?;
+        let earliest_seconds =
+            to_unix_seconds(SystemTime::now() + WARM_UP) + 1 + u64::from(network.tunnel.is_some());
+        let start_time = SystemTime::UNIX_EPOCH
+            + Duration::from_secs(self.exchange_maximum(earliest_seconds).await?);
+        // The setup's delays are not the scenario's.
+        network.tunnel.iter().for_each(|tunnel| drop(tunnel.take_measurement()));
+        let injector = Injector {
+            network,
+            hardware: boards.list_hardware(),
+            process_ids: boards.process_ids.clone(),
+            cores_per_board: scenario.cores_per_board,
+            start_time,
+            impairments: Default::default(),
+        };
         let commands = if network.layout.machine_index == 0 { &scenario.commands[..] } else { &[] };
-        let (load_results, recoveries, command_seconds, repair_seconds) = tokio::try_join!(
+        let (load_results, degradations, recoveries, command_seconds, repair_seconds) = tokio::try_join!(
             try_join_all(clients.runners.iter().map(|runner| runner.send_traffic(start_time))),
+            injector.inject_degradations(&self.degradations),
             inject_faults(scenario, faults, start_time, network, boards, &clients.sweeper),
             time_commands(&self.binary, commands, &clients.config, start_time),
             async { Ok(self.measure_repair(&clients.sweeper, start_time).await) },
@@ -304,6 +402,8 @@ impl Site<'_> {
             command_seconds,
             repair_seconds,
             samples: clients.monitor.list_samples(to_unix_seconds(start_time)),
+            board_samples: clients.monitor.list_board_samples(to_unix_seconds(start_time)),
+            degradations,
             crashes: boards.list_crashes()?,
             ..Results::default()
         };
@@ -350,7 +450,7 @@ impl Site<'_> {
         boards: &mut Boards,
         mut results: Results,
     ) -> Result<Results> {
-        let Self { scenario, faults, network, .. } = self;
+        let Self { scenario, faults, .. } = self;
         self.print_progress("verifying every cell");
         results.strip_tolerance = clients.sweeper.measure_strip_tolerance(scenario).await?;
         for runner in &clients.runners {
@@ -368,7 +468,8 @@ impl Site<'_> {
         tokio::time::sleep(Duration::from_secs(2 * scenario.sample_interval_seconds)).await;
         results.samples = clients.monitor.list_samples(results.start_unix_seconds);
         results.crashes = boards.list_crashes()?;
-        network.wait_for_other_machines();
+        // The other machines' clients may still use these boards. One that has exited needs none.
+        let _ = self.exchange_maximum(0).await;
         Ok(results)
     }
 }

@@ -5,11 +5,14 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use cellswarm_client::api::DEFAULT_REPLICA_COUNT;
-use cellswarm_load::StateLayout;
+use cellswarm_load::{Peak, StateLayout};
 use cellswarm_membership::{DEFAULT_GRACE_PERIOD, DEFAULT_WEIGHT, PlacementMember};
 use cellswarm_types::ReplicaId;
 use serde::{Deserialize, Serialize};
 
+use crate::degradation::{Degradation, DegradationRotation};
+
+const MIN_STRIPS_PER_ZONE: usize = 3;
 const MAX_DURATION_SECONDS: f64 = 20_000.0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,11 +48,22 @@ pub struct Scenario {
     /// The boards of these strips have no power or rack label.
     pub unlabeled_strips: Vec<usize>,
     pub rack_size: usize,
+    /// Above 0, consecutive strips form zones. The last zone also gets the remaining strips.
+    pub strips_per_zone: usize,
+    /// The rate that all traffic between a zone and the others shares, in each direction.
+    pub uplink_mbit: Option<f64>,
     pub first_board_weight: u32,
     pub grace_period_seconds: u64,
+    /// `{zone}` stands for the name of the board's zone.
     pub node_arguments: Vec<String>,
+    /// Makes the nodes log a sample of the requests, which splits their latency into phases.
+    pub traces_requests: bool,
     pub loads: Vec<Load>,
+    /// Multiplies the rate of every load for a time.
+    pub peak: Option<Peak>,
     pub faults: Vec<Fault>,
+    pub degradations: Vec<Degradation>,
+    pub degradation_rotation: Option<DegradationRotation>,
     /// Arguments of `cellswarm`, separated by spaces. The first machine runs them in turn.
     pub commands: Vec<String>,
 }
@@ -75,11 +89,17 @@ impl Default for Scenario {
             first_strip_sizes: Vec::new(),
             unlabeled_strips: Vec::new(),
             rack_size: 15,
+            strips_per_zone: 0,
+            uplink_mbit: None,
             first_board_weight: DEFAULT_WEIGHT,
             grace_period_seconds: DEFAULT_GRACE_PERIOD.as_secs(),
             node_arguments: Vec::new(),
             loads: Vec::new(),
+            traces_requests: false,
+            peak: None,
             faults: Vec::new(),
+            degradations: Vec::new(),
+            degradation_rotation: None,
             commands: Vec::new(),
         }
     }
@@ -102,6 +122,8 @@ pub struct Load {
     /// If set, the cells have no state but a counter, and each write loops this many times.
     pub slow_iterations: Option<u64>,
     pub zipf_exponent: f64,
+    /// Gives all machines one Zipf ranking, instead of one each.
+    pub ranks_across_machines: bool,
     pub hot_fraction: f64,
     pub hot_sender_count: usize,
     pub read_fraction: f64,
@@ -110,6 +132,10 @@ pub struct Load {
     pub use_direct_routing: bool,
     /// Above 0, the load takes the device path, with this many MQTT connections per board.
     pub devices_per_board: usize,
+    /// The relative numbers of devices on the boards, which take these values in turn.
+    pub device_weights: Vec<usize>,
+    /// A cell gets as many devices as keep each at or below this many messages/s.
+    pub max_device_rate: Option<f64>,
     pub use_qos_0: bool,
     pub use_gateways: bool,
     pub use_message_ids: bool,
@@ -131,6 +157,7 @@ impl Default for Load {
             layout: StateLayout::Keys,
             slow_iterations: None,
             zipf_exponent: 0.0,
+            ranks_across_machines: false,
             hot_fraction: 0.0,
             hot_sender_count: 1,
             read_fraction: 0.0,
@@ -138,6 +165,8 @@ impl Default for Load {
             burst_factor: 1.0,
             use_direct_routing: true,
             devices_per_board: 0,
+            device_weights: vec![1],
+            max_device_rate: None,
             use_qos_0: false,
             use_gateways: false,
             use_message_ids: false,
@@ -164,6 +193,9 @@ pub struct Fault {
     pub start_seconds: f64,
     /// `None` is permanent.
     pub end_seconds: Option<f64>,
+    /// This many of the stopped boards never start again.
+    #[serde(default)]
+    pub permanent_board_count: usize,
     pub action: FaultAction,
 }
 
@@ -186,7 +218,9 @@ pub enum FaultAction {
 #[serde(rename_all = "snake_case")]
 pub enum BoardSet {
     All,
+    Indices(Vec<usize>),
     Strips(Vec<usize>),
+    Zones(Vec<usize>),
     RandomFraction(f64),
     /// Replicas of the first load's first cell, by placement rank. Rank 0 is the preferred host.
     Replicas(Vec<usize>),
@@ -223,6 +257,7 @@ impl Scenario {
         for size in sizes.into_iter().chain(&mut self.first_strip_sizes).chain(join_counts) {
             *size = ((*size as f64 * factor).round() as usize).max(usize::from(*size > 0));
         }
+        self.uplink_mbit = self.uplink_mbit.map(|rate| rate * factor);
         for load in self.loads.iter_mut().filter(|load| load.cell_count > 1) {
             load.cell_count = (load.cell_count as f64 * factor).round() as u64;
             load.rate *= factor;
@@ -250,6 +285,22 @@ impl Scenario {
             offset = remainder;
         }
         self.first_strip_sizes.len() + offset / self.strip_size
+    }
+
+    pub fn count_zones(&self) -> usize {
+        (self.get_strip(self.board_count - 1) + 1).checked_div(self.strips_per_zone).unwrap_or(1)
+    }
+
+    pub fn get_zone(&self, board_index: usize) -> usize {
+        let zone = self.get_strip(board_index).checked_div(self.strips_per_zone).unwrap_or(0);
+        zone.min(self.count_zones() - 1)
+    }
+
+    /// Returns the board indices of each zone.
+    pub fn list_zones(&self) -> Vec<Range<usize>> {
+        let boards = Vec::from_iter(0..self.count_final_boards());
+        let zones = boards.chunk_by(|&left, &right| self.get_zone(left) == self.get_zone(right));
+        zones.map(|boards| boards[0]..boards[0] + boards.len()).collect()
     }
 
     /// Returns the time at which boards join, and their number.
@@ -303,6 +354,19 @@ impl Scenario {
             self.list_joins().next().is_none() || self.faults.len() == 1,
             "join must be the only fault, because the checks of others assume that no cell has moved"
         );
+        ensure!(
+            self.strips_per_zone == 0
+                || self.strips_per_zone >= MIN_STRIPS_PER_ZONE && self.count_zones() >= 2,
+            "strips_per_zone must be at least {MIN_STRIPS_PER_ZONE}, and give at least two zones"
+        );
+        ensure!(
+            self.uplink_mbit.is_none_or(|rate| rate >= 0.1 && self.strips_per_zone > 0),
+            "uplink_mbit must be at least 0.1, and requires strips_per_zone"
+        );
+        ensure!(
+            self.peak.is_none_or(|peak| peak.rate_factor > 0.0),
+            "the peak's rate_factor must be above 0"
+        );
         ensure!(!self.loads.is_empty(), "at least one [[loads]] table is required");
         for (index, load) in self.loads.iter().enumerate() {
             let (name, rate) = (&load.name, load.rate * self.rate_factor);
@@ -317,12 +381,19 @@ impl Scenario {
         }
         let load_periods = self.loads.iter().map(|load| self.get_load_period(load));
         let fault_periods = self.faults.iter().map(|fault| self.get_fault_period(fault));
-        for Range { start, end } in load_periods.chain(fault_periods) {
-            ensure!(
-                0.0 <= start && start < end && end <= duration,
-                "the period from {start} to {end} s is empty or outside 0 to {duration} s"
-            );
-        }
+        let peak_period = self.peak.map(|peak| peak.start_seconds..peak.end_seconds);
+        load_periods
+            .chain(fault_periods)
+            .chain(peak_period)
+            .try_for_each(|period| self.validate_period(&period))
+    }
+
+    pub fn validate_period(&self, &Range { start, end }: &Range<f64>) -> Result<()> {
+        let duration = self.duration_seconds;
+        ensure!(
+            0.0 <= start && start < end && end <= duration,
+            "the period from {start} to {end} s is empty or outside 0 to {duration} s"
+        );
         Ok(())
     }
 }
@@ -338,6 +409,7 @@ pub fn parse_board_name(name: &str) -> Option<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::degradation::resolve_degradations;
     use crate::faults::resolve_faults;
 
     const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
@@ -346,7 +418,8 @@ mod tests {
     fn accepts_every_scenario_of_the_repository() {
         for entry in std::fs::read_dir(DIRECTORY).unwrap() {
             let paths = [Path::new(DIRECTORY).join("site.toml"), entry.unwrap().path()];
-            resolve_faults(&Scenario::load(&paths, &[]).unwrap()).unwrap();
+            let scenario = Scenario::load(&paths, &[]).unwrap();
+            resolve_faults(&scenario).and_then(|_| resolve_degradations(&scenario)).unwrap();
         }
     }
 
@@ -355,13 +428,22 @@ mod tests {
         for (line, expected) in [
             ("boards = 3", "unknown field `boards`"),
             ("strip_size = 0", "strip_size"),
+            ("strips_per_zone = 2", "strips_per_zone"),
+            ("uplink_mbit = 10", "strips_per_zone"),
+            ("loads = [{ device_weights = [] }]", "device_weights"),
+            (
+                "degradations = [{ start_seconds = 1, boards = 'all', kind.loss_percent = 0 }]",
+                "1 to 100",
+            ),
             ("loads = [{ state_kib = 0 }]", "state_kib"),
             ("loads = [{ start_seconds = 900 }]", "period from 900"),
             ("faults = [{ start_seconds = 1, action.shutdown.strips = [12] }]", "no board"),
             ("faults = [{ start_seconds = 1, action.shutdown.replicas = [5] }]", "rank 5"),
         ] {
             let scenario = Scenario::load(&[format!("{DIRECTORY}/site.toml")], &[line.to_owned()]);
-            let error = scenario.and_then(|scenario| resolve_faults(&scenario)).unwrap_err();
+            let error = scenario
+                .and_then(|scenario| resolve_faults(&scenario).and(resolve_degradations(&scenario)))
+                .unwrap_err();
             assert!(format!("{error:#}").contains(expected), "{error:#}");
         }
     }

@@ -5,7 +5,9 @@ use std::fmt;
 use serde::Serialize;
 
 use crate::results::{Metrics, Results};
-use crate::tables::{Table, build_lateness_table, build_timeline};
+use crate::tables::{Table, build_degradation_table, build_lateness_table, build_timeline};
+use crate::time_table::{build_board_table, build_limit_table, build_machine_table};
+use crate::traces::build_phase_table;
 use crate::verdicts::{Verdict, list_verdicts};
 
 pub const MEBIBYTE: f64 = (1 << 20) as f64;
@@ -34,7 +36,18 @@ impl Summary {
             );
         }
         figures.retain(|_, value| value.is_finite());
-        let mut tables = vec![build_timeline(results), build_lateness_table(results)];
+        let mut tables = Vec::from(
+            [
+                build_limit_table,
+                build_board_table,
+                build_phase_table,
+                build_machine_table,
+                build_timeline,
+                build_lateness_table,
+                build_degradation_table,
+            ]
+            .map(|build_table| build_table(results)),
+        );
         tables.retain(|table| table.rows.len() > 1);
         Self { verdicts: list_verdicts(results), figures, tables }
     }
@@ -65,6 +78,12 @@ fn compute_site_figures(results: &Results) -> Metrics {
         ("node.sent_bytes_per_second", get_node_rate("link_sent_bytes_total")),
         ("node.mean_resident_mib", results.get_maximum("resident_bytes") / board_count / MEBIBYTE),
         ("node.peak_resident_mib", results.get_maximum("max_peak_resident_bytes") / MEBIBYTE),
+        (
+            "uplink.mean_mbit",
+            results.get_mean_rate("uplink_sent_bytes_total") * 8e-6
+                / results.scenario.count_zones() as f64,
+        ),
+        ("uplink.measured_capacity_mbit", results.uplink_mbit.unwrap_or(f64::NAN)),
         ("node.max_replicas", results.get_maximum("max_replicas")),
         ("repair.copied_mib", results.get_mean_rate("snapshot_bytes_total") * duration / MEBIBYTE),
     ];

@@ -1,4 +1,4 @@
-//! The tables of a run: its timeline, and its lateness by host, ingress and machine.
+//! The tables of a run: its timeline, and its lateness by host, ingress and degradation.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -6,7 +6,8 @@ use std::ops::Range;
 
 use serde::Serialize;
 
-use crate::lateness::{Counts, WINDOW_SECONDS};
+use crate::degradation::resolve_degradations;
+use crate::lateness::{Counts, DegradedCounts, WINDOW_SECONDS};
 use crate::results::{Interval, Results};
 use crate::scenario::LoadRole;
 use crate::summary::{MEBIBYTE, SECONDS_PER_DAY};
@@ -133,12 +134,7 @@ pub fn build_lateness_table(results: &Results) -> Table {
         &["By", "Half", "90%", "The last ones (index: late %, share of all late messages)"],
     );
     let (by_host, by_ingress) = (&results.lateness.by_host, &results.lateness.by_ingress);
-    for (label, groups) in [
-        ("host", by_host),
-        ("ingress", by_ingress),
-        ("machine of the host", &group_by_machine(results, by_host)),
-        ("machine of the ingress", &group_by_machine(results, by_ingress)),
-    ] {
+    for (label, groups) in [("host", by_host), ("ingress", by_ingress)] {
         if groups.len() < 2 {
             continue;
         }
@@ -155,6 +151,44 @@ pub fn build_lateness_table(results: &Results) -> Table {
             format_number(select_percentile(&groups, percent).1.get_late_percent(), 2)
         });
         table.rows.push(vec![label.to_owned(), half, most, Vec::from_iter(last_groups).join("; ")]);
+    }
+    table
+}
+
+pub fn build_degradation_table(results: &Results) -> Table {
+    let mut table = Table::new(
+        "Degraded boards",
+        &[
+            "Kind",
+            "Boards",
+            "Its cells, late % in the first 5 s",
+            "Afterwards",
+            "Its devices",
+            "First measurement",
+        ],
+    );
+    let mut kinds = BTreeMap::<_, (usize, DegradedCounts, _)>::new();
+    for (index, degraded) in
+        resolve_degradations(&results.scenario).unwrap_or_default().iter().enumerate()
+    {
+        let (board_count, counts, measurement) =
+            kinds.entry(degraded.kind.to_string()).or_insert((0, Default::default(), None));
+        *board_count += 1;
+        *counts += results.lateness.by_degradation.get(&index).copied().unwrap_or_default();
+        *measurement = measurement.or(results.degradations.get(&index));
+    }
+    for (kind, (board_count, counts, measurement)) in kinds {
+        let percents = [counts.onset, counts.hosted, counts.devices]
+            .map(|counts| format_number(counts.get_late_percent(), 1));
+        let description =
+            measurement.map(|measurement| measurement.description.clone()).unwrap_or_default();
+        table.rows.push(
+            [kind, board_count.to_string()]
+                .into_iter()
+                .chain(percents)
+                .chain([description])
+                .collect(),
+        );
     }
     table
 }

@@ -1,5 +1,6 @@
 //! Decides from a run's results whether each promise held. A missing measurement fails its check.
 
+mod degraded;
 mod goodput;
 mod windows;
 
@@ -11,6 +12,7 @@ use serde::Serialize;
 
 pub use self::windows::sum_checked_intervals;
 use crate::boards::MEMORY_LIMIT_BYTES;
+use crate::degradation::resolve_degradations;
 use crate::results::{
     INTERVAL_SECONDS, Interval, Recovery, Results, StripTolerance, UNAPPLIED_WRITES,
 };
@@ -21,7 +23,7 @@ pub const FAILOVER_LIMIT_SECONDS: f64 = 5.0;
 const RESTART_LIMIT_SECONDS: f64 = 30.0;
 const COMMAND_LIMIT_SECONDS: f64 = 30.0;
 const REPAIR_LIMIT_SECONDS: f64 = 300.0;
-const LATENCY_LIMIT_SECONDS: f64 = 0.25;
+pub const LATENCY_LIMIT_SECONDS: f64 = 0.25;
 const MAX_LATE_PERCENT: f64 = 1.0;
 /// A second counts as recovered if it has this share of its answers.
 const RECOVERED_PERCENT: f64 = 95.0;
@@ -47,6 +49,12 @@ pub fn list_verdicts(results: &Results) -> Vec<Verdict> {
     let scenario = &results.scenario;
     let mut verdicts = vec![check_profile(results), check_answers(results), check_memory(results)];
     verdicts.extend(scenario.use_cards.then(|| check_card(results)));
+    let degradations = resolve_degradations(scenario).unwrap_or_default();
+    if !degradations.is_empty() {
+        verdicts.push(degraded::check_injection(results, &degradations));
+        verdicts
+            .extend(scenario.checks_latency.then(|| degraded::check_hosts(results, &degradations)));
+    }
     verdicts.push(match get_repair_start_seconds(scenario) {
         Some(start_seconds) => check_repair(results, start_seconds),
         None => check_placement(results),
@@ -73,8 +81,9 @@ pub fn list_verdicts(results: &Results) -> Vec<Verdict> {
                 );
             }
             // After a fault, a relay that reconnects gets only its current command.
-            let checks_commands =
-                load.devices_per_board > 0 && list_exempt_periods(scenario).is_empty();
+            let checks_commands = load.devices_per_board > 0
+                && list_exempt_periods(scenario).is_empty()
+                && degradations.is_empty();
             verdicts.extend(checks_commands.then(|| check_relays(results, index)));
         } else if load.role == LoadRole::Overload {
             verdicts.push(check_overload(results, index));
@@ -89,7 +98,10 @@ pub fn get_repair_start_seconds(scenario: &Scenario) -> Option<f64> {
     let faults = scenario.faults.iter().filter(|fault| fault.stops_nodes());
     let expiry_times = faults.filter_map(|fault| {
         let expiry_seconds = fault.start_seconds + scenario.grace_period_seconds as f64;
-        scenario.get_fault_period(fault).contains(&expiry_seconds).then_some(expiry_seconds)
+        let is_permanent =
+            fault.permanent_board_count > 0 && expiry_seconds < scenario.duration_seconds;
+        (is_permanent || scenario.get_fault_period(fault).contains(&expiry_seconds))
+            .then_some(expiry_seconds)
     });
     expiry_times.chain(scenario.list_joins().map(|(seconds, _)| seconds)).min_by(f64::total_cmp)
 }

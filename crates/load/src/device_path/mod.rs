@@ -9,11 +9,12 @@ use std::cell::Cell;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::rc::Rc;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, mpsc as thread_mpsc};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use cellswarm_client::{ClientConfig, ClientError, ErrorCode, Protocol, Reply};
+use cellswarm_types::{CellName, compute_trace_id};
 pub use connection::{MqttStream, build_publish, open_mqtt_stream};
 pub use relay_log::{COMMANDS_EXPECTED, COMMANDS_ON_TIME, COMMANDS_RECEIVED};
 use tokio::sync::{mpsc, oneshot};
@@ -94,6 +95,14 @@ pub struct DeviceSettings {
     pub http_sender_count: usize,
     /// False for a broker that runs no handler, and so emits no command.
     pub has_relays: bool,
+    /// Receives the acknowledged publishes that the nodes trace.
+    pub traces: Option<thread_mpsc::Sender<PublishTrace>>,
+}
+
+pub struct PublishTrace {
+    pub trace_id: u64,
+    pub published_at: SystemTime,
+    pub acknowledged_at: SystemTime,
 }
 
 impl DeviceSettings {
@@ -108,6 +117,7 @@ impl DeviceSettings {
             use_message_ids: false,
             http_sender_count: 0,
             has_relays: true,
+            traces: None,
         }
     }
 }
@@ -231,12 +241,24 @@ impl<T> DeviceTarget<T> {
         let (method, payload) =
             self.methods.format_reading(cell_number, probe, temperature, time_ms);
         let mut topic = format!("{}{cell_number}/{method}", self.topic_prefix);
+        let trace = self.settings.traces.as_ref().and_then(|traces| {
+            let (_, instance_name) = topic.rsplit_once('/')?.0.rsplit_once('/')?;
+            let cell = CellName::new(SensorMethods::TYPE_NAME, instance_name).ok()?;
+            Some((traces, compute_trace_id(cell.id(), payload.as_bytes())?, SystemTime::now()))
+        });
         let device = self.get_device(cell_number, 1 + probe);
         if self.settings.use_message_ids {
             device.last_sequence.update(|sequence| sequence + 1);
             topic += &format!("/probe-{:016x}/{}", device.sender_id, device.last_sequence.get());
         }
         self.run_action(device, Action::Publish { topic, payload }).await?;
+        if let Some((traces, trace_id, published_at)) = trace {
+            let _ = traces.send(PublishTrace {
+                trace_id,
+                published_at,
+                acknowledged_at: SystemTime::now(),
+            });
+        }
         relay_log.borrow_mut().expected_count +=
             u64::from(self.settings.has_relays && temperature > COMMAND_TEMPERATURE);
         Ok(())

@@ -1,6 +1,9 @@
 //! Shows that each check fails on results that break its promise, and only that check.
 
 use super::*;
+use crate::degradation::injection::DegradationMeasurement;
+use crate::degradation::{Degradation, DegradationKind};
+use crate::lateness::Counts;
 use crate::results::{Interval, LoadResult, Metrics};
 use crate::scenario::{BoardSet, FaultAction, Load};
 
@@ -11,11 +14,13 @@ fn build_results() -> Results {
         Fault {
             start_seconds: 10.0,
             end_seconds: None,
+            permanent_board_count: 0,
             action: FaultAction::PowerLoss(strip.clone()),
         },
         Fault {
             start_seconds: 30.0,
             end_seconds: Some(35.0),
+            permanent_board_count: 0,
             action: FaultAction::Partition(vec![strip]),
         },
     ];
@@ -137,6 +142,38 @@ fn detects_file_operations_or_an_executable_that_a_board_was_not_charged_for() {
 }
 
 #[test]
+fn detects_a_degradation_without_effect_and_a_host_that_stays_late() {
+    for (is_in_force, late_count, expected_checks) in [
+        (Some(true), 5, vec![]),
+        (Some(true), 6, vec!["degraded hosts"]),
+        (Some(false), 0, vec!["degradations"]),
+        (None, 0, vec!["degradations"]),
+    ] {
+        let failed_checks = list_failed_checks(|results| {
+            let (boards, kind) = (BoardSet::Indices(vec![99]), DegradationKind::LossPercent(40));
+            results.scenario.degradations.push(Degradation {
+                start_seconds: 45.0,
+                end_seconds: None,
+                boards,
+                kind,
+            });
+            let build_measurement = |is_in_force| {
+                (0, DegradationMeasurement { description: String::new(), is_in_force })
+            };
+            results.degradations.extend(is_in_force.map(build_measurement));
+            results.lateness.by_degradation.entry(0).or_default().hosted =
+                Counts { message_count: 100, late_count };
+            // Exempt messages fail no other check.
+            delay_messages(results, 45..50);
+            for interval in &mut results.loads[0].intervals[45 * 4..50 * 4] {
+                interval.exempt = Counts { message_count: 25, late_count: 25 };
+            }
+        });
+        assert_eq!(failed_checks, expected_checks);
+    }
+}
+
+#[test]
 fn reports_a_relapse_as_a_later_recovery() {
     let mut results = build_results();
     delay_messages(&mut results, 37..39);
@@ -184,7 +221,8 @@ fn detects_a_collapse_or_timeouts_under_overload() {
 #[test]
 fn detects_a_slow_site_restart_and_a_slow_repair() {
     let action = FaultAction::PowerLoss(BoardSet::All);
-    let outage = Fault { start_seconds: 1.0, end_seconds: Some(2.0), action };
+    let outage =
+        Fault { start_seconds: 1.0, end_seconds: Some(2.0), permanent_board_count: 0, action };
     for (time_ms, expected) in [(30_000, true), (30_001, false)] {
         let recovery =
             Recovery { cell_count: 1, answer_times_ms: vec![time_ms], ..Recovery::default() };

@@ -155,6 +155,8 @@ impl Arguments {
             zipf_exponent: if traffic.distribution == Distribution::Zipf { 0.99 } else { 0.0 },
             hot_fraction: traffic.hot_fraction,
             hot_sender_count: if traffic.hot_fraction > 0.0 { traffic.hot_sender_count } else { 1 },
+            rank_progression: (0, 1),
+            senders_per_share: 0.0,
             read_fraction: traffic.read_fraction,
             duplicate_fraction: traffic.duplicate_fraction,
             burst_factor: traffic.burst_factor,
@@ -175,6 +177,7 @@ impl Arguments {
             duration,
             interval,
             latency_limit: Duration::from_millis(p99_limit_ms.into()),
+            peak: None,
             start_time: start_at
                 .map(|seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.into())),
         }
