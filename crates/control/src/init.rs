@@ -67,13 +67,12 @@ impl Control {
     }
 
     async fn build_genesis(&self, request: &InitRequest) -> Result<Genesis, CellError> {
-        let creation_time = self.read_median_wall_clock().await;
         let members = self.get_members();
         let live_members =
             members.iter().filter(|member| member.is_alive() && member.is_in_placement());
         let genesis = Genesis {
             swarm_id: rand::random(),
-            creation_time,
+            creation_time: 0,
             replica_count: request.replica_count,
             directory_count: request.directory_count,
             members: live_members.map(|member| member.profile.to_placement_member()).collect(),
@@ -91,7 +90,8 @@ impl Control {
                 request.node_count
             )));
         }
-        Ok(genesis)
+        let creation_time = self.read_median_wall_clock(genesis.members.len()).await?;
+        Ok(Genesis { creation_time, ..genesis })
     }
 
     /// Runs `operation` on every directory cell.

@@ -178,11 +178,13 @@ impl Control {
         self.update_time_settings(deadline, edit).await.map(drop)
     }
 
-    /// Returns the median of the live members' wall clocks, which a minority cannot falsify.
-    pub(crate) async fn read_median_wall_clock(&self) -> UnixTime {
-        let mut times = Vec::from_iter(self.query_live_members(&ReadWallClock).await.into_values());
-        times.sort_unstable();
-        times.get(times.len().saturating_sub(1) / 2).copied().unwrap_or_else(read_wall_clock)
+    /// Returns the median of the wall clocks of the `member_count` live members.
+    pub(crate) async fn read_median_wall_clock(
+        &self,
+        member_count: usize,
+    ) -> Result<UnixTime, CellError> {
+        let times = self.query_live_members(&ReadWallClock).await.into_values().collect();
+        select_median_time(times, member_count)
     }
 
     /// Returns the new revision.
@@ -216,5 +218,35 @@ impl Control {
             tokio::time::sleep(EPOCH_POLL_INTERVAL).await;
         }
         Err(ErrorCode::Unavailable.with_message("the node has not stored the new time"))
+    }
+}
+
+/// Fails unless over two thirds of `member_count` have answered, so that a third cannot falsify the
+/// result. Calendar time never decreases by itself, so a result in the future would stay.
+fn select_median_time(
+    mut times: Vec<UnixTime>,
+    member_count: usize,
+) -> Result<UnixTime, CellError> {
+    if 3 * times.len() <= 2 * member_count {
+        return Err(ErrorCode::Unavailable.with_message(format!(
+            "only {} of {member_count} nodes have reported their wall clock; retry",
+            times.len()
+        )));
+    }
+    times.sort_unstable();
+    Ok(times[(times.len() - 1) / 2])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn median_time_needs_over_two_thirds_of_the_clocks() {
+        assert_eq!(select_median_time(vec![900, 10, 11], 3), Ok(11));
+        assert_eq!(select_median_time(vec![900, 10, 11, 12], 5), Ok(11));
+        for times in [vec![], vec![900], vec![900, 10]] {
+            assert_eq!(select_median_time(times, 3).unwrap_err().code, ErrorCode::Unavailable);
+        }
     }
 }
