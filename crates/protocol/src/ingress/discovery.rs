@@ -229,7 +229,11 @@ impl Ingress {
             Ok(Absent(_)) => ErrorCode::UnknownCell.with_message(format!(
                 "cell {name} does not exist; the first call of a method that is not read-only creates it"
             )),
-            Err(error) if error.code == ErrorCode::Unavailable => return,
+            // A routing timer that fired during a run on empty state has set no further one.
+            Err(error) if error.code == ErrorCode::Unavailable => {
+                let search_at = pending.search_at.max(context.now);
+                return self.schedule_wake(counter, search_at);
+            }
             Err(error) => error,
         };
         self.complete_request(context, replicas, counter, Err(error));

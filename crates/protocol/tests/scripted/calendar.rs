@@ -1,6 +1,6 @@
 //! The calendar time that a cell's handlers read.
 
-use cellswarm_types::{CellName, ErrorCode, Operation, Request};
+use cellswarm_types::{CellName, Effects, ErrorCode, Operation, Request, RunOutcome};
 
 use crate::cluster::*;
 
@@ -110,4 +110,25 @@ fn reads_of_absent_cells_share_one_write_and_create_nothing() {
         let request = Request::new(CellName::new_directory(0), Operation::GetVersion);
         assert_eq!(cluster.execute_request(7, request).unwrap().version, expected_version);
     }
+}
+
+#[test]
+fn slow_read_of_an_absent_cell_is_repeated_once_the_directory_has_compared_clocks() {
+    let mut cluster = ScriptedCluster::new();
+    let (method, payload) = ("defer".into(), Default::default());
+    let operation = Operation::Call { method, payload, is_read_only: true, min_deployment: 0 };
+    let request = cluster.submit_request(0, create_request(CELL, operation));
+    // The request's routing timer fires during its run.
+    cluster.run_for(2000);
+    for step in 0..20 {
+        cluster.nodes.iter_mut().for_each(|node| node.environment.is_clock_starting = step == 0);
+        let TestNode { protocol, environment, .. } = &mut cluster.nodes[0];
+        if let Some(run_id) = environment.deferred_run_ids.pop() {
+            let outcome = RunOutcome::new(1, Ok(Effects::default()));
+            let outcome = RunOutcome { has_read_time: true, ..outcome };
+            protocol.handle_run_outcome(environment, run_id, outcome);
+        }
+        cluster.run_for(100);
+    }
+    assert_eq!(get_text(cluster.wait_for_result(request)), Ok(String::new()));
 }

@@ -39,6 +39,8 @@ pub struct TestEnvironment {
     pub earlier_timeline_offset_ms: i64,
     pub calendar_offset_ms: u64,
     pub calendar_epoch: u64,
+    /// The node is still comparing clocks with its peers.
+    pub is_clock_starting: bool,
     pub is_congested: bool,
     /// To each peer.
     pub transfer_bytes: usize,
@@ -204,6 +206,10 @@ impl Environment for TestEnvironment {
             ClockReading::from_timestamp(Timestamp(self.now.0 + 1000 * self.swarm_time_offset));
         clock.calendar.unix_ms += self.calendar_offset_ms;
         clock.calendar_epoch = self.calendar_epoch;
+        if self.is_clock_starting {
+            std::sync::Arc::make_mut(&mut clock.timelines).is_complete = false;
+            clock.calendar.is_verified = false;
+        }
         for _ in 0..self.unknown_outage_count {
             let timelines = &mut std::sync::Arc::make_mut(&mut clock.timelines).bounds;
             let (TimelineId(id), bounds) = timelines[0];
