@@ -170,3 +170,22 @@ def test_reports_a_publish_whose_connection_closed_before_connack(swarm, name):
             client.close_socket()
     wait_until(lambda: swarm.read_metric("refused_connections_total") == 2)
     assert swarm.count_drops(name) == {"connection_closed": 1}
+
+
+@pytest.mark.parametrize(
+    "keeps_writing",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
+)
+def test_counts_the_wait_in_the_socket_toward_an_expiry(swarm, connect_device, name, keeps_writing):
+    device, topic = connect_device(), f"cells/recorder/{name}/record"
+    device.publish_message(topic, 0)
+    with pause_nodes(swarm.nodes[:1]):
+        properties = build_properties(PacketTypes.PUBLISH, MessageExpiryInterval=5)
+        device.client.publish(topic, 1, 1, properties=properties)
+        time.sleep(5.5)
+        if keeps_writing:
+            device.client.publish(f"{name}/unrouted", 2).wait_for_publish()
+    device.wait_for_callback("publish")
+    device.publish_message(topic, 3)
+    wait_until(lambda: 3 in swarm.list_records(name))
+    assert swarm.list_records(name) == [0, 3]

@@ -5,7 +5,8 @@ use std::time::Duration;
 use cellswarm_simulator::{Crash, LinkState, Parameters, Simulation};
 use cellswarm_types::codec::decode;
 use cellswarm_types::{
-    CalendarTime, ClockInstant, MAX_TIMELINE_COUNT, Operation, Request, Timestamp,
+    CalendarTime, ClockInstant, CurrentValues, EventPosition, EventStream, LocatedBatch,
+    MAX_TIMELINE_COUNT, Operation, Request, Timestamp,
 };
 
 use crate::script::{SECOND, isolate_nodes};
@@ -111,6 +112,45 @@ fn rebased_delay_outlasts_the_table_of_timelines() {
     assert!(simulation.read_clock(0).has_unknown_outage_since(original_start));
     // Wall clocks measure each outage to within 0.5 s on either side.
     assert_bounds(&simulation, (start, start_time), 1000 * 2 * MAX_TIMELINE_COUNT as u64);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the expiry ended early")]
+fn known_issue_expiry_ends_early_once_its_timeline_has_left_the_table() {
+    let mut simulation = Simulation::new(Parameters { node_count: 5, ..Parameters::default() });
+    let execute_operation = |simulation: &mut Simulation, operation| {
+        let request = Request::new("kv/lights".parse().unwrap(), operation);
+        simulation.execute_request(0, request).unwrap()
+    };
+    let read_current_value = |simulation: &mut Simulation| {
+        let (stream, start) = (EventStream::Events, EventPosition::Now);
+        let read = Operation::ReadEvents { stream, start, current_values: CurrentValues::Always };
+        let page: LocatedBatch = execute_operation(simulation, read).decode_body().unwrap();
+        page.batch.current_values.unwrap().remove(0)
+    };
+    simulation.run_for(10 * SECOND);
+    // The method draws its lifetime at random.
+    loop {
+        let (method, payload) = ("switch_relay_on".into(), Default::default());
+        let call = Operation::Call { method, payload, is_read_only: false, min_deployment: 0 };
+        execute_operation(&mut simulation, call);
+        let expiry = read_current_value(&mut simulation).expiry;
+        if expiry.is_some_and(|expiry| expiry.lifetime_ms == 600_000) {
+            break;
+        }
+    }
+    for restart_count in 1..=MAX_TIMELINE_COUNT + 8 {
+        for node in simulation.list_nodes() {
+            simulation.crash_node(node, Crash::Kill);
+        }
+        simulation.end_faults();
+        simulation.run_for(10 * SECOND);
+        if restart_count == 8 {
+            assert_eq!(read_current_value(&mut simulation).payload, "on");
+        }
+    }
+    let payload = read_current_value(&mut simulation).payload;
+    assert_eq!(payload, "on", "known issue: the expiry ended early");
 }
 
 /// Returns the calendar time that a handler of the cell `clock/0` reads.
