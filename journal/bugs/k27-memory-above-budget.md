@@ -2,7 +2,7 @@
 
 ## Status
 
-Partly fixed. Combined floods no longer reach the limit. A full node still accepts replicas, and the kernel's socket buffers are not charged.
+Partly fixed. Combined floods no longer reach the limit. Idle replicas are [packed](../packed-replicas.md), and a full node refuses new ones. The kernel's socket buffers are not charged.
 
 ## Found by
 
@@ -70,7 +70,7 @@ An exhausted node loads more values from disk, and refuses new HTTP clients [wit
 ## Test
 
 `node_releases_memory_before_its_cgroup_kills_it` (http_api), and
-`known_issue_full_node_takes_the_replicas_of_other_hosts` (scripted).
+`full_node_takes_no_new_cells_of_other_hosts` (scripted).
 Also `node_stays_within_its_memory_limit_during_combined_floods` and `connections_that_send_nothing_take_little_memory`
 (floods), and `uncommitted_deltas_of_many_cells_are_limited_and_delay_no_small_write` (scripted).
 `test_socket_buffers_of_clients_that_do_not_read_fit_into_the_budget` in `tests/regressions/test_socket_buffers.py` is expected to fail.

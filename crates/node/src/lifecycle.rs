@@ -127,6 +127,7 @@ impl Node {
             join_addresses: self.join_addresses.literal_addresses.clone(),
             grace_period: self.config.grace_period,
             value_cache_bytes: self.config.value_cache_bytes,
+            awake_replica_count: cellswarm_protocol::Settings::DEFAULT_AWAKE_REPLICA_COUNT,
             max_inbox_bytes: cellswarm_protocol::Settings::DEFAULT_MAX_INBOX_BYTES,
             hot_ingress_count: cellswarm_protocol::Settings::DEFAULT_HOT_INGRESS_COUNT,
         };

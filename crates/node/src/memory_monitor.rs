@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use cellswarm_types::memory::{
-    BYTES_PER_REPLICA, MemoryState, NODE_BYTES, PRESSURE_BYTES, REPLICA_TABLE_BYTES,
-    VALUE_CACHE_BYTES, reduce_ceiling,
+    AWAKE_REPLICA_BYTES, BYTES_PER_REPLICA, MAX_REPLICA_COUNT, MIN_REPLICA_COUNT, MemoryState,
+    NODE_BYTES, PRESSURE_BYTES, REPLICA_TABLE_BYTES, VALUE_CACHE_BYTES, reduce_ceiling,
 };
 use tokio::task::{JoinHandle, spawn_blocking};
 
@@ -63,9 +63,12 @@ pub fn detect_memory_limit() -> u64 {
 /// Memory beyond [`NODE_BYTES`] in `limit_bytes` goes to a larger cache, and then to replicas.
 pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_bytes: usize) {
     let extra_cache_bytes = cache_bytes.saturating_sub(VALUE_CACHE_BYTES) as u64;
-    let (table_bytes, replica_bytes) = (REPLICA_TABLE_BYTES as u64, BYTES_PER_REPLICA as u64);
+    let replica_bytes = BYTES_PER_REPLICA as u64;
+    let packed_bytes = (REPLICA_TABLE_BYTES - AWAKE_REPLICA_BYTES) as u64;
     let spare_bytes = limit_bytes.saturating_sub(NODE_BYTES as u64 + extra_cache_bytes);
-    let max_replica_count = Some((table_bytes + spare_bytes) / replica_bytes);
+    let replica_budget = (limit_bytes.max(NODE_BYTES as u64) + MAX_REPLICA_COUNT * replica_bytes)
+        .saturating_sub(NODE_BYTES as u64 + extra_cache_bytes);
+    let max_replica_count = Some(MIN_REPLICA_COUNT.max(replica_budget / replica_bytes));
     let publish_state = || {
         let state =
             MemoryState { is_under_pressure: is_under_memory_pressure(), max_replica_count };
@@ -85,7 +88,8 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
     let (mut collapse, mut previous_bytes) = (None, measure_anonymous_bytes("self"));
     while let Ok(replica_count) = publish_state().await {
         let extra_table_bytes = (replica_count.map_or(0, |(count, _)| count) * replica_bytes)
-            .saturating_sub(table_bytes);
+            .saturating_sub(packed_bytes)
+            .min(spare_bytes);
         let threshold_bytes = PRESSURE_BYTES as u64 + extra_cache_bytes + extra_table_bytes;
         if is_under_memory_pressure() {
             release_free_pages();

@@ -114,6 +114,8 @@ pub struct Settings {
     pub seed: u64,
     /// The memory budget for the values of hosted cells.
     pub value_cache_bytes: usize,
+    /// While more replicas than this are awake, idle ones are packed.
+    pub awake_replica_count: usize,
     /// The size of a cell's inbox from which sources with many stored outcomes wait for an eviction.
     /// Other sources may fill it to four times this size.
     pub max_inbox_bytes: usize,
@@ -123,6 +125,7 @@ pub struct Settings {
 
 impl Settings {
     pub const DEFAULT_VALUE_CACHE_BYTES: usize = cellswarm_types::memory::VALUE_CACHE_BYTES;
+    pub const DEFAULT_AWAKE_REPLICA_COUNT: usize = cellswarm_types::memory::AWAKE_REPLICA_COUNT;
     pub const DEFAULT_MAX_INBOX_BYTES: usize = 256 << 10;
     /// Fewer ingresses fill their packets about as well as four proxies would.
     pub const DEFAULT_HOT_INGRESS_COUNT: u32 = 8;
@@ -148,6 +151,7 @@ impl Settings {
             boot_count,
             seed,
             value_cache_bytes,
+            awake_replica_count: Self::DEFAULT_AWAKE_REPLICA_COUNT,
             max_inbox_bytes: Self::DEFAULT_MAX_INBOX_BYTES,
             hot_ingress_count: Self::DEFAULT_HOT_INGRESS_COUNT,
         }

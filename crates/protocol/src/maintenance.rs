@@ -7,7 +7,7 @@ use cellswarm_types::{CellId, Timestamp};
 use rustc_hash::FxHashSet;
 
 use crate::context::Context;
-use crate::dormancy::DormantSweep;
+use crate::packing::PackedSweep;
 use crate::replica::MaintenanceBudget;
 use crate::replica_table::ReplicaTable;
 use crate::subscription::Subscriptions;
@@ -48,7 +48,7 @@ const OPTIONAL_MOVE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Maintenance {
     next_tick_at: Timestamp,
     takeovers: Takeovers,
-    dormant_sweep: DormantSweep,
+    packed_sweep: PackedSweep,
     unvisited: Vec<CellId>,
     was_last_tick_idle: bool,
     /// The repairs that the current pass has found, with their counts of current members.
@@ -83,7 +83,7 @@ impl Maintenance {
             self.visit_replicas(context, replicas, subscriptions);
             self.takeovers.queue_cells(context, replicas);
             if context.environment.is_disk_healthy() {
-                self.dormant_sweep.run_tick(context, replicas);
+                self.packed_sweep.run_tick(context, replicas, &mut self.takeovers);
                 self.start_repairs(context, replicas);
             }
         }
@@ -154,6 +154,8 @@ impl Maintenance {
             });
             if may_become_dormant {
                 replicas.make_replica_dormant(context, cell);
+            } else {
+                finding_count += usize::from(replicas.try_pack_replica(context, cell));
             }
         }
         finding_count += action_count - budget.action_count;

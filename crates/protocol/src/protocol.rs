@@ -16,7 +16,6 @@ use crate::ingress::{Caller, Ingress, OfferedCall, OverloadPolicy, Screening, Su
 use crate::maintenance::Maintenance;
 use crate::message::{Message, Origin};
 use crate::proxy::Proxies;
-use crate::record::Record;
 use crate::replica::Replica;
 use crate::replica_table::ReplicaTable;
 use crate::run_forecast::prepare_ready_cells;
@@ -44,7 +43,7 @@ struct Components {
 impl Protocol {
     /// `stored` is the recovered contents of the log, all of which must be durable.
     pub fn new(settings: Settings, stored: impl IntoIterator<Item = (CellId, StoredCell)>) -> Self {
-        let replicas = ReplicaTable::new(stored);
+        let replicas = ReplicaTable::new(stored, settings.awake_replica_count);
         let components = Components {
             ingress: Ingress::new(&settings),
             proxies: Proxies::default(),
@@ -262,7 +261,7 @@ impl Protocol {
 
     /// Returns the ID of the value of `cell` that this replica has accepted.
     pub fn get_value_id(&self, cell: CellId) -> Option<cellswarm_types::ValueId> {
-        Some(self.components.replicas.get(cell)?.record.header().accepted)
+        Some(self.components.replicas.view_replica(cell)?.record.header().accepted)
     }
 
     /// For `recover`: returns the records and tombstones of the cells for which `is_selected` holds.
@@ -270,11 +269,7 @@ impl Protocol {
         &self,
         is_selected: impl Fn(CellId) -> bool,
     ) -> Vec<(CellId, StoredCell)> {
-        self.components
-            .replicas
-            .list_stored_cells()
-            .filter(|(cell, _)| is_selected(*cell))
-            .collect()
+        self.components.replicas.list_stored_cells(&is_selected).collect()
     }
 
     /// For `recover`: installs the initial value of a new generation. Returns false if the config
@@ -304,9 +299,9 @@ impl Protocol {
         self.node.is_link_saturated = is_saturated;
     }
 
-    /// Counts replicas and tombstones.
+    /// Counts replicas and tombstones, in the units of [`MemoryState::max_replica_count`].
     pub fn count_stored_cells(&self) -> u64 {
-        self.components.replicas.count_stored_cells()
+        self.components.replicas.count_stored_cells(self.settings.awake_replica_count)
     }
 
     /// Takes time linear in the number of replicas.
@@ -319,6 +314,8 @@ impl Protocol {
         });
         let list_failures =
             || replicas.iter().filter_map(|replica| replica.get_host()?.summarize_failures());
+        let packed = replicas.get_packed_table();
+        let packed_count = packed.count_replicas() - packed.count_dormant_replicas();
         Statistics {
             failing_timer_count: list_failures()
                 .map(|cell| u64::from(cell.failing_timer_count))
@@ -327,9 +324,12 @@ impl Protocol {
                 .map(|cell| u64::from(cell.parked_timer_count))
                 .sum(),
             deadlocked_cells: deadlocked_cells.take(MAX_DEADLOCKED_CELLS).collect(),
-            replica_count: replicas.iter().len() as u64,
-            hosted_cell_count: replicas.iter().filter_map(Replica::get_host).count() as u64,
-            dormant_replica_count: replicas.get_dormant_table().count_headers() as u64,
+            replica_count: (replicas.iter().len() + packed_count) as u64,
+            packed_replica_count: packed_count as u64,
+            stored_cell_count: self.count_stored_cells(),
+            hosted_cell_count: (replicas.iter().filter_map(Replica::get_host).count()
+                + packed.count_hosts()) as u64,
+            dormant_replica_count: packed.count_dormant_replicas() as u64,
             tombstone_count: replicas.count_tombstones() as u64,
             pending_request_count: ingress.count_requests() as u64,
             held_request_count: self.node.deliveries.count_requests() as u64,
@@ -345,12 +345,7 @@ impl Protocol {
 
     /// Includes the dormant replicas.
     pub fn list_replicas(&self) -> impl Iterator<Item = ReplicaSummary> {
-        let replicas = &self.components.replicas;
-        let dormant = replicas
-            .get_dormant_table()
-            .list_headers()
-            .map(|header| Replica::new(Record::new(header), true).create_summary());
-        replicas.iter().map(Replica::create_summary).chain(dormant)
+        self.components.replicas.list_summaries()
     }
 
     fn split<'a>(
@@ -405,9 +400,8 @@ impl Components {
                 context.now,
             ),
             Message::Locate { cell } => {
-                replicas.wake_replica(cell);
                 if let Some(config) = replicas.get_config(cell) {
-                    context.send(from, Message::Location { cell, config: config.clone() });
+                    context.send(from, Message::Location { cell, config: config.into_owned() });
                 }
             }
             Message::Location { cell, config } => {

@@ -11,7 +11,11 @@ use serde::{Deserialize, Serialize};
 pub struct Statistics {
     /// Excludes the dormant replicas.
     pub replica_count: u64,
+    /// The part of `replica_count` that is packed.
+    pub packed_replica_count: u64,
     pub dormant_replica_count: u64,
+    /// What counts toward `max_replica_count`.
+    pub stored_cell_count: u64,
     pub hosted_cell_count: u64,
     pub tombstone_count: u64,
     /// The requests that this node has taken as an ingress and not ended.
@@ -26,7 +30,7 @@ pub struct Statistics {
     pub window_size: u64,
     /// True while the node refuses requests because of its load.
     pub is_shedding_load: bool,
-    /// The node refuses new cells when its replicas and tombstones reach this number.
+    /// The node refuses new cells when `stored_cell_count` reaches this number.
     pub max_replica_count: Option<u64>,
     pub is_under_memory_pressure: bool,
     /// Hosted cells that wait for a reconfiguration or for the catch-up of a live replica.

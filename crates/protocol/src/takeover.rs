@@ -12,6 +12,7 @@ use cellswarm_types::{CellId, ReplicaId, Timestamp};
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
+use crate::packing::PackedEntry;
 use crate::replica::Replica;
 use crate::replica_table::ReplicaTable;
 
@@ -23,6 +24,9 @@ const MAX_CONCURRENT_TAKEOVERS: usize = 48;
 const SCAN_INTERVAL_PER_REPLICA: Duration = Duration::from_micros(70);
 /// The same at 20%, for a scan that follows the failure of a further peer.
 const URGENT_SCAN_INTERVAL_PER_REPLICA: Duration = Duration::from_micros(10);
+
+/// A scan takes as long for this many packed replicas as for an awake one.
+const PACKED_REPLICAS_PER_REPLICA: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Takeovers {
@@ -50,18 +54,22 @@ impl Takeovers {
         } else {
             SCAN_INTERVAL_PER_REPLICA
         };
+        let replica_count = replicas.iter().len()
+            + replicas.get_packed_table().count_replicas() / PACKED_REPLICAS_PER_REPLICA;
         if self.failure_times.is_empty()
             || !(self.queued_cells.is_empty() || self.has_new_failure)
             || self
                 .scanned_at
-                .is_some_and(|time| context.now - time < interval * replicas.iter().len() as u32)
+                .is_some_and(|time| context.now - time < interval * replica_count as u32)
         {
             return;
         }
         (self.scanned_at, self.has_new_failure) = (Some(context.now), false);
         let failure_times = std::mem::take(&mut self.failure_times);
         let mut due_cells = Vec::new();
-        for replica in replicas.iter() {
+        let has_failed_host =
+            |entry: &PackedEntry| failure_times.contains_key(&entry.replica.promised.proposer);
+        for replica in replicas.view_replicas(has_failed_host) {
             let header = replica.record.header();
             let host = header.promised.proposer;
             let Some(&failure_time) = failure_times.get(&host) else { continue };

@@ -25,6 +25,7 @@ pub struct Settings {
     pub join_addresses: Vec<SocketAddr>,
     pub grace_period: Duration,
     pub value_cache_bytes: usize,
+    pub awake_replica_count: usize,
     pub max_inbox_bytes: usize,
     pub hot_ingress_count: u32,
 }
@@ -37,6 +38,7 @@ impl Settings {
             join_addresses: Vec::new(),
             grace_period: DEFAULT_GRACE_PERIOD,
             value_cache_bytes: cellswarm_protocol::Settings::DEFAULT_VALUE_CACHE_BYTES,
+            awake_replica_count: cellswarm_protocol::Settings::DEFAULT_AWAKE_REPLICA_COUNT,
             max_inbox_bytes: cellswarm_protocol::Settings::DEFAULT_MAX_INBOX_BYTES,
             hot_ingress_count: cellswarm_protocol::Settings::DEFAULT_HOT_INGRESS_COUNT,
         }

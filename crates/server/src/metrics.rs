@@ -91,6 +91,7 @@ fn register_cell_metrics(registry: &mut Registry, statistics: &NodeStatistics) {
     let cells = &statistics.runtime.protocol;
     let gauges = [
         ("replicas", "Stored replicas", cells.replica_count),
+        ("packed_replicas", "Idle replicas in their packed form", cells.packed_replica_count),
         ("dormant_replicas", "Replicas of deleted cells", cells.dormant_replica_count),
         ("hosted_cells", "Hosted cells", cells.hosted_cell_count),
         ("tombstones", "Replicas that have moved away", cells.tombstone_count),

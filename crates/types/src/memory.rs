@@ -27,10 +27,17 @@ pub const PRESSURE_BYTES: usize =
     BASE_BYTES + REPLICA_TABLE_BYTES + VALUE_CACHE_BYTES + SHARED_BYTES;
 pub const PRESSURE_DIVISOR: usize = 8;
 
-/// One replica without its value, with a fifth of what hosting it adds.
-pub const BYTES_PER_REPLICA: usize = 640;
-/// This many replicas of deleted cells count as one toward `max_replica_count`.
-pub const DORMANT_REPLICAS_PER_REPLICA: u64 = BYTES_PER_REPLICA as u64 / 100;
+/// A packed replica with a name of 25 bytes, and its entry in the store's index.
+pub const BYTES_PER_REPLICA: usize = 100;
+/// Up to this many replicas are never packed. One takes 0.5 KB, or 1.4 KB as a host.
+pub const AWAKE_REPLICA_COUNT: usize = 2048;
+/// The replicas and tombstones that fit into [`NODE_BYTES`]. Those that exceed [`REPLICA_TABLE_BYTES`]
+/// take their memory from the shared part.
+pub const MAX_REPLICA_COUNT: u64 = 110_000;
+/// A larger cache leaves room for fewer, but not for fewer than a board of the largest swarm has.
+pub const MIN_REPLICA_COUNT: u64 = 13_000;
+/// The part of [`REPLICA_TABLE_BYTES`] for awake replicas.
+pub const AWAKE_REPLICA_BYTES: usize = 5 * MIB;
 /// The buffers and the task of an HTTP connection with a call in progress.
 pub const BYTES_PER_HTTP_CALL: usize = 24 << 10;
 pub const BYTES_PER_MQTT_CONNECTION: usize = 4 << 10;
@@ -90,7 +97,10 @@ const _: () = {
             <= SHARED_BYTES
     );
     // A swarm of 1,000 boards holds 2 million cells, with a quarter to spare for uneven placement.
-    assert!(REPLICA_TABLE_BYTES / BYTES_PER_REPLICA >= 12_500);
+    assert!(
+        (REPLICA_TABLE_BYTES - AWAKE_REPLICA_BYTES) / BYTES_PER_REPLICA
+            >= MIN_REPLICA_COUNT as usize
+    );
 };
 
 /// What a node's driver has measured.

@@ -20,6 +20,7 @@ pub struct Parameters {
     pub first_node_weight: u32,
     pub grace_period: Duration,
     pub value_cache_bytes: usize,
+    pub awake_replica_count: usize,
     pub max_inbox_bytes: usize,
     pub hot_ingress_count: u32,
     pub log_bytes: u64,
@@ -82,6 +83,7 @@ impl Default for Parameters {
             first_node_weight: DEFAULT_WEIGHT,
             grace_period: DEFAULT_GRACE_PERIOD,
             value_cache_bytes: Settings::DEFAULT_VALUE_CACHE_BYTES,
+            awake_replica_count: Settings::DEFAULT_AWAKE_REPLICA_COUNT,
             max_inbox_bytes: Settings::DEFAULT_MAX_INBOX_BYTES,
             hot_ingress_count: Settings::DEFAULT_HOT_INGRESS_COUNT,
             log_bytes: 32 << 10,
@@ -150,6 +152,7 @@ impl Parameters {
             first_node_weight: DEFAULT_WEIGHT,
             grace_period: random.draw_milliseconds(&[500, 2000, 8000]),
             value_cache_bytes: random.draw_element(&[0, 8 << 10, 16 << 20, 16 << 20]),
+            awake_replica_count: [0, 2, Settings::DEFAULT_AWAKE_REPLICA_COUNT][seed as usize % 3],
             max_inbox_bytes: random.draw_element(&[30, 100, Settings::DEFAULT_MAX_INBOX_BYTES]),
             hot_ingress_count: if seed.is_multiple_of(4) {
                 0

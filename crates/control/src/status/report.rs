@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use cellswarm_api::{CellCounts, CellRate, FailureScenario, NodeHealth, NodeNetwork};
 use cellswarm_node::{DiskHealth, NodeStatistics, read_wall_clock};
-use cellswarm_types::memory::DORMANT_REPLICAS_PER_REPLICA;
 use cellswarm_types::{CellError, CellName, LatencyHistogram, ReplicaId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -129,10 +128,7 @@ fn build_report(previous: &Sample, current: &Sample) -> NodeReport {
             node.runtime.protocol.writes_total + node.runtime.protocol.reads_total
         }),
         is_overloaded: runtime.protocol.is_shedding_load,
-        replica_capacity_percent: 100
-            * (runtime.protocol.replica_count
-                + runtime.protocol.tombstone_count
-                + runtime.protocol.dormant_replica_count / DORMANT_REPLICAS_PER_REPLICA)
+        replica_capacity_percent: 100 * runtime.protocol.stored_cell_count
             / runtime.protocol.max_replica_count.unwrap_or(u64::MAX),
         is_under_memory_pressure: runtime.protocol.is_under_memory_pressure,
         disk_fault: (runtime.disk_health != DiskHealth::Healthy)

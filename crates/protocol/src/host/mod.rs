@@ -14,6 +14,7 @@ mod inbox_evictor;
 mod majority_check;
 mod outbox_sender;
 mod output_gate;
+mod packing;
 mod page_misses;
 mod pending_work;
 mod reorder_buffer;

@@ -96,6 +96,15 @@ impl OutputGate {
         self.reads.push_back(answer);
     }
 
+    pub fn get_started_round(&self) -> u64 {
+        self.started_round
+    }
+
+    /// Makes a new gate ignore the confirmations of the rounds up to `round`.
+    pub fn skip_rounds(&mut self, round: u64) {
+        (self.started_round, self.confirmed_round) = (round, round);
+    }
+
     /// Returns the first round that has not started yet.
     fn get_next_round(&self) -> u64 {
         self.started_round + 1

@@ -32,6 +32,10 @@ struct HeldStream {
 pub(super) struct ReorderBuffer(BTreeMap<StreamId, HeldStream>);
 
 impl ReorderBuffer {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// `last_sequence` is the highest sequence of the request's stream that the cell has handled.
     pub fn hold_request(&mut self, context: &mut Context, delivery: Delivery, last_sequence: u64) {
         let position = delivery.forwarded.request.get_stream_position();

@@ -1,5 +1,6 @@
 //! Chooses the node for each attempt of a request, retransmits, and fails over.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use cellswarm_types::{
@@ -77,9 +78,10 @@ impl Ingress {
         &'a self,
         replicas: &'a ReplicaTable,
         cell: CellId,
-    ) -> Option<&'a Config> {
+    ) -> Option<Cow<'a, Config>> {
         let cached = self.routes.get(cell).and_then(|route| route.config.as_deref());
-        cached.into_iter().chain(replicas.get_config(cell)).max_by_key(|config| config.epoch)
+        let configs = cached.map(Cow::Borrowed).into_iter().chain(replicas.get_config(cell));
+        configs.max_by_key(|config| config.epoch)
     }
 
     pub(super) fn list_members(
@@ -115,9 +117,7 @@ impl Ingress {
         {
             return (Some(local_replica), false);
         }
-        let promised = replica
-            .map(|replica| replica.record.header().promised)
-            .filter(|ballot| ballot.round > 0);
+        let promised = replicas.get_promise(pending.cell).filter(|ballot| ballot.round > 0);
         let known_host =
             promised.map(|ballot| ballot.proposer).or_else(|| self.routes.get(pending.cell)?.host);
         let proxy = self.get_proxy(pending);

@@ -75,6 +75,11 @@ impl Record {
         Self { last_position: context.environment.append_record(record), ..Self::new(header) }
     }
 
+    /// Delays this record's votes until `position` is synced.
+    pub fn await_position(&mut self, position: LogPosition) {
+        self.last_position = self.last_position.max(position);
+    }
+
     pub fn header(&self) -> &RecordHeader {
         &self.header
     }
@@ -301,7 +306,7 @@ impl Record {
 
 /// A set of ranks in a config.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct VoteSet(u32);
+pub(crate) struct VoteSet(pub u32);
 
 impl VoteSet {
     pub fn insert(&mut self, rank: usize) {

@@ -8,14 +8,14 @@ use cellswarm_types::{Ballot, PeerStatus, ReplicaId, Timestamp, ValueStatus};
 use super::reconfiguration::plan_next_config;
 use super::{CampaignReason, Replica, Role};
 use crate::context::Context;
-use crate::dormancy::{DORMANCY_DELAY, MOVE_TIMEOUT, is_move_possible};
 use crate::host_balancer::MessageRate;
 use crate::message::RegisterMessage;
+use crate::packing::{DORMANCY_DELAY, MOVE_TIMEOUT, is_move_possible};
 use crate::takeover::RANK_DELAY;
 
 const ACTION_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a follower checks a live host, if the cell has pending work or is off its target.
-const HOST_CHECK_INTERVAL: Duration = Duration::from_secs(30);
+pub(crate) const HOST_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 /// An optional move that has not started after this long is abandoned,
 const OPTIONAL_MOVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// and the cell leaves the budget to others for this long.
@@ -67,6 +67,19 @@ impl MaintenanceState {
     pub fn record_accepted_versions(&mut self, version_count: u64) {
         let version_count = u16::try_from(version_count).unwrap_or(u16::MAX);
         self.accepted_version_count = self.accepted_version_count.saturating_add(version_count);
+    }
+
+    pub fn get_host_seen_time(&self) -> Option<Timestamp> {
+        self.host_seen_at
+    }
+
+    pub fn get_idle_duration(&self, now: Timestamp) -> Duration {
+        now - self.last_used_at
+    }
+
+    pub fn is_known_on_target(&self, context: &Context) -> bool {
+        self.is_on_target
+            && self.placement_version == Some(context.environment.get_placement_version())
     }
 
     pub fn is_standby(&self) -> bool {
@@ -236,7 +249,7 @@ impl Replica {
             || !self.record.is_persisted(context)
             || (!self.is_on_target()
                 && idle_time < MOVE_TIMEOUT
-                && is_move_possible(context, header))
+                && is_move_possible(context, self.record.cell, &header.config))
         {
             return false;
         }
@@ -303,7 +316,8 @@ impl Replica {
             && self.maintenance.host_seen_at.is_some()
             && !needs_periodic_check;
         let needs_no_host = header.is_dormant()
-            && (self.maintenance.is_on_target || !is_move_possible(context, header));
+            && (self.maintenance.is_on_target
+                || !is_move_possible(context, self.record.cell, &header.config));
         if is_host_trusted || awaits_first_state || needs_no_host {
             self.maintenance.check_needed_since = None;
             return false;

@@ -5,6 +5,7 @@
 mod acceptor;
 mod candidate;
 mod maintenance;
+mod packing;
 mod paging;
 mod pre_vote;
 mod quarantine;
@@ -17,8 +18,8 @@ use std::time::Duration;
 use candidate::{CampaignReason, Candidate};
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{Ballot, Epoch, ReplicaId, Timestamp, WorkClass};
-pub(crate) use maintenance::MaintenanceBudget;
 use maintenance::MaintenanceState;
+pub(crate) use maintenance::{HOST_CHECK_INTERVAL, MaintenanceBudget};
 use pre_vote::Election;
 use reconfiguration::Successor;
 pub(crate) use transfer::{request_snapshot, unpack_snapshot};

@@ -5,12 +5,12 @@
 //! A node with no record of an epoch never votes in it, and never enters an epoch twice. So a
 //! tombstone stays for as long as the replica ID does.
 
+mod packing;
 mod value_cache;
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use cellswarm_types::memory::DORMANT_REPLICAS_PER_REPLICA;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     Ballot, CellId, CellName, Config, Epoch, LogRecord, RecordHeader, ReplicaId, Section,
@@ -22,9 +22,9 @@ use crate::batching::{CellPrefix, Subject};
 use crate::cell::calendar::InitialFloor;
 use crate::context::Context;
 use crate::delivery::Delivery;
-use crate::dormancy::DormantTable;
 use crate::host::Host;
 use crate::message::{Message, RegisterMessage, ReplyStatus};
+use crate::packing::{PackedReplica, PackedTable};
 use crate::proxy::RequestBatch;
 use crate::record::Record;
 use crate::replica::{Replica, request_snapshot, unpack_snapshot};
@@ -51,6 +51,7 @@ struct Entry {
 impl Entry {
     fn new(replica: Replica) -> Box<Self> {
         Box::new(Self {
+            is_announced: replica.get_host().is_some(),
             replica,
             is_ready: false,
             scheduled_at: None,
@@ -59,7 +60,6 @@ impl Entry {
             delta_bytes: 0,
             is_in_eviction_queue: false,
             idle_pass_count: u8::MAX,
-            is_announced: false,
         })
     }
 
@@ -93,30 +93,25 @@ impl Entry {
     }
 }
 
-/// `get`, `iter`, `list_cells` and `get_config` omit the dormant replicas.
+/// `get`, `iter` and `list_cells` omit the packed replicas.
 #[derive(Default)]
 pub(crate) struct ReplicaTable {
     entries: FxHashMap<CellId, Box<Entry>>,
     /// The keys of `entries`, for a search by prefix.
     sorted_cells: BTreeSet<CellId>,
     tombstones: FxHashMap<CellId, Config>,
-    dormant: DormantTable,
-    /// True if a replica has become dormant since the last `release_memory`.
+    packed: PackedTable,
+    /// True if a replica has been packed since the last `release_memory`.
     has_spare_capacity: bool,
     next_fold_request_at: Timestamp,
 }
 
 impl ReplicaTable {
-    pub fn new(stored: impl IntoIterator<Item = (CellId, StoredCell)>) -> Self {
+    pub fn new(stored: impl IntoIterator<Item = (CellId, StoredCell)>, awake_count: usize) -> Self {
         let mut table = Self::default();
         for (cell, stored_cell) in stored {
             match stored_cell {
-                StoredCell::Record(header) if header.is_dormant() => {
-                    table.dormant.insert_header(&header, None)
-                }
-                StoredCell::Record(header) => {
-                    table.insert_replica(cell, Replica::new(Record::new(header), true));
-                }
+                StoredCell::Record(header) => table.restore_record(header, awake_count),
                 StoredCell::Tombstone(config) => {
                     table.tombstones.insert(cell, config);
                 }
@@ -138,46 +133,26 @@ impl ReplicaTable {
     /// Returns the promise and the accepted version of a cell with `prefix` that is promised
     /// to `proposer`.
     pub fn find_subject(&self, proposer: ReplicaId, prefix: CellPrefix) -> Option<Subject> {
-        let cells = self.sorted_cells.range(CellId(u64::from(prefix) << CellPrefix::BITS)..);
-        cells.take_while(|cell| cell.0 >> CellPrefix::BITS == u64::from(prefix)).find_map(|&cell| {
-            let RecordHeader { config, promised, accepted, .. } = self.get(cell)?.record.header();
+        let first_cell = CellId(u64::from(prefix) << CellPrefix::BITS);
+        let has_prefix = |cell: CellId| cell.0 >> CellPrefix::BITS == u64::from(prefix);
+        let select_subject = |cell, config: &Config, promised: Ballot, accepted: ValueId| {
             let (epoch, round, number) = (config.epoch, promised.round, accepted.version);
             (promised.proposer == proposer).then_some(Subject { cell, epoch, round, number })
+        };
+        // While many replicas are packed, most followers are.
+        let packed = self.packed.iter_from(first_cell).map(|entry| entry.replica);
+        let mut packed = packed.take_while(|replica| has_prefix(replica.cell));
+        let subject =
+            packed.find_map(|PackedReplica { cell, config, promised, accepted, .. }| {
+                select_subject(cell, &config, promised, accepted)
+            });
+        subject.or_else(|| {
+            let cells = self.sorted_cells.range(first_cell..).copied();
+            cells.take_while(|&cell| has_prefix(cell)).find_map(|cell| {
+                let header = self.get(cell)?.record.header();
+                select_subject(cell, &header.config, header.promised, header.accepted)
+            })
         })
-    }
-
-    pub fn get_dormant_table(&self) -> &DormantTable {
-        &self.dormant
-    }
-
-    /// Makes the replica of `cell` a follower, if it is dormant.
-    pub fn wake_replica(&mut self, cell: CellId) {
-        if self.dormant.count_headers() > 0
-            && !self.entries.contains_key(&cell)
-            && let Some(header) = self.dormant.remove_header(cell)
-        {
-            self.insert_replica(cell, Replica::new(Record::new(header), true));
-        }
-    }
-
-    /// [`Replica::advance_dormancy`] must have just returned true for `cell`.
-    pub fn make_replica_dormant(&mut self, context: &mut Context, cell: CellId) {
-        let Some(mut entry) = self.remove_entry(cell) else { return };
-        let header = entry.replica.record.header().clone();
-        self.dormant.insert_header(&header, Some(context.now));
-        entry.replica = Replica::new(Record::new(header), true);
-        entry.report_release(context);
-        entry.account_for_memory(context);
-        self.has_spare_capacity = true;
-    }
-
-    /// Frees what the replicas that have become dormant occupied.
-    pub fn release_memory(&mut self, context: &mut Context) {
-        if std::mem::take(&mut self.has_spare_capacity) {
-            self.entries.shrink_to(2 * self.entries.len());
-            context.node.resident_cells.retain(|cell| self.entries.contains_key(cell));
-            context.node.resident_cells.shrink_to_fit();
-        }
     }
 
     pub fn get(&self, cell: CellId) -> Option<&Replica> {
@@ -192,41 +167,41 @@ impl ReplicaTable {
         self.entries.keys().copied().collect()
     }
 
-    pub fn list_stored_cells(&self) -> impl Iterator<Item = (CellId, StoredCell)> {
+    pub fn list_stored_cells(
+        &self,
+        is_selected: impl Fn(CellId) -> bool + Copy,
+    ) -> impl Iterator<Item = (CellId, StoredCell)> {
         let records = self.iter().map(|Replica { record, .. }| {
             (record.cell, StoredCell::Record(record.describe_for_recovery()))
         });
         let tombstones = self.tombstones.iter();
-        let dormant = self
-            .dormant
-            .list_headers()
-            .map(|header| (header.name.id(), StoredCell::Record(header)));
+        let packed = self.packed.iter().filter(move |entry| is_selected(entry.replica.cell));
+        let packed = packed.map(|entry| {
+            let header = entry.replica.create_header(entry.decode_name());
+            (entry.replica.cell, StoredCell::Record(header))
+        });
         records
-            .chain(dormant)
+            .chain(packed)
             .chain(tombstones.map(|(&cell, config)| (cell, StoredCell::Tombstone(config.clone()))))
+            .filter(move |(cell, _)| is_selected(*cell))
     }
 
-    pub fn count_stored_cells(&self) -> u64 {
-        (self.entries.len() + self.tombstones.len()) as u64
-            + self.dormant.count_headers() as u64 / DORMANT_REPLICAS_PER_REPLICA
-    }
-
-    /// True if no new cell fits. Repair still adds replicas, because they protect existing data.
+    /// True if no new cell fits.
     pub fn is_full(&self, context: &Context) -> bool {
-        context
-            .node
-            .memory
-            .max_replica_count
-            .is_some_and(|limit| self.count_stored_cells() >= limit)
+        !self.has_capacity(context, 0)
+    }
+
+    /// Repair has a further quarter of the capacity, because it protects existing data.
+    fn has_capacity(&self, context: &Context, epoch: Epoch) -> bool {
+        let is_repair = !Config { epoch, ..Config::default() }.is_initial();
+        context.node.memory.max_replica_count.is_none_or(|limit| {
+            self.count_stored_cells(context.settings.awake_replica_count)
+                < limit + if is_repair { limit / 4 } else { 0 }
+        })
     }
 
     pub fn count_tombstones(&self) -> usize {
         self.tombstones.len()
-    }
-
-    /// Returns the config of the record or tombstone of `cell`.
-    pub fn get_config(&self, cell: CellId) -> Option<&Config> {
-        self.get(cell).map(|replica| replica.record.config()).or_else(|| self.tombstones.get(&cell))
     }
 
     /// Runs `update` on the replica of `cell`, if there is one, and arranges for the consequences.
@@ -354,6 +329,10 @@ impl ReplicaTable {
             // The poll makes a host resign. It may have just lost its own vote, which nothing resends.
             return self.update(context, cell, |_, _| {});
         }
+        let Some(message) = self.packed.try_follow_host(context, from, (cell, epoch), message)
+        else {
+            return;
+        };
         self.wake_replica(cell);
         if self.entries.contains_key(&cell) {
             return self.update(context, cell, |replica, context| {
@@ -362,6 +341,8 @@ impl ReplicaTable {
         }
         let tombstone = self.tombstones.get(&cell).filter(|config| config.epoch >= epoch);
         match (message, tombstone) {
+            (RegisterMessage::Offer { .. } | RegisterMessage::Snapshot(_), None)
+                if !self.has_capacity(context, epoch) => {}
             (RegisterMessage::Offer { is_urgent, .. }, None) => {
                 request_snapshot(context, from, cell, epoch, &[], is_urgent)
             }
@@ -401,7 +382,10 @@ impl ReplicaTable {
             accepted,
             status: ValueStatus::Idle,
         };
-        if header.config.is_initial() && self.install_record(context, header, value.encode()) {
+        if header.config.is_initial()
+            && (header.name.is_directory() || !self.is_full(context))
+            && self.install_record(context, header, value.encode())
+        {
             self.update(context, cell, |replica, context| {
                 replica.record.set_resident_value(value);
                 replica.activate_if_first(context);

@@ -15,12 +15,14 @@ use cellswarm_types::{
     CellId, CellName, CellPattern, Charge, EventStream, Quota, RecordHeader, SubscriptionId,
     SwarmTime, Timestamp,
 };
+use rustc_hash::FxHashSet;
 
 use super::dense_map::DenseMap;
 use super::link::FRAME_BYTES;
 use super::links::{LinkIndex, Links};
 use super::message::{InterestChange, Notice};
 use crate::context::Context;
+use crate::packing::{PackedEntry, PackedRole};
 use crate::replica::Replica;
 use crate::replica_table::ReplicaTable;
 
@@ -82,6 +84,25 @@ fn is_unhosted(context: &Context, replica: &Replica) -> bool {
         && !is_mutation_active("checkpoint_passes_unhosted_cell")
 }
 
+/// Returns a cheap test that holds for each packed replica for which [`is_unhosted`] does.
+fn create_unhosted_filter(
+    context: &Context,
+    replicas: &ReplicaTable,
+) -> impl Fn(&PackedEntry) -> bool + use<> {
+    let known_ids = replicas.get_packed_table().list_replica_ids().iter().copied();
+    let (down_ids, local_replica) = (
+        FxHashSet::from_iter(known_ids.filter(|&id| !context.is_alive(id))),
+        context.local_replica(),
+    );
+    move |PackedEntry { replica, .. }| {
+        let (host, config) = (replica.promised.proposer, &replica.config);
+        let live_members = config.members.iter().filter(|member| !down_ids.contains(member));
+        (host == local_replica && !replica.is_host())
+            || down_ids.contains(&host)
+            || live_members.count() < config.quorum_size()
+    }
+}
+
 /// Returns the dormant cells of `pattern` that may have been deleted since `resume_time`, newest first.
 /// A read of such a cell reports the events that its deletion dropped, and returns its fallbacks.
 fn list_deleted_cells(
@@ -93,15 +114,13 @@ fn list_deleted_cells(
     let age_ms = context.environment.read_clock().swarm_time.saturating_sub(resume_time);
     let min_time =
         context.now.0.checked_sub(age_ms.saturating_add(1).saturating_mul(1000)).map(Timestamp);
-    let mut deletions: Vec<_> = replicas
-        .get_dormant_table()
-        .list_deletions()
-        .filter(|(cell, host, time)| {
-            *time >= min_time
-                && (*host == context.local_replica() || !context.is_alive(*host))
-                && pattern.matches_cell(cell)
-        })
-        .collect();
+    let deletions = replicas.get_packed_table().iter().filter_map(|entry| {
+        let PackedRole::Dormant { since } = entry.replica.role else { return None };
+        let host = entry.replica.promised.proposer;
+        (since >= min_time && (host == context.local_replica() || !context.is_alive(host)))
+            .then(|| (entry.decode_name(), since))
+    });
+    let mut deletions = Vec::from_iter(deletions.filter(|(cell, _)| pattern.matches_cell(cell)));
     deletions.sort_unstable_by_key(|(.., time)| std::cmp::Reverse(*time));
     let max_count = MAX_LISTED_DELETIONS / context.environment.count_members().max(1);
     deletions.into_iter().take(max_count).map(|(cell, ..)| cell).collect()
@@ -136,7 +155,8 @@ impl Publisher {
         if self.patterns.is_empty() {
             return;
         }
-        for replica in replicas.iter().filter(|replica| is_unhosted(context, replica)) {
+        let candidates = replicas.view_replicas(create_unhosted_filter(context, replicas));
+        for replica in candidates.filter(|replica| is_unhosted(context, replica)) {
             let notice = Notice::Unhosted(replica.record.header().name.clone());
             self.queue_notice(links, &self.find_interested_peers(&notice), &notice);
         }
@@ -154,7 +174,13 @@ impl Publisher {
             let (peer, id, resume_time) = self.pending_listings.remove(index);
             let (pattern, stream) = self.patterns[&(peer, id)].clone();
             self.queue_notice(links, &[peer], &Notice::Listing(id));
-            for replica in replicas.iter() {
+            let may_be_unhosted = create_unhosted_filter(context, replicas);
+            let is_listed = |entry: &PackedEntry| {
+                (entry.replica.is_host() || may_be_unhosted(entry))
+                    && pattern.matches_cell(&entry.decode_name())
+            };
+            for replica in replicas.view_replicas(is_listed) {
+                let replica = &*replica;
                 let name = &replica.record.header().name;
                 if pattern.matches_cell(name) {
                     let failure =
@@ -190,7 +216,10 @@ impl Publisher {
         match change {
             InterestChange::AddCell { cell, stream, expects_host } => {
                 self.cells.insert((cell.0.to_be_bytes(), stream, peer), ());
-                match replicas.get(cell).and_then(|replica| announce_host(replica, stream)) {
+                match replicas
+                    .view_replica(cell)
+                    .and_then(|replica| announce_host(&replica, stream))
+                {
                     Some(notice) => self.queue_notice(links, &[peer], &notice),
                     None if expects_host => {
                         self.queue_notice(links, &[peer], &Notice::Released(cell))

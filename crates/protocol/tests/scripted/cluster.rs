@@ -64,10 +64,21 @@ pub fn get_text(result: CellResult) -> Result<String, ErrorCode> {
         .map_err(|error| error.code)
 }
 
+/// Asserts that `scenario` fails with the mutation `name`, and that its message contains `expected`.
+#[cfg(debug_assertions)]
+pub fn assert_caught_mutation((scenario, name, expected): (fn(), &'static str, &str)) {
+    mutation::set_active_mutation(Some(name));
+    let panic = std::panic::catch_unwind(scenario).expect_err(name);
+    let message = panic.downcast_ref::<String>().map(String::as_str);
+    let message = message.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
+    assert!(message.contains(expected), "{name} failed with {message:?}");
+}
+
 fn create_protocol(index: usize, boot_count: u64, environment: &mut TestEnvironment) -> Protocol {
     let stored = environment.replay_log().into_iter().map(|(cell, (stored, _))| (cell, stored));
-    let mut protocol =
-        Protocol::new(Settings::new(get_replica(index), 5, 1, boot_count, boot_count), stored);
+    let mut settings = Settings::new(get_replica(index), 5, 1, boot_count, boot_count);
+    environment.awake_replica_count.inspect(|&count| settings.awake_replica_count = count);
+    let mut protocol = Protocol::new(settings, stored);
     let config = Config { epoch: 0, members: (0..5).map(get_replica).collect() };
     protocol.create_initial_cell(environment, CellName::new_directory(0), config);
     protocol

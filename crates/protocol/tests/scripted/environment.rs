@@ -19,6 +19,8 @@ pub struct TestEnvironment {
     pub statuses: BTreeMap<ReplicaId, PeerStatus>,
     /// The members that have been down for long enough to leave the placement.
     pub evicted_count: usize,
+    /// Overrides the setting from the next restart.
+    pub awake_replica_count: Option<usize>,
     pub has_disk_failure: bool,
     pub is_engine_busy: bool,
     /// The concatenated payloads of the latest forecast.

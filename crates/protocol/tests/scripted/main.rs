@@ -18,6 +18,7 @@ mod host_balancing;
 mod hot_cell;
 mod load_shedding;
 mod memory;
+mod packing;
 mod paging;
 mod register;
 mod relay;

@@ -72,8 +72,7 @@ fn full_node_refuses_new_cells_and_serves_existing_ones() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a full node takes further replicas")]
-fn known_issue_full_node_takes_the_replicas_of_other_hosts() {
+fn full_node_takes_no_new_cells_of_other_hosts() {
     let mut cluster = ScriptedCluster::with_active_host();
     let protocol = &mut cluster.nodes[4].protocol;
     let max_count = protocol.count_stored_cells();
@@ -84,9 +83,10 @@ fn known_issue_full_node_takes_the_replicas_of_other_hosts() {
     protocol.set_memory_exhaustion(true, 0);
     submit_calls(&mut cluster, 20, b"a");
     cluster.run_for(5000);
-    assert_eq!(
-        cluster.nodes[4].protocol.count_stored_cells(),
-        max_count,
-        "known issue: a full node takes further replicas"
-    );
+    assert_eq!(cluster.nodes[4].protocol.count_stored_cells(), max_count);
+    assert_eq!(cluster.nodes[3].protocol.count_stored_cells(), max_count + 20);
+
+    cluster.nodes[4].protocol.set_memory_state(MemoryState::default());
+    cluster.run_for(5000);
+    assert_eq!(cluster.nodes[4].protocol.count_stored_cells(), max_count + 20);
 }

@@ -243,15 +243,8 @@ fn each_rule_of_paging_is_necessary() {
     let read_key = || {
         assert_eq!(run_steps(&mut create_paged_cluster(), "get:key-7"), "0", "wrong counter");
     };
-    let cases: [(&str, fn(), &str); 3] = [
-        ("evicted_key_is_absent", read_key, "wrong counter"),
-        ("shorten_key_across_evicted_page", edit_keys, "the deltas diverged"),
-        ("restore_unverified_page", || read_damaged_base(damage_first_entry), "wrong counter"),
-    ];
-    for (name, scenario, expected) in cases {
-        mutation::set_active_mutation(Some(name));
-        let panic = std::panic::catch_unwind(scenario).expect_err(name);
-        let message = panic.downcast_ref::<String>().map_or("", String::as_str);
-        assert!(message.contains(expected), "{name} failed with {message:?}");
-    }
+    assert_caught_mutation((read_key, "evicted_key_is_absent", "wrong counter"));
+    assert_caught_mutation((edit_keys, "shorten_key_across_evicted_page", "the deltas diverged"));
+    let read_damaged_entry = || read_damaged_base(damage_first_entry);
+    assert_caught_mutation((read_damaged_entry, "restore_unverified_page", "wrong counter"));
 }

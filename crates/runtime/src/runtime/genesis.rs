@@ -32,6 +32,7 @@ pub(super) struct GenesisState {
     /// The arguments of the protocol, until it starts.
     stored_cells: BTreeMap<CellId, StoredCell>,
     value_cache_bytes: usize,
+    awake_replica_count: usize,
     max_inbox_bytes: usize,
     hot_ingress_count: u32,
     next_request_time: Timestamp,
@@ -43,12 +44,14 @@ impl GenesisState {
     pub fn new(
         stored_cells: BTreeMap<CellId, StoredCell>,
         value_cache_bytes: usize,
+        awake_replica_count: usize,
         max_inbox_bytes: usize,
         hot_ingress_count: u32,
     ) -> Self {
         Self {
             stored_cells,
             value_cache_bytes,
+            awake_replica_count,
             max_inbox_bytes,
             hot_ingress_count,
             ..Self::default()
@@ -103,6 +106,7 @@ impl<E: Engine> Runtime<E> {
             self.rng.random(),
         );
         settings.value_cache_bytes = self.genesis.value_cache_bytes;
+        settings.awake_replica_count = self.genesis.awake_replica_count;
         settings.max_inbox_bytes = self.genesis.max_inbox_bytes;
         settings.hot_ingress_count = self.genesis.hot_ingress_count;
         let protocol = Protocol::new(settings, std::mem::take(&mut self.genesis.stored_cells));

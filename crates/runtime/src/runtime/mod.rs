@@ -85,6 +85,7 @@ impl<E: Engine> Runtime<E> {
             join_addresses,
             grace_period,
             value_cache_bytes,
+            awake_replica_count,
             max_inbox_bytes,
             hot_ingress_count,
         } = settings;
@@ -126,6 +127,7 @@ impl<E: Engine> Runtime<E> {
             genesis: GenesisState::new(
                 recovered.cells,
                 value_cache_bytes,
+                awake_replica_count,
                 max_inbox_bytes,
                 hot_ingress_count,
             ),

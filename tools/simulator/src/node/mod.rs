@@ -122,6 +122,7 @@ impl Node {
             join_addresses: (0..node_count).map(|index| create_address(index, 0)).collect(),
             grace_period: parameters.grace_period,
             value_cache_bytes: parameters.value_cache_bytes,
+            awake_replica_count: parameters.awake_replica_count,
             max_inbox_bytes: parameters.max_inbox_bytes,
             hot_ingress_count: parameters.hot_ingress_count,
             ..Settings::new(self.profile.clone(), SwarmKey::from_bytes([1; 32]))

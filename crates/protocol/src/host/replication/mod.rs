@@ -6,6 +6,7 @@
 //! earlier versions, and any run of consecutive deltas may be sent as one.
 
 mod relay;
+mod resumption;
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -1,0 +1,36 @@
+# Idle replicas in tens of bytes
+
+## Problem
+
+A replica took 0.45 KB and a host 0.9 KB more, so a board refused cells from 13,000 replicas, and needed 114 MiB for 100,000
+([memory.md](memory.md)). A board of the company has 10,000, which took 6 MiB that its value cache lacked.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Narrower fields | An estimated 15%. Not built. |
+| Headers on disk | A read before each first vote, on a card whose reads are the limit. Not built. |
+| Interned configs, and slots of one size | Seven hosts with six neighbors each give 2,500 ordered configs, and a swarm of 12 has 95,000. Not built. |
+| Every replica packed, and unpacked for each visit of maintenance | One code path, but about 1 µs and two allocations per visit (estimated), for all replicas for ever. Not built. |
+| **Pack above a number of awake replicas, and wake on demand** | Chosen. It extends the table of [dormant replicas](deleted-cells.md). A site's board has 830 replicas, so it runs the same code as before. |
+
+A slot of 26 bytes holds what a follower changes in place: version, status and the time of the host's last message. The config,
+ballots and name follow as varints in the bucket's buffer, with replica IDs as indexes.
+
+## What a packed replica must not forget
+
+- **Read rounds.** A resumed host keeps its ballot, and its output gate would count rounds from 0 again. A delayed `Confirmed` from before
+  would then confirm a new read, on a host that may have been deposed. The node keeps one number, the highest round of any packed host.
+- **An unsynced accept.** A packed follower appends a delta, and the host's retransmission wakes it before the sync. The woken record
+  therefore waits for the last position that any packed follower has appended.
+- **A lagging member.** The first design packed a host only if all members had its last value. One dead board would then have kept
+  every host of its cells awake for the grace period. A packed host has one bit per lagging member.
+- **That it is off its target.** A replica that was woken and packed again without a visit could have kept a stale flag, so the
+  flag is stored only if it was computed for the present placement.
+
+## Maintenance
+
+A sweep evaluates one predicate per packed replica, and wakes those for which maintenance may have work, at most 512 of each role at
+a time. The predicate errs toward waking. A replica that still needs work after 10 s is packed again, so that a partition cannot keep
+the same 512 awake for ever. Takeovers scan the packed followers directly, and do not wait for the sweep.
