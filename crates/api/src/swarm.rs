@@ -19,6 +19,9 @@ pub struct MemberInfo {
     pub name: String,
     /// `alive`, `draining`, `decommissioning`, `down`, or `evicted` after the grace period.
     pub status: String,
+    /// Why an `alive` member is much slower than its peers, and hosts no cell: `pauses`, `slow_cpu`,
+    /// `slow_link`, `packet_loss` or `slow_disk`.
+    pub degradation: Option<String>,
     pub power: String,
     pub rack: String,
     pub weight: u32,

@@ -188,6 +188,7 @@ mod tests {
     #[test]
     fn prefers_the_last_host_and_then_the_target_in_order() {
         let members = Vec::from_iter((1..=20).map(|index| MemberInfo {
+            degradation: None,
             name: format!("node-{index}"),
             status: "alive".to_owned(),
             power: format!("strip-{}", index / 2),

@@ -16,7 +16,7 @@ pub fn describe_member(member: &Member) -> MemberInfo {
         (_, Mode::Removed) => "removed",
         (Liveness::Evicted, _) => "evicted",
         (Liveness::Down | Liveness::Unconfirmed, _) => "down",
-        (Liveness::Alive, Mode::Active) => "alive",
+        (Liveness::Alive, Mode::Active | Mode::Degraded { .. }) => "alive",
         (Liveness::Alive, Mode::Draining) => "draining",
         (Liveness::Alive, Mode::Decommissioning) => "decommissioning",
     };
@@ -24,6 +24,7 @@ pub fn describe_member(member: &Member) -> MemberInfo {
     MemberInfo {
         name: profile.name,
         status: status.into(),
+        degradation: member.get_degradation().map(|cause| cause.get_name().into()),
         power: profile.power.unwrap_or_default(),
         rack: profile.rack.unwrap_or_default(),
         weight: profile.weight,

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use cellswarm_types::{ReplicaId, SwarmTime, codec};
+use cellswarm_types::{DegradationCause, ReplicaId, SwarmTime, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -102,6 +102,12 @@ pub enum Mode {
     Decommissioning,
     /// Removed or declared destroyed by an operator. The replica ID is refused permanently.
     Removed,
+    /// Like `Active`, but hosts no cell. The node's health monitor sets this mode, and a restart
+    /// ends it. With `is_replaced`, the member is out of placement.
+    Degraded {
+        cause: DegradationCause,
+        is_replaced: bool,
+    },
 }
 
 /// Within one incarnation, a later variant overrides an earlier one.
@@ -149,7 +155,18 @@ impl Member {
     }
 
     pub fn is_in_placement(&self) -> bool {
-        matches!(self.mode, Mode::Active | Mode::Draining) && self.liveness != Liveness::Evicted
+        matches!(
+            self.mode,
+            Mode::Active | Mode::Draining | Mode::Degraded { is_replaced: false, .. }
+        ) && self.liveness != Liveness::Evicted
+    }
+
+    /// Returns `None` unless the member is alive and degraded.
+    pub fn get_degradation(&self) -> Option<DegradationCause> {
+        match self.mode {
+            Mode::Degraded { cause, .. } if self.is_alive() => Some(cause),
+            _ => None,
+        }
     }
 
     pub(crate) fn is_valid(&self) -> bool {

@@ -23,6 +23,10 @@ const STARTING_PERIOD: Duration = Duration::from_secs(5);
 const MAX_STARTING_DOUBLINGS: u32 = 6;
 /// A member that has been stable for this long is not in a crash loop.
 const CRASH_LOOP_WINDOW: Duration = Duration::from_secs(60);
+/// After a degradation, a member gets no cells back until every node has heard of its end,
+const RETURN_DELAY: Duration = Duration::from_secs(1);
+/// and then a share that grows to all of them in this time.
+const RETURN_DURATION: Duration = Duration::from_secs(10);
 
 struct Entry {
     member: Member,
@@ -31,6 +35,8 @@ struct Entry {
     recent_restart_count: u32,
     /// The last local time at which the member was known as alive, or else when it was added.
     down_time: Timestamp,
+    /// When the member's last degradation ended.
+    recovery_time: Option<Timestamp>,
 }
 
 /// Counters that rise when the named view of the table changes.
@@ -96,9 +102,17 @@ impl MemberTable {
             Mode::Removed => PeerStatus::Unknown,
             _ if !entry.member.is_alive() => PeerStatus::Down,
             Mode::Draining | Mode::Decommissioning => PeerStatus::Draining,
+            Mode::Degraded { .. } => PeerStatus::Degraded,
             Mode::Active if now < entry.stable_time => PeerStatus::Starting,
             Mode::Active => PeerStatus::Stable,
         }
+    }
+
+    pub fn get_return_percent(&self, now: Timestamp, replica: ReplicaId) -> u8 {
+        self.entries.get(&replica).and_then(|entry| entry.recovery_time).map_or(100, |time| {
+            let elapsed = RETURN_DURATION.min(now - (time + RETURN_DELAY));
+            (100 * elapsed.as_millis() / RETURN_DURATION.as_millis()) as u8
+        })
     }
 
     /// Iterates in order of name.
@@ -262,8 +276,11 @@ impl Entry {
             stable_time: now + STARTING_PERIOD,
             recent_restart_count: 0,
             down_time: now,
+            recovery_time: None,
         };
         let Some(previous) = previous else { return entry };
+        let was_degraded = matches!(previous.member.mode, Mode::Degraded { .. });
+        entry.recovery_time = if was_degraded { Some(now) } else { previous.recovery_time };
         if !previous.member.is_alive() {
             entry.down_time = previous.down_time;
         }
@@ -290,7 +307,7 @@ fn get_durable_fields(member: &Member) -> (&Profile, u32, [bool; 3]) {
 /// The reasons for which `member` is out of placement.
 fn get_exclusions(member: &Member) -> [bool; 3] {
     [
-        member.mode == Mode::Decommissioning,
+        matches!(member.mode, Mode::Decommissioning | Mode::Degraded { is_replaced: true, .. }),
         member.mode == Mode::Removed,
         member.liveness == Liveness::Evicted,
     ]

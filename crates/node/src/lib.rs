@@ -5,6 +5,7 @@
 
 mod address;
 mod config;
+mod cpu_monitor;
 mod discovery;
 mod error;
 mod event_loop;

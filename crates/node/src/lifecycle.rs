@@ -12,6 +12,7 @@ use cellswarm_types::ReplicaId;
 use tokio::task::{JoinError, JoinHandle, JoinSet};
 
 use crate::address::{JoinAddresses, choose_advertised_address, follow_address_changes};
+use crate::cpu_monitor::monitor_cpu_time;
 use crate::discovery::Discovery;
 use crate::event_loop::EventLoop;
 use crate::memory_monitor::monitor_memory;
@@ -102,6 +103,7 @@ impl Node {
         let mut tasks = JoinSet::new();
         tasks.spawn(addresses.clone().resolve_periodically(handle.clone(), self.local_address));
         tasks.spawn(wall_clock::sample_periodically(handle.clone()));
+        tasks.spawn(monitor_cpu_time(handle.clone()));
         let config = self.config.clone();
         tasks.spawn(monitor_memory(
             handle.clone(),

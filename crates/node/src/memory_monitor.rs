@@ -143,10 +143,15 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
 
 /// Returns the bytes of each.
 fn measure_child_processes() -> Vec<u64> {
+    list_child_processes().iter().map(|pid| measure_anonymous_bytes(pid)).collect()
+}
+
+/// Returns the process IDs.
+pub(crate) fn list_child_processes() -> Vec<String> {
     let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
     let lists =
         threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok());
-    Vec::from_iter(lists).join(" ").split_whitespace().map(measure_anonymous_bytes).collect()
+    Vec::from_iter(lists).join(" ").split_whitespace().map(String::from).collect()
 }
 
 fn measure_anonymous_bytes(pid: &str) -> u64 {

@@ -21,6 +21,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::batching::Batching;
 use crate::delivery::DeliveryRegistry;
 use crate::engine_health::EngineHealth;
+use crate::health::CommitTimes;
 use crate::host_balancer::HostBalancer;
 use crate::ingress::Submission;
 use crate::message::{Message, get_cell_transfer_key};
@@ -88,6 +89,7 @@ pub(crate) enum RunOwner {
 pub(crate) struct NodeState {
     pub peers: PeerMonitor,
     pub balancer: HostBalancer,
+    pub commit_times: CommitTimes,
     pub engine_health: EngineHealth,
     pub transition_log: RateBucket,
     /// Paces the first writes of new cells during a backlog of transfers.

@@ -60,6 +60,19 @@ pub trait Environment: Engine {
     /// False while the disk is failed, full or stalled. The protocol then neither votes nor hosts.
     fn is_disk_healthy(&self) -> bool;
 
+    /// Returns how long the last sync took.
+    fn get_sync_duration(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// Reports a late commit or a lost message, for which this node's link may be the cause.
+    fn report_late_work(&mut self) {}
+
+    /// Returns the percentage of its cells that `peer` may have back since it was last degraded.
+    fn get_return_percent(&self, _peer: ReplicaId) -> u8 {
+        100
+    }
+
     /// True if `replica`, which may be the local one, has started and does not vote yet. For a peer,
     /// this is as of its last packet.
     fn is_verifying_disk(&self, _replica: ReplicaId) -> bool {

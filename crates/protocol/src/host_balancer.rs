@@ -149,6 +149,16 @@ impl HostBalancer {
         new_rate <= limit
     }
 
+    /// True while the node hosts only hot cells.
+    pub fn is_dedicated(&self) -> bool {
+        self.dedicated_until.is_some()
+    }
+
+    /// Discards what the node has measured while it was degraded.
+    pub fn forget_capacity(&mut self) {
+        (self.capacity, self.handover_rate, self.dedicated_until) = (None, 0, None);
+    }
+
     pub fn record_decline(&mut self, peer: ReplicaId, now: Timestamp) {
         self.declined_at.insert(peer, now);
     }

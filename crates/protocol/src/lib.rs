@@ -14,6 +14,7 @@ mod context;
 mod delivery;
 mod engine_health;
 mod environment;
+mod health;
 mod host;
 mod host_balancer;
 mod ingress;

@@ -229,6 +229,9 @@ fn has_few_hosts(replicas: &ReplicaTable) -> bool {
 }
 
 fn balance_hosts(context: &mut Context, replicas: &mut ReplicaTable) {
+    if context.is_degraded(context.local_replica()) {
+        context.node.balancer.forget_capacity();
+    }
     let message_count = context.node.statistics.count_messages();
     for (rate, cell) in context.node.balancer.start_pass(context.now, message_count) {
         replicas.update(context, cell, |replica, context| replica.hand_over_cell(context, rate));

@@ -374,6 +374,7 @@ impl Components {
             }
             Message::Requests(batch) => replicas.handle_request_batch(context, from, &batch),
             Message::RequestsLost { cell, indexes } => {
+                context.environment.report_late_work();
                 proxies.handle_loss(context, from, cell, indexes)
             }
             Message::Request(forwarded) => {

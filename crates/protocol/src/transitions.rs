@@ -16,6 +16,7 @@ pub(crate) enum TakeoverReason {
     NewEpoch,
     Invited,
     HostFailed,
+    HostDegraded,
     /// The last host answers, but has resigned or restarted.
     Unclaimed,
 }
@@ -45,10 +46,11 @@ impl Context<'_> {
             None => TakeoverReason::NewEpoch,
             Some(_) if activation.is_invited => TakeoverReason::Invited,
             Some(host) if self.is_down(host) || self.has_failed(host) => TakeoverReason::HostFailed,
+            Some(host) if self.is_degraded(host) => TakeoverReason::HostDegraded,
             Some(_) => TakeoverReason::Unclaimed,
         };
         let duration = self.now - activation.started_at;
-        if matches!(reason, TakeoverReason::HostFailed | TakeoverReason::Unclaimed) {
+        if !matches!(reason, TakeoverReason::NewEpoch | TakeoverReason::Invited) {
             let statistics = &mut self.node.statistics;
             statistics.takeovers_total += 1;
             statistics.takeover_duration_total += duration;

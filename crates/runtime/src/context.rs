@@ -13,6 +13,7 @@ use cellswarm_types::{
 
 use crate::disk::DiskQueue;
 use crate::handshake::LocalState;
+use crate::health::HealthMonitor;
 use crate::message::CATALOG_VERSION_TAG;
 use crate::quorum_check::QuorumCheck;
 use crate::witness::encode_watermark;
@@ -34,6 +35,7 @@ pub(crate) struct Context<E> {
     /// many members as the genesis record.
     pub has_member_table: bool,
     pub disk: DiskQueue,
+    pub health: HealthMonitor,
     pub quorum_check: QuorumCheck,
     /// How long the oldest input of the batch has waited for the driver.
     pub input_delay: Duration,
@@ -186,6 +188,18 @@ impl<E: Engine> Environment for Context<E> {
 
     fn is_disk_healthy(&self) -> bool {
         self.local.is_disk_verified && self.disk.get_health(self.local.now) == DiskHealth::Healthy
+    }
+
+    fn get_sync_duration(&self) -> Duration {
+        self.disk.get_sync_duration()
+    }
+
+    fn report_late_work(&mut self) {
+        self.health.report_late_work(self.local.now);
+    }
+
+    fn get_return_percent(&self, peer: ReplicaId) -> u8 {
+        self.membership.get_return_percent(peer)
     }
 
     fn is_verifying_disk(&self, replica: ReplicaId) -> bool {

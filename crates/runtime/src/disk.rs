@@ -11,14 +11,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::StateFile;
 
-const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// No request outlasts such an operation. A disk that is merely slow is left to the health monitor.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The write of a state file syncs the file and its directory.
+const SYNCS_PER_FILE_WRITE: u32 = 2;
+/// After this long without a sync of the log, the writes of state files show the disk's speed.
+const SYNC_SAMPLE_LIFETIME: Duration = Duration::from_millis(400);
 
 /// A node votes and hosts only while its disk is `Healthy`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DiskHealth {
     Healthy,
-    /// A sync or load has made no progress for a second, or the write queue is at capacity.
+    /// A sync or load has made no progress for 10 s, or the write queue is at capacity.
     Stalled,
     Full,
     Failed,
@@ -31,6 +36,10 @@ pub(crate) struct DiskQueue {
     unsynced_sizes: VecDeque<usize>,
     unsynced_bytes: usize,
     sync_progress_time: Timestamp,
+    /// Of the last sync.
+    sync_duration: Duration,
+    file_write_start_time: Option<Timestamp>,
+    file_write_end_time: Timestamp,
     pending_load_count: usize,
     load_progress_time: Timestamp,
     failure: Option<DiskHealth>,
@@ -52,6 +61,9 @@ impl DiskQueue {
             unsynced_sizes: VecDeque::new(),
             unsynced_bytes: 0,
             sync_progress_time: Timestamp::default(),
+            sync_duration: Duration::ZERO,
+            file_write_start_time: None,
+            file_write_end_time: Timestamp::default(),
             pending_load_count: 0,
             load_progress_time: Timestamp::default(),
             failure: None,
@@ -84,7 +96,48 @@ impl DiskQueue {
         let remaining_count = (self.appended_position - position) as usize;
         let synced_count = self.unsynced_sizes.len() - remaining_count;
         self.unsynced_bytes -= self.unsynced_sizes.drain(..synced_count).sum::<usize>();
+        if synced_count > 0 {
+            self.sync_duration = now - self.sync_progress_time;
+        }
         self.sync_progress_time = now;
+    }
+
+    /// Times the writes of state files that start while the log is idle.
+    pub fn record_file_activity(&mut self, now: Timestamp, is_writing: bool) {
+        if let Some(start_time) = self.file_write_start_time.take_if(|_| !is_writing) {
+            self.file_write_end_time = now;
+            if self.sync_progress_time < start_time {
+                self.sync_duration = (now - start_time) / SYNCS_PER_FILE_WRITE;
+            }
+        } else if is_writing && now - self.sync_progress_time >= SYNC_SAMPLE_LIFETIME {
+            self.file_write_start_time.get_or_insert(now);
+        }
+    }
+
+    pub fn get_sync_duration(&self) -> Duration {
+        self.sync_duration
+    }
+
+    /// Returns the duration of the last sync, or of the operation in progress if that is longer.
+    pub fn get_operation_delay(&self, now: Timestamp) -> Duration {
+        let file_start_time =
+            self.file_write_start_time.filter(|&time| self.sync_progress_time < time);
+        let file_delay = (now - file_start_time.unwrap_or(now)) / SYNCS_PER_FILE_WRITE;
+        self.sync_duration.max(file_delay).max(self.get_stall_duration(now))
+    }
+
+    pub fn get_idle_duration(&self, now: Timestamp) -> Duration {
+        if self.unsynced_bytes > 0 || self.file_write_start_time.is_some() {
+            return Duration::ZERO;
+        }
+        now - self.sync_progress_time.max(self.file_write_end_time)
+    }
+
+    /// Returns how long a pending sync or load has made no progress.
+    fn get_stall_duration(&self, now: Timestamp) -> Duration {
+        let sync_time = if self.unsynced_bytes > 0 { self.sync_progress_time } else { now };
+        let load_time = if self.pending_load_count > 0 { self.load_progress_time } else { now };
+        now - sync_time.min(load_time)
     }
 
     pub fn handle_load(&mut self, now: Timestamp) {
@@ -120,8 +173,7 @@ impl DiskQueue {
 
     pub fn get_health(&self, now: Timestamp) -> DiskHealth {
         let is_stalled = self.unsynced_bytes > UNSYNCED_LOG_BYTES
-            || (self.unsynced_bytes > 0 && now - self.sync_progress_time > STALL_TIMEOUT)
-            || (self.pending_load_count > 0 && now - self.load_progress_time > STALL_TIMEOUT);
+            || self.get_stall_duration(now) > STALL_TIMEOUT;
         let failure = self.file_failures.into_iter().fold(self.failure, Option::or);
         failure.unwrap_or(if is_stalled { DiskHealth::Stalled } else { DiskHealth::Healthy })
     }

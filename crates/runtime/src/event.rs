@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cellswarm_membership::{Genesis, MembershipError};
 use cellswarm_storage::{OpenMode, StorageError};
-use cellswarm_types::{CellError, CellResult, ReplicaId, SwarmTime};
+use cellswarm_types::{CellError, CellResult, DegradationCause, ReplicaId, SwarmTime};
 
 use crate::{CallId, DiskHealth, IncomingCall, StateFile};
 
@@ -66,6 +66,9 @@ pub struct Statistics {
     pub protocol: cellswarm_protocol::Statistics,
     pub membership: cellswarm_membership::Statistics,
     pub transport: cellswarm_transport::Statistics,
+    /// What the health monitor has recently measured, in the order of [`DegradationCause::ALL`].
+    pub delays: [Duration; DegradationCause::ALL.len()],
+    pub degradation: Option<DegradationCause>,
     pub disk_health: DiskHealth,
     pub unsynced_bytes: usize,
     pub send_queue_delay: Duration,

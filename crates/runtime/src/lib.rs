@@ -12,6 +12,7 @@ mod context;
 mod disk;
 mod event;
 mod handshake;
+mod health;
 mod message;
 mod quorum_check;
 mod runtime;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::calls::CallMessage;
 use crate::clock::ClockMessage;
+use crate::health::HealthMessage;
 use crate::witness::Observation;
 
 pub(crate) const GOSSIP_TAG: u8 = 0xff;
@@ -32,6 +33,7 @@ pub(crate) enum RuntimeMessage {
     EvidenceRequest,
     /// The sender's latest observations of the receiver and of the receiver's witnesses.
     Evidence(Vec<EvidenceEntry>),
+    Health(HealthMessage),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

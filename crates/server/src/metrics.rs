@@ -3,14 +3,15 @@
 //! Lower crates keep plain counters, which each scrape copies. No metric has a label that grows
 //! with the number of cells or members.
 
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use cellswarm_node::{DiskHealth, NodeStatistics};
-use cellswarm_types::ErrorSource;
+use cellswarm_types::{DegradationCause, ErrorSource};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
 
@@ -53,6 +54,7 @@ pub fn encode_metrics(state: &ServerState, statistics: &NodeStatistics) -> Strin
     register_error_metrics(&mut registry, state, statistics);
     register_network_metrics(&mut registry, statistics);
     register_disk_metrics(&mut registry, statistics);
+    register_health_metrics(&mut registry, statistics);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry)
         .expect("writing to a String cannot fail");
@@ -76,12 +78,14 @@ fn register_server_metrics(registry: &mut Registry, state: &ServerState) {
     registry.register("http_latency_seconds", "Time until the response headers", latency.clone());
     let members = state.control.get_members();
     let live_count = members.iter().filter(|member| member.is_alive()).count();
+    let degraded_count = members.iter().filter_map(|member| member.get_degradation()).count();
     let connections = &state.connection_limit;
     let gauges = [
         ("connections", "Open client connections", connections.count_connections() as u64),
         ("max_connections", "Limit on client connections", connections.max_connections as u64),
         ("members", "Known members", members.len() as u64),
         ("live_members", "Members that gossip reports alive", live_count as u64),
+        ("degraded_members", "Live members that are degraded", degraded_count as u64),
         ("catalog_revision", "Revision of tokens and types", state.control.get_catalog().revision),
     ];
     register_rows(registry, ConstGauge::new, gauges);
@@ -179,6 +183,18 @@ fn register_network_metrics(registry: &mut Registry, statistics: &NodeStatistics
     register_rows(registry, ConstCounter::new, counters);
     let queue_delay = ConstGauge::new(statistics.runtime.send_queue_delay.as_secs_f64());
     registry.register("send_queue_delay_seconds", "Queueing delay of live traffic", queue_delay);
+}
+
+fn register_health_metrics(registry: &mut Registry, statistics: &NodeStatistics) {
+    let degraded = Family::<[(&str, &str); 1], Gauge>::default();
+    let delays = Family::<[(&str, &str); 1], Gauge<f64, AtomicU64>>::default();
+    for (cause, delay) in DegradationCause::ALL.into_iter().zip(statistics.runtime.delays) {
+        let labels = [("cause", cause.get_name())];
+        degraded.get_or_create(&labels).set((statistics.runtime.degradation == Some(cause)).into());
+        delays.get_or_create(&labels).set(delay.as_secs_f64());
+    }
+    registry.register("degraded", "1 while this node is degraded by the cause", degraded);
+    registry.register("health_delay_seconds", "Mean delay from the cause in the last 3 s", delays);
 }
 
 fn register_disk_metrics(registry: &mut Registry, statistics: &NodeStatistics) {

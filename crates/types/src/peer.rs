@@ -22,6 +22,8 @@ pub enum PeerStatus {
     Starting,
     /// Alive and voting, but it hands its cells to other hosts.
     Draining,
+    /// Alive and voting, but much slower than its peers, so they take over its cells.
+    Degraded,
     /// Suspected or confirmed down.
     Down,
     /// Not a member: retired, removed, or not yet gossiped.
@@ -30,6 +32,32 @@ pub enum PeerStatus {
 
 impl PeerStatus {
     pub fn is_alive(self) -> bool {
-        matches!(self, Self::Stable | Self::Starting | Self::Draining)
+        matches!(self, Self::Stable | Self::Starting | Self::Draining | Self::Degraded)
+    }
+}
+
+/// The delay in which a degraded board exceeds its peers. An earlier one can cause the later ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DegradationCause {
+    Pauses,
+    SlowCpu,
+    SlowLink,
+    PacketLoss,
+    SlowDisk,
+}
+
+impl DegradationCause {
+    pub const ALL: [Self; 5] =
+        [Self::Pauses, Self::SlowCpu, Self::SlowLink, Self::PacketLoss, Self::SlowDisk];
+
+    /// Returns the name that the API, the metrics and the log use.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Pauses => "pauses",
+            Self::SlowCpu => "slow_cpu",
+            Self::SlowLink => "slow_link",
+            Self::PacketLoss => "packet_loss",
+            Self::SlowDisk => "slow_disk",
+        }
     }
 }

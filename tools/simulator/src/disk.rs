@@ -8,7 +8,7 @@ use cellswarm_storage::{
 };
 use cellswarm_types::{LogPosition, Timestamp};
 
-use crate::node::Input;
+use crate::node::{BoardFault, Input};
 use crate::random::Random;
 
 /// The interval of recording the synced position, of scrubbing, and of attempts to resume.
@@ -100,6 +100,7 @@ impl DiskDriver {
     pub fn start_operation(
         &mut self,
         now: Timestamp,
+        fault: &BoardFault,
         random: &mut Random,
     ) -> Vec<(Timestamp, Input)> {
         let mut loads = Vec::new();
@@ -128,7 +129,8 @@ impl DiskDriver {
             || !self.file_writes.is_empty()
             || self.store.needs_maintenance()
         {
-            self.operation_end = Some(now + random.draw_duration(self.max_latency));
+            let end_time = now + random.draw_duration(self.max_latency);
+            self.operation_end = Some(fault.delay_sync(end_time, random));
         }
         loads
     }

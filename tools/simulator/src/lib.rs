@@ -27,7 +27,7 @@ mod true_clock;
 
 pub use disk::Corruption;
 pub use network::{LinkFault, LinkState, Uplink, UplinkStatistics};
-pub use node::{CpuCosts, Crash};
+pub use node::{BoardFault, CpuCosts, Crash, Interruptions};
 pub use parameters::{EngineParameters, LoadParameters, NetworkParameters, Parameters};
 pub use runner::{Failure, run_seed, run_seeds};
 pub use simulation::{Simulation, Summary};

@@ -21,7 +21,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
                 (member.weight.to_string(), member.http_address.unwrap_or_default());
             [
                 member.name,
-                member.status,
+                member.degradation.map_or(member.status, |cause| format!("degraded: {cause}")),
                 member.power,
                 member.rack,
                 weight,

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cellswarm_api::Severity::{Error, Warning};
 use cellswarm_api::{Finding, NodeHealth, NodeStatus, Severity, SwarmStatus};
+use cellswarm_types::DegradationCause;
 
 /// Above the slowest fsync of a working SD card.
 const MAX_COMMIT_MS: f64 = 60.0;
@@ -23,6 +24,7 @@ pub(super) fn diagnose_swarm(status: &SwarmStatus) -> Vec<Finding> {
     diagnosis.check_timers();
     diagnosis.check_sends();
     diagnosis.check_nodes();
+    diagnosis.check_degradations();
     diagnosis.check_topology();
     diagnosis.check_labels();
     diagnosis.check_clocks();
@@ -110,7 +112,7 @@ impl<'a> Diagnosis<'a> {
     fn check_nodes(&mut self) {
         self.add_node_finding(
             (Warning, "unreachable_nodes"),
-            |node| node.health.is_none(),
+            |node| node.health.is_none() && node.member.degradation.is_none(),
             "Down or not answering",
             "Check their power and network. Their replicas move by themselves after the grace period.",
         );
@@ -128,7 +130,10 @@ impl<'a> Diagnosis<'a> {
         );
         self.add_node_finding(
             (Warning, "slow_disk"),
-            match_health(|health| health.commit_ms > MAX_COMMIT_MS),
+            |node| {
+                node.member.degradation.is_none()
+                    && match_health(|health| health.commit_ms > MAX_COMMIT_MS)(node)
+            },
             &format!("Commits take more than {MAX_COMMIT_MS} ms on average"),
             "Stop other programs that write to the card, or replace it with a high-endurance one.",
         );
@@ -150,6 +155,38 @@ impl<'a> Diagnosis<'a> {
             "Refusing requests",
             "Reduce the traffic of the hottest cells in `cellswarm status`, or add nodes.",
         );
+    }
+
+    fn check_degradations(&mut self) {
+        for cause in DegradationCause::ALL {
+            let (problem, remedy) = match cause {
+                DegradationCause::Pauses => (
+                    "repeated pauses of the process",
+                    "Look for swapping, a failing power supply, or another program with a higher priority.",
+                ),
+                DegradationCause::SlowCpu => (
+                    "a slow CPU",
+                    "Stop other programs on these boards, and check their CPU limits.",
+                ),
+                DegradationCause::SlowLink => (
+                    "a slow or late link",
+                    "Check the cable, the negotiated speed, and other traffic of these boards.",
+                ),
+                DegradationCause::PacketLoss => {
+                    ("packet loss", "Check the cable, the switch port and the MTU of these boards.")
+                }
+                DegradationCause::SlowDisk => (
+                    "a slow or stalling disk",
+                    "Stop other programs that write to the card, or replace it.",
+                ),
+            };
+            self.add_node_finding(
+                (Warning, "degraded_nodes"),
+                |node| node.member.degradation.as_deref() == Some(cause.get_name()),
+                &format!("Degraded by {problem}, and hosting no cells"),
+                &format!("{remedy} Their cells return by themselves."),
+            );
+        }
     }
 
     fn check_topology(&mut self) {
@@ -388,6 +425,10 @@ mod tests {
         assert_finding("unreachable_nodes", |status| status.nodes[0].health = None);
         assert_finding("disk_fault", |status| get_health(status).disk_fault = Some("full".into()));
         assert_finding("slow_disk", |status| get_health(status).commit_ms = 80.0);
+        assert_finding("degraded_nodes", |status| {
+            status.nodes[0].member.degradation = Some("packet_loss".into());
+            status.nodes[0].health = None;
+        });
         assert_finding("replica_capacity", |status| {
             get_health(status).replica_capacity_percent = 80
         });

@@ -56,7 +56,7 @@ impl Control {
         let live_members_hash = cell_counts::hash_live_members(&members);
         missing_cells.is_partial |=
             reports.values().any(|report| report.live_members_hash != live_members_hash)
-                || reports.len() != members.iter().filter(|member| is_live_member(member)).count();
+                || reports.len() != count_live_members(&members);
         let replica_count =
             self.node.watch_genesis().borrow().as_ref().map_or(0, |genesis| genesis.replica_count);
         let mut status = build_status(&members, replica_count, reports);
@@ -126,6 +126,10 @@ fn is_live_member(member: &Member) -> bool {
     member.is_alive() && member.mode != Mode::Removed
 }
 
+fn count_live_members(members: &[Member]) -> usize {
+    members.iter().filter(|member| is_live_member(member)).count()
+}
+
 fn build_status(
     members: &[Member],
     replica_count: usize,
@@ -146,9 +150,15 @@ fn build_status(
         },
         ..SwarmStatus::default()
     };
-    let mut latency = LatencyHistogram::default();
+    let (mut latency, live_member_count) =
+        (LatencyHistogram::default(), count_live_members(members));
     for member in members.iter().filter(|member| member.mode != Mode::Removed) {
-        let health = reports.remove(&member.profile.replica).map(|report| {
+        let health = reports.remove(&member.profile.replica).map(|mut report| {
+            // A node with a bad link takes its peers for down, and their cells for unavailable.
+            if report.live_member_count < live_member_count {
+                let CellCounts { total, system, .. } = report.cells;
+                report.cells = CellCounts { total, system, ..CellCounts::default() };
+            }
             status.cells =
                 cell_counts::merge_counts(std::mem::take(&mut status.cells), report.cells);
             status.pending_repair_count += report.health.pending_repair_count;

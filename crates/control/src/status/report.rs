@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::cell_counts::hash_live_members;
+use super::count_live_members;
 use crate::{Control, PeerService, ServiceId};
 
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
@@ -32,6 +33,7 @@ pub(super) struct NodeReport {
     pub cells: CellCounts,
     /// Of the members with which `cells` was counted.
     pub live_members_hash: u64,
+    pub live_member_count: usize,
     pub errors_per_second: f64,
     pub failing_timer_count: u64,
     pub parked_timer_count: u64,
@@ -48,6 +50,7 @@ pub(super) struct Sample {
     network: NodeNetwork,
     cells: CellCounts,
     live_members_hash: u64,
+    live_member_count: usize,
     message_counts: BTreeMap<CellName, u64>,
 }
 
@@ -94,6 +97,7 @@ impl Control {
             statistics,
             cells,
             live_members_hash: hash_live_members(&members),
+            live_member_count: count_live_members(&members),
             message_counts,
         })
     }
@@ -140,6 +144,7 @@ fn build_report(previous: &Sample, current: &Sample) -> NodeReport {
         health,
         cells: current.cells.clone(),
         live_members_hash: current.live_members_hash,
+        live_member_count: current.live_member_count,
         errors_per_second: get_rate(|node| {
             let protocol = &node.runtime.protocol;
             let cell_error_count: u64 = protocol.cell_errors_total.values().flatten().sum();

@@ -7,6 +7,7 @@
 
 mod broadcast;
 mod catalog_version;
+mod degradation;
 mod expiry;
 mod identity;
 mod join;

@@ -19,6 +19,8 @@ use crate::Liveness;
 const PROBE_INTERVAL: Duration = Duration::from_millis(700);
 const MONITORED_SUCCESSOR_COUNT: usize = 2;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(200);
+/// A slower acknowledgement makes the health monitor measure the local link.
+const LATE_ACK_DELAY: Duration = Duration::from_millis(50);
 const MAX_ATTEMPTS: u32 = 5;
 const MAX_CONCURRENT_PROBES: usize = 32;
 /// The limit on probes for `report_unresponsive`, per maintenance interval.
@@ -60,6 +62,7 @@ pub(super) struct ProbeState {
     next_round_time: Timestamp,
     last_ack_time: Option<Timestamp>,
     hint_count: u32,
+    has_late_probe: bool,
 }
 
 impl ProbeState {
@@ -86,6 +89,11 @@ impl Membership {
         if self.probes.hint_count < MAX_HINTS && self.start_probe(peer) {
             self.probes.hint_count += 1;
         }
+    }
+
+    /// Returns true if a probe has had a late acknowledgement or none since the last call.
+    pub fn take_late_probe(&mut self) -> bool {
+        std::mem::take(&mut self.probes.has_late_probe)
     }
 
     /// Returns false if `target` is not a live peer, is already probed, or too many others are.
@@ -140,6 +148,7 @@ impl Membership {
             !matches!(step, ProbeStep::FirstAttempt) && self.get_successor() == Some(*target)
         });
         for (target, step) in steps {
+            self.probes.has_late_probe |= matches!(step, ProbeStep::Retry);
             match step {
                 ProbeStep::FirstAttempt => self.send_pings(target, 0),
                 ProbeStep::Retry => self.send_pings(target, 1),
@@ -191,6 +200,8 @@ impl Membership {
 
     pub(super) fn handle_ack(&mut self, target: ReplicaId, requester: Option<ReplicaId>) {
         self.probes.last_ack_time = Some(self.now);
+        let is_late = |probe: &Probe| self.now + ATTEMPT_TIMEOUT > probe.deadline + LATE_ACK_DELAY;
+        self.probes.has_late_probe |= self.probes.pending.get(&target).is_some_and(is_late);
         self.catalog_version_state.confirmed_at = Some(self.catalog_version_state.last_ping_time);
         self.probes.cancel_probe(target);
         if let Some(requester) = requester {

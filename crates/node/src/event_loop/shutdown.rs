@@ -33,7 +33,7 @@ impl EventLoop {
             is_complete: false,
         });
         let membership = self.runtime.get_membership_mut();
-        if membership.get_local_member().mode == Mode::Active {
+        if matches!(membership.get_local_member().mode, Mode::Active | Mode::Degraded { .. }) {
             membership.set_mode(Mode::Draining);
         }
         self.runtime.flush_files();

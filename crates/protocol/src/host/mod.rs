@@ -59,10 +59,13 @@ const CONGESTED_BATCH_INTERVAL: Duration = Duration::from_millis(120);
 const SATURATED_LINK_BATCH_INTERVAL: Duration = Duration::from_millis(80);
 /// A longer delta would occupy the link for so long that the node counts as congested.
 const MAX_DELAYED_DELTA_BYTES: usize = 4 << 10;
-/// A host that cannot reach a majority for this long gives the cell up.
-const STALL_TIMEOUT: Duration = Duration::from_millis(1000);
-/// The same while a majority answers, and waits for a transfer. A new ballot would void that transfer.
-const TRANSFER_STALL_TIMEOUT: Duration = Duration::from_secs(20);
+/// The longest wait for a majority that answers pings.
+const MAX_VOTE_WAIT: Duration = Duration::from_secs(5);
+/// The same for a change that needs a transfer, which a new ballot would void. That transfer may be
+/// queued at a relay, or not be requested yet.
+const MAX_LARGE_CHANGE_WAIT: Duration = Duration::from_secs(20);
+/// The same while the transport of this node is sending it.
+const MAX_TRANSFER_WAIT: Duration = Duration::from_secs(60);
 /// A follower that has not answered a new host after this long is no proxy.
 const FIRST_VOTE_TIMEOUT: Duration = Duration::from_millis(300);
 /// The longest pause for a successor that has accepted an invitation.
@@ -246,7 +249,7 @@ impl Host {
     /// Returns why this host can no longer serve its cell, if that is so.
     pub fn find_resignation_reason(
         &self,
-        context: &Context,
+        context: &mut Context,
         record: &Record,
     ) -> Option<ResignationReason> {
         if self.is_engine_unusable {
@@ -255,14 +258,17 @@ impl Host {
         self.is_stalled(context, record).then_some(ResignationReason::NoMajority)
     }
 
-    fn is_stalled(&self, context: &Context, record: &Record) -> bool {
+    fn is_stalled(&self, context: &mut Context, record: &Record) -> bool {
         let waits = [self.replication.commit_waiting_since(), self.gate.confirm_waiting_since()];
         let Some(since) = waits.into_iter().flatten().min() else { return false };
-        let timeout = context.scale_timeout(STALL_TIMEOUT);
-        context.now - since >= timeout
-            && !self.replication.is_transfer_progressing(context, record)
-            && (context.now - since >= TRANSFER_STALL_TIMEOUT
-                || !self.replication.is_majority_catching_up(context, record, timeout))
+        let members = &record.config().members;
+        let is_receiving = |&member: &ReplicaId| context.is_transferring(member, record.cell, true);
+        let max_wait = match context.now - since {
+            wait if wait < MAX_VOTE_WAIT || !self.replication.needs_transfer() => MAX_VOTE_WAIT,
+            _ if members.iter().any(is_receiving) => MAX_TRANSFER_WAIT,
+            _ => MAX_LARGE_CHANGE_WAIT,
+        };
+        context.has_stalled(members, since, max_wait)
     }
 
     /// Proposes the changes so far, if any, without waiting for the batch interval.

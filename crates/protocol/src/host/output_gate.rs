@@ -176,6 +176,7 @@ impl OutputGate {
                     let member = members[rank];
                     let is_down = !context.is_alive(member) || context.is_suspected(member);
                     let is_behind = !replication.is_current(member);
+                    let is_down = (is_down, context.is_degraded(member));
                     (member != ballot.proposer, is_down, !self.member_rounds[rank], is_behind)
                 });
                 ranks.truncate(record.config().quorum_size());

@@ -295,7 +295,10 @@ impl Ingress {
         let flow = &mut admission.flows.entry(cell).or_default().flow;
         let stall_timeout =
             if admission.shedder.is_shedding() { OVERLOAD_STALL_TIMEOUT } else { STALL_TIMEOUT };
-        flow.detect_stall(now, context.scale_timeout(stall_timeout));
+        flow.detect_stall(
+            now,
+            context.scale_timeout(stall_timeout).max(2 * context.get_commit_duration()),
+        );
         let class = flow.classify_request(pending.class, request, since.filter(|_| !is_ordered));
         if has_capacity && flow.is_open_for(class) {
             flow.record_release(now, false);

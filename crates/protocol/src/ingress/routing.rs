@@ -126,7 +126,7 @@ impl Ingress {
         for candidate in pending.destination.into_iter().chain(proxy).chain(known_host) {
             if context.is_suspected(candidate) || context.is_unreachable(candidate) {
                 context.probe_peer(candidate);
-            } else if !pending.excluded.contains(&candidate) {
+            } else if !pending.excluded.contains(&candidate) && !context.is_degraded(candidate) {
                 return (Some(candidate), is_host_silent);
             }
         }
@@ -141,7 +141,12 @@ impl Ingress {
         };
         // A member that answers after a heal is still the likely host, before gossip reports it.
         let destination = members.into_iter().filter(is_usable).min_by_key(|&member| {
-            (context.is_suspected(member), context.get_status(member) == PeerStatus::Draining)
+            let status = context.get_status(member);
+            (
+                context.is_suspected(member),
+                status == PeerStatus::Degraded,
+                status == PeerStatus::Draining,
+            )
         });
         (destination, is_host_silent)
     }

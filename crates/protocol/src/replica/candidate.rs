@@ -22,14 +22,17 @@ use crate::transitions::{Activation, ResignationReason};
 /// owner needs no promises from others.
 const FIRST_ROUND: u64 = 1;
 const PRE_VOTE_TIMEOUT: Duration = Duration::from_millis(600);
-/// Counts from the last promise. A candidate blocks the others from `Prepare` on, so load does not
-/// lengthen this timeout or the next.
-const PREPARE_TIMEOUT: Duration = Duration::from_millis(1200);
+/// The wait for the candidate's own promise, beyond the duration of its last syncs. It blocks the
+/// others from then on, so load does not lengthen this timeout or the next two.
+const OWN_PROMISE_TIMEOUT: Duration = Duration::from_millis(1200);
+/// The longest wait for a further promise from a majority that answers pings.
+const MAX_PROMISE_WAIT: Duration = Duration::from_secs(5);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 /// After this long, a fetching candidate offers the cell to the holder, which needs no fetch.
 const SLOW_FETCH_DURATION: Duration = Duration::from_secs(1);
 const PREPARE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const FETCH_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const HEALTHY_MAJORITY_WAIT: Duration = Duration::from_millis(300);
 /// How long a majority that includes a restarted acceptor waits for the other live ones. They may
 /// hold a value that a disk lost without a trace.
 const RESTART_GRACE: Duration = Duration::from_millis(100);
@@ -104,7 +107,10 @@ impl Candidate {
             (
                 Phase::Preparing(ballot),
                 RegisterMessage::Promise { round, accepted, is_restored },
-            ) if round == ballot.round && !self.votes.contains(rank) => {
+            ) if round == ballot.round
+                && !self.votes.contains(rank)
+                && !self.can_ignore_promise(context, member, accepted) =>
+            {
                 self.progress_at = context.now;
                 self.votes.insert(rank);
                 if self.highest_value.is_none_or(|(highest, _)| is_preferred(accepted, highest)) {
@@ -150,13 +156,29 @@ impl Candidate {
         is_due
     }
 
-    fn has_timed_out(&self, context: &Context) -> bool {
+    fn has_timed_out(&self, context: &mut Context, record: &Record) -> bool {
         let timeout = match self.phase {
             Phase::PreVoting(_) => context.scale_timeout(PRE_VOTE_TIMEOUT),
-            Phase::Preparing(_) => PREPARE_TIMEOUT,
+            Phase::Preparing(_) if self.votes.len() == 0 => {
+                // The promise waits for the sync in progress, and then for its own. Either may be slower.
+                OWN_PROMISE_TIMEOUT + 3 * context.environment.get_sync_duration()
+            }
+            Phase::Preparing(_) => {
+                let members = &record.config().members;
+                return context.has_stalled(members, self.progress_at, MAX_PROMISE_WAIT);
+            }
             Phase::Fetching(_) => FETCH_TIMEOUT,
         };
         context.now - self.progress_at >= timeout
+    }
+
+    /// True if the promise of `member` would make it the source of a fetch, which the healthy
+    /// members may yet avoid. Any majority is safe, and the next `Prepare` repeats the promise.
+    fn can_ignore_promise(&self, context: &Context, member: ReplicaId, accepted: ValueId) -> bool {
+        context.is_degraded(member)
+            && self.highest_value.is_some_and(|(highest, _)| accepted > highest)
+            && self.grace_ends_at.is_none()
+            && context.now - self.progress_at < HEALTHY_MAJORITY_WAIT
     }
 }
 
@@ -178,7 +200,7 @@ impl Replica {
     /// True if this node leaves a new cell to the next member. A host sends the first state four
     /// times and a follower receives it once, and the later hand-over transfers nothing.
     pub(super) fn declines_new_cell(&self, context: &Context) -> bool {
-        context.is_overloaded()
+        (context.is_overloaded() || context.is_degraded(context.local_replica()))
             && self.owns_first_round(context)
             && self.record.config().is_initial()
     }
@@ -231,7 +253,7 @@ impl Replica {
         let grace_ends_at = candidate.grace_ends_at.filter(|&time| time > context.now);
         let poll_time = grace_ends_at.unwrap_or(candidate.retry_at).min(candidate.retry_at);
         let is_slow = context.now - candidate.phase_started_at >= SLOW_FETCH_DURATION;
-        let mut has_failed = candidate.has_timed_out(context);
+        let mut has_failed = candidate.has_timed_out(context, &self.record);
         match fetch {
             Some((ballot, value, _)) if value == self.record.header().accepted => {
                 self.become_host(context, ballot, value);
@@ -316,7 +338,7 @@ impl Replica {
         let was_host = self.get_host().is_some();
         self.election.highest_round = self.election.highest_round.max(promised.round);
         self.step_down();
-        if was_host {
+        if was_host && !context.is_degraded(context.local_replica()) {
             self.start_campaign(context, CampaignReason::Request);
         } else {
             self.election.record_next_hop(promised.proposer, context.now);

@@ -23,6 +23,8 @@ const OPTIONAL_MOVE_BACKOFF: Duration = Duration::from_secs(20);
 
 /// A busier cell stays with its host: the backlog of a hand-over would overload the successor.
 const MAX_HANDOVER_RATE: MessageRate = 500;
+/// A hand-over stops the cell for three commits, so it waits while all commits are slower than this.
+const MAX_HANDOVER_COMMIT_DURATION: Duration = Duration::from_millis(400);
 const MAX_HANDOVER_QUEUE_LENGTH: usize = 4;
 /// About 30 s, so that the followers of a busy cell still have its value after a short partition.
 const STANDBY_VISIT_COUNT: u8 = 60;
@@ -269,14 +271,14 @@ impl Replica {
         }
     }
 
-    /// True if this replica follows a host that is down, and a campaign can succeed.
+    /// True if this replica follows a host that is down or degraded, and a campaign can succeed.
     pub fn needs_takeover(&self, context: &Context) -> bool {
         let (promised, config) = (self.record.header().promised, self.record.config());
         let live_members = config.members.iter().filter(|&&member| !context.is_down(member));
         matches!(self.role, Role::Follower)
             && promised != Ballot::ZERO
             && !self.record.header().is_dormant()
-            && context.is_down(promised.proposer)
+            && (context.is_down(promised.proposer) || context.can_relieve(promised.proposer))
             && self.can_propose(context)
             && live_members.count() >= config.quorum_size()
     }
@@ -292,7 +294,9 @@ impl Replica {
     pub fn count_preferred_members(&self, context: &Context) -> u32 {
         let members = self.record.config().members.iter().copied();
         members
-            .take_while(|&member| member != context.local_replica() || context.is_draining())
+            .take_while(|&member| {
+                member != context.local_replica() || !context.is_willing_to_host(member)
+            })
             .filter(|&member| context.is_willing_to_host(member) && !context.is_down(member))
             .count() as u32
     }
@@ -323,7 +327,7 @@ impl Replica {
             return false;
         }
         // The others may have missed this replica's resignation, and would then wait for ever.
-        if host == local_replica && !self.is_restored && !context.is_draining() {
+        if host == local_replica && !self.is_restored && context.is_willing_to_host(host) {
             return true;
         }
         // An activation may be under way, so even the preferred member waits.
@@ -371,6 +375,7 @@ impl Replica {
         let members = &self.record.config().members;
         let is_preferred = members[..host_rank].contains(&context.local_replica());
         if context.node.engine_health.may_accept_invitation(&self.record.header().name, context.now)
+            && !(rate.is_some() && context.is_degraded(context.local_replica()))
             && rate.is_none_or(|rate| context.node.balancer.reserve_capacity(rate, is_preferred))
         {
             self.start_campaign(context, CampaignReason::Invitation { host_rank });
@@ -383,6 +388,12 @@ impl Replica {
     fn find_successor(&self, context: &Context, may_rank_worse: bool) -> Option<ReplicaId> {
         let host = self.get_host().filter(|_| self.record.get_next_config().is_none())?;
         let is_draining = context.is_draining();
+        // The other members relieve a degraded host by themselves, which needs no answer from it.
+        if context.is_degraded(context.local_replica())
+            || (!is_draining && context.get_commit_duration() > MAX_HANDOVER_COMMIT_DURATION)
+        {
+            return None;
+        }
         let members = self.record.config().members.iter().copied();
         // After an outage the members become ready in any order, and the cell would visit several.
         let preferred = members.clone().find(|&member| {
@@ -396,6 +407,8 @@ impl Replica {
             } else {
                 context.get_status(member) == PeerStatus::Stable
                     && member != context.local_replica()
+                    && self.record.cell.0 % 100
+                        < context.environment.get_return_percent(member).into()
                     && !context.node.balancer.has_declined(member)
             };
             is_willing

@@ -351,7 +351,8 @@ impl Replica {
             .election
             .get_next_hop(context)
             .or_else(|| self.election.get_successor(context, promised.proposer))
-            .or(is_last_resort.then_some(promised.proposer));
+            .or(is_last_resort.then_some(promised.proposer))
+            .filter(|&next_hop| !(has_majority && context.can_relieve(next_hop)));
         if let Some(next_hop) = next_hop {
             context.probe_peer(next_hop);
             for delivery in std::mem::take(&mut self.queue) {

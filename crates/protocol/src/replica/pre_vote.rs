@@ -85,14 +85,16 @@ impl Election {
 
     /// Returns false if a candidate of better rank holds the exclusive grant.
     fn acquire_grant(&mut self, rank: u8, context: &Context) -> bool {
-        let now = context.now;
+        // The holder syncs its own promise before the others hear of its ballot.
+        let (now, sync_wait) = (context.now, 2 * context.get_commit_duration());
         match self.grant {
             Some((granted_rank, time))
                 if granted_rank <= rank
-                    && now - time < context.scale_timeout(EXCLUSIVE_GRANT_INTERVAL) =>
+                    && now - time
+                        < context.scale_timeout(EXCLUSIVE_GRANT_INTERVAL).max(2 * sync_wait) =>
             {
                 granted_rank == rank
-                    || now - time >= context.scale_timeout(EXCLUSIVE_GRANT_DURATION)
+                    || now - time >= context.scale_timeout(EXCLUSIVE_GRANT_DURATION).max(sync_wait)
             }
             _ => {
                 self.grant = Some((rank, now));
@@ -118,7 +120,9 @@ impl Replica {
         let is_invited_holder = is_invited
             && matches!(&self.role, Role::Candidate(local)
                 if local.get_fetch().is_some_and(|(_, _, holder)| holder == candidate));
-        let is_claimed = if self.check_claim(context) && !is_invited_holder {
+        let is_claimed = if context.may_depose(promised.proposer, candidate) {
+            Some(false)
+        } else if self.check_claim(context) && !is_invited_holder {
             Some(true)
         } else if is_invited
             || promised == Ballot::ZERO

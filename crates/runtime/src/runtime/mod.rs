@@ -4,6 +4,7 @@
 
 mod genesis;
 mod gossip;
+mod health;
 mod persistence;
 mod receive;
 mod recovery;
@@ -31,6 +32,7 @@ use crate::clock::NodeClock;
 use crate::context::Context;
 use crate::disk::DiskQueue;
 use crate::handshake::LocalState;
+use crate::health::HealthMonitor;
 use crate::quorum_check::QuorumCheck;
 use crate::witness::WitnessTable;
 use crate::{CallId, Event, IncomingCall, PeerCall, Settings, Statistics, StopReason, StoredState};
@@ -116,6 +118,7 @@ impl<E: Engine> Runtime<E> {
             has_member_table: members.is_some(),
             membership: Membership::new(now, membership_settings, members)?,
             disk: DiskQueue::new(recovered.position),
+            health: HealthMonitor::new(now, rng.random()),
             quorum_check,
             input_delay: Duration::ZERO,
             events: VecDeque::new(),
@@ -246,8 +249,10 @@ impl<E: Engine> Runtime<E> {
         let protocol_time =
             self.protocol.as_mut().map(|protocol| protocol.advance(&mut self.context));
         let call_time = self.calls.advance(&mut self.context);
+        let health_time = self.advance_health();
         let gossip_time = self.advance_gossip();
-        let times = [protocol_time, call_time, self.advance_clock(), self.advance_files()];
+        let times =
+            [protocol_time, call_time, health_time, self.advance_clock(), self.advance_files()];
         self.next_timeout =
             times.into_iter().flatten().fold(gossip_time.min(evidence_time), Timestamp::min);
     }
@@ -305,6 +310,8 @@ impl<E: Engine> Runtime<E> {
             protocol: self.protocol.as_ref().map(Protocol::get_statistics).unwrap_or_default(),
             membership: membership.get_statistics(),
             transport: transport.get_statistics(),
+            delays: self.context.health.list_delays(),
+            degradation: self.context.health.get_cause(),
             disk_health: disk.get_health(local.now),
             unsynced_bytes: disk.get_unsynced_bytes(),
             send_queue_delay: transport.get_live_queue_delay(local.now),

@@ -93,6 +93,9 @@ impl<E: Engine> Runtime<E> {
             RuntimeMessage::EvidenceRequest => self.send_evidence(peer),
             RuntimeMessage::Evidence(observations) => self.handle_evidence(peer, observations),
             RuntimeMessage::Clock(message) => self.handle_clock_message(peer, message),
+            RuntimeMessage::Health(message) => {
+                self.context.health.handle_message(self.context.local.now, peer, message);
+            }
             RuntimeMessage::Call(message) => {
                 self.calls.handle_message(&mut self.context, peer, message);
             }

@@ -1,5 +1,6 @@
 //! A simulated board: its disk and configuration, which outlive each of its processes.
 
+mod board_fault;
 mod clock;
 mod cpu;
 mod process;
@@ -8,6 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use board_fault::{BoardFault, Interruptions};
 use cellswarm_checker::NodeIndex;
 use cellswarm_membership::Profile;
 use cellswarm_runtime::{Settings, open_store};
@@ -41,6 +43,7 @@ pub(crate) struct Node {
     pub profile: Profile,
     pub file_system: MemoryFileSystem,
     pub process: Option<Process>,
+    pub fault: BoardFault,
     pub is_paused: bool,
     pub is_disk_stalled: bool,
     pub is_destroyed: bool,
@@ -70,6 +73,7 @@ impl Node {
             profile,
             file_system: MemoryFileSystem::default(),
             process: None,
+            fault: BoardFault::default(),
             is_paused: false,
             is_disk_stalled: false,
             is_destroyed: false,
@@ -84,7 +88,7 @@ impl Node {
 
     pub fn get_next_time(&self) -> Option<Timestamp> {
         let process = self.process.as_ref().filter(|_| !self.is_paused)?;
-        Some(process.get_next_time(self.is_disk_stalled))
+        Some(self.fault.skip_pause(process.get_next_time(self.is_disk_stalled)))
     }
 
     pub fn set_disk_fault(&mut self, fault: Option<DiskFault>) {

@@ -14,6 +14,7 @@ use cellswarm_types::{
     ValueStatus,
 };
 
+use super::BoardFault;
 use super::clock::Clock;
 use super::cpu::{CpuCosts, WorkCounts};
 use crate::Parameters;
@@ -28,6 +29,7 @@ const SEND_BUFFER_DURATION: Duration = Duration::from_millis(3);
 const MAX_DEFERRED_RUN_DURATION: Duration = Duration::from_millis(8);
 /// Like the event loop, a batch takes no further inputs after this long.
 const MAX_INPUT_DURATION: Duration = Duration::from_millis(40);
+const CPU_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// This many consecutive batches that end with an expired timeout are a busy loop.
 const MAX_OVERDUE_BATCH_COUNT: u32 = 1000;
 
@@ -57,6 +59,8 @@ pub(crate) struct Process {
     address: SocketAddr,
     pub engine_state: Rc<EngineState>,
     cpu_costs: CpuCosts,
+    cpu_time: Duration,
+    next_cpu_sample_time: Timestamp,
     /// The end of the last batch.
     busy_until: Timestamp,
     /// True while the datagrams of a batch wait for its end.
@@ -103,6 +107,8 @@ impl Process {
             wake_time: now,
             engine_state,
             cpu_costs: parameters.cpu_costs,
+            cpu_time: Duration::ZERO,
+            next_cpu_sample_time: now,
             busy_until: now,
             has_unsent_output: false,
             random,
@@ -129,21 +135,26 @@ impl Process {
         &mut self,
         now: Timestamp,
         is_disk_stalled: bool,
+        fault: &BoardFault,
         network: &mut Network,
     ) -> Outputs {
         if std::mem::take(&mut self.has_unsent_output) {
-            let is_link_busy = self.send_datagrams(now, network);
+            let is_link_busy = self.send_datagrams(now, fault, network);
             self.update_wake_time(now, is_link_busy);
             return Outputs::default();
         }
         let input_time = self.inputs.keys().next().map_or(now, |&(time, _)| time);
         self.runtime.start_batch(self.clock.to_local_time(now), now - input_time);
+        if now >= self.next_cpu_sample_time {
+            self.next_cpu_sample_time = now + CPU_SAMPLE_INTERVAL;
+            self.runtime.record_cpu_time(self.cpu_time);
+        }
         let mut work = WorkCounts::default();
         if !is_disk_stalled {
             self.disk.finish_operation(now).into_iter().for_each(|input| self.handle_input(input));
         }
         while let Some(entry) = self.inputs.first_entry().filter(|entry| entry.key().0 <= now)
-            && self.cpu_costs.compute_duration(work) < MAX_INPUT_DURATION
+            && fault.scale_cpu_time(self.cpu_costs.compute_duration(work)) < MAX_INPUT_DURATION
         {
             let input = entry.remove();
             work.datagram_count += u32::from(matches!(input, Input::Datagram(_)));
@@ -153,17 +164,22 @@ impl Process {
         self.runtime.finish_batch();
         work.storage_command_count = self.runtime.get_storage_commands().len() as u32;
         work.handler_run_count = self.engine_state.run_count.take();
-        self.busy_until = now + self.cpu_costs.compute_duration(work);
+        self.use_cpu(now, fault, self.cpu_costs.compute_duration(work));
         self.has_unsent_output = self.busy_until > now;
-        let is_link_busy = !self.has_unsent_output && self.send_datagrams(now, network);
+        let is_link_busy = !self.has_unsent_output && self.send_datagrams(now, fault, network);
         self.update_wake_time(now, is_link_busy);
         let outputs = self.collect_outputs(now);
         if !is_disk_stalled {
-            for (time, input) in self.disk.start_operation(now, &mut self.random) {
+            for (time, input) in self.disk.start_operation(now, fault, &mut self.random) {
                 self.schedule_input(time, input);
             }
         }
         outputs
+    }
+
+    fn use_cpu(&mut self, now: Timestamp, fault: &BoardFault, cpu_time: Duration) {
+        self.cpu_time += cpu_time;
+        self.busy_until = self.busy_until.max(now) + fault.scale_cpu_time(cpu_time);
     }
 
     fn handle_input(&mut self, input: Input) {
@@ -182,12 +198,17 @@ impl Process {
     }
 
     /// Returns true if the link could not take every datagram.
-    fn send_datagrams(&mut self, now: Timestamp, network: &mut Network) -> bool {
+    fn send_datagrams(
+        &mut self,
+        now: Timestamp,
+        fault: &BoardFault,
+        network: &mut Network,
+    ) -> bool {
         while self.link_free_time <= now + SEND_BUFFER_DURATION {
             let mut bytes = Vec::new();
             let Some(destination) = self.runtime.poll_transmit(&mut bytes) else { return false };
             let datagram = Datagram { source: self.address, destination, bytes };
-            self.busy_until = self.busy_until.max(now) + self.cpu_costs.datagram;
+            self.use_cpu(now, fault, self.cpu_costs.datagram);
             self.link_free_time = network.send_datagram(self.link_free_time.max(now), datagram);
         }
         true

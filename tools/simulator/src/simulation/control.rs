@@ -10,7 +10,7 @@ use cellswarm_types::Timestamp;
 use super::Simulation;
 use crate::network::create_address;
 use crate::node::Node;
-use crate::{Corruption, Crash, LinkFault, LinkState, Uplink};
+use crate::{BoardFault, Corruption, Crash, LinkFault, LinkState, Uplink};
 
 impl Simulation {
     /// Starts a node with an empty disk and a profile that `edit_profile` may change.
@@ -122,6 +122,12 @@ impl Simulation {
         self.set_links(&other_side, side, state);
     }
 
+    /// Replaces the degradation of the CPU and the disk of `node`.
+    pub fn set_board_fault(&mut self, node: NodeIndex, fault: BoardFault) {
+        tracing::info!(time = self.now.0, node, ?fault);
+        self.nodes[node].fault = fault;
+    }
+
     /// Replaces the degradation of the link of `node`.
     pub fn set_link_fault(&mut self, node: NodeIndex, fault: LinkFault) {
         tracing::info!(time = self.now.0, node, ?fault);
@@ -195,6 +201,7 @@ impl Simulation {
         self.set_links(nodes, nodes, LinkState::Open);
         for &node in nodes {
             self.network.link_faults.remove(&node);
+            self.nodes[node].fault = BoardFault::default();
             self.skew_clock(node, Duration::ZERO, 100);
             self.set_disk_fault(node, None);
             self.set_disk_stalled(node, false);

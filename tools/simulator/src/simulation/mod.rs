@@ -11,7 +11,7 @@ use cellswarm_checker::{Command, History, NodeIndex, Outcome};
 use cellswarm_membership::{Genesis, Membership, MembershipError};
 use cellswarm_protocol::{ReplicaSummary, Statistics};
 use cellswarm_runtime::StopReason;
-use cellswarm_types::{CellName, CellResult, ClockReading, Request, Timestamp};
+use cellswarm_types::{CellName, CellResult, ClockReading, DegradationCause, Request, Timestamp};
 pub use verification::Summary;
 
 use crate::clients::Clients;
@@ -229,6 +229,13 @@ impl Simulation {
         self.nodes[node].process.as_ref().expect("the node is running").runtime.get_membership()
     }
 
+    /// Returns the nodes that count themselves as degraded.
+    pub fn list_degradations(&self) -> impl Iterator<Item = (NodeIndex, DegradationCause)> {
+        self.list_processes().filter_map(|(node, process)| {
+            Some((node, process.runtime.get_membership().get_local_member().get_degradation()?))
+        })
+    }
+
     pub fn get_statistics(&self, node: NodeIndex) -> cellswarm_runtime::Statistics {
         self.nodes[node].process.as_ref().expect("the node is running").runtime.get_statistics()
     }
@@ -269,7 +276,7 @@ impl Simulation {
         node.sample_wall_clock(self.now);
         let Some(process) = &mut node.process else { return };
         let Outputs { results, has_transition } =
-            process.run_batch(self.now, node.is_disk_stalled, &mut self.network);
+            process.run_batch(self.now, node.is_disk_stalled, &node.fault, &mut self.network);
         let stop_reason = process.runtime.get_stop_reason().cloned();
         self.subscribers.receive_updates(self.now, process);
         self.relay.submit_due_request(self.now, process);

@@ -7,6 +7,7 @@ mod congestion;
 mod deduplication;
 mod disks;
 mod failover;
+mod health;
 mod load;
 mod membership;
 #[cfg(debug_assertions)]

@@ -38,6 +38,7 @@ struct Batch {
     base: ValueId,
     version: Version,
     delta: Bytes,
+    proposed_at: Timestamp,
 }
 
 /// What the host knows of one member. The host is its own follower too.
@@ -136,7 +137,7 @@ impl Replication {
         })
     }
 
-    /// Returns the other members that have the record and answer. A new host assumes that they do.
+    /// Returns the other members that have the record and are healthy. A new host assumes that they do.
     pub fn list_responsive_followers(
         &self,
         context: &Context,
@@ -148,6 +149,7 @@ impl Replication {
                 && !follower.lacks_record
                 && (peers.has_answered_recently(follower.replica, context.now) || is_new_host)
                 && !peers.has_disk_failure(follower.replica)
+                && !context.is_degraded(follower.replica)
                 && !context.has_failed(follower.replica)
                 && !context.is_unreachable(follower.replica)
         });
@@ -165,32 +167,10 @@ impl Replication {
         })
     }
 
-    /// True if a commit waits only for followers that have reported a gap within `timeout`, which a
-    /// transfer must fill. That transfer may be queued at a relay, or not be requested yet.
-    pub fn is_majority_catching_up(
-        &self,
-        context: &Context,
-        record: &Record,
-        timeout: Duration,
-    ) -> bool {
-        let is_large = self.count_uncommitted_bytes() > MAX_BLIND_RETRANSMISSION_BYTES;
-        let followers = self.followers.iter().filter(|follower| {
-            follower.acknowledged > self.committed
-                || ((is_large || follower.needs_snapshot)
-                    && follower
-                        .last_gap_report
-                        .is_some_and(|(_, time)| context.now - time < timeout))
-        });
-        followers.count() >= record.config().quorum_size()
-    }
-
-    /// True while a large message that a commit may need is moving to a responsive follower.
-    pub fn is_transfer_progressing(&self, context: &Context, record: &Record) -> bool {
-        self.followers.iter().any(|&Follower { replica, .. }| {
-            replica != context.local_replica()
-                && context.is_transferring(replica, record.cell, true)
-                && !context.has_failed(replica)
-        })
+    /// True if the next commit may need a message of several packets.
+    pub fn needs_transfer(&self) -> bool {
+        self.chain_bytes > MAX_BLIND_RETRANSMISSION_BYTES
+            || self.followers.iter().any(|follower| follower.needs_snapshot)
     }
 
     /// Stores and sends the value that `delta` makes of the last proposed one.
@@ -215,7 +195,12 @@ impl Replication {
         }
         self.update_relays(context, record, delta.len());
         self.chain_bytes += delta.len();
-        self.chain.push_back(Batch { base: self.proposed, version, delta });
+        self.chain.push_back(Batch {
+            base: self.proposed,
+            version,
+            delta,
+            proposed_at: context.now,
+        });
         self.proposed = ValueId { ballot: self.ballot, version };
         self.commit_waiting_since.get_or_insert(context.now);
 
@@ -260,6 +245,14 @@ impl Replication {
             quorum_size,
         );
         if committed > self.committed {
+            if let Some(batch) = self.chain.iter().rfind(|batch| Some(batch.version) == committed)
+                && batch.delta.len() <= MAX_BLIND_RETRANSMISSION_BYTES
+            {
+                context
+                    .node
+                    .commit_times
+                    .record_commit(context.now, context.now - batch.proposed_at);
+            }
             self.committed = committed;
             self.commit_waiting_since =
                 (committed < Some(self.proposed.version)).then_some(context.now);
@@ -344,6 +337,12 @@ impl Replication {
             {
                 continue;
             }
+            if self
+                .commit_waiting_since
+                .is_some_and(|time| context.now - time >= COMMIT_RETRY_INTERVAL)
+            {
+                context.environment.report_late_work();
+            }
             self.remove_broken_relays(context);
             let first_hop = self.followers[rank].relay_rank.map_or(rank, usize::from);
             let is_transferring =
@@ -382,13 +381,15 @@ impl Replication {
 
     fn get_retry_time(&self, context: &Context, follower: &Follower) -> Option<Timestamp> {
         let since = follower.waiting_since.filter(|_| follower.replica != self.ballot.proposer)?;
+        let scale_interval =
+            |interval| context.scale_timeout(interval).max(context.get_commit_duration() / 2);
         let for_commit = self
             .commit_waiting_since
-            .map(|time| time.max(since) + context.scale_timeout(COMMIT_RETRY_INTERVAL));
+            .map(|time| time.max(since) + scale_interval(COMMIT_RETRY_INTERVAL));
         // Maintenance repeats the offer of a snapshot, at a rate that is limited over all cells.
         let for_catch_up = (!follower.needs_snapshot
             && follower.retry_count < MAX_CATCH_UP_RETRIES)
-            .then(|| since + context.scale_timeout(CATCH_UP_RETRY_INTERVAL));
+            .then(|| since + scale_interval(CATCH_UP_RETRY_INTERVAL));
         for_commit.into_iter().chain(for_catch_up).min()
     }
 

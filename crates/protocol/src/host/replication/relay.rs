@@ -34,6 +34,7 @@ impl Replication {
                 && follower.sent == self.proposed
                 && self.is_current(follower.replica)
                 && context.is_alive(follower.replica)
+                && !context.is_degraded(follower.replica)
                 && !context.is_transferring(follower.replica, record.cell, true)
         };
         let ranks: SmallVec<[usize; 7]> = (0..self.followers.len()).filter(is_eligible).collect();
@@ -51,7 +52,8 @@ impl Replication {
             let is_intact = relay.sent == target.sent
                 && relay.is_streaming()
                 && target.is_streaming()
-                && context.is_alive(relay.replica);
+                && context.is_alive(relay.replica)
+                && !context.is_degraded(relay.replica);
             self.followers[rank].relay_rank.take_if(|_| !is_intact);
         }
     }

@@ -1,0 +1,418 @@
+//! Decides whether this board is degraded. See docs/health.md.
+//!
+//! The node measures how long its CPU, its link and its disk take to serve it. One rule applies to
+//! each such delay: the board is degraded if the delay has lasted, is several times that of most
+//! peers, and is not explained by the board's load.
+//!
+//! # Invariant
+//!
+//! A verdict needs the reports of peers that are faster, and fewer than half of the members have
+//! one. So if all boards are slow, or the network is full, none is degraded.
+
+mod history;
+mod prober;
+mod verdict;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellswarm_membership::Membership;
+use cellswarm_transport::MAX_UNFRAGMENTED_BYTES;
+use cellswarm_types::DegradationCause::{PacketLoss, Pauses, SlowCpu, SlowDisk, SlowLink};
+use cellswarm_types::{DegradationCause, ReplicaId, Timestamp};
+use history::{DelayHistory, SLOT_DURATION};
+use prober::LinkProber;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use serde::{Deserialize, Serialize};
+use verdict::Verdict;
+
+/// A degraded board's delay exceeds this multiple of its peers' median.
+const PEER_DELAY_FACTOR: u32 = 3;
+/// A wait of this length, after a much shorter batch, is a pause and not a queue.
+const MIN_PAUSE: Duration = Duration::from_millis(150);
+/// What a lost probe adds to the mean: about the cost of two retransmissions.
+const LOSS_DELAY: Duration = Duration::from_millis(400);
+/// A round trip or a sync, as the node measures it, includes this many waits for its own CPU.
+const CPU_WAITS_PER_EXCHANGE: u32 = 3;
+/// A link that delivers this many bytes per second is full and not slow: half of a board's.
+const BUSY_LINK_RATE: f32 = 625_000.0;
+/// A late node that gets this share of the usual CPU time is busy and not slow.
+const MIN_BUSY_CPU_USE_FACTOR: f32 = 0.8;
+/// With this multiple of the usual CPU time, a node's pauses are bursts of its own work.
+const BURST_CPU_USE_FACTOR: f32 = 2.0;
+const USUAL_CPU_USE_TIME_CONSTANT: Duration = Duration::from_secs(3);
+const RATE_TIME_CONSTANT: Duration = Duration::from_millis(750);
+const MIN_REPORT_COUNT: usize = 2;
+const MAX_REPORT_COUNT: usize = 5;
+const REPORT_REFRESH_AGE: Duration = Duration::from_secs(1);
+const REPORT_LIFETIME: Duration = Duration::from_secs(4);
+/// An idle disk gets a write this often while it seems slow, and otherwise when a peer asks.
+const DISK_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const SLOW_DISK_PROBE_INTERVAL: Duration = Duration::from_secs(4);
+const PROBE_PADDING: &[u8] = &[0; MAX_UNFRAGMENTED_BYTES - 64];
+
+/// Returns the mean delay up to which a board is on time, however fast its peers are.
+fn get_delay_floor(cause: DegradationCause) -> Duration {
+    Duration::from_millis(match cause {
+        // A pause of 175 ms in each second.
+        Pauses => 15,
+        SlowCpu => 30,
+        SlowLink => 50,
+        // One probe in eight.
+        PacketLoss => 50,
+        // A commit needs only three disks of five, so a slow one delays little but a takeover.
+        SlowDisk => 200,
+    })
+}
+
+/// Returns the number of probes per second below which a few unlucky ones could decide.
+fn get_min_period_weight(cause: DegradationCause) -> f32 {
+    match cause {
+        PacketLoss => 16.0,
+        SlowLink => 3.0,
+        Pauses | SlowCpu | SlowDisk => 0.0,
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum HealthMessage {
+    Probe {
+        sent_at_us: u64,
+        padding: Bytes,
+    },
+    ProbeAnswer {
+        sent_at_us: u64,
+        report: Report,
+        padding: Bytes,
+    },
+    /// With `needs_disk_delay`, a receiver whose disk is idle measures it for the next query.
+    Query {
+        needs_disk_delay: bool,
+    },
+    Report(Report),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// In the order of [`DegradationCause::ALL`]. That of an idle disk is unknown.
+    delays_ms: [Option<u16>; DegradationCause::ALL.len()],
+    /// In cores.
+    cpu_use: f32,
+}
+
+/// The smoothed growth of a counter, per second.
+#[derive(Default)]
+struct RateMeter {
+    last_sample: Option<(Timestamp, f64)>,
+    rate: f32,
+}
+
+fn smooth_value(value: &mut f32, sample: f32, elapsed: Duration, time_constant: Duration) {
+    *value += (sample - *value) * elapsed.div_duration_f32(elapsed + time_constant);
+}
+
+impl RateMeter {
+    /// Returns true if the counter has grown.
+    fn record_total(&mut self, now: Timestamp, total: f64) -> bool {
+        let (time, previous) = self.last_sample.replace((now, total)).unwrap_or((now, total));
+        if time < now {
+            let rate = (total - previous).max(0.0) as f32 / (now - time).as_secs_f32();
+            smooth_value(&mut self.rate, rate, now - time, RATE_TIME_CONSTANT);
+        }
+        total > previous
+    }
+}
+
+/// What the node has observed at the end of a batch.
+pub(crate) struct BatchSample {
+    /// How long the batch's oldest input or timer has waited.
+    pub input_delay: Duration,
+    /// The duration of the last disk operation, or of the current one if that is longer.
+    pub disk_delay: Duration,
+    /// The time since a disk operation was last in progress.
+    pub disk_idle_duration: Duration,
+}
+
+pub(crate) struct HealthMonitor {
+    /// The messages that the runtime must send.
+    pub messages: Vec<(ReplicaId, HealthMessage)>,
+    /// True if the runtime must write to the disk, so that its delay is known.
+    pub needs_disk_probe: bool,
+    histories: [DelayHistory; DegradationCause::ALL.len()],
+    prober: LinkProber,
+    verdict: Verdict,
+    /// The latest is last.
+    reports: Vec<(Timestamp, ReplicaId, Report)>,
+    cpu_use: RateMeter,
+    /// The mean of `cpu_use` while the node was on time.
+    usual_cpu_use: f32,
+    received_bytes: RateMeter,
+    /// True if the link is late, and those of the peers are too.
+    is_network_slow: bool,
+    batch_time: Timestamp,
+    last_busy_duration: Duration,
+    disk_idle_duration: Duration,
+    slot_end_time: Timestamp,
+    rng: StdRng,
+}
+
+impl HealthMonitor {
+    pub fn new(now: Timestamp, seed: u64) -> Self {
+        Self {
+            messages: Vec::new(),
+            needs_disk_probe: false,
+            histories: DegradationCause::ALL
+                .map(|cause| DelayHistory::new(get_min_period_weight(cause))),
+            prober: LinkProber::default(),
+            verdict: Verdict::default(),
+            reports: Vec::new(),
+            cpu_use: RateMeter::default(),
+            usual_cpu_use: 0.0,
+            received_bytes: RateMeter::default(),
+            is_network_slow: false,
+            batch_time: now,
+            last_busy_duration: Duration::ZERO,
+            disk_idle_duration: Duration::ZERO,
+            slot_end_time: now + SLOT_DURATION,
+            rng: StdRng::seed_from_u64(seed),
+        }
+    }
+
+    /// Reports that an exchange with peers was late, for which this node's link may be the cause.
+    pub fn report_late_work(&mut self, now: Timestamp) {
+        self.prober.start_series(now);
+    }
+
+    pub fn record_cpu_time(&mut self, now: Timestamp, total: Duration) {
+        self.cpu_use.record_total(now, total.as_secs_f64());
+    }
+
+    /// Weights the delays by time, so that they are those of an input at a random instant.
+    pub fn record_batch(&mut self, now: Timestamp, sample: BatchSample) {
+        let BatchSample { input_delay, disk_delay, disk_idle_duration } = sample;
+        let interval = now - std::mem::replace(&mut self.batch_time, now);
+        let (busy_duration, weight) = (input_delay.min(interval), interval.as_secs_f32());
+        let is_pause = busy_duration >= MIN_PAUSE.max(self.last_busy_duration * 3);
+        let [waiting, idle] = if is_pause { [Pauses, SlowCpu] } else { [SlowCpu, Pauses] };
+        let history = self.get_history_mut(waiting);
+        history.record_sample(input_delay - busy_duration / 2, busy_duration.as_secs_f32());
+        history.record_sample(Duration::ZERO, weight - busy_duration.as_secs_f32());
+        self.get_history_mut(idle).record_sample(Duration::ZERO, weight);
+        self.get_history_mut(SlowDisk).record_sample(disk_delay, weight);
+        (self.last_busy_duration, self.disk_idle_duration) = (busy_duration, disk_idle_duration);
+    }
+
+    pub fn handle_message(&mut self, now: Timestamp, peer: ReplicaId, message: HealthMessage) {
+        match message {
+            HealthMessage::Probe { sent_at_us, padding } => {
+                let report = self.create_report();
+                self.messages
+                    .push((peer, HealthMessage::ProbeAnswer { sent_at_us, report, padding }));
+            }
+            HealthMessage::ProbeAnswer { sent_at_us, report, .. } => {
+                self.record_report(now, peer, report);
+                let sent_at = Timestamp(sent_at_us);
+                let is_quick = now - sent_at < get_delay_floor(SlowLink) + self.get_cpu_share();
+                self.get_history_mut(SlowLink).record_sample(LOSS_DELAY.min(now - sent_at), 1.0);
+                if self.prober.handle_answer(now, peer, sent_at, is_quick) {
+                    self.get_history_mut(PacketLoss).record_sample(Duration::ZERO, 1.0);
+                }
+            }
+            HealthMessage::Query { needs_disk_delay } => {
+                self.needs_disk_probe |= needs_disk_delay && self.is_disk_idle();
+                self.messages.push((peer, HealthMessage::Report(self.create_report())));
+            }
+            HealthMessage::Report(report) => self.record_report(now, peer, report),
+        }
+    }
+
+    /// Sends the probe that is due, and returns the time of the next.
+    pub fn advance_probes(&mut self, now: Timestamp, membership: &Membership) -> Option<Timestamp> {
+        let probe = self.prober.poll_probe(now, self.is_network_slow, membership, &mut self.rng);
+        self.messages.extend(probe.map(|probe| {
+            let padding = if probe.is_large { PROBE_PADDING.into() } else { Bytes::new() };
+            (probe.peer, HealthMessage::Probe { sent_at_us: now.0, padding })
+        }));
+        self.prober.get_next_time()
+    }
+
+    /// The protocol's ticks are more frequent, so the verdict needs no timer of its own.
+    pub fn is_verdict_due(&self, now: Timestamp) -> bool {
+        self.slot_end_time <= now
+    }
+
+    /// `received_bytes` counts from the start of the node.
+    pub fn update_verdict(&mut self, now: Timestamp, received_bytes: u64, membership: &Membership) {
+        let slot_count = 1 + (now - self.slot_end_time).div_duration_f32(SLOT_DURATION) as u32;
+        self.slot_end_time = self.slot_end_time + SLOT_DURATION * slot_count;
+        // While nothing arrives, losses wait. An outage thus fills one slot, and is left to failure detection.
+        if self.received_bytes.record_total(now, received_bytes as f64) {
+            let lost_count = self.prober.take_lost_count();
+            self.get_history_mut(PacketLoss).record_sample(LOSS_DELAY, lost_count.into());
+        }
+        self.reports.retain(|&(time, ..)| now - time < REPORT_LIFETIME);
+        self.histories.iter_mut().for_each(|history| history.close_slot(slot_count as usize));
+        if self.get_cause().is_none()
+            && !self.exceeds_floor(SlowCpu, 1)
+            && !self.exceeds_floor(Pauses, 1)
+        {
+            let (usual, time_constant) = (&mut self.usual_cpu_use, USUAL_CPU_USE_TIME_CONSTANT);
+            smooth_value(usual, self.cpu_use.rate, SLOT_DURATION, time_constant);
+        }
+
+        // The current cause goes first, so that it changes only once it has ended.
+        let current_cause = self.verdict.get_cause();
+        // A board proves nothing while it is cut off.
+        let mut late_cause = current_cause.filter(|_| self.prober.is_in_outage(now));
+        self.is_network_slow = false;
+        for cause in current_cause.into_iter().chain(DegradationCause::ALL) {
+            if late_cause.is_none() && self.is_degraded_by(cause, membership) {
+                late_cause = Some(cause);
+            }
+        }
+        self.verdict.update_episode(now, late_cause);
+        self.query_peers(now, membership);
+        self.keep_measuring(now);
+    }
+
+    pub fn get_cause(&self) -> Option<DegradationCause> {
+        self.verdict.get_cause()
+    }
+
+    pub fn get_late_duration(&self) -> Duration {
+        self.verdict.get_late_duration()
+    }
+
+    /// Returns the recent mean of each delay, in the order of [`DegradationCause::ALL`].
+    pub fn list_delays(&self) -> [Duration; DegradationCause::ALL.len()] {
+        self.histories.each_ref().map(DelayHistory::compute_mean)
+    }
+
+    fn get_history(&self, cause: DegradationCause) -> &DelayHistory {
+        &self.histories[cause as usize]
+    }
+
+    fn get_history_mut(&mut self, cause: DegradationCause) -> &mut DelayHistory {
+        &mut self.histories[cause as usize]
+    }
+
+    /// Returns the part of a measured round trip or sync that is a wait for the node's CPU.
+    fn get_cpu_share(&self) -> Duration {
+        let waits = [Pauses, SlowCpu].map(|cause| self.get_history(cause).compute_mean());
+        waits.into_iter().sum::<Duration>() * CPU_WAITS_PER_EXCHANGE
+    }
+
+    fn subtract_cpu_share(&self, cause: DegradationCause, delay: Duration) -> Duration {
+        match cause {
+            Pauses | SlowCpu => delay,
+            SlowLink | PacketLoss | SlowDisk => delay.saturating_sub(self.get_cpu_share()),
+        }
+    }
+
+    fn exceeds_floor(&self, cause: DegradationCause, period_count: usize) -> bool {
+        let delay = self.get_history(cause).compute_lowest_mean(period_count);
+        self.subtract_cpu_share(cause, delay) > self.get_floor(cause)
+    }
+
+    /// A board without cells is faster than with them, so its CPU must be well below the floor to recover.
+    fn get_floor(&self, cause: DegradationCause) -> Duration {
+        let is_recovering = cause == SlowCpu && self.get_cause() == Some(SlowCpu);
+        get_delay_floor(cause) / if is_recovering { 4 } else { 1 }
+    }
+
+    /// Returns the upper median of the peers' reports, if enough of them have the field.
+    fn compute_peer_median(&self, get_field: impl Fn(&Report) -> Option<f32>) -> Option<f32> {
+        let mut values: Vec<_> =
+            self.reports.iter().filter_map(|entry| get_field(&entry.2)).collect();
+        values.sort_unstable_by(f32::total_cmp);
+        (values.len() >= MIN_REPORT_COUNT).then(|| values[values.len() / 2])
+    }
+
+    /// Applies the rule.
+    fn is_degraded_by(&mut self, cause: DegradationCause, membership: &Membership) -> bool {
+        let get_delay_ms = |report: &Report| report.delays_ms[cause as usize].map(f32::from);
+        let Some(peer_delay_ms) =
+            self.exceeds_floor(cause, 2).then(|| self.compute_peer_median(get_delay_ms)).flatten()
+        else {
+            return false;
+        };
+        let max_delay = Duration::from_millis(peer_delay_ms as u64) * PEER_DELAY_FACTOR;
+        let history = self.get_history(cause);
+        let delay = self.subtract_cpu_share(cause, history.compute_sustained_delay());
+        tracing::debug!(?cause, ?delay, peer_delay_ms, cpu_use = self.cpu_use.rate, "late");
+        self.is_network_slow |=
+            matches!(cause, SlowLink | PacketLoss) && history.compute_mean() <= max_delay;
+        delay > max_delay.max(self.get_floor(cause))
+            && !self.is_explained_by_load(cause)
+            && (self.get_cause().is_some()
+                || 2 * (membership.count_degraded() + 1) <= membership.list_live_peers().len())
+    }
+
+    /// True if the delay is that of a queue in front of a resource that works at its usual speed.
+    fn is_explained_by_load(&self, cause: DegradationCause) -> bool {
+        let peer_use = self.compute_peer_median(|report| Some(report.cpu_use));
+        let usual_use = self.usual_cpu_use.max(peer_use.unwrap_or_default());
+        match cause {
+            Pauses => self.cpu_use.rate > usual_use * BURST_CPU_USE_FACTOR,
+            SlowCpu => self.cpu_use.rate >= usual_use * MIN_BUSY_CPU_USE_FACTOR,
+            SlowLink | PacketLoss => self.received_bytes.rate > BUSY_LINK_RATE,
+            // One sync covers all records that wait, so its duration includes no queue.
+            SlowDisk => false,
+        }
+    }
+
+    /// Asks random peers for their reports, one period before a verdict can need them.
+    fn query_peers(&mut self, now: Timestamp, membership: &Membership) {
+        if !DegradationCause::ALL.into_iter().any(|cause| self.exceeds_floor(cause, 2)) {
+            return;
+        }
+        let needs_disk_delay = self.exceeds_floor(SlowDisk, 2);
+        let max_age =
+            if self.get_cause().is_some() { REPORT_LIFETIME / 2 } else { REPORT_REFRESH_AGE };
+        let usable = self.reports.iter().filter(|(time, _, report)| {
+            now - *time < max_age
+                && (!needs_disk_delay || report.delays_ms[SlowDisk as usize].is_some())
+        });
+        let peers = membership.list_live_peers();
+        if usable.count() < peers.len().min(MAX_REPORT_COUNT - 1) {
+            let sample = peers.sample(&mut self.rng, MAX_REPORT_COUNT);
+            self.messages
+                .extend(sample.map(|&peer| (peer, HealthMessage::Query { needs_disk_delay })));
+        }
+    }
+
+    fn record_report(&mut self, now: Timestamp, peer: ReplicaId, report: Report) {
+        self.reports.retain(|entry| entry.1 != peer);
+        if self.reports.len() == MAX_REPORT_COUNT {
+            self.reports.remove(0);
+        }
+        self.reports.push((now, peer, report));
+    }
+
+    /// Continues the measurements that a suspicion needs, and those by which a degraded board proves healthy.
+    fn keep_measuring(&mut self, now: Timestamp) {
+        if matches!(self.get_cause(), Some(SlowLink | PacketLoss)) {
+            self.prober.continue_series(now);
+        }
+        let is_known = self.get_cause() == Some(SlowDisk) || self.exceeds_floor(SlowDisk, 3);
+        let interval = if is_known { SLOW_DISK_PROBE_INTERVAL } else { DISK_PROBE_INTERVAL };
+        self.needs_disk_probe |=
+            (is_known || self.exceeds_floor(SlowDisk, 1)) && self.disk_idle_duration >= interval;
+    }
+
+    fn is_disk_idle(&self) -> bool {
+        self.disk_idle_duration >= SLOW_DISK_PROBE_INTERVAL
+    }
+
+    /// A link without samples is on time, because a late probe of gossip would have caused some.
+    fn create_report(&self) -> Report {
+        let delays_ms = DegradationCause::ALL.map(|cause| {
+            let delay_ms = self.get_history(cause).compute_reported_delay().as_millis();
+            let is_known = cause != SlowDisk || !self.is_disk_idle();
+            is_known.then(|| u16::try_from(delay_ms).unwrap_or(u16::MAX))
+        });
+        Report { delays_ms, cpu_use: self.cpu_use.rate }
+    }
+}

@@ -1,0 +1,468 @@
+//! Degraded boards: each kind as a host, a follower and a successor, and the cases in which no
+//! board may count as degraded.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use cellswarm_checker::{Command, NodeIndex, Operation};
+use cellswarm_simulator::{
+    BoardFault, CpuCosts, Crash, Interruptions, LinkFault, Parameters, Simulation, Uplink,
+};
+use cellswarm_types::{CellName, DegradationCause, Timestamp};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use crate::script::*;
+
+/// Messages per second and board.
+const USUAL_RATE: usize = 33;
+const HIGH_RATE: usize = 100;
+const CELLS_PER_NODE: usize = 20;
+const ONSET_DURATION: Duration = Duration::from_secs(5);
+
+const fn to_duration(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Degradation {
+    SlowCpu,
+    SlowSyncs,
+    StallingSyncs,
+    ShortPauses,
+    LongPauses,
+    SlowLink,
+    LateLink,
+    LossyLink,
+    VeryLossyLink,
+    BlackHole,
+}
+
+impl Degradation {
+    fn apply_fault(self, simulation: &mut Simulation, node: NodeIndex) {
+        let (mut board, mut link) = (BoardFault::default(), LinkFault::default());
+        let interrupt = |duration_ms, period_ms| {
+            Some(Interruptions {
+                duration: to_duration(duration_ms),
+                period: to_duration(period_ms),
+            })
+        };
+        match self {
+            Self::SlowCpu => board.cpu_slowdown = Some(8.0),
+            Self::SlowSyncs => board.sync_delay = to_duration(825)..to_duration(1375),
+            Self::StallingSyncs => board.disk_stalls = interrupt(2000, 3000),
+            Self::ShortPauses => board.pauses = interrupt(300, 1000),
+            Self::LongPauses => board.pauses = interrupt(700, 1000),
+            Self::SlowLink => link.bits_per_second = Some(224_000),
+            Self::LateLink => link.delay = to_duration(20)..to_duration(200),
+            Self::LossyLink => link.loss_probability = 0.25,
+            Self::VeryLossyLink => link.loss_probability = 0.4,
+            Self::BlackHole => link.max_datagram_bytes = Some(600),
+        }
+        simulation.set_board_fault(node, board);
+        simulation.set_link_fault(node, link);
+    }
+
+    fn list_causes(self) -> &'static [DegradationCause] {
+        use DegradationCause::*;
+        match self {
+            Self::SlowCpu => &[SlowCpu],
+            Self::SlowSyncs | Self::StallingSyncs => &[SlowDisk],
+            Self::ShortPauses | Self::LongPauses => &[Pauses],
+            Self::SlowLink | Self::LateLink => &[SlowLink, PacketLoss],
+            Self::LossyLink | Self::VeryLossyLink | Self::BlackHole => &[PacketLoss],
+        }
+    }
+}
+
+/// A swarm of boards with an open-loop load, which avoids chosen ingresses.
+struct Site {
+    simulation: Simulation,
+    cells: Vec<CellName>,
+    ingresses: Vec<NodeIndex>,
+    /// Messages per second.
+    rate: usize,
+    random: Xoshiro256PlusPlus,
+    /// Each node that has been degraded, with the first time and cause.
+    degraded_nodes: BTreeMap<NodeIndex, (Timestamp, DegradationCause)>,
+}
+
+fn create_parameters(node_count: usize) -> Parameters {
+    let mut parameters = Parameters {
+        seed: std::env::var("CELLSWARM_SEED").map_or(0, |seed| seed.parse().unwrap()),
+        node_count,
+        max_disk_latency: to_duration(40),
+        log_bytes: 1 << 20,
+        cpu_costs: CpuCosts::BOARD,
+        ..Parameters::default()
+    };
+    parameters.engine.timer_delay = None;
+    parameters
+}
+
+impl Site {
+    fn new(parameters: Parameters, cell_count: usize, rate: usize) -> Self {
+        let random = Xoshiro256PlusPlus::seed_from_u64(parameters.seed);
+        let mut simulation = Simulation::new(parameters);
+        let cells: Vec<_> =
+            (0..cell_count).map(|index| create_cell_name(&format!("c{index}"))).collect();
+        for cell in &cells {
+            execute_command(&mut simulation, 0, Command::new(cell, "counter", Operation::Add(1)));
+        }
+        simulation.run_liveness_phase();
+        let ingresses = simulation.list_nodes();
+        let mut site =
+            Self { simulation, cells, ingresses, rate, random, degraded_nodes: BTreeMap::new() };
+        site.run_load(5 * SECOND);
+        site
+    }
+
+    fn with_uniform_load(parameters: Parameters, rate_per_node: usize) -> Self {
+        let node_count = parameters.node_count;
+        Self::new(parameters, node_count * CELLS_PER_NODE, node_count * rate_per_node)
+    }
+
+    fn degrade_node(&mut self, node: NodeIndex, degradation: Degradation) {
+        self.ingresses.retain(|&ingress| ingress != node);
+        degradation.apply_fault(&mut self.simulation, node);
+    }
+
+    fn run_load(&mut self, duration: Duration) -> Range<Timestamp> {
+        let interval = self.simulation.now()..self.simulation.now() + duration;
+        while self.simulation.now() < interval.end {
+            let mut gap = to_duration(100);
+            if self.rate > 0 {
+                let cell = &self.cells[self.random.random_range(0..self.cells.len())];
+                let ingress = self.ingresses[self.random.random_range(0..self.ingresses.len())];
+                let command = Command::new(cell, "counter", Operation::Add(1));
+                let message_index = self.simulation.add_message(command, false);
+                self.simulation.send_message(ingress, message_index);
+                gap = self.random.random_range(Duration::ZERO..2 * SECOND / self.rate as u32);
+            }
+            self.simulation.run_for(gap);
+            for (node, cause) in self.simulation.list_degradations() {
+                self.degraded_nodes.entry(node).or_insert((self.simulation.now(), cause));
+            }
+        }
+        interval
+    }
+
+    fn get_cause(&self, node: NodeIndex) -> Option<DegradationCause> {
+        self.simulation.list_degradations().find(|entry| entry.0 == node).map(|entry| entry.1)
+    }
+
+    /// Excludes the cells that another node hosts too, which `node` may learn only later.
+    fn count_hosted_cells(&self, node: NodeIndex) -> usize {
+        let hosted_cells = self.simulation.list_hosted_cells();
+        let is_only_host = |cell: &&CellName| {
+            hosted_cells.iter().filter(|other| other == cell).count() == 1
+                && self.simulation.get_replica(node, cell).is_some_and(|replica| replica.is_host)
+        };
+        hosted_cells.iter().filter(is_only_host).count()
+    }
+
+    fn count_activations(&self) -> u64 {
+        self.simulation.sum_statistic(|statistics| statistics.activations_total)
+    }
+
+    /// Lets the calls of `interval` end, and requires that they succeed and that 99% are on time.
+    #[track_caller]
+    fn assert_load_held(&mut self, interval: &Range<Timestamp>) {
+        self.assert_calls_succeed(interval);
+        assert_p99_latency(&self.simulation, interval);
+    }
+
+    #[track_caller]
+    fn assert_calls_succeed(&mut self, interval: &Range<Timestamp>) {
+        let rate = std::mem::take(&mut self.rate);
+        self.run_load(5 * SECOND);
+        self.rate = rate;
+        let mut attempts = list_attempts(&self.simulation, interval);
+        attempts.retain(|attempt| !attempt.outcome.is_acknowledged());
+        assert!(attempts.is_empty(), "{} calls failed, such as {:?}", attempts.len(), attempts[0]);
+    }
+
+    #[track_caller]
+    fn finish_run(self, expected_degraded_nodes: &[NodeIndex]) {
+        let degraded = &self.degraded_nodes;
+        assert!(degraded.keys().eq(expected_degraded_nodes), "degraded nodes: {degraded:?}");
+        self.simulation.verify_run();
+    }
+}
+
+fn create_parameters_for(degradation: Degradation, node_count: usize) -> Parameters {
+    let mut parameters = create_parameters(node_count);
+    if degradation == Degradation::BlackHole {
+        parameters.engine.padding_bytes = 2048;
+    }
+    parameters
+}
+
+fn check_host(degradation: Degradation, rate_per_node: usize) {
+    let mut site = Site::with_uniform_load(create_parameters_for(degradation, 7), rate_per_node);
+    site.degrade_node(3, degradation);
+    site.run_load(ONSET_DURATION);
+    assert_eq!(site.count_hosted_cells(3), 0, "{:?}", site.simulation.get_statistics(3).delays);
+    let cause = site.get_cause(3).expect("the node is degraded");
+    assert!(degradation.list_causes().contains(&cause), "{cause:?}");
+    let activation_count = site.simulation.get_statistics(3).protocol.activations_total;
+    let interval = site.run_load(10 * SECOND);
+    let new_count = site.simulation.get_statistics(3).protocol.activations_total - activation_count;
+    // Without cells, a slow CPU may be on time, and can then host some.
+    assert!(
+        new_count == 0 || degradation == Degradation::SlowCpu,
+        "{new_count} cells have returned"
+    );
+    site.assert_load_held(&interval);
+    site.finish_run(&[3]);
+}
+
+fn check_follower_of_hot_cell(degradation: Degradation) {
+    let mut parameters = create_parameters_for(degradation, 14);
+    parameters.cpu_costs.handler_run = Duration::from_micros(100);
+    parameters.engine.padding_bytes /= 2;
+    let mut site = Site::new(parameters, 1, 600);
+    let follower = site.simulation.list_members(&site.cells[0])[2];
+    site.degrade_node(follower, degradation);
+    site.run_load(ONSET_DURATION);
+    let interval = site.run_load(5 * SECOND);
+    site.assert_load_held(&interval);
+    site.degraded_nodes.remove(&follower);
+    site.finish_run(&[]);
+}
+
+fn check_successor(degradation: Degradation) {
+    let mut site = Site::with_uniform_load(create_parameters_for(degradation, 7), USUAL_RATE);
+    let [host, successor, ..] = site.simulation.list_members(&site.cells[0])[..] else { panic!() };
+    site.degrade_node(successor, degradation);
+    site.run_load(ONSET_DURATION);
+    site.ingresses.retain(|&node| node != host);
+    site.run_load(SECOND / 2);
+    site.simulation.crash_node(host, Crash::PowerLoss);
+    let interval = site.run_load(3 * SECOND);
+    assert_eq!(site.count_hosted_cells(successor), 0);
+    site.assert_calls_succeed(&interval);
+    let attempts = list_attempts(&site.simulation, &interval);
+    let worst = attempts.iter().map(|attempt| attempt.end_time - attempt.start_time).max().unwrap();
+    assert!(worst < 2 * SECOND, "the worst call took {worst:?}");
+    site.finish_run(&[successor]);
+}
+
+fn check_cell_with_only_a_timer(degradation: Degradation) {
+    let mut parameters = create_parameters(7);
+    parameters.engine.timer_delay = Some(20 * SECOND);
+    let mut site = Site::new(parameters, 0, 0);
+    append_element(&mut site.simulation, 0, 1);
+    let cell = get_scripted_cell();
+    let [host, successor, ..] = site.simulation.list_members(&cell)[..] else { panic!() };
+    site.run_load(5 * SECOND);
+    site.degrade_node(host, degradation);
+    site.run_load(ONSET_DURATION);
+    let get_version = |simulation: &Simulation| {
+        simulation.get_replica(successor, &cell).unwrap().header.accepted.version
+    };
+    let version = get_version(&site.simulation);
+    site.run_load(10 * SECOND + MAX_P99_LATENCY);
+    assert!(get_version(&site.simulation) > version, "the timer is late");
+    // An idle CPU or disk delays nothing, and an idle link drops no large packet.
+    use Degradation::*;
+    if matches!(degradation, ShortPauses | LongPauses | LateLink | LossyLink | VeryLossyLink) {
+        assert_eq!(site.count_hosted_cells(host), 0);
+    }
+    site.degraded_nodes.remove(&host);
+    site.finish_run(&[]);
+}
+
+macro_rules! test_degradations {
+    ($($name:ident: $degradation:ident),*) => {$(
+        mod $name {
+            use super::*;
+
+            #[test]
+            fn host_loses_its_cells_at_the_usual_load() {
+                check_host(Degradation::$degradation, USUAL_RATE);
+            }
+
+            #[test]
+            fn host_loses_its_cells_at_a_high_load() {
+                check_host(Degradation::$degradation, HIGH_RATE);
+            }
+
+            #[test]
+            fn follower_does_not_delay_a_hot_cell() {
+                check_follower_of_hot_cell(Degradation::$degradation);
+            }
+
+            #[test]
+            fn successor_is_skipped() {
+                check_successor(Degradation::$degradation);
+            }
+
+            #[test]
+            fn timer_of_an_idle_cell_is_on_time() {
+                check_cell_with_only_a_timer(Degradation::$degradation);
+            }
+        }
+    )*};
+}
+
+test_degradations!(
+    slow_cpu: SlowCpu,
+    slow_syncs: SlowSyncs,
+    stalling_syncs: StallingSyncs,
+    short_pauses: ShortPauses,
+    long_pauses: LongPauses,
+    slow_link: SlowLink,
+    late_link: LateLink,
+    lossy_link: LossyLink,
+    very_lossy_link: VeryLossyLink,
+    black_hole: BlackHole
+);
+
+fn check_slow_disks(node_count: usize, slow_count: usize, sync_ms: u64) {
+    let mut site = Site::with_uniform_load(create_parameters(node_count), USUAL_RATE);
+    let activation_count = site.count_activations();
+    for node in 0..slow_count {
+        let sync_delay = to_duration(sync_ms * 3 / 4)..to_duration(sync_ms * 5 / 4);
+        site.simulation.set_board_fault(node, BoardFault { sync_delay, ..BoardFault::default() });
+    }
+    site.run_load(ONSET_DURATION);
+    let interval = site.run_load(10 * SECOND);
+    site.assert_calls_succeed(&interval);
+    assert_eq!(site.count_activations(), activation_count, "cells have moved");
+
+    site.ingresses.pop();
+    site.simulation.crash_node(node_count - 1, Crash::PowerLoss);
+    site.run_load(15 * SECOND);
+    let interval = site.run_load(3 * SECOND);
+    site.assert_calls_succeed(&interval);
+    site.finish_run(&[]);
+}
+
+#[test]
+fn nobody_resigns_if_all_disks_are_slow() {
+    check_slow_disks(7, 7, 750);
+    check_slow_disks(7, 7, 1200);
+}
+
+#[test]
+fn nobody_resigns_if_three_disks_of_five_are_slow() {
+    check_slow_disks(5, 3, 1200);
+}
+
+#[test]
+fn healthy_boards_are_never_degraded() {
+    let mut site = Site::with_uniform_load(create_parameters(7), USUAL_RATE);
+    let interval = site.run_load(60 * SECOND);
+    site.assert_load_held(&interval);
+    site.run_load(5 * SECOND);
+    site.rate = 0;
+    site.run_load(1800 * SECOND);
+    site.finish_run(&[]);
+}
+
+#[test]
+fn overloaded_boards_are_not_degraded() {
+    let mut site = Site::with_uniform_load(create_parameters(7), HIGH_RATE);
+    site.rate *= 8;
+    site.run_load(8 * SECOND);
+    site.rate /= 8;
+    site.run_load(5 * SECOND);
+    site.finish_run(&[]);
+}
+
+#[test]
+fn host_of_a_flooded_cell_is_not_degraded() {
+    let mut site = Site::with_uniform_load(create_parameters(7), USUAL_RATE);
+    site.cells.extend(vec![site.cells[0].clone(); 10 * site.cells.len()]);
+    site.rate *= 11;
+    site.run_load(10 * SECOND);
+    site.finish_run(&[]);
+}
+
+#[test]
+fn busy_successors_are_not_degraded() {
+    let mut site = Site::with_uniform_load(create_parameters(7), 160);
+    for node in [5, 6] {
+        site.ingresses.retain(|&ingress| ingress != node);
+        site.simulation.crash_node(node, Crash::PowerLoss);
+    }
+    site.run_load(10 * SECOND);
+    site.finish_run(&[]);
+}
+
+#[test]
+fn boards_beyond_a_full_uplink_are_not_degraded() {
+    for side_count in [3, 7] {
+        let mut site = Site::with_uniform_load(create_parameters(14), USUAL_RATE);
+        let side: Vec<_> = (0..side_count).collect();
+        let uplink = Uplink { bits_per_second: 300_000, max_queue_delay: to_duration(200) };
+        site.simulation.set_uplink(&side, uplink);
+        site.run_load(10 * SECOND);
+        assert!(site.simulation.get_uplink_statistics().dropped_datagram_count > 100);
+        site.simulation.set_uplink(&side, Uplink { bits_per_second: 100_000_000, ..uplink });
+        site.run_load(3 * SECOND);
+        site.finish_run(&[]);
+    }
+}
+
+#[test]
+fn outage_of_a_board_is_no_degradation() {
+    let mut site = Site::with_uniform_load(create_parameters(7), USUAL_RATE);
+    site.ingresses.retain(|&node| node != 3);
+    for duration_ms in [800, 1500, 4000] {
+        site.simulation.set_paused(3, true);
+        site.run_load(to_duration(duration_ms));
+        site.simulation.set_paused(3, false);
+        site.run_load(3 * SECOND);
+        isolate_nodes(&mut site.simulation, &[3]);
+        site.run_load(to_duration(duration_ms));
+        site.simulation.heal_network();
+        site.run_load(3 * SECOND);
+    }
+    site.finish_run(&[]);
+}
+
+#[test]
+fn cells_return_gradually_and_later_after_each_relapse() {
+    let mut site = Site::with_uniform_load(create_parameters(7), 10);
+    let hosted_count = site.count_hosted_cells(3);
+    let return_times = [(); 3].map(|()| {
+        site.degrade_node(3, Degradation::VeryLossyLink);
+        site.run_load(2 * ONSET_DURATION);
+        site.simulation.end_faults();
+        let hosted_counts: Vec<_> = (0..40)
+            .map(|_| {
+                site.run_load(SECOND);
+                site.count_hosted_cells(3)
+            })
+            .collect();
+        let first_index = hosted_counts.iter().position(|&count| count > 0).unwrap();
+        assert!(hosted_counts[first_index + 2] < hosted_count * 2 / 3, "{hosted_counts:?}");
+        assert_eq!(hosted_counts.last(), Some(&hosted_count));
+        first_index
+    });
+    let [first, second, third] = return_times;
+    assert!(first >= 5 && second >= first + 4 && third >= second + 9, "{return_times:?}");
+    site.finish_run(&[3]);
+}
+
+#[test]
+fn replicas_of_at_most_one_board_in_twenty_are_replaced_after_the_grace_period() {
+    let parameters = Parameters { grace_period: 15 * SECOND, ..create_parameters(21) };
+    let mut site = Site::new(parameters, 60, 100);
+    let count_replicas = |site: &Site| {
+        [3, 4].map(|node| site.simulation.get_statistics(node).protocol.replica_count)
+    };
+    let replica_counts = count_replicas(&site);
+    [3, 4].into_iter().for_each(|node| site.degrade_node(node, Degradation::SlowSyncs));
+    site.run_load(15 * SECOND);
+    assert_eq!(count_replicas(&site), replica_counts);
+    site.run_load(25 * SECOND);
+    assert!(matches!(count_replicas(&site), [0, (1..)]), "{:?}", count_replicas(&site));
+    // Without replicas, only its own probes show that the disk is still slow.
+    site.run_load(20 * SECOND);
+    assert_eq!(site.get_cause(3), Some(DegradationCause::SlowDisk));
+    site.finish_run(&[3, 4]);
+}
