@@ -14,6 +14,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The disk of {{ $labels.instance }} is stalled, full or failed. Free or replace it."
+      - alert: CellswarmNodeDegraded
+        expr: cellswarm_degraded == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is degraded by {{ $labels.cause }}. Run `cellswarm doctor`."
       - alert: CellswarmTimersParked
         expr: sum(cellswarm_parked_timers) > 0
         labels: { severity: critical }
