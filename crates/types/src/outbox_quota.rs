@@ -22,6 +22,8 @@ pub const SEND_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const QUOTA: Usage = Usage { count: 1024, byte_count: 256 << 10 };
 /// A one-shot timer with more sends to one destination has the limits of a callback.
 const MAX_ONE_SHOT_SEND_COUNT: usize = 8;
+/// So does one with more payload for all destinations.
+const MAX_ONE_SHOT_PAYLOAD_BYTES: usize = 16 << 10;
 
 /// What started a run. The variants are stored, so new ones go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -109,6 +111,7 @@ fn is_bulk(sends: &[CellSend]) -> bool {
     let mut destinations: Vec<_> = sends.iter().map(|send| send.destination.id()).collect();
     destinations.sort_unstable();
     destinations.chunk_by(CellId::eq).any(|sends| sends.len() > MAX_ONE_SHOT_SEND_COUNT)
+        || sends.iter().map(|send| send.payload.len()).sum::<usize>() > MAX_ONE_SHOT_PAYLOAD_BYTES
 }
 
 /// A send that does not fit.

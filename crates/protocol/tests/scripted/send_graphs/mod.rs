@@ -116,6 +116,14 @@ fn assert_mutation_fails(graph: &Graph, mutation: &'static str, expected_failure
     assert!(message.contains(expected_failure), "{mutation}: {message}");
 }
 
+/// In these, one-shot timers spread large sends over several destinations.
+#[test]
+fn large_sends_of_one_shot_timers_leave_the_reserve_of_stops() {
+    for seed in [338, 554] {
+        generate_graph(seed).run_and_check();
+    }
+}
+
 #[test]
 fn growing_ring_drains_and_keeps_the_sends_of_its_timers() {
     let graph = create_ring(3, create_plan(3, 3, Some((Origin::OneShotTimer, 6))));
