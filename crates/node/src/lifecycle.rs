@@ -151,7 +151,13 @@ async fn recover_store(
     let open = |treats_unreadable_as_corrupt| {
         let (file_system, hardware_id) = (file_system.clone(), read_hardware_id());
         let defaults = StoreOptions::new(rand::random());
-        let options = StoreOptions { mode, hardware_id, treats_unreadable_as_corrupt, ..defaults };
+        let options = StoreOptions {
+            mode,
+            hardware_id,
+            permits_conversion: true,
+            treats_unreadable_as_corrupt,
+            ..defaults
+        };
         run_blocking(|| open_store(file_system, options))
     };
     for _ in 1..MAX_OPEN_ATTEMPT_COUNT {

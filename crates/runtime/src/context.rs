@@ -180,11 +180,13 @@ impl<E: Engine> Environment for Context<E> {
         self.disk.request_value(self.local.now, cell, load_id);
     }
 
-    fn request_pages(&mut self, _: u64, read: cellswarm_types::PageRead) {
-        unreachable!("the store reports no bases, so no value has a page at {:?}", read.location);
+    fn request_pages(&mut self, read_id: u64, read: cellswarm_types::PageRead) {
+        self.disk.request_pages(self.local.now, read_id, read);
     }
 
-    fn request_fold(&mut self, _: CellId) {}
+    fn request_fold(&mut self, cell: CellId) {
+        self.disk.commands.push(cellswarm_storage::Command::RequestFold { cell });
+    }
 
     fn is_disk_healthy(&self) -> bool {
         self.local.is_disk_verified && self.disk.get_health(self.local.now) == DiskHealth::Healthy

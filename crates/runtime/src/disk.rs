@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cellswarm_storage::{Command, StorageError};
 use cellswarm_types::memory::UNSYNCED_LOG_BYTES;
-use cellswarm_types::{CellId, LogPosition, LogRecord, Timestamp};
+use cellswarm_types::{CellId, LogPosition, LogRecord, PageRead, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::StateFile;
@@ -85,11 +85,19 @@ impl DiskQueue {
     }
 
     pub fn request_value(&mut self, now: Timestamp, cell: CellId, load_id: u64) {
+        self.start_load(now, Command::Load { cell, load_id });
+    }
+
+    pub fn request_pages(&mut self, now: Timestamp, read_id: u64, read: PageRead) {
+        self.start_load(now, Command::ReadPages { read_id, read });
+    }
+
+    fn start_load(&mut self, now: Timestamp, command: Command) {
         if self.pending_load_count == 0 {
             self.load_progress_time = now;
         }
         self.pending_load_count += 1;
-        self.commands.push(Command::Load { cell, load_id });
+        self.commands.push(command);
     }
 
     pub fn handle_sync(&mut self, now: Timestamp, position: LogPosition) {

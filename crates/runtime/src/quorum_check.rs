@@ -10,7 +10,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cellswarm_types::{CellId, ReplicaId, ReplicaSet, StoredCell, Timestamp};
+use cellswarm_storage::StoredCells;
+use cellswarm_types::{ReplicaId, ReplicaSet, StoredCell, Timestamp};
 
 use crate::witness::{Observation, WitnessTable};
 
@@ -43,7 +44,7 @@ impl QuorumCheck {
     pub fn new(
         local_replica: ReplicaId,
         absent_peers: Vec<ReplicaId>,
-        cells: &BTreeMap<CellId, StoredCell>,
+        cells: &StoredCells,
         witnesses: &WitnessTable,
         grace_period: Duration,
     ) -> Self {
@@ -58,7 +59,7 @@ impl QuorumCheck {
             grace_period,
             ..Self::default()
         };
-        for cell in cells.values() {
+        for (_, cell) in cells.iter() {
             if let StoredCell::Record(header) = cell
                 && check.has_lagging_majority(&header.config.members)
             {

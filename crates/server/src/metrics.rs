@@ -210,6 +210,8 @@ fn register_disk_metrics(registry: &mut Registry, statistics: &NodeStatistics) {
         ("disk_commits", "Syncs of the log", storage.commit_count),
         ("disk_records", "Records appended to the log", storage.record_count),
         ("disk_checkpoints", "Checkpoints of the log", storage.checkpoint_count),
+        ("disk_folds", "Partitions rewritten with their deltas applied", storage.fold_count),
+        ("disk_reads", "Reads of files, cached or not", storage.read_count),
         ("disk_failures", "Failed disk operations", storage.failure_count),
     ];
     register_rows(registry, ConstCounter::new, counters);

@@ -6,7 +6,7 @@ use crate::directory::{DataFile, Directory};
 use crate::{StorageError, StorageResult};
 
 /// Covers every file in the data directory, and the encoding of the records in them.
-pub(crate) const FORMAT_VERSION: u32 = 5;
+pub(crate) const FORMAT_VERSION: u32 = 6;
 pub(crate) const TRAILER_BYTES: usize = 8;
 pub(crate) const TEMPORARY_SUFFIX: &str = ".cellswarm-tmp";
 

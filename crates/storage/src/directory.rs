@@ -61,6 +61,11 @@ impl Directory {
         self.file_system.list_files().map_err(|cause| self.convert_error("list", "", cause))
     }
 
+    pub fn get_available_bytes(&self) -> StorageResult<u64> {
+        let result = self.file_system.get_available_bytes();
+        result.map_err(|cause| self.convert_error("inspect", "", cause))
+    }
+
     pub fn open_optional_file(&self, name: &str) -> StorageResult<Option<Arc<DataFile>>> {
         match self.file_system.open_file(name) {
             Ok(file) => Ok(Some(self.wrap_file(name, file))),
@@ -118,6 +123,10 @@ pub(crate) struct DataFile {
 }
 
 impl DataFile {
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
     fn add_context<T>(&self, operation: &'static str, result: io::Result<T>) -> StorageResult<T> {
         result.map_err(|cause| self.directory.convert_error(operation, &self.name, cause))
     }
@@ -151,6 +160,10 @@ impl DataFile {
     }
 
     fn read_with_retries(&self, buffer: &mut [u8], offset: u64) -> StorageResult<()> {
+        let mut statistics = self.directory.lock_statistics();
+        statistics.read_count += 1;
+        statistics.read_bytes += buffer.len() as u64;
+        drop(statistics);
         let mut result = self.file.read_exact_at(buffer, offset);
         for _ in 1..MAX_READ_ATTEMPT_COUNT {
             result = result.or_else(|_| self.file.read_exact_at(buffer, offset));
@@ -203,7 +216,7 @@ impl DataFile {
     pub fn sync_and_evict_cache(&self) -> StorageResult<()> {
         if !is_mutation_active("skip_recovery_sync") {
             self.sync_data()?;
-            self.evict_cache(0, self.get_length()?);
+            self.evict_cache(0, 0);
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! The checksummed entry: the unit of logs, snapshots and manifests.
+//! The checksummed entry: the unit of logs, data files and manifests.
 //!
 //! An entry is `length: u32, checksum: u32, payload`. The checksum's initial value depends on the
 //! sequence that the entry belongs to and on its index there. So stale bytes in a reused file, a
@@ -6,10 +6,8 @@
 
 use std::sync::Arc;
 
-use cellswarm_types::codec::{encode, encode_into};
-use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::codec::encode;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::directory::DataFile;
@@ -18,7 +16,7 @@ use crate::{StorageError, StorageResult};
 pub(crate) const HEADER_BYTES: usize = 8;
 /// Bounds the allocation that a damaged length field can cause.
 const MAX_ENTRY_BYTES: u64 = 64 << 20;
-const READ_AHEAD_BYTES: u64 = 64 << 10;
+const READ_AHEAD_BYTES: u64 = 128 << 10;
 
 /// A file, and the salt of one sequence of entries in it.
 #[derive(Clone)]
@@ -53,19 +51,29 @@ impl EntrySource {
         (u64::from(hasher.finalize()) << 32 | payload.len() as u64).to_le_bytes()
     }
 
-    /// Appends entry number `index` to `output`, and returns its length.
-    pub fn encode_entry(&self, index: u32, payload: &impl Serialize, output: &mut Vec<u8>) -> u32 {
+    /// Appends entry number `index` with the payload that `write_payload` appends, and returns its length.
+    pub fn append_entry(
+        &self,
+        index: u32,
+        output: &mut Vec<u8>,
+        write_payload: impl FnOnce(&mut Vec<u8>),
+    ) -> u32 {
         let start = output.len();
         output.extend_from_slice(&[0; HEADER_BYTES]);
-        encode_into(payload, output);
-        let (header, payload) = output[start..].split_at_mut(HEADER_BYTES);
-        header.copy_from_slice(&self.compute_header(index, payload));
-        let length = (output.len() - start) as u64;
-        assert!(length <= MAX_ENTRY_BYTES, "entry of {length} bytes exceeds {MAX_ENTRY_BYTES}");
-        length as u32
+        write_payload(output);
+        self.write_header(index, &mut output[start..]);
+        (output.len() - start) as u32
     }
 
-    fn is_valid(&self, index: u32, entry: &[u8]) -> bool {
+    /// Fills the first bytes of `entry`, which its payload follows.
+    pub fn write_header(&self, index: u32, entry: &mut [u8]) {
+        let length = entry.len() as u64;
+        assert!(length <= MAX_ENTRY_BYTES, "entry of {length} bytes exceeds {MAX_ENTRY_BYTES}");
+        let (header, payload) = entry.split_at_mut(HEADER_BYTES);
+        header.copy_from_slice(&self.compute_header(index, payload));
+    }
+
+    pub fn is_valid(&self, index: u32, entry: &[u8]) -> bool {
         let (header, payload) = entry.split_at(HEADER_BYTES);
         header == self.compute_header(index, payload)
     }
@@ -75,36 +83,13 @@ impl EntrySource {
             .create_corruption_error(format!("the entry at offset {offset} fails its checksum"))
     }
 
-    /// Verifies the entries at `locations`, which ascend, and passes each payload to `visit`.
-    /// Entries that are at most `max_gap_bytes` apart share a read.
-    pub fn read_entries<T: DeserializeOwned>(
-        &self,
-        locations: &[EntryLocation],
-        max_gap_bytes: u64,
-        mut visit: impl FnMut(T) -> StorageResult<()>,
-    ) -> StorageResult<()> {
-        let can_share_read = |left: &EntryLocation, right: &EntryLocation| {
-            right.offset <= left.get_end_offset() + max_gap_bytes
-                && left.offset / READ_AHEAD_BYTES == right.get_end_offset() / READ_AHEAD_BYTES
-        };
-        let (mut buffer, mut payloads) = (Vec::new(), Vec::new());
-        for group in locations.chunk_by(can_share_read) {
-            let start = group[0].offset;
-            buffer.resize((group[group.len() - 1].get_end_offset() - start) as usize, 0);
-            self.file.read_exact_at(&mut buffer, start)?;
-            for &EntryLocation { offset, length, index } in group {
-                let entry = &buffer[(offset - start) as usize..][..length as usize];
-                if !self.is_valid(index, entry) && !is_mutation_active("ignore_corruption") {
-                    return Err(self.create_checksum_error(offset));
-                }
-                payloads.push(self.file.decode_payload(&entry[HEADER_BYTES..])?);
-            }
-            // Releases one copy of a large value before `visit` makes another.
-            buffer.truncate(READ_AHEAD_BYTES as usize);
-            buffer.shrink_to(READ_AHEAD_BYTES as usize);
-            payloads.drain(..).try_for_each(&mut visit)?;
+    pub fn read_payload(&self, location: EntryLocation) -> StorageResult<Vec<u8>> {
+        let mut entry = vec![0; location.length as usize];
+        self.file.read_exact_at(&mut entry, location.offset)?;
+        if !self.is_valid(location.index, &entry) {
+            return Err(self.create_checksum_error(location.offset));
         }
-        Ok(())
+        Ok(entry.split_off(HEADER_BYTES))
     }
 }
 
@@ -139,32 +124,30 @@ impl EntryScanner {
         Ok(is_possible.then_some(EntryLocation { offset, length, index }))
     }
 
-    /// Returns the location and payload of entry number `index`, if it is intact at `offset`.
-    pub fn read_entry<T: DeserializeOwned>(
-        &mut self,
-        offset: u64,
-        index: u32,
-    ) -> StorageResult<Option<(EntryLocation, T)>> {
+    /// Returns the location of entry number `index`, if it is intact at `offset`.
+    pub fn read_entry(&mut self, offset: u64, index: u32) -> StorageResult<Option<EntryLocation>> {
         let Some(location) = self.read_location(offset, index)? else { return Ok(None) };
         self.read_bytes(offset, location.length)?;
         let entry = self.get_buffered_bytes(offset, location.length);
-        if !self.source.is_valid(index, entry) {
-            return Ok(None);
-        }
-        Ok(Some((location, self.source.file.decode_payload(&entry[HEADER_BYTES..])?)))
+        Ok(self.source.is_valid(index, entry).then_some(location))
     }
 
     /// As [`Self::read_entry`], but `offset` may be the end of a commit, which padding follows.
-    pub fn read_padded_entry<T: DeserializeOwned>(
+    pub fn read_padded_entry(
         &mut self,
         offset: u64,
         index: u32,
         page_bytes: u64,
-    ) -> StorageResult<Option<(EntryLocation, T)>> {
+    ) -> StorageResult<Option<EntryLocation>> {
         match self.read_entry(offset, index)? {
             None => self.read_entry(offset.next_multiple_of(page_bytes), index),
-            entry => Ok(entry),
+            location => Ok(location),
         }
+    }
+
+    /// `location` must be the result of the last read.
+    pub fn get_payload(&self, location: EntryLocation) -> &[u8] {
+        &self.get_buffered_bytes(location.offset, location.length)[HEADER_BYTES..]
     }
 
     fn read_bytes(&mut self, offset: u64, length: u32) -> StorageResult<&[u8]> {

@@ -29,6 +29,17 @@ pub enum StorageError {
     )]
     UnsupportedFormat { path: PathBuf, found: u32, supported: u32 },
     #[error(
+        "data directory {path} has storage format version {found}, and this start may not convert it \
+         to version {current}; nothing was changed"
+    )]
+    ConversionNotPermitted { path: PathBuf, found: u32, current: u32 },
+    #[error(
+        "converting data directory {path} to the new storage format needs {required_bytes} free \
+         bytes, but {available_bytes} are available; nothing was changed, free some space and start \
+         again, or run the previous release"
+    )]
+    NoSpaceForConversion { path: PathBuf, required_bytes: u64, available_bytes: u64 },
+    #[error(
         "data directory {path} appears to be a copy: {difference}. If it is this node's latest \
          state and the original will never run again, start once with --copied-data current; \
          otherwise start once with --copied-data retire, and the node refetches its replicas"

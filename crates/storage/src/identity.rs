@@ -2,24 +2,25 @@
 //!
 //! # Invariant
 //!
-//! A replica ID is kept only if all its records verify. The identity file is replaced last, and
+//! A replica ID is kept only if its headers and its log verify. The identity file is replaced last, and
 //! atomically, so it never names a replica ID whose files are not durable.
 
 use std::time::Duration;
 
-use cellswarm_types::ReplicaId;
 use cellswarm_types::codec::encode;
 use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{LogPosition, ReplicaId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::atomic_file::{FORMAT_VERSION, TEMPORARY_SUFFIX, read_content, write_atomically};
 use crate::directory::Directory;
 use crate::error::tolerate_corruption;
-use crate::file_name::{IDENTITY_FILE_NAME, parse_replica};
-use crate::manifest::Manifest;
-use crate::recovery::Recovery;
-use crate::{OpenMode, StorageError, StorageResult, StoreOptions};
+use crate::file_name::{Format, IDENTITY_FILE_NAME, parse_replica};
+use crate::legacy::{LegacyManifest, convert_replica};
+use crate::manifest::{FileList, Manifest};
+use crate::recovery::{Recovery, read_or_repair};
+use crate::{BootHistory, OpenMode, StorageError, StorageResult, StoreOptions};
 
 const MAX_RETIRED_COUNT: usize = 2;
 
@@ -41,8 +42,7 @@ pub(crate) struct Identity {
     pub retired: Vec<ReplicaId>,
     birth_time: Option<Duration>,
     hardware_id: Option<String>,
-    /// The file is then rewritten before any record is, so that an older build refuses the directory
-    /// and does not take the new records for damage.
+    /// True until the records are converted, which the next write of this file completes.
     #[serde(skip)]
     has_older_format: bool,
 }
@@ -56,6 +56,10 @@ impl Identity {
         let file = directory.open_file(IDENTITY_FILE_NAME)?;
         let (content, version) = read_content(directory, &file)?;
         let has_older_format = version < FORMAT_VERSION;
+        if has_older_format && !options.permits_conversion {
+            let (path, current) = (directory.get_path(), FORMAT_VERSION);
+            return Err(StorageError::ConversionNotPermitted { path, found: version, current });
+        }
         let identity = Self { has_older_format, ..file.decode_payload(&content)? };
         let birth_time = file.get_birth_time();
         let difference =
@@ -75,7 +79,9 @@ impl Identity {
 
     fn is_obsolete_file(&self, name: &str) -> bool {
         let is_unlisted = |owner| owner != self.replica && !self.retired.contains(&owner);
-        name.ends_with(TEMPORARY_SUFFIX) || parse_replica(name).is_some_and(is_unlisted)
+        name.ends_with(TEMPORARY_SUFFIX)
+            || parse_replica(name).is_some_and(is_unlisted)
+            || Format::Legacy.parse_replica(name) == Some(self.replica)
     }
 }
 
@@ -116,7 +122,7 @@ fn open_existing(
         }
         (OpenMode::RetireCopy | OpenMode::RepairOrRetire, Some(difference)) => difference,
         (OpenMode::Retire, _) => "retirement was requested".into(),
-        (_, copy_evidence) => match recover_replica(directory, options, identity.replica) {
+        (_, copy_evidence) => match recover_replica(directory, options, &mut identity) {
             Ok(mut recovery) => {
                 recovery.start_boot(directory, options.seed as u32)?;
                 let is_hardware_id_new =
@@ -134,23 +140,49 @@ fn open_existing(
     create_replica(directory, options, identity.retired, reason)
 }
 
-/// Reads the records of `replica`, after a repair of its log if they are corrupt.
+/// Reads or converts the records, after a repair of the log if they are corrupt.
 fn recover_replica(
     directory: &Directory,
     options: &StoreOptions,
-    replica: ReplicaId,
+    identity: &mut Identity,
 ) -> StorageResult<Recovery> {
-    let corruption = if options.mode == OpenMode::RepairOrRetire {
-        directory.create_corruption_error("", "the running node found damaged records")
-    } else {
-        match Recovery::read_existing(directory, replica) {
-            Err(error) if error.is_corruption() => error,
-            result => return result,
+    if identity.has_older_format {
+        if is_mutation_active("mark_format_before_conversion") {
+            identity.write_file(directory, options)?;
         }
-    };
-    match Recovery::repair_existing(directory, replica) {
-        Err(error) if error.is_corruption() || error.is_unreadable() => Err(corruption),
-        result => result?.ok_or(corruption),
+        return convert_replica(directory, options, identity.replica);
+    }
+    let is_known_corrupt = options.mode == OpenMode::RepairOrRetire;
+    read_or_repair(directory, identity.replica, is_known_corrupt, |manifest| {
+        Recovery::read_existing(directory, manifest)
+    })
+}
+
+/// What the manifest of a replica ID says in any format.
+pub(crate) struct History {
+    pub format: Format,
+    boots: BootHistory,
+    synced_position: LogPosition,
+}
+
+impl<F: FileList> From<Manifest<F>> for History {
+    fn from(Manifest { boots, synced_position, .. }: Manifest<F>) -> Self {
+        Self { format: F::FORMAT, boots, synced_position }
+    }
+}
+
+/// After an interrupted conversion both formats may have a manifest. The later boot then counts.
+pub(crate) fn read_history(directory: &Directory, replica: ReplicaId) -> StorageResult<History> {
+    let legacy = LegacyManifest::read_newest(directory, replica).map(History::from);
+    let current = <Manifest>::read_newest(directory, replica).map(History::from);
+    match (legacy, current) {
+        (Ok(legacy), Ok(current))
+            if legacy.boots.get_boot_count() < current.boots.get_boot_count() =>
+        {
+            Ok(current)
+        }
+        (Err(error), current) if error.is_corruption() => current,
+        (legacy, _) => legacy,
     }
 }
 
@@ -160,8 +192,8 @@ fn find_replicas(directory: &Directory) -> StorageResult<Vec<ReplicaId>> {
     let mut replicas: Vec<_> = names.iter().filter_map(|name| parse_replica(name)).collect();
     replicas.dedup();
     replicas.sort_by_cached_key(|&replica| {
-        let manifest = Manifest::read_newest(directory, replica).ok();
-        std::cmp::Reverse(manifest.map(|manifest| manifest.boots.get_boot_count()))
+        let history = read_history(directory, replica).ok();
+        std::cmp::Reverse(history.map(|history| history.boots.get_boot_count()))
     });
     Ok(replicas)
 }
@@ -178,20 +210,21 @@ fn create_replica(
         // Zero is the proposer of `Ballot::ZERO`.
         _ => ReplicaId(xxh3_64_with_seed(&encode(&predecessors), options.seed).max(1)),
     };
-    let mut manifests = Vec::new();
+    let mut histories = Vec::new();
     for &predecessor in &predecessors {
-        manifests.extend(tolerate_corruption(Manifest::read_newest(directory, predecessor))?);
+        let history = tolerate_corruption(read_history(directory, predecessor))?;
+        histories.extend(history.map(|history| (predecessor, history)));
     }
-    let boots = manifests.first().map(|manifest| manifest.boots.clone()).unwrap_or_default();
-    let mut recovery = Recovery::create_empty(directory, replica, options.page_bytes, boots)?;
+    let boots = histories.first().map(|(_, history)| history.boots.clone()).unwrap_or_default();
+    let mut recovery = Recovery::create_empty(directory, replica, options.page_bytes, boots, 0)?;
     recovery.start_boot(directory, options.seed as u32)?;
 
     let origin = if predecessors.is_empty() { Origin::Created } else { Origin::Retired { reason } };
     // A predecessor without recorded data must not displace one with data.
-    manifests.retain(|manifest| manifest.synced_position > 0);
+    histories.retain(|(_, history)| history.synced_position > 0);
     let mut retired = predecessors;
     while retired.len() > MAX_RETIRED_COUNT {
-        let is_empty = |replica: &ReplicaId| manifests.iter().all(|kept| kept.replica != *replica);
+        let is_empty = |replica: &ReplicaId| histories.iter().all(|(kept, _)| kept != replica);
         retired.remove(retired.iter().rposition(is_empty).unwrap_or(retired.len() - 1));
     }
     let mut identity = Identity { replica, retired, ..Identity::default() };

@@ -1,4 +1,4 @@
-//! A node's durable state: one group-commit log, snapshots, identity and small named files.
+//! A node's durable state: one group-commit log, partitions of values, identity and small named files.
 //!
 //! [`Store`] is synchronous and deterministic, and performs all I/O through a [`FileSystem`]. The
 //! simulator calls it directly on a [`MemoryFileSystem`]; the node hands it to a [`Driver`], the
@@ -7,13 +7,16 @@
 //! # Invariant
 //!
 //! Under one `ReplicaId`, recovery returns the effect of a prefix of the appended records, and after
-//! a crash or power loss that prefix includes every synced record. Damage at or below the recorded
-//! synced position retires the `ReplicaId`. Otherwise a replica could forget a vote.
+//! a crash or power loss that prefix includes every synced record. Damage to a header, or to the log
+//! up to the recorded synced position, retires the `ReplicaId`. Otherwise a replica could forget a
+//! vote. Damage to a value leaves its header, and is reported when the value is read.
 
 mod atomic_file;
 mod boot;
-mod chain;
-mod checkpoint;
+mod catalog;
+mod cell_index;
+mod cell_state;
+mod data_file;
 mod directory;
 mod driver;
 mod entry;
@@ -21,20 +24,23 @@ mod error;
 mod file_name;
 mod file_system;
 mod hardware_id;
+mod headers;
 mod identity;
-mod layout;
+mod legacy;
 mod log_writer;
 mod maintenance;
 mod manifest;
+mod memtable;
 mod named_files;
+mod operation;
 mod options;
 mod parity;
+mod partition;
+mod reader;
 mod recovery;
 mod retired;
-mod scrub;
 mod segment;
 mod shared;
-mod snapshot;
 mod statistics;
 mod store;
 mod sync_policy;
@@ -44,6 +50,7 @@ pub use driver::{Command, Driver, DriverOptions, QueueFull, StorageEvent};
 pub use error::{StorageError, StorageResult, tolerate_corruption};
 pub use file_system::{DiskFault, File, FileSystem, MemoryFileSystem, OsFileSystem};
 pub use hardware_id::read_hardware_id;
+pub use headers::{StoredCellIterator, StoredCells};
 pub use identity::Origin;
 pub use named_files::NamedFiles;
 pub use options::{OpenMode, StoreOptions};

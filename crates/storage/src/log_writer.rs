@@ -6,30 +6,27 @@
 //!   while they are needed, so a power loss cannot tear it.
 //! - Unsynced entries stay in memory until a sync succeeds. After a failure they are written again,
 //!   because the kernel may have discarded them.
-//! - A log file is reused only when no segment, checkpoint or load holds a handle of it.
+//! - A log file is reused only when no manifest copy lists a segment in it.
 
 use std::sync::Arc;
 
-use cellswarm_types::codec::decode;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{CellId, LogPosition, LogRecord};
 
 use crate::atomic_file::TEMPORARY_SUFFIX;
-use crate::chain::{Chain, RecordList};
 use crate::entry::HEADER_BYTES;
+use crate::memtable::Memtable;
+use crate::operation::{Operation, encode_cell};
 use crate::parity::LogParity;
+use crate::reader::Chain;
 use crate::segment::{LogFiles, Segment};
 use crate::shared::Shared;
 use crate::{StorageError, StorageResult};
 
 /// Each boot adds a segment. This many start a checkpoint, which bounds the manifest's length.
 const MAX_SEGMENT_COUNT: usize = 16;
-/// While a checkpoint runs, the active file may grow to this multiple of `log_bytes`.
-const MAX_LOG_GROWTH_FACTOR: u64 = 8;
-/// The number of records at which a checkpoint is due even below `log_bytes`.
-const CHECKPOINT_ENTRY_COUNT: u32 = 110_000;
-/// Bounds the index of the active segment at 6 MiB while a checkpoint runs.
-const MAX_ACTIVE_ENTRY_COUNT: u32 = 480_000;
+/// While a checkpoint runs, the active file and its memtable may grow to this multiple of their size.
+const MAX_GROWTH_FACTOR: u64 = 2;
 pub(crate) const FULL_PPM: u64 = 1_000_000;
 /// Bytes that stay unreadable for this many calls of `resume` are lost, which is corruption.
 const MAX_FAILED_READ_PROBE_COUNT: u32 = 60;
@@ -37,35 +34,58 @@ const MAX_FAILED_READ_PROBE_COUNT: u32 = 60;
 pub(crate) struct LogWriter {
     shared: Arc<Shared>,
     files: LogFiles,
+    /// Includes the unsynced records.
     segment: Segment,
+    memtable: Memtable,
     /// The length of the active file, once it is known.
     file_length: Option<u64>,
     /// The bytes of the next commit, which starts at `commit_offset`.
     buffer: Vec<u8>,
+    /// The start in `buffer` of the entry that takes the next record, once that entry has one.
+    entry_start: Option<usize>,
     commit_offset: u64,
     failed_read_probe_count: u32,
 }
 
 impl LogWriter {
-    pub fn new(shared: Arc<Shared>, files: LogFiles, segment: Segment) -> Self {
-        let commit_offset = segment.descriptor.start_offset;
+    pub fn new(shared: Arc<Shared>, files: LogFiles, memtable: Memtable) -> Self {
+        let segment = shared.lock_state().active_segment.clone();
         Self {
             shared,
             files,
+            commit_offset: segment.descriptor.start_offset,
             segment,
+            memtable,
             file_length: None,
             buffer: Vec::new(),
-            commit_offset,
+            entry_start: None,
             failed_read_probe_count: 0,
         }
     }
 
     pub fn append_record(&mut self, record: &LogRecord) -> LogPosition {
-        let offset = self.commit_offset + self.get_unsynced_bytes();
-        let (index, records) = (self.segment.get_entry_count(), std::slice::from_ref(record));
-        let length = self.segment.source.encode_entry(index, &records, &mut self.buffer);
-        self.segment.add_entry(record, offset, length);
-        self.segment.get_end_position()
+        let entry_start = *self.entry_start.get_or_insert_with(|| {
+            self.buffer.extend_from_slice(&[0; HEADER_BYTES]);
+            self.buffer.len() - HEADER_BYTES
+        });
+        let (cell, operation) = Operation::from_record(record);
+        encode_cell(cell, &mut self.buffer);
+        let operation_start = self.buffer.len();
+        operation.encode(&mut self.buffer);
+        self.memtable.add_operation(cell, &self.buffer[operation_start..]);
+        if (self.buffer.len() - entry_start) as u64 >= self.shared.options.step_bytes / 4 {
+            self.finish_entry();
+        }
+        self.segment.end_position += 1;
+        self.segment.end_position
+    }
+
+    fn finish_entry(&mut self) {
+        if let Some(start) = self.entry_start.take() {
+            self.segment.source.write_header(self.segment.entry_count, &mut self.buffer[start..]);
+            self.segment.entry_count += 1;
+            self.segment.end_offset = self.commit_offset + self.get_unsynced_bytes();
+        }
     }
 
     pub fn get_unsynced_bytes(&self) -> u64 {
@@ -74,32 +94,24 @@ impl LogWriter {
 
     /// Returns how full the active file is. At [`FULL_PPM`] the next checkpoint is due.
     pub fn get_fill_ppm(&self) -> u64 {
-        let entry_ppm = FULL_PPM * u64::from(self.segment.get_entry_count())
-            / u64::from(CHECKPOINT_ENTRY_COUNT);
-        (FULL_PPM * self.commit_offset / self.shared.options.log_bytes).max(entry_ppm)
+        let options = &self.shared.options;
+        let memtable_ppm = FULL_PPM * self.memtable.count_bytes() / options.get_memtable_bytes();
+        (FULL_PPM * self.commit_offset / options.log_bytes).max(memtable_ppm)
     }
 
     /// Returns true if appends must wait for the running checkpoint.
-    pub fn is_backlogged(&self) -> bool {
-        let is_at_limit = self.segment.get_entry_count() >= MAX_ACTIVE_ENTRY_COUNT
-            || self.commit_offset >= MAX_LOG_GROWTH_FACTOR * self.shared.options.log_bytes;
-        is_at_limit && self.shared.lock_state().needs_checkpoint()
+    pub fn is_backlogged(&mut self) -> bool {
+        let is_at_limit = |writer: &Self| writer.get_fill_ppm() >= MAX_GROWTH_FACTOR * FULL_PPM;
+        // Recovery does not look for the successor of an empty segment.
+        if is_at_limit(self) && self.buffer.is_empty() && self.segment.entry_count > 0 {
+            self.switch_file_if_due();
+        }
+        is_at_limit(self) && self.shared.lock_state().needs_inactive_log()
     }
 
-    /// Returns the entries of `cell` as of every record appended so far. Performs no I/O.
+    /// Returns the operations of `cell` as of every record appended so far. Performs no I/O.
     pub fn find_chain(&self, cell: CellId) -> Chain {
-        let mut newest = self.segment.find_entries(cell);
-        if let Some(part) = &mut newest {
-            let synced_count =
-                part.locations.partition_point(|location| location.offset < self.commit_offset);
-            for location in part.locations.drain(synced_count..) {
-                let start = (location.offset - self.commit_offset) as usize + HEADER_BYTES;
-                let records: RecordList =
-                    decode(&self.buffer[start..]).expect("append_record encoded this entry");
-                part.unsynced_records.extend(records);
-            }
-        }
-        Chain::new(newest.into_iter().chain(self.shared.lock_state().layout.find_entries(cell)))
+        Chain::find(&self.shared, &self.memtable, cell)
     }
 
     pub fn sync_log(&mut self) -> StorageResult<LogPosition> {
@@ -147,10 +159,11 @@ impl LogWriter {
     }
 
     fn commit_buffer(&mut self) -> StorageResult<LogPosition> {
-        let position = self.segment.get_end_position();
+        let position = self.segment.end_position;
         if self.buffer.is_empty() {
             return Ok(position);
         }
+        self.finish_entry();
         let length = self.get_unsynced_bytes().next_multiple_of(self.shared.options.page_bytes);
         self.buffer.resize(length as usize, 0);
         self.segment.source.file.write_all_at(&self.buffer, self.commit_offset)?;
@@ -158,19 +171,31 @@ impl LogWriter {
         if !is_mutation_active("skip_fsync") {
             self.segment.source.file.sync_data()?;
         }
+        self.evict_written_pages(length);
         self.commit_offset += length;
-        self.shared.lock_state().log_parities
-            [usize::from(self.segment.descriptor.is_in_second_file)]
-        .add_pages(&self.buffer, self.shared.options.page_bytes);
+        let mut state = self.shared.lock_state();
+        state.log_parities[usize::from(self.segment.descriptor.is_in_second_file)]
+            .add_pages(&self.buffer, self.shared.options.page_bytes);
+        let previous =
+            std::mem::replace(&mut state.active_segment, self.segment.clone()).end_position;
+        drop(state);
         self.buffer.clear();
         self.buffer.shrink_to(self.shared.options.step_bytes as usize);
-        let previous = std::mem::replace(&mut self.shared.lock_state().synced_position, position);
         self.switch_file_if_due();
         let mut statistics = self.shared.directory.lock_statistics();
         statistics.commit_count += 1;
         statistics.record_count += position - previous;
         statistics.log_bytes += length;
         Ok(position)
+    }
+
+    /// Only a recovery reads the log, so its pages would waste the page cache.
+    fn evict_written_pages(&self, commit_bytes: u64) {
+        let step_bytes = self.shared.options.step_bytes;
+        let end_offset = (self.commit_offset + commit_bytes) / step_bytes * step_bytes;
+        if end_offset > self.commit_offset {
+            self.segment.source.file.evict_cache(0, end_offset);
+        }
     }
 
     /// Extends the file with zeros, so that the following commits change no file-system metadata.
@@ -191,14 +216,15 @@ impl LogWriter {
         let successor = self.segment.get_successor();
         let is_file_full = self.get_fill_ppm() >= FULL_PPM;
         let mut state = self.shared.lock_state();
-        let is_due = is_file_full || state.layout.segments.len() >= MAX_SEGMENT_COUNT;
-        let other_file = &mut self.files[usize::from(successor.is_in_second_file)];
-        if is_due && Arc::get_mut(other_file).is_some() {
-            let segment = Segment::new(self.shared.replica, successor, &self.files);
-            state.layout.segments.push(Arc::new(std::mem::replace(&mut self.segment, segment)));
-            state.active_segment = successor;
-            state.log_parities[usize::from(successor.is_in_second_file)] = LogParity::default();
-            state.active_source = self.segment.source.clone();
+        let is_due = is_file_full || state.closed_segments.len() >= MAX_SEGMENT_COUNT;
+        if is_due && !state.needs_inactive_log() {
+            let file_index = usize::from(successor.is_in_second_file);
+            let segment =
+                Segment::new(self.shared.replica, successor, self.files[file_index].clone());
+            state.active_segment = segment.clone();
+            state.closed_segments.push(std::mem::replace(&mut self.segment, segment));
+            state.closed_memtable = Some(Arc::new(std::mem::take(&mut self.memtable)));
+            state.log_parities[file_index] = LogParity::default();
             self.commit_offset = 0;
             self.file_length = None;
         }

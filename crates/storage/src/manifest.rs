@@ -6,25 +6,34 @@
 //! set or boot history is written to both before anything depends on it. Either file therefore
 //! leads to every synced record, and the loss of one never yields an older state.
 
+use cellswarm_types::codec::{decode, decode_next, encode_into};
 use cellswarm_types::{LogPosition, ReplicaId};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::data_file::FileDescriptor;
 use crate::directory::Directory;
 use crate::entry::{EntryScanner, EntrySource};
-use crate::error::tolerate_corruption;
-use crate::file_name::{get_manifest_name, parse_snapshot_number};
-use crate::layout::Layout;
+use crate::file_name::Format;
 use crate::parity::LogParities;
 use crate::segment::SegmentDescriptor;
-use crate::snapshot::SnapshotDescriptor;
 use crate::{BootHistory, StorageResult};
 
 const SLOT_COUNT: u64 = 2;
-/// One page for the lists, and one for the parity of each log file.
-const RESERVED_PAGE_COUNT: u64 = 3;
+/// Two pages for the lists, and one for the parity of each log file.
+const RESERVED_PAGE_COUNT: u64 = 4;
+
+/// The part of a manifest that depends on the format.
+pub(crate) trait FileList: DeserializeOwned {
+    const FORMAT: Format;
+}
+
+impl FileList for Vec<FileDescriptor> {
+    const FORMAT: Format = Format::Current;
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Manifest {
+pub(crate) struct Manifest<F = Vec<FileDescriptor>> {
     pub replica: ReplicaId,
     /// Counts the successful writes. Its parity selects the file.
     pub sequence: u64,
@@ -33,40 +42,41 @@ pub(crate) struct Manifest {
     /// A log that ends below this position is corrupt.
     pub synced_position: LogPosition,
     /// Oldest first.
-    pub snapshots: Vec<SnapshotDescriptor>,
+    pub files: F,
     /// Oldest first. Each ends where the next starts, and the last may have an unlisted successor.
     pub segments: Vec<SegmentDescriptor>,
-    /// Follows the other fields in the entry. Earlier releases did not write it.
+    /// Follows the other fields in the entry. The first formats lack it.
     #[serde(skip)]
     pub log_parities: LogParities,
 }
 
-impl Manifest {
+impl<F: FileList> Manifest<F> {
     /// Returns the newest intact copy.
     pub fn read_newest(directory: &Directory, replica: ReplicaId) -> StorageResult<Self> {
         let (mut copies, mut read_error) = (Vec::new(), None);
         for slot in 0..SLOT_COUNT {
-            let name = get_manifest_name(replica, slot);
+            let name = F::FORMAT.get_manifest_name(replica, slot);
             let Some(file) = directory.open_optional_file(&name)? else { continue };
             file.sync_and_evict_cache()?;
-            let mut scanner = EntryScanner::new(EntrySource::new(file, &name))?;
-            match Self::read_copy(&mut scanner) {
+            match Self::read_copy(EntrySource::new(file, &name)) {
                 Err(error) if error.is_unreadable() => read_error = Some(error),
                 copy => copies.extend(copy?),
             }
         }
         copies.into_iter().max_by_key(|manifest| manifest.sequence).ok_or_else(|| {
-            let name = get_manifest_name(replica, 0);
+            let name = F::FORMAT.get_manifest_name(replica, 0);
             let detail = "both manifest copies are missing or damaged";
             read_error.unwrap_or_else(|| directory.create_corruption_error(&name, detail))
         })
     }
 
-    fn read_copy(scanner: &mut EntryScanner) -> StorageResult<Option<Self>> {
-        let Some((_, manifest)) = scanner.read_entry::<Self>(0, 0)? else { return Ok(None) };
-        let extended = tolerate_corruption(scanner.read_entry::<(Self, LogParities)>(0, 0))?;
-        let log_parities = extended.flatten().map(|(_, (_, parities))| parities);
-        Ok(Some(Self { log_parities: log_parities.unwrap_or_default(), ..manifest }))
+    fn read_copy(source: EntrySource) -> StorageResult<Option<Self>> {
+        let mut scanner = EntryScanner::new(source.clone())?;
+        let Some(location) = scanner.read_entry(0, 0)? else { return Ok(None) };
+        let mut payload = scanner.get_payload(location);
+        let manifest = decode_next(&mut payload)
+            .map_err(|error| source.file.create_corruption_error(error))?;
+        Ok(Some(Self { log_parities: decode(payload).unwrap_or_default(), ..manifest }))
     }
 
     /// Returns each segment with the position at which it ends, if that is recorded.
@@ -74,23 +84,19 @@ impl Manifest {
         let end_positions = self.segments.iter().skip(1).map(|next| Some(next.start_position));
         self.segments.iter().copied().zip(end_positions.chain([None]))
     }
+}
 
-    pub fn set_layout(&mut self, layout: &Layout, active_segment: SegmentDescriptor) {
-        self.snapshots =
-            layout.snapshots.iter().map(|snapshot| snapshot.get_descriptor()).collect();
-        self.segments = layout.segments.iter().map(|segment| segment.descriptor).collect();
-        self.segments.push(active_segment);
-    }
-
+impl Manifest {
     /// Overwrites the older copy. After a failure, the next call overwrites the same copy.
     pub fn write_copy(&mut self, directory: &Directory) -> StorageResult<()> {
         let next = Self { sequence: self.sequence + 1, ..self.clone() };
-        let name = get_manifest_name(self.replica, next.sequence % SLOT_COUNT);
+        let name = Format::Current.get_manifest_name(self.replica, next.sequence % SLOT_COUNT);
         let file = directory.open_optional_file(&name)?;
         let file = file.map_or_else(|| directory.create_file(&name), Ok)?;
         let mut bytes = Vec::new();
         let payload = (&next, &next.log_parities);
-        EntrySource::new(file.clone(), &name).encode_entry(0, &payload, &mut bytes);
+        EntrySource::new(file.clone(), &name)
+            .append_entry(0, &mut bytes, |output| encode_into(&payload, output));
         // A constant file length spares the sync a metadata write, and works on a full disk.
         let reserved_bytes = RESERVED_PAGE_COUNT * self.page_bytes;
         if file.get_length()? < reserved_bytes {
@@ -107,16 +113,12 @@ impl Manifest {
         (0..SLOT_COUNT).try_for_each(|_| self.write_copy(directory))
     }
 
-    /// Call only while both copies on disk list the same snapshots as `self`.
-    pub fn remove_unlisted_snapshots(
-        &self,
-        directory: &Directory,
-        unfinished_numbers: &[u64],
-    ) -> StorageResult<()> {
+    /// Call only while both copies on disk list the same files as `self`, and no job runs.
+    pub fn remove_unlisted_files(&self, directory: &Directory) -> StorageResult<()> {
         directory.remove_files(|name| {
-            parse_snapshot_number(self.replica, name)
-                .filter(|number| !unfinished_numbers.contains(number))
-                .is_some_and(|number| self.snapshots.iter().all(|listed| listed.number != number))
+            Format::Current.parse_data_number(self.replica, name).is_some_and(|number| {
+                self.files.binary_search_by_key(&number, |file| file.number.into()).is_err()
+            })
         })
     }
 }

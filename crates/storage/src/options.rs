@@ -23,16 +23,23 @@ pub struct StoreOptions {
     pub mode: OpenMode,
     /// If false, unreadable bytes fail the open, so that the caller can retry it.
     pub treats_unreadable_as_corrupt: bool,
+    /// If false, a directory of an earlier format fails the open, and stays as it is. After a
+    /// conversion, earlier releases refuse the directory.
+    pub permits_conversion: bool,
     /// The result of [`crate::read_hardware_id`].
     pub hardware_id: Option<String>,
     /// The unit that a power loss can tear. It applies when a replica ID is created.
     pub page_bytes: u64,
     /// The length of a log file at which a checkpoint starts.
     pub log_bytes: u64,
-    /// The unit of bulk I/O: log preallocation, and one step of a checkpoint or scrub.
+    /// The unit of bulk I/O: log preallocation, and one step of a job or of the scrub.
     pub step_bytes: u64,
-    /// The number of snapshot files at which a checkpoint merges the newest ones.
-    pub max_snapshot_count: usize,
+    /// The length of values that one partition should have.
+    pub partition_bytes: u64,
+    /// A partition is folded before it spans more checkpoints, which bounds the reads of a load.
+    pub max_checkpoint_count: usize,
+    /// The number of files with header blocks above which they are merged.
+    pub max_header_file_count: usize,
 }
 
 impl StoreOptions {
@@ -41,11 +48,14 @@ impl StoreOptions {
             seed,
             mode: OpenMode::Normal,
             treats_unreadable_as_corrupt: false,
+            permits_conversion: false,
             hardware_id: None,
             page_bytes: 4096,
-            log_bytes: 8 << 20,
+            log_bytes: 4 << 20,
             step_bytes: 256 << 10,
-            max_snapshot_count: 16,
+            partition_bytes: 1280 << 10,
+            max_checkpoint_count: 160,
+            max_header_file_count: 8,
         }
     }
 
@@ -54,13 +64,24 @@ impl StoreOptions {
         error.is_corruption() || self.treats_unreadable_as_corrupt && error.is_unreadable()
     }
 
-    /// Returns sizes at which a few dozen commits reach checkpoints and merges.
+    /// Returns the memory of a log file's records at which a checkpoint starts.
+    pub(crate) fn get_memtable_bytes(&self) -> u64 {
+        self.log_bytes / 8 * 5
+    }
+
+    pub(crate) fn get_header_block_bytes(&self) -> usize {
+        self.step_bytes as usize / 4
+    }
+
+    /// Returns sizes at which a few dozen commits reach checkpoints and folds.
     pub fn new_small(seed: u64) -> Self {
         Self {
             page_bytes: 128,
             log_bytes: 2048,
             step_bytes: 512,
-            max_snapshot_count: 3,
+            partition_bytes: 1024,
+            max_checkpoint_count: 6,
+            max_header_file_count: 2,
             ..Self::new(seed)
         }
     }

@@ -1,15 +1,14 @@
-//! A log segment: consecutive records that one boot wrote to one log file, and their index.
+//! Log segments, the consecutive records that one boot wrote to one log file, and their replay.
 
 use std::sync::Arc;
 
-use cellswarm_types::{CellId, LogPosition, LogRecord, ReplicaId};
-use rustc_hash::FxHashMap;
+use cellswarm_types::{LogPosition, ReplicaId};
 use serde::{Deserialize, Serialize};
 
-use crate::StorageResult;
-use crate::chain::{ChainPart, RecordList, get_cell, is_base};
-use crate::directory::DataFile;
+use crate::directory::{DataFile, Directory};
 use crate::entry::{EntryLocation, EntryScanner, EntrySource};
+use crate::manifest::{FileList, Manifest};
+use crate::{StorageError, StorageResult};
 
 /// The log alternates between two files, which are overwritten in place.
 pub(crate) type LogFiles = [Arc<DataFile>; 2];
@@ -23,80 +22,24 @@ pub(crate) struct SegmentDescriptor {
     pub start_position: LogPosition,
 }
 
-#[derive(Clone, Copy)]
-struct IndexEntry {
-    offset: u32,
-    length: u32,
-    /// The index of the same cell's previous entry, or one of the two constants below.
-    previous: u32,
-}
-
-const BASE_ENTRY: u32 = u32::MAX;
-const FIRST_UPDATE: u32 = u32::MAX - 1;
-
+#[derive(Clone)]
 pub(crate) struct Segment {
     pub descriptor: SegmentDescriptor,
     pub source: EntrySource,
-    entries: Vec<IndexEntry>,
-    last_entry_by_cell: FxHashMap<CellId, u32>,
+    pub entry_count: u32,
+    pub end_offset: u64,
+    pub end_position: LogPosition,
 }
 
 impl Segment {
-    pub fn new(replica: ReplicaId, descriptor: SegmentDescriptor, files: &LogFiles) -> Self {
-        Self::new_in_file(replica, descriptor, &files[usize::from(descriptor.is_in_second_file)])
-    }
-
-    pub fn new_in_file(
-        replica: ReplicaId,
-        descriptor: SegmentDescriptor,
-        file: &Arc<DataFile>,
-    ) -> Self {
-        let source = EntrySource::new(file.clone(), &("log", replica, descriptor));
-        Self { descriptor, source, entries: Vec::new(), last_entry_by_cell: FxHashMap::default() }
-    }
-
-    /// Indexes and visits the records on disk, up to `end_position` or the first invalid entry.
-    pub fn scan_records(
-        &mut self,
-        end_position: LogPosition,
-        page_bytes: u64,
-        mut visit: impl FnMut(LogRecord),
-    ) -> StorageResult<()> {
-        let mut scanner = EntryScanner::new(self.source.clone())?;
-        while self.get_end_position() < end_position {
-            let (offset, index) = (self.get_end_offset(), self.get_entry_count());
-            let entry = scanner.read_padded_entry::<RecordList>(offset, index, page_bytes)?;
-            let Some((location, mut records)) = entry else { break };
-            let Some(record) = records.pop() else { break };
-            self.add_entry(&record, location.offset, location.length);
-            visit(record);
+    pub fn new(replica: ReplicaId, descriptor: SegmentDescriptor, file: Arc<DataFile>) -> Self {
+        Self {
+            descriptor,
+            source: EntrySource::new(file, &("log", replica, descriptor)),
+            entry_count: 0,
+            end_offset: descriptor.start_offset,
+            end_position: descriptor.start_position,
         }
-        Ok(())
-    }
-
-    pub fn add_entry(&mut self, record: &LogRecord, offset: u64, length: u32) {
-        let previous = self.last_entry_by_cell.insert(get_cell(record), self.entries.len() as u32);
-        let previous = if is_base(record) { BASE_ENTRY } else { previous.unwrap_or(FIRST_UPDATE) };
-        let offset = offset.try_into().expect("checkpoints keep a log file below 4 GiB");
-        self.entries.push(IndexEntry { offset, length, previous });
-    }
-
-    pub fn get_entry_count(&self) -> u32 {
-        self.entries.len() as u32
-    }
-
-    pub fn get_location(&self, index: u32) -> EntryLocation {
-        let IndexEntry { offset, length, .. } = self.entries[index as usize];
-        EntryLocation { offset: offset.into(), length, index }
-    }
-
-    pub fn get_end_position(&self) -> LogPosition {
-        self.descriptor.start_position + self.entries.len() as u64
-    }
-
-    pub fn get_end_offset(&self) -> u64 {
-        let last = self.get_entry_count().checked_sub(1).map(|index| self.get_location(index));
-        last.map_or(self.descriptor.start_offset, |location| location.get_end_offset())
     }
 
     /// Returns the segment that continues this one in the other file. Recovery derives it too, so
@@ -106,27 +49,93 @@ impl Segment {
             boot_count: self.descriptor.boot_count,
             is_in_second_file: !self.descriptor.is_in_second_file,
             start_offset: 0,
-            start_position: self.get_end_position(),
+            start_position: self.end_position,
         }
     }
+}
 
-    pub fn list_cells(&self) -> impl Iterator<Item = CellId> {
-        self.last_entry_by_cell.keys().copied()
+/// Receives the entries of a log in order.
+pub(crate) trait LogVisitor {
+    /// Returns the number of records in `payload`.
+    fn visit_entry(
+        &mut self,
+        segment: &Segment,
+        location: EntryLocation,
+        payload: &[u8],
+    ) -> StorageResult<u64>;
+
+    /// Reports that synced records are lost. If this returns `Ok`, the next segment follows.
+    fn visit_gap(&mut self, error: StorageError) -> StorageResult<()>;
+}
+
+pub(crate) struct ReplayedLog {
+    /// Those with an entry, oldest first.
+    pub segments: Vec<Segment>,
+    /// Where the log continues.
+    pub next_segment: SegmentDescriptor,
+}
+
+impl ReplayedLog {
+    /// Reads each segment of `manifest` up to its end or its first invalid entry.
+    pub fn read_entries<F: FileList>(
+        directory: &Directory,
+        manifest: &Manifest<F>,
+        visitor: &mut impl LogVisitor,
+    ) -> StorageResult<Self> {
+        let next_segment = manifest.segments.first().copied().unwrap_or_default();
+        let mut log = Self { segments: Vec::new(), next_segment };
+        for (descriptor, end_position) in manifest.list_segments() {
+            let mut read_segment = |descriptor, end_position| {
+                log.read_segment(directory, manifest, descriptor, end_position, visitor)
+            };
+            if let (Some(successor), None) = (read_segment(descriptor, end_position)?, end_position)
+            {
+                read_segment(successor, None)?;
+            }
+            let synced_position = end_position.unwrap_or(manifest.synced_position);
+            let SegmentDescriptor { start_position, is_in_second_file, .. } = log.next_segment;
+            if start_position < synced_position {
+                visitor.visit_gap(directory.create_corruption_error(
+                    &F::FORMAT.get_log_name(manifest.replica, is_in_second_file),
+                    format!("the log ends at position {start_position}, but {synced_position} was synced"),
+                ))?;
+            }
+        }
+        Ok(log)
     }
 
-    pub fn find_entries(&self, cell: CellId) -> Option<ChainPart> {
-        let mut index = *self.last_entry_by_cell.get(&cell)?;
-        let mut locations = Vec::new();
-        while index < FIRST_UPDATE {
-            locations.push(self.get_location(index));
-            index = self.entries[index as usize].previous;
+    /// Returns the segment that would continue this one in the other file, unless this one is empty.
+    fn read_segment<F: FileList>(
+        &mut self,
+        directory: &Directory,
+        &Manifest { replica, page_bytes, .. }: &Manifest<F>,
+        descriptor: SegmentDescriptor,
+        end_position: Option<LogPosition>,
+        visitor: &mut impl LogVisitor,
+    ) -> StorageResult<Option<SegmentDescriptor>> {
+        let name = F::FORMAT.get_log_name(replica, descriptor.is_in_second_file);
+        let Some(file) = directory.open_optional_file(&name)? else { return Ok(None) };
+        let mut segment = Segment::new(replica, descriptor, file);
+        let mut scanner = EntryScanner::new(segment.source.clone())?;
+        while segment.end_position < end_position.unwrap_or(LogPosition::MAX)
+            && let Some(location) =
+                scanner.read_padded_entry(segment.end_offset, segment.entry_count, page_bytes)?
+        {
+            let payload = scanner.get_payload(location);
+            segment.end_position += visitor.visit_entry(&segment, location, payload)?;
+            segment.end_offset = location.get_end_offset();
+            segment.entry_count += 1;
         }
-        locations.reverse();
-        Some(ChainPart {
-            source: self.source.clone(),
-            locations,
-            unsynced_records: Vec::new(),
-            starts_with_base: index == BASE_ENTRY,
-        })
+        if segment.entry_count == 0 {
+            return Ok(None);
+        }
+        self.next_segment = SegmentDescriptor {
+            start_offset: segment.end_offset.next_multiple_of(page_bytes),
+            start_position: segment.end_position,
+            ..descriptor
+        };
+        let successor = segment.get_successor();
+        self.segments.push(segment);
+        Ok(Some(successor))
     }
 }

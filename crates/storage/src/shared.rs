@@ -1,16 +1,22 @@
-//! The state that the log writer and maintenance share. No lock is held during I/O.
+//! The state that the log writer, loads and maintenance share. No lock is held during I/O.
 
-use std::sync::{Mutex, MutexGuard};
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, MutexGuard};
 
-use cellswarm_types::{LogPosition, ReplicaId};
+use cellswarm_types::{CellId, ReplicaId};
 
+use crate::catalog::Catalog;
+use crate::data_file::StoredFile;
 use crate::directory::Directory;
-use crate::entry::EntrySource;
 use crate::file_name::get_corruption_marker_name;
-use crate::layout::Layout;
+use crate::memtable::Memtable;
 use crate::parity::LogParities;
-use crate::segment::SegmentDescriptor;
+use crate::partition::PartitionId;
+use crate::segment::Segment;
 use crate::{StorageError, StorageResult, StoreOptions, lock_mutex};
+
+/// A fold on request writes at most this multiple of the deltas that it folds.
+const MAX_REQUESTED_FOLD_AMPLIFICATION: u64 = 16;
 
 pub(crate) struct Shared {
     pub directory: Directory,
@@ -20,27 +26,51 @@ pub(crate) struct Shared {
 }
 
 pub(crate) struct SharedState {
-    pub layout: Layout,
-    pub active_segment: SegmentDescriptor,
-    pub active_source: EntrySource,
-    pub synced_position: LogPosition,
-    /// Covers the log up to `synced_position`.
+    /// Only maintenance changes it.
+    pub catalog: Catalog,
+    /// The files that the last change of the catalog has removed. A host may still read their bases,
+    /// until it learns of the new ones.
+    pub removed_files: Vec<Arc<StoredFile>>,
+    /// The operations of the inactive log file, until the catalog has them.
+    pub closed_memtable: Option<Arc<Memtable>>,
+    /// The segments before the active one that a manifest copy may list, oldest first.
+    pub closed_segments: Vec<Segment>,
+    /// Up to its last synced entry.
+    pub active_segment: Segment,
+    /// Covers the log up to the end of `active_segment`.
     pub log_parities: LogParities,
+    pub requested_folds: BTreeSet<PartitionId>,
     pub failure: Option<StorageError>,
 }
 
 impl SharedState {
-    /// Returns true if the inactive log file holds records that no snapshot has.
-    pub fn needs_checkpoint(&self) -> bool {
-        let active_file = self.active_segment.is_in_second_file;
-        let oldest = self.layout.segments.first();
+    /// Returns true if a recovery may still need the inactive log file.
+    pub fn needs_inactive_log(&self) -> bool {
+        let active_file = self.active_segment.descriptor.is_in_second_file;
+        let oldest = self.closed_segments.first();
         oldest.is_some_and(|segment| segment.descriptor.is_in_second_file != active_file)
+    }
+
+    /// Asks for an early fold of the partition `id`, unless that would remove almost no deltas.
+    pub fn request_fold(&mut self, id: PartitionId) {
+        if self.catalog.partitions.get(&id).is_some_and(|partition| {
+            partition.count_chunk_bytes() * MAX_REQUESTED_FOLD_AMPLIFICATION >= partition.base_bytes
+        }) {
+            self.requested_folds.insert(id);
+        }
     }
 }
 
 impl Shared {
     pub fn lock_state(&self) -> MutexGuard<'_, SharedState> {
         lock_mutex(&self.state)
+    }
+
+    pub fn request_fold(&self, cell: CellId) {
+        let mut state = self.lock_state();
+        if let Some(id) = state.catalog.index.get(cell).map(|entry| entry.partition) {
+            state.request_fold(id);
+        }
     }
 
     pub fn get_failure(&self) -> Option<StorageError> {

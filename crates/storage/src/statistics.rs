@@ -16,6 +16,10 @@ pub struct StorageStatistics {
     pub commit_count: u64,
     pub record_count: u64,
     pub checkpoint_count: u64,
+    pub fold_count: u64,
+    /// Reads of any file, whether or not the page cache answers them.
+    pub read_count: u64,
+    pub read_bytes: u64,
     pub scrubbed_bytes: u64,
     pub failure_count: u64,
     /// The time spent writing and syncing commits. Only a [`crate::Driver`] measures durations.

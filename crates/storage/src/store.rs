@@ -1,20 +1,18 @@
 //! The synchronous, deterministic interface of a data directory. It has no threads and no clock.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use cellswarm_types::{CellId, LogPosition, LogRecord, ReplicaId, StoredCell, Value};
+use cellswarm_types::{CellId, LoadedValue, LogPosition, LogRecord, PageRead, ReplicaId, Value};
 
 use crate::directory::Directory;
 use crate::identity::open_replica;
-use crate::log_writer::{FULL_PPM, LogWriter};
+use crate::log_writer::LogWriter;
 use crate::maintenance::Maintenance;
-use crate::recovery::Recovery;
-use crate::segment::Segment;
-use crate::shared::{Shared, SharedState};
+use crate::reader::{Reader, read_pages};
+use crate::shared::Shared;
 use crate::{
-    BootHistory, FileSystem, NamedFiles, Origin, StorageError, StorageResult, StorageStatistics,
-    StoreOptions,
+    BootHistory, FileSystem, NamedFiles, Origin, StorageError, StorageEvent, StorageResult,
+    StorageStatistics, StoreOptions, StoredCells, lock_mutex,
 };
 
 /// What [`Store::open`] found. All of it is durable.
@@ -24,7 +22,7 @@ pub struct Recovered {
     pub origin: Origin,
     pub boots: BootHistory,
     pub position: LogPosition,
-    pub cells: BTreeMap<CellId, StoredCell>,
+    pub cells: StoredCells,
     /// The earlier replica IDs whose files are kept for [`crate::RetiredStore`], newest first.
     pub retired_replicas: Vec<ReplicaId>,
 }
@@ -40,41 +38,31 @@ pub struct Store {
     pub(crate) shared: Arc<Shared>,
     pub(crate) writer: LogWriter,
     pub(crate) maintenance: Maintenance,
+    reader: Mutex<Reader>,
     named_files: NamedFiles,
 }
 
 impl Store {
-    /// Verifies every record, and starts a boot. An empty or corrupt directory gets a new replica ID.
+    /// Verifies the headers and the log, and starts a boot. An empty or corrupt directory gets a new replica ID.
     pub fn open(
         file_system: Arc<dyn FileSystem>,
         options: StoreOptions,
     ) -> StorageResult<(Self, Recovered)> {
         let directory = Directory::new(file_system, options.page_bytes);
-        let (identity, recovery, origin) = open_replica(&directory, &options)?;
-        let Recovery { manifest, log_files, layout, cells, next_segment } = recovery;
+        let (identity, mut recovery, origin) = open_replica(&directory, &options)?;
+        let (shared, memtable) = recovery.take_shared_state(&directory, &options);
         let recovered = Recovered {
             replica: identity.replica,
             origin,
-            boots: manifest.boots.clone(),
-            position: manifest.synced_position,
-            cells,
+            boots: recovery.manifest.boots.clone(),
+            position: recovery.manifest.synced_position,
+            cells: recovery.cells,
             retired_replicas: identity.retired,
         };
-        let segment = Segment::new(recovered.replica, next_segment, &log_files);
-        let state = Mutex::new(SharedState {
-            layout,
-            active_segment: next_segment,
-            active_source: segment.source.clone(),
-            synced_position: recovered.position,
-            log_parities: manifest.log_parities.clone(),
-            failure: None,
-        });
-        let named_files = NamedFiles::new(directory.clone());
-        let options = StoreOptions { page_bytes: manifest.page_bytes, ..options };
-        let shared = Arc::new(Shared { directory, replica: recovered.replica, options, state });
-        let writer = LogWriter::new(shared.clone(), log_files, segment);
-        let maintenance = Maintenance::new(shared.clone(), manifest);
-        Ok((Self { shared, writer, maintenance, named_files }, recovered))
+        let writer = LogWriter::new(shared.clone(), recovery.log_files, memtable);
+        let maintenance = Maintenance::new(shared.clone(), recovery.manifest);
+        let (reader, named_files) = (Mutex::default(), NamedFiles::new(directory));
+        Ok((Self { shared, writer, maintenance, reader, named_files }, recovered))
     }
 
     /// Buffers `record` and returns its position, which is the previous one plus 1. No I/O.
@@ -92,20 +80,36 @@ impl Store {
     }
 
     /// Returns the value as of every appended record, synced or not, or `None` if `cell` is absent,
-    /// has a tombstone, or has deltas that fail to apply or fail their checksum.
+    /// has a tombstone, or has a damaged value.
     pub fn load_value(&self, cell: CellId) -> StorageResult<Option<Value>> {
-        self.shared.record_failure(self.writer.find_chain(cell).read_value())
+        self.load_last_valid_value(cell).map(Result::ok)
+    }
+
+    /// Like [`Self::load_value`], and returns what a damaged value held before its damage.
+    pub fn load_last_valid_value(&self, cell: CellId) -> StorageResult<LoadedValue> {
+        let chain = self.writer.find_chain(cell);
+        let state = lock_mutex(&self.reader).load_state(&self.shared, &chain, &mut || {});
+        Ok(self.shared.record_failure(state)?.into_loaded_value())
+    }
+
+    /// Performs a [`crate::Command::ReadPages`].
+    pub fn read_pages(&self, read: PageRead) -> Option<Vec<u8>> {
+        read_pages(&self.shared, read)
+    }
+
+    /// Performs a [`crate::Command::RequestFold`].
+    pub fn request_fold(&self, cell: CellId) {
+        self.shared.request_fold(cell);
     }
 
     pub fn needs_maintenance(&self) -> bool {
         self.maintenance.has_work()
     }
 
-    /// Advances a checkpoint or merge, if one is due, by about `step_bytes` or one value. Returns the
-    /// cells whose deltas it could not fold. Their records stay as they are.
-    pub fn run_maintenance_step(&mut self) -> StorageResult<Vec<CellId>> {
-        let log_fill = self.writer.get_fill_ppm() as f64 / FULL_PPM as f64;
-        self.maintenance.run_step(log_fill, &mut |_| true)
+    /// Advances a checkpoint, fold or merge of headers, if one is due, by about `step_bytes` or one
+    /// value. Returns what a finished one has found.
+    pub fn run_maintenance_step(&mut self) -> StorageResult<Vec<StorageEvent>> {
+        self.maintenance.run_step(&mut || {})
     }
 
     /// Records the synced position if it changed, so that recovery treats damage below it as
@@ -115,7 +119,8 @@ impl Store {
     }
 
     /// Verifies that no file is missing, and the next `step_bytes` of stored entries, cyclically.
-    pub fn run_scrub_step(&mut self) -> StorageResult<()> {
+    /// Damage to a value is no error: this step or a later maintenance step reports its cell.
+    pub fn run_scrub_step(&mut self) -> StorageResult<Vec<StorageEvent>> {
         self.maintenance.run_scrub_step()
     }
 

@@ -43,10 +43,10 @@ pub(crate) fn check_convergence(
     if request_count > 0 || simulation.clients.has_pending_attempts() {
         return Err(format!("requests are unanswered: the nodes hold {request_count}"));
     }
-    Ok(cells
+    cells
         .iter()
-        .map(|(cell, replicas)| (cell.clone(), load_state(simulation, cell, replicas)))
-        .collect())
+        .map(|(cell, replicas)| Ok((cell.clone(), load_state(simulation, cell, replicas)?)))
+        .collect()
 }
 
 /// Returns a cell whose host is not its preferred member, even if that member is `Starting`.
@@ -121,14 +121,23 @@ fn check_replicas(
 }
 
 /// Asserts that `replicas`, whose headers are equal, store equal values.
-fn load_state(simulation: &Simulation, cell: &CellName, replicas: &Replicas) -> Table {
+fn load_state(
+    simulation: &Simulation,
+    cell: &CellName,
+    replicas: &Replicas,
+) -> Result<Table, String> {
     let holders = simulation.list_processes().filter(|(node, _)| replicas.contains_key(node));
-    let mut values: Vec<_> = holders
-        .map(|(_, process)| process.disk.store.load_value(cell.id()).expect("the store is intact"))
-        .collect();
+    let mut values = Vec::new();
+    for (node, process) in holders {
+        let value = process.disk.store.load_value(cell.id()).expect("the store is intact");
+        if value.is_none() && process.disk.may_have_damaged_values {
+            return Err(format!("a damaged value is not repaired: {cell} on node {node}"));
+        }
+        values.push(value);
+    }
     values.dedup();
     let [Some(value)] = &values[..] else {
         panic!("divergence: replicas of {cell} store different values under one value ID");
     };
-    value[Section::State].clone()
+    Ok(value[Section::State].clone())
 }

@@ -14,6 +14,8 @@ use crate::random::Random;
 /// The interval of recording the synced position, of scrubbing, and of attempts to resume.
 const PERIODIC_INTERVAL: Duration = Duration::from_secs(1);
 const MAINTENANCE_STEPS_PER_OPERATION: usize = 4;
+/// Lets the scrub find damage within a liveness phase.
+const SCRUB_STEPS_ON_DAMAGED_DISK: usize = 32;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Corruption {
@@ -59,6 +61,8 @@ pub(crate) struct DiskDriver {
     operation_end: Option<Timestamp>,
     next_periodic_time: Timestamp,
     has_failed: bool,
+    /// False if only a wrong delta could damage a value.
+    pub may_have_damaged_values: bool,
 }
 
 impl DiskDriver {
@@ -71,6 +75,7 @@ impl DiskDriver {
             operation_end: None,
             next_periodic_time: now + PERIODIC_INTERVAL,
             has_failed: false,
+            may_have_damaged_values: false,
         }
     }
 
@@ -108,22 +113,28 @@ impl DiskDriver {
             return loads;
         }
         for command in self.commands.drain(..) {
-            match command {
-                Command::Append(record) => drop(self.store.append_record(&record)),
-                Command::Load { cell, load_id } => {
-                    let event =
-                        self.store.load_value(cell).map_or_else(StorageEvent::Failed, |value| {
-                            let value = Ok(value.unwrap_or_else(|| {
-                                panic!("divergence: {cell} fails its checksum")
-                            }));
-                            StorageEvent::Loaded { cell, load_id, value }
-                        });
-                    loads.push((
-                        now + random.draw_duration(self.max_latency / 2),
-                        Input::Storage(event),
-                    ));
+            let event = match command {
+                Command::Append(record) => {
+                    self.store.append_record(&record);
+                    continue;
                 }
-            }
+                Command::RequestFold { cell } => {
+                    self.store.request_fold(cell);
+                    continue;
+                }
+                Command::ReadPages { read_id, read } => {
+                    StorageEvent::PagesRead { read_id, bytes: self.store.read_pages(read) }
+                }
+                Command::Load { cell, load_id } => self
+                    .store
+                    .load_last_valid_value(cell)
+                    .map_or_else(StorageEvent::Failed, |value| {
+                        let is_expected = value.is_ok() || self.may_have_damaged_values;
+                        assert!(is_expected, "divergence: {cell} fails its checksum");
+                        StorageEvent::Loaded { cell, load_id, value }
+                    }),
+            };
+            loads.push((now + random.draw_duration(self.max_latency / 2), Input::Storage(event)));
         }
         if self.store.get_unsynced_bytes() > 0
             || !self.file_writes.is_empty()
@@ -157,14 +168,26 @@ impl DiskDriver {
         }
         for _ in 0..MAINTENANCE_STEPS_PER_OPERATION {
             if self.store.needs_maintenance() {
-                let cells = self.store.run_maintenance_step()?;
-                assert!(cells.is_empty(), "divergence: {cells:?} fail their checksums");
+                let events = self.store.run_maintenance_step()?;
+                self.report_events(events, inputs);
             }
         }
         if is_periodic_work_due {
             self.store.record_synced_position()?;
-            self.store.run_scrub_step()?;
+            for _ in 0..if self.may_have_damaged_values { SCRUB_STEPS_ON_DAMAGED_DISK } else { 1 } {
+                let events = self.store.run_scrub_step()?;
+                self.report_events(events, inputs);
+            }
         }
         Ok(())
+    }
+
+    fn report_events(&self, events: Vec<StorageEvent>, inputs: &mut Vec<Input>) {
+        for event in events {
+            if let StorageEvent::ValueDamaged { cell } = event {
+                assert!(self.may_have_damaged_values, "divergence: {cell} fails its checksum");
+            }
+            inputs.push(Input::Storage(event));
+        }
     }
 }

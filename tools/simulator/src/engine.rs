@@ -11,8 +11,8 @@ use std::sync::mpsc::Sender;
 use bytes::Bytes;
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::{
-    CellName, CellSend, Effects, EmittedEvent, Engine, ErrorCode, Invocation,
-    MAX_EFFECT_PAYLOAD_BYTES, RunOutcome, RunStatus, Table, TimerSchedule, TimerSetting,
+    CellName, CellSend, Effects, EmittedEvent, Engine, ErrorCode, Invocation, KeyRange,
+    MAX_EFFECT_PAYLOAD_BYTES, RunOutcome, RunStatus, StateMiss, Table, TimerSchedule, TimerSetting,
 };
 use serde::Deserialize;
 use serde_json::json;
@@ -74,6 +74,12 @@ impl Engine for NativeEngine {
     }
 
     fn run_handler(&mut self, mut invocation: Invocation) -> RunStatus {
+        if let Some(keys) = find_evicted_keys(&invocation) {
+            return RunStatus::Finished(RunOutcome::from_miss(
+                1,
+                StateMiss { keys, random_seed: 0 },
+            ));
+        }
         let fired_timer = self.time_check.check_invocation(&mut invocation);
         if self.state.is_unusable.get() {
             return RunStatus::NotReady;
@@ -165,6 +171,18 @@ impl NativeEngine {
             add_outputs(&mut effects, id, delay.as_millis() as u64);
         }
         effects
+    }
+}
+
+/// Returns the keys that `invocation` needs, unless all are in memory. An operation on a counter or
+/// register reads one key, and the other methods may read any.
+fn find_evicted_keys(Invocation { method, payload, state, .. }: &Invocation) -> Option<KeyRange> {
+    let is_keyed = matches!(method.as_str(), "get" | "add" | "put" | "delete" | "cas");
+    match serde_json::from_slice::<Arguments>(payload).ok().filter(|_| is_keyed) {
+        Some(Arguments { key, .. }) => {
+            state.check_key(key.as_bytes()).is_err().then(|| KeyRange::Key(key.into()))
+        }
+        None => (!state.is_complete()).then_some(KeyRange::ALL),
     }
 }
 

@@ -20,7 +20,7 @@ fn restart_with_bad_delta(swarm: &mut Swarm, damaged_indexes: &[usize]) {
         let file_system = OsFileSystem::open(&swarm.cluster.nodes[index].data_directory()).unwrap();
         let options = StoreOptions { hardware_id: read_hardware_id(), ..StoreOptions::new(1) };
         let (mut store, recovered) = Store::open(Arc::new(file_system), options).unwrap();
-        let StoredCell::Record(header) = recovered.cells[&cell].clone() else {
+        let Some(StoredCell::Record(header)) = recovered.cells.find_cell(cell) else {
             panic!("no record")
         };
         let (version, status) = (header.accepted.version, header.status);

@@ -170,7 +170,9 @@ async fn recovers_a_value_above_the_size_limit_of_a_peer_call() {
     let file_system = OsFileSystem::open(&swarm.cluster.nodes[0].data_directory()).unwrap();
     let options = StoreOptions { hardware_id: read_hardware_id(), ..StoreOptions::new(1) };
     let (mut store, recovered) = Store::open(Arc::new(file_system), options).unwrap();
-    let StoredCell::Record(header) = recovered.cells[&cell].clone() else { panic!("no record") };
+    let Some(StoredCell::Record(header)) = recovered.cells.find_cell(cell) else {
+        panic!("no record")
+    };
     let (mut value, mut builder) =
         (store.load_value(cell).unwrap().unwrap(), DeltaBuilder::default());
     builder.set(&mut value, Section::State, b"padding", Some(vec![b'1'; 5 << 20].into()));

@@ -46,6 +46,11 @@ async fn continues_the_timers_sends_and_events_of_format_version_5() {
     verify_pending_work("format-5").await;
 }
 
+#[tokio::test]
+async fn continues_the_timers_sends_and_events_of_release_0_5_0() {
+    verify_pending_work("format-5-release").await;
+}
+
 async fn verify_pending_work(fixture_name: &str) {
     let swarm = verify_fixture(fixture_name, 6).await;
     let open_stream = |name: &str| {

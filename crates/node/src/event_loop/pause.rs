@@ -70,7 +70,9 @@ impl WakeConditions {
     pub fn ends_pause(&self, event: &StorageEvent) -> bool {
         match event {
             StorageEvent::Synced { .. } => !self.ignores_syncs.load(Ordering::Relaxed),
-            StorageEvent::Loaded { .. } => !self.ignores_loads.load(Ordering::Relaxed),
+            StorageEvent::Loaded { .. } | StorageEvent::PagesRead { .. } => {
+                !self.ignores_loads.load(Ordering::Relaxed)
+            }
             _ => true,
         }
     }

@@ -5,15 +5,13 @@
 //! A node accepts one genesis record, and neither uses nor sends it before it is durable. Otherwise
 //! one replica could vote in the directories of two swarms.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cellswarm_membership::Genesis;
 use cellswarm_protocol::{Environment, Protocol};
-use cellswarm_types::{
-    CellError, CellId, Engine, ErrorCode, Priority, ReplicaId, StoredCell, Timestamp,
-};
+use cellswarm_storage::StoredCells;
+use cellswarm_types::{CellError, Engine, ErrorCode, Priority, ReplicaId, Timestamp};
 use rand::RngExt;
 
 use super::Runtime;
@@ -30,7 +28,7 @@ pub(super) struct GenesisState {
     /// It is durable once the protocol has started.
     pub record: Option<Arc<Genesis>>,
     /// The arguments of the protocol, until it starts.
-    stored_cells: BTreeMap<CellId, StoredCell>,
+    stored_cells: StoredCells,
     value_cache_bytes: usize,
     awake_replica_count: usize,
     max_inbox_bytes: usize,
@@ -42,7 +40,7 @@ pub(super) struct GenesisState {
 
 impl GenesisState {
     pub fn new(
-        stored_cells: BTreeMap<CellId, StoredCell>,
+        stored_cells: StoredCells,
         value_cache_bytes: usize,
         awake_replica_count: usize,
         max_inbox_bytes: usize,

@@ -208,6 +208,19 @@ impl<E: Engine> Runtime<E> {
                     protocol.handle_loaded_value(context, cell, load_id, value);
                 }
             }
+            StorageEvent::PagesRead { read_id, bytes } => {
+                context.disk.handle_load(context.local.now);
+                if let Some(protocol) = &mut self.protocol {
+                    protocol.handle_read_pages(context, read_id, bytes.as_deref());
+                }
+            }
+            StorageEvent::Folded(bases) => {
+                if let Some(protocol) = &mut self.protocol {
+                    bases
+                        .iter()
+                        .for_each(|(cell, base)| protocol.handle_fold(context, *cell, base));
+                }
+            }
             StorageEvent::ValueDamaged { cell } => {
                 if let Some(protocol) = &mut self.protocol {
                     protocol.handle_damaged_value(context, cell);

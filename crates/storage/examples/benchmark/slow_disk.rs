@@ -60,6 +60,10 @@ impl FileSystem for SlowDisk {
     fn sync_directory(&self) -> io::Result<()> {
         self.inner.sync_directory()
     }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        self.inner.get_available_bytes()
+    }
 }
 
 struct SlowFile {

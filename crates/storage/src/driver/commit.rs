@@ -11,6 +11,7 @@ use cellswarm_types::{LogPosition, Timestamp};
 use super::load::Load;
 use super::{Command, Context, RETRY_INTERVAL, StorageEvent};
 use crate::log_writer::LogWriter;
+use crate::reader::read_pages;
 use crate::sync_policy::FLASH_PAGE_BYTES;
 use crate::{StorageError, SyncPolicy, WearBudget, lock_mutex};
 
@@ -82,6 +83,15 @@ impl CommitLoop {
                     *lock_mutex(&self.context.pending_load_count) += 1;
                     self.load_sender.send(load).expect("the load thread outlives its sender");
                 }
+                // The page thread's queue was full.
+                Command::ReadPages { read_id, read } => {
+                    let bytes = read_pages(&self.context.shared, read);
+                    self.context.emit_event(StorageEvent::PagesRead { read_id, bytes });
+                }
+                Command::RequestFold { cell } => {
+                    self.context.shared.request_fold(cell);
+                    self.maintenance_thread.unpark();
+                }
             }
         }
         self.batch.shrink_to(RETAINED_COMMAND_COUNT);
@@ -131,13 +141,19 @@ impl CommitLoop {
 
     fn report_commit(&self, position: LogPosition, duration: Duration) {
         self.context.emit_event(StorageEvent::Synced { position, duration });
-        self.context.log_fill_ppm.store(self.writer.get_fill_ppm() as usize, Ordering::Relaxed);
-        if self.context.shared.lock_state().needs_checkpoint() {
-            self.maintenance_thread.unpark();
-        }
+        self.report_log_fill();
         let mut statistics = self.context.shared.directory.lock_statistics();
         statistics.total_commit_duration += duration;
         statistics.max_commit_duration = statistics.max_commit_duration.max(duration);
+    }
+
+    fn report_log_fill(&self) {
+        let is_checkpoint_due = self.context.shared.lock_state().closed_memtable.is_some();
+        let fill_ppm = if is_checkpoint_due { self.writer.get_fill_ppm() } else { 0 };
+        self.context.log_fill_ppm.store(fill_ppm as usize, Ordering::Relaxed);
+        if is_checkpoint_due {
+            self.maintenance_thread.unpark();
+        }
     }
 
     /// Returns when the store has resumed or the queue is closed.

@@ -1,11 +1,11 @@
-//! The maintenance thread: paces checkpoints, records the synced position and scrubs.
+//! The maintenance thread: paces checkpoints and folds, records the synced position and scrubs.
 
 use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use super::pacer::CheckpointPacer;
-use super::{Context, StorageEvent};
+use super::Context;
+use super::pacer::{MaintenancePacer, compute_urgency};
 use crate::log_writer::FULL_PPM;
 use crate::maintenance::Maintenance;
 
@@ -16,33 +16,32 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 pub(super) fn run_maintenance(context: &Context, mut maintenance: Maintenance) {
     let mut position_deadline = Instant::now() + POSITION_INTERVAL;
     let mut scrub_deadline = Instant::now() + SCRUB_INTERVAL;
-    let mut pacer = CheckpointPacer::new();
+    let mut pacer = MaintenancePacer::new();
+    let emit_events = |result| {
+        let events: Vec<_> = context.signal_failure(result).unwrap_or_default();
+        events.into_iter().for_each(|event| context.emit_event(event));
+    };
     while !context.is_log_closed.load(Ordering::Acquire) {
         let now = Instant::now();
         if now >= position_deadline {
             context.signal_failure(maintenance.record_synced_position());
             position_deadline = Instant::now() + POSITION_INTERVAL;
-        } else if maintenance.has_work() {
-            let get_log_fill =
-                || context.log_fill_ppm.load(Ordering::Relaxed) as f64 / FULL_PPM as f64;
-            let mut report_progress = |progress| {
-                if context.is_log_closed.load(Ordering::Acquire) {
-                    return false;
-                }
-                pacer.pause_if_ahead(progress, get_log_fill());
-                Instant::now() < position_deadline
-            };
-            for cell in context
-                .signal_failure(maintenance.run_step(get_log_fill(), &mut report_progress))
-                .unwrap_or_default()
-            {
-                context.emit_event(StorageEvent::ValueDamaged { cell });
-            }
         } else if now >= scrub_deadline {
-            context.signal_failure(maintenance.run_scrub_step());
+            emit_events(maintenance.run_scrub_step());
             scrub_deadline = now + SCRUB_INTERVAL;
+        } else if maintenance.has_work() {
+            let is_fold_requested = maintenance.is_fold_requested();
+            let get_urgency = || {
+                let log_fill =
+                    context.log_fill_ppm.load(Ordering::Relaxed) as f64 / FULL_PPM as f64;
+                let is_closed = context.is_log_closed.load(Ordering::Acquire);
+                if is_closed { 1.0 } else { compute_urgency(log_fill, is_fold_requested) }
+            };
+            let events = maintenance.run_step(&mut || pacer.pause_if_due(get_urgency));
+            emit_events(events);
         } else {
             thread::park_timeout(position_deadline - now);
+            pacer = MaintenancePacer::new();
         }
     }
     if let Err(error) = maintenance.record_synced_position() {

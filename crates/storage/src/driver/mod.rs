@@ -1,12 +1,14 @@
-//! Runs a [`Store`] on three threads, so that neither loads nor maintenance delay a commit.
+//! Runs a [`Store`] on four threads, so that neither reads nor maintenance delay a commit.
 //!
 //! The commit thread appends and syncs. It resolves each load to file locations, in command order,
-//! and the load thread reads them. The maintenance thread does everything else.
+//! and the load thread reads them. The page thread serves hosts' reads of pages. The maintenance thread
+//! does everything else.
 
 mod commit;
 mod load;
 mod maintenance;
 mod pacer;
+mod page_read;
 mod queue;
 
 use std::io;
@@ -16,7 +18,8 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use cellswarm_types::{
-    CellId, LoadedValue, LogPosition, LogRecord, RecordUpdate, Section, list_changed_sections,
+    CellId, LoadedValue, LogPosition, LogRecord, PageRead, RecordUpdate, Section, StoredBase,
+    list_changed_sections,
 };
 
 use self::commit::CommitLoop;
@@ -35,6 +38,15 @@ pub enum Command {
     Load {
         cell: CellId,
         load_id: u64,
+    },
+    /// Reads a part of a base. It may overtake earlier commands.
+    ReadPages {
+        read_id: u64,
+        read: PageRead,
+    },
+    /// Asks for a new base of `cell` soon. The store ignores this if that would fold few deltas.
+    RequestFold {
+        cell: CellId,
     },
 }
 
@@ -74,9 +86,16 @@ pub enum StorageEvent {
         load_id: u64,
         value: LoadedValue,
     },
+    /// The unverified bytes, or `None` if they are gone or unreadable.
+    PagesRead {
+        read_id: u64,
+        bytes: Option<Vec<u8>>,
+    },
+    /// Cells that this node hosts have new bases. Their previous ones stay readable for a moment.
+    Folded(Vec<(CellId, StoredBase)>),
     /// A long load is still advancing, so the disk has not stalled.
     LoadProgressed,
-    /// A checkpoint found that the deltas of `cell` fail to apply or fail their checksum.
+    /// A fold or the scrub found that the stored value of `cell` is damaged, or fails its checksum.
     ValueDamaged {
         cell: CellId,
     },
@@ -109,7 +128,7 @@ struct Context {
     shared: Arc<Shared>,
     queue: CommandQueue,
     callback: Mutex<Box<dyn FnMut(StorageEvent) + Send>>,
-    /// How full the active log file is, in millionths.
+    /// How full the active log file is, in millionths, or 0 unless a checkpoint is due.
     log_fill_ppm: AtomicUsize,
     /// True once the commit thread has made its last commit.
     is_log_closed: AtomicBool,
@@ -132,6 +151,8 @@ impl Context {
 /// Dropping the driver syncs the submitted records, records the position and joins the threads.
 pub struct Driver {
     context: Arc<Context>,
+    /// `None` once the driver is dropped.
+    page_sender: Option<mpsc::SyncSender<(u64, PageRead)>>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -152,7 +173,12 @@ impl Driver {
             loads_finished: Condvar::new(),
             is_log_closed: AtomicBool::new(false),
         });
-        let mut driver = Self { context: context.clone(), threads: Vec::new() };
+        let (page_sender, page_reads) = mpsc::sync_channel(MAX_QUEUED_LOAD_COUNT);
+        let mut driver =
+            Self { context: context.clone(), page_sender: Some(page_sender), threads: Vec::new() };
+        driver.spawn_thread("storage-pages", move |context| {
+            page_read::run_page_reads(context, &page_reads)
+        })?;
         let (load_sender, loads) = mpsc::sync_channel(MAX_QUEUED_LOAD_COUNT);
         driver.spawn_thread("storage-load", move |context| load::run_loads(context, &loads))?;
         let maintenance_thread = driver.spawn_thread("storage-maintain", |context| {
@@ -164,8 +190,13 @@ impl Driver {
         Ok(driver)
     }
 
-    /// Moves all of `commands` to the queue without blocking, or none if the queue is full.
+    /// Moves all of `commands` to the queue without blocking, or only reads of pages if the queue is full.
     pub fn submit_commands(&self, commands: &mut Vec<Command>) -> Result<(), QueueFull> {
+        let sender = self.page_sender.as_ref().expect("only `drop` takes the sender");
+        commands.retain(|command| match *command {
+            Command::ReadPages { read_id, read } => sender.try_send((read_id, read)).is_err(),
+            _ => true,
+        });
         self.context.queue.push_commands(commands)
     }
 
@@ -189,6 +220,7 @@ impl Driver {
 impl Drop for Driver {
     fn drop(&mut self) {
         self.context.queue.close();
+        self.page_sender = None;
         for thread in self.threads.drain(..) {
             if thread.join().is_err() {
                 tracing::error!("a storage thread panicked");

@@ -6,8 +6,8 @@ use std::time::Duration;
 use super::{Command, QueueFull};
 use crate::lock_mutex;
 
-/// The typical length of a log entry without its value or delta.
-const ENTRY_OVERHEAD_BYTES: usize = 25;
+/// The typical length of a logged record without its value or delta.
+const ENTRY_OVERHEAD_BYTES: usize = 12;
 
 #[derive(Default)]
 struct QueueState {
@@ -49,7 +49,7 @@ impl CommandQueue {
             return Ok(());
         }
         let payload_bytes: usize = commands.iter().map(Command::get_payload_bytes).sum();
-        let has_load = commands.iter().any(|command| matches!(command, Command::Load { .. }));
+        let has_read = commands.iter().any(|command| !matches!(command, Command::Append(_)));
         let has_event = commands.iter().any(Command::has_event);
         self.update_state(|state| {
             let queued_bytes = state.payload_bytes + size_of_val(&state.commands[..]);
@@ -58,7 +58,7 @@ impl CommandQueue {
             }
             state.commands.append(commands);
             state.payload_bytes += payload_bytes;
-            state.is_wake_requested |= has_load;
+            state.is_wake_requested |= has_read;
             state.has_event |= has_event;
             Ok(())
         })

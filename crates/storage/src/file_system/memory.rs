@@ -53,6 +53,7 @@ struct Disk {
     /// The `operation_count` after which `fault` applies.
     fault_start: u64,
     operation_count: u64,
+    capacity_bytes: Option<u64>,
     unreadable_range: Option<(SharedInode, Range<u64>)>,
 }
 
@@ -137,8 +138,8 @@ impl MemoryFileSystem {
 
     /// Changes the durable content of `name` arbitrarily, for example by a bit flip or truncation.
     pub fn corrupt_file(&self, name: &str, corrupt: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
-        let inode = lock_mutex(&self.0).get_inode(name)?;
-        lock_mutex(&inode).corrupt_content(corrupt);
+        self.corrupt_below_cache(name, corrupt)?;
+        self.open_file(name)?.evict_cache(0, 0);
         Ok(())
     }
 
@@ -147,6 +148,22 @@ impl MemoryFileSystem {
         let mut disk = lock_mutex(&self.0);
         disk.unreadable_range = Some((disk.get_inode(name)?, range));
         Ok(())
+    }
+
+    /// Changes `name` on the device only. Reads return the cached content until its eviction.
+    pub fn corrupt_below_cache(
+        &self,
+        name: &str,
+        corrupt: impl FnOnce(&mut Vec<u8>),
+    ) -> io::Result<()> {
+        let inode = lock_mutex(&self.0).get_inode(name)?;
+        corrupt(&mut lock_mutex(&inode).durable);
+        Ok(())
+    }
+
+    /// Sets the size from which [`FileSystem::get_available_bytes`] follows. No write fails for it.
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        lock_mutex(&self.0).capacity_bytes = Some(capacity_bytes);
     }
 
     /// Removes `name` durably, regardless of the current fault.
@@ -212,6 +229,11 @@ impl FileSystem for MemoryFileSystem {
         disk.unsynced_changes.clear();
         Ok(())
     }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        let capacity_bytes = lock_mutex(&self.0).capacity_bytes.unwrap_or(u64::MAX);
+        Ok(capacity_bytes.saturating_sub(self.get_used_bytes()))
+    }
 }
 
 struct MemoryFile {
@@ -261,7 +283,10 @@ impl File for MemoryFile {
         Ok(())
     }
 
-    fn evict_cache(&self, _offset: u64, _length: u64) {
-        lock_mutex(&self.inode).evict_cache();
+    /// Linux may keep cached pages that a range covers, so only the eviction of a whole file works.
+    fn evict_cache(&self, offset: u64, length: u64) {
+        if (offset, length) == (0, 0) {
+            lock_mutex(&self.inode).evict_cache();
+        }
     }
 }

@@ -24,6 +24,8 @@ pub trait FileSystem: Send + Sync {
     /// Open handles of the file remain readable.
     fn remove_file(&self, name: &str) -> io::Result<()>;
     fn sync_directory(&self) -> io::Result<()>;
+    /// Returns the free space that this process may use.
+    fn get_available_bytes(&self) -> io::Result<u64>;
 }
 
 /// Writes are durable only after [`Self::sync_data`].
@@ -36,5 +38,6 @@ pub trait File: Send + Sync {
     /// After a failure, earlier writes may remain readable although no later sync persists them.
     fn sync_data(&self) -> io::Result<()>;
     /// Drops clean cached pages of the range, so that the next read of it reaches the device.
+    /// A `length` of 0 extends to the end of the file.
     fn evict_cache(&self, offset: u64, length: u64);
 }

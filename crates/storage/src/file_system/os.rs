@@ -89,6 +89,11 @@ impl FileSystem for OsFileSystem {
     fn sync_directory(&self) -> io::Result<()> {
         self.directory.sync_all()
     }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        let status = rustix::fs::fstatvfs(&self.directory)?;
+        Ok(status.f_bavail.saturating_mul(status.f_frsize))
+    }
 }
 
 struct OsFile(fs::File);

@@ -1,18 +1,22 @@
-//! Damage to any file either changes nothing or retires the replica ID.
+//! Damage to any file changes nothing, is reported for the values that it concerns, or retires the
+//! replica ID. It never yields an older header or a wrong value.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cellswarm_storage::{
-    FileSystem, MemoryFileSystem, OpenMode, Origin, RetiredStore, Store, StoreOptions,
+    FileSystem, MemoryFileSystem, OpenMode, Origin, RetiredStore, StorageResult, Store,
+    StoreOptions,
 };
-use cellswarm_types::{ReplicaId, StoredCell};
+use cellswarm_types::{CellId, LogRecord, ReplicaId, StoredCell};
 use rand::{Rng, RngExt};
 
 use crate::model::{
-    CellStates, Model, apply_record, create_populated_disk, list_seeds, open_store,
+    CellStates, Model, apply_record, create_populated_disk, finish_maintenance, list_damaged_cells,
+    list_seeds, open_store, read_files,
 };
 
-fn damage_file(disk: &MemoryFileSystem, name: &str, random: &mut impl Rng) {
+pub fn damage_file(disk: &MemoryFileSystem, name: &str, random: &mut impl Rng) {
     let kind = random.random_range(0..10);
     if kind == 0 {
         return disk.delete_file(name);
@@ -32,7 +36,7 @@ fn damage_file(disk: &MemoryFileSystem, name: &str, random: &mut impl Rng) {
 }
 
 /// Asserts that each readable record of `replica` is a state that it held. Returns their count.
-fn verify_retired_records(disk: &MemoryFileSystem, replica: ReplicaId, model: &Model) -> usize {
+pub fn verify_retired_records(disk: &MemoryFileSystem, replica: ReplicaId, model: &Model) -> usize {
     let retired = RetiredStore::open(Arc::new(disk.clone()), replica).unwrap();
     let records = retired.list_cells().filter_map(|cell| retired.load_record(cell).unwrap());
     let mut unmatched: CellStates = records
@@ -56,9 +60,14 @@ pub fn run_random_damage(seed: u64) {
             println!("seed {seed}, file {name}, attempt {attempt}");
             let disk = original.clone_disk();
             damage_file(&disk, &name, &mut model.random);
-            let (store, recovered) = open_store(&disk, attempt).unwrap();
+            let (mut store, recovered) = open_store(&disk, attempt).unwrap();
             if recovered.replica == replica {
-                model.verify_recovery(&store, &recovered);
+                let damaged_cells = model.verify_damaged_recovery(&store, &recovered);
+                assert!(damaged_cells.is_empty() || name.contains("data"), "values were lost");
+                // A fold must not turn damage into a value either.
+                model.cells.keys().for_each(|&cell| store.request_fold(cell));
+                finish_maintenance(&mut store).unwrap();
+                model.verify_values(&store).unwrap();
                 continue;
             }
             assert!(matches!(recovered.origin, Origin::Retired { .. }));
@@ -75,36 +84,95 @@ fn damage_never_yields_an_older_state() {
     list_seeds(8).for_each(run_random_damage);
 }
 
-/// Flips the last byte of each snapshot, which belongs to the entry of its highest cell.
-fn damage_snapshots(disk: &MemoryFileSystem) {
-    for name in disk.list_files().unwrap().iter().filter(|name| name.contains("snapshot")) {
-        let flip_last_byte =
-            |content: &mut Vec<u8>| content.iter_mut().rev().take(1).for_each(|byte| *byte ^= 1);
-        disk.corrupt_file(name, flip_last_byte).unwrap();
+/// Runs a few cycles of the scrub, and the folds that it causes. Returns the reported cells.
+fn scrub_store(store: &mut Store) -> StorageResult<BTreeSet<CellId>> {
+    let mut damaged_cells = BTreeSet::new();
+    for _ in 0..200 {
+        damaged_cells.extend(list_damaged_cells(store.run_scrub_step()?));
+        damaged_cells.extend(list_damaged_cells(finish_maintenance(store)?));
     }
+    Ok(damaged_cells)
+}
+
+/// Returns a closed disk on which no maintenance is due, so that only damage causes a fold.
+fn create_settled_disk(seed: u64) -> (MemoryFileSystem, Model, ReplicaId) {
+    let (disk, model, replica) = create_populated_disk(seed);
+    finish_maintenance(&mut open_store(&disk, seed).unwrap().0).unwrap();
+    (disk, model, replica)
+}
+
+/// Returns the name of each data file with offsets that cover all its entries.
+fn list_data_offsets(disk: &MemoryFileSystem) -> Vec<(String, usize)> {
+    let files = read_files(disk).into_iter().filter(|(name, _)| name.contains("data"));
+    files
+        .flat_map(|(name, content)| {
+            (0..content.len()).step_by(23).map(move |offset| (name.clone(), offset))
+        })
+        .collect()
+}
+
+/// Flips one bit below the page cache, at each of many offsets of the data files.
+pub fn run_scrubs_of_damaged_data(seed: u64) {
+    let (original, model, replica) = create_settled_disk(seed);
+    let (mut repair_count, mut retirement_count) = (0, 0);
+    for (name, offset) in list_data_offsets(&original) {
+        println!("seed {seed}, file {name}, offset {offset}");
+        let (disk, mut model) = (original.clone_disk(), model.clone());
+        let (mut store, _) = open_store(&disk, 2).unwrap();
+        disk.corrupt_below_cache(&name, |content| content[offset] ^= 1).unwrap();
+        let (damaged_store, damaged) = open_store(&disk.clone_disk(), 3).unwrap();
+        let result = scrub_store(&mut store);
+        if damaged.replica != replica {
+            assert!(result.is_err_and(|error| error.is_corruption()), "the scrub missed damage");
+            assert!(store.resume().unwrap_err().is_corruption());
+            // The second flip restores the byte, as an intermittent fault would.
+            disk.corrupt_file(&name, |content| content[offset] ^= 1).unwrap();
+            assert_eq!(open_store(&disk, 4).unwrap().1.retired_replicas, [replica]);
+            let record_count = model.cells.values().filter(|(_, value)| value.is_some()).count();
+            assert_eq!(verify_retired_records(&disk, replica, &model), record_count);
+            retirement_count += 1;
+            continue;
+        }
+        let expected = BTreeSet::from_iter(model.verify_damaged_recovery(&damaged_store, &damaged));
+        let reported = result.unwrap();
+        assert!(reported.is_superset(&expected), "the scrub missed damage");
+        assert!(reported.len() < model.cells.len() / 2, "{} values are damaged", reported.len());
+
+        // The damage is reported again after a restart, and a copy of the value ends it.
+        drop(store);
+        let (mut store, recovered) = open_store(&disk, 5).unwrap();
+        assert!(BTreeSet::from_iter(model.verify_damaged_recovery(&store, &recovered)) == expected);
+        assert!(scrub_store(&mut store).unwrap().is_superset(&expected));
+        for cell in &expected {
+            let (StoredCell::Record(header), Some(value)) = model.cells[cell].clone() else {
+                panic!()
+            };
+            store.append_record(&LogRecord::Replace {
+                header: header.into(),
+                value: value.encode(),
+            });
+        }
+        assert_eq!(model.verify_values(&store).unwrap(), []);
+        repair_count += usize::from(!expected.is_empty());
+    }
+    assert!(repair_count > 50 && retirement_count > 10, "{repair_count}, {retirement_count}");
+}
+
+#[test]
+fn scrub_reads_the_device_and_only_damage_to_a_header_retires_the_replica_id() {
+    list_seeds(2).for_each(run_scrubs_of_damaged_data);
 }
 
 #[test]
 fn retired_store_keeps_the_undamaged_cells() {
-    let (disk, model, replica) = create_populated_disk(1);
+    let (original, model, replica) = create_populated_disk(1);
     let record_count = model.cells.values().filter(|(_, value)| value.is_some()).count();
-    assert_eq!(verify_retired_records(&disk, replica, &model), record_count);
-    damage_snapshots(&disk);
-    assert!(verify_retired_records(&disk, replica, &model) >= record_count - 1);
-}
-
-#[test]
-fn scrub_detects_damage_and_the_next_open_retires() {
-    let (disk, _, replica) = create_populated_disk(1);
-    let (mut store, _) = open_store(&disk, 2).unwrap();
-    (0..100).try_for_each(|_| store.run_scrub_step()).unwrap();
-    damage_snapshots(&disk);
-    assert!((0..100).try_for_each(|_| store.run_scrub_step()).unwrap_err().is_corruption());
-    assert!(store.resume().unwrap_err().is_corruption());
-    drop(store);
-    // The second flip restores the bytes, as an intermittent fault would.
-    damage_snapshots(&disk);
-    assert_eq!(open_store(&disk, 3).unwrap().1.retired_replicas, [replica]);
+    assert_eq!(verify_retired_records(&original, replica, &model), record_count);
+    for (name, offset) in list_data_offsets(&original) {
+        let disk = original.clone_disk();
+        disk.corrupt_file(&name, |content| content[offset] ^= 1).unwrap();
+        assert!(verify_retired_records(&disk, replica, &model) >= record_count - 1);
+    }
 }
 
 /// Returns an open store whose log has 50 pages, with one commit in each.
@@ -169,15 +237,6 @@ fn damage_that_the_scrub_finds_retires_the_replica_id_unless_it_is_in_one_log_pa
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: one damaged snapshot entry retired every replica")]
-fn known_issue_one_damaged_snapshot_entry_retires_every_replica() {
-    let (disk, _, expected) = create_populated_disk(1);
-    disk.corrupt_file(&find_file(&disk, "snapshot"), |content| content[10] ^= 1).unwrap();
-    let replica = open_store(&disk, 2).unwrap().1.replica;
-    assert_eq!(replica, expected, "known issue: one damaged snapshot entry retired every replica");
-}
-
 fn find_file(disk: &MemoryFileSystem, pattern: &str) -> String {
     disk.list_files().unwrap().into_iter().find(|name| name.contains(pattern)).unwrap()
 }
@@ -194,7 +253,14 @@ fn unreadable_bytes_in_any_file_change_nothing_or_retire_the_replica_id() {
         let options =
             StoreOptions { treats_unreadable_as_corrupt: true, ..StoreOptions::new_small(3) };
         let (store, recovered) = Store::open(Arc::new(disk.clone()), options).unwrap();
-        if recovered.replica == replica {
+        if recovered.replica == replica && name.contains("data") {
+            // A start reads no value, so the first load finds the failure.
+            assert!(
+                model
+                    .verify_values(&store)
+                    .map_or_else(|error| error.is_unreadable(), |cells| cells.is_empty())
+            );
+        } else if recovered.replica == replica {
             model.verify_recovery(&store, &recovered);
         } else {
             assert!(!name.contains("manifest"), "one manifest copy retired the replica ID");
@@ -207,10 +273,15 @@ fn unreadable_bytes_in_any_file_change_nothing_or_retire_the_replica_id() {
 fn bytes_that_stay_unreadable_become_corruption() {
     let (disk, _, replica) = create_populated_disk(1);
     let (mut store, _) = open_store(&disk, 2).unwrap();
-    let name = find_file(&disk, "snapshot");
+    let name = find_file(&disk, "data");
     for is_permanent in [false, false, true] {
         disk.set_unreadable_range(&name, 0..1).unwrap();
-        assert!((0..100).try_for_each(|_| store.run_scrub_step()).unwrap_err().is_unreadable());
+        assert!(
+            (0..200)
+                .try_for_each(|_| store.run_scrub_step().map(drop))
+                .unwrap_err()
+                .is_unreadable()
+        );
         (0..59).for_each(|_| assert!(store.resume().unwrap_err().is_unreadable()));
         if !is_permanent {
             disk.set_unreadable_range(&name, 0..0).unwrap();
@@ -231,44 +302,39 @@ fn unreadable_bytes_in_the_read_ahead_change_nothing() {
         disk.set_unreadable_range(&name, 16 << 10..20 << 10).unwrap();
         let (mut store, recovered) = open_store(&disk, 2).unwrap();
         model.verify_recovery(&store, &recovered);
-        (0..100).try_for_each(|_| store.run_scrub_step()).unwrap();
+        (0..200).try_for_each(|_| store.run_scrub_step().map(drop)).unwrap();
     }
 }
 
 fn read_logs(disk: &MemoryFileSystem) -> Vec<Vec<u8>> {
-    let read_log = |name: &String| {
-        let file = disk.open_file(name).unwrap();
-        let mut content = vec![0; file.get_length().unwrap() as usize];
-        file.read_exact_at(&mut content, 0).unwrap();
-        content
-    };
-    disk.list_files().unwrap().iter().filter(|name| name.contains("log")).map(read_log).collect()
+    let files = read_files(disk).into_iter();
+    files.filter(|(name, _)| name.contains("log")).map(|(_, content)| content).collect()
 }
 
 #[test]
 fn scrub_detects_all_damage_that_recovery_would() {
     for seed in list_seeds(30) {
         let (original, model, _) = create_populated_disk(seed);
-        for file_index in 0..8 {
+        for file_index in 0..16 {
             let (disk, mut model) = (original.clone_disk(), model.clone());
             let (mut store, _) = open_store(&disk, seed).unwrap();
             model.run_operations(&mut store, 60).unwrap();
             let names = disk.list_files().unwrap();
-            let name = &names[file_index % names.len()];
+            let name = &names[names.len() - 1 - file_index % names.len()];
             damage_file(&disk, name, &mut model.random);
             let copy = disk.clone_disk();
             let damaged_logs = read_logs(&copy);
             let origin = open_store(&copy, seed).unwrap().1.origin;
             let is_intact = origin == Origin::Existing && read_logs(&copy) == damaged_logs;
-            let result = (0..100).try_for_each(|_| store.run_scrub_step());
+            let result = (0..200).try_for_each(|_| store.run_scrub_step().map(drop));
             assert_eq!(result.is_ok(), is_intact, "seed {seed}, file {name}");
         }
     }
 }
 
 #[test]
-fn load_returns_the_right_value_or_corruption() {
-    let mut error_count = 0;
+fn load_returns_the_right_value_or_reports_damage() {
+    let (mut error_count, mut damaged_count) = (0, 0);
     for seed in list_seeds(40) {
         let (disk, mut model, _) = create_populated_disk(seed);
         let (store, _) = open_store(&disk, seed).unwrap();
@@ -276,11 +342,12 @@ fn load_returns_the_right_value_or_corruption() {
             damage_file(&disk, &name, &mut model.random);
         }
         for (&cell, (_, expected)) in &model.cells {
-            match store.load_value(cell) {
+            match store.load_last_valid_value(cell) {
                 Err(error) if error.is_corruption() => error_count += 1,
-                result => assert_eq!(&result.unwrap(), expected, "seed {seed}"),
+                Ok(Err(_)) => damaged_count += usize::from(expected.is_some()),
+                result => assert_eq!(&result.unwrap().ok(), expected, "seed {seed}"),
             }
         }
     }
-    assert!(error_count > 0);
+    assert!(error_count > 0 && damaged_count > 0);
 }

@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use cellswarm_storage::{
-    DiskFault, FileSystem, MemoryFileSystem, StorageResult, Store, StoreOptions,
-};
+use cellswarm_storage::{DiskFault, MemoryFileSystem, StorageResult, Store, StoreOptions};
 use cellswarm_types::ReplicaId;
 use rand::RngExt;
 
@@ -18,12 +16,13 @@ struct CrashTest {
     replica: Option<ReplicaId>,
     boot_count: u64,
     checkpoint_count: u64,
+    fold_count: u64,
 }
 
 impl CrashTest {
     fn new(seed: u64) -> Self {
         let (disk, model) = (MemoryFileSystem::default(), Model::new(seed));
-        Self { disk, model, replica: None, boot_count: 0, checkpoint_count: 0 }
+        Self { disk, model, replica: None, boot_count: 0, checkpoint_count: 0, fold_count: 0 }
     }
 
     /// Opens and verifies the store, and runs operations until the first error.
@@ -35,37 +34,67 @@ impl CrashTest {
         self.boot_count = recovered.boots.get_boot_count();
         self.model.verify_recovery(&store, &recovered);
         (0..operation_count).try_for_each(|_| self.model.run_operation(&mut store))?;
+        self.fold_count += store.get_statistics().fold_count;
         self.checkpoint_count += store.get_statistics().checkpoint_count;
         Ok(())
     }
 }
 
-#[test]
-fn recovers_from_power_loss_at_every_step() {
-    for seed in list_seeds(6) {
-        for step_count in 0.. {
-            println!("seed {seed}, step {step_count}");
-            let mut test = CrashTest::new(seed);
-            test.disk.schedule_fault(Some(DiskFault::ReadOnly), step_count);
-            if test.run_boot(500).and_then(|()| test.run_boot(200)).is_ok() {
-                assert!(test.checkpoint_count >= 4, "only {} checkpoints", test.checkpoint_count);
-                break;
-            }
-            test.disk.set_fault(None);
-            for operation_count in [100, 0] {
-                lose_power(&test.disk, test.model.random.random::<u64>() ^ step_count);
-                test.run_boot(operation_count).unwrap();
-            }
+pub fn run_power_losses(seed: u64) {
+    for step_count in 0.. {
+        println!("seed {seed}, step {step_count}");
+        let mut test = CrashTest::new(seed);
+        test.disk.schedule_fault(Some(DiskFault::ReadOnly), step_count);
+        if test.run_boot(700).and_then(|()| test.run_boot(200)).is_ok() {
+            assert!(test.checkpoint_count >= 4, "only {} checkpoints", test.checkpoint_count);
+            assert!(test.fold_count >= 2, "only {} folds", test.fold_count);
+            break;
+        }
+        test.disk.set_fault(None);
+        for operation_count in [100, 0] {
+            lose_power(&test.disk, test.model.random.random::<u64>() ^ step_count);
+            test.run_boot(operation_count).unwrap();
         }
     }
 }
 
 #[test]
-fn survives_each_fault_at_every_step_of_a_long_merge_beside_checkpoints() {
+fn recovers_from_power_loss_at_every_step() {
+    list_seeds(6).for_each(run_power_losses);
+}
+
+/// Varies the sizes, so that partitions stay open for long, split, and need several passes of a fold.
+pub fn run_random_sizes(seed: u64) {
+    let (disk, mut model) = (MemoryFileSystem::default(), Model::new(seed));
+    for boot_count in 0..6 {
+        let random = &mut model.random;
+        let options = StoreOptions {
+            log_bytes: 512 << random.random_range(0..4),
+            partition_bytes: 256 << random.random_range(0..9),
+            max_checkpoint_count: 2 << random.random_range(0..7),
+            max_header_file_count: random.random_range(1..10),
+            ..StoreOptions::new_small(boot_count)
+        };
+        println!("seed {seed}, {options:?}");
+        let (mut store, recovered) = Store::open(Arc::new(disk.clone()), options).unwrap();
+        model.verify_recovery(&store, &recovered);
+        (0..2000).for_each(|_| model.run_operation(&mut store).unwrap());
+        drop(store);
+        lose_power(&disk, seed + boot_count);
+    }
+}
+
+#[test]
+fn keeps_every_record_with_any_sizes() {
+    list_seeds(40).for_each(run_random_sizes);
+}
+
+#[test]
+fn survives_each_fault_at_every_step_of_checkpoints_folds_and_header_merges() {
     let options = StoreOptions {
         log_bytes: 768,
         step_bytes: 256,
-        max_snapshot_count: 6,
+        max_checkpoint_count: 4,
         ..StoreOptions::new_small(1)
     };
     for (seed, fault) in (0..).zip(FAULTS) {
@@ -75,16 +104,12 @@ fn survives_each_fault_at_every_step_of_a_long_merge_beside_checkpoints() {
             let open_store = || Store::open(Arc::new(disk.clone()), options.clone()).unwrap();
             let (mut store, _) = open_store();
             disk.schedule_fault(Some(fault), step_count);
-            let mut max_file_count = 0;
-            let result = (0..1200).try_for_each(|_| {
-                let names = disk.list_files().unwrap();
-                let file_count = names.iter().filter(|name| name.contains("snapshot")).count();
-                max_file_count = file_count.max(max_file_count);
-                model.run_operation(&mut store)
-            });
-            if result.is_ok() {
-                // Beyond the inputs and the output of a merge, two checkpoints have started.
-                assert!(max_file_count >= options.max_snapshot_count + 3, "{max_file_count} files");
+            if (0..1200).try_for_each(|_| model.run_operation(&mut store)).is_ok() {
+                let statistics = store.get_statistics();
+                assert!(
+                    statistics.checkpoint_count >= 6 && statistics.fold_count >= 6,
+                    "{statistics:?}"
+                );
                 break;
             }
             disk.set_fault(None);
@@ -99,6 +124,29 @@ fn survives_each_fault_at_every_step_of_a_long_merge_beside_checkpoints() {
             model.verify_recovery(&store, &recovered);
         }
     }
+}
+
+/// After each step, either manifest copy alone must lead to every synced record.
+pub fn run_manifest_losses(seed: u64) {
+    let (disk, mut model) = (MemoryFileSystem::default(), Model::new(seed));
+    let (mut store, original) = open_store(&disk, seed).unwrap();
+    for step_count in 0..1000 {
+        model.run_operation(&mut store).unwrap();
+        let image = disk.clone_disk();
+        image.delete_file(&format!("{}.v6.manifest-{}", original.replica, step_count % 2));
+        let (store, recovered) = open_store(&image, seed).unwrap();
+        assert_eq!(
+            recovered.replica, original.replica,
+            "one lost copy caused {:?}",
+            recovered.origin
+        );
+        model.clone().verify_recovery(&store, &recovered);
+    }
+}
+
+#[test]
+fn needs_only_one_manifest_copy_at_every_step() {
+    list_seeds(2).for_each(run_manifest_losses);
 }
 
 /// Ends each boot with a disk fault, often during recovery, and half of them with a power loss.

@@ -20,14 +20,14 @@ fn start_driver(store: Store, options: DriverOptions) -> (Driver, impl Fn() -> S
 }
 
 #[test]
-fn loads_see_exactly_the_earlier_appends_during_checkpoints_on_real_files() {
+fn loads_see_exactly_the_earlier_appends_during_checkpoints_and_folds_on_real_files() {
     let directory = tempfile::tempdir().unwrap();
     let file_system = Arc::new(OsFileSystem::open(directory.path()).unwrap());
     let (store, _) = Store::open(file_system.clone(), StoreOptions::new_small(1)).unwrap();
     let (driver, receive_event) = start_driver(store, DriverOptions::default());
     let (mut model, mut expected_values) = (Model::new(1), Vec::new());
     let (mut synced_position, mut loaded_count) = (0, 0);
-    while driver.get_statistics().checkpoint_count < 8 {
+    while driver.get_statistics().fold_count < 20 {
         for index in 0..20 {
             let (cell, load_id) = (create_header(index).name.id(), expected_values.len() as u64);
             let append = Command::Append(model.generate_record());
@@ -78,14 +78,16 @@ fn failed_disk_bounds_the_queue_and_resumes_by_itself() {
 }
 
 #[test]
-fn load_of_a_damaged_value_reports_corruption() {
-    let (disk, ..) = create_populated_disk(1);
-    let (store, recovered) = open_store(&disk, 2).unwrap();
+fn load_from_a_truncated_file_reports_corruption() {
+    let (disk, model, _) = create_populated_disk(1);
+    let (store, _) = open_store(&disk, 2).unwrap();
     for name in disk.list_files().unwrap() {
-        disk.corrupt_file(&name, |content| content.fill(1)).unwrap();
+        disk.corrupt_file(&name, Vec::clear).unwrap();
     }
     let (driver, receive_event) = start_driver(store, DriverOptions::default());
-    let cell = *recovered.cells.keys().next().unwrap();
-    driver.submit_commands(&mut vec![Command::Load { cell, load_id: 0 }]).unwrap();
-    assert!(matches!(receive_event(), StorageEvent::Failed(error) if error.is_corruption()));
+    let loads = model.cells.keys().map(|&cell| Command::Load { cell, load_id: 0 });
+    driver.submit_commands(&mut loads.collect()).unwrap();
+    let event = std::iter::repeat_with(receive_event)
+        .find(|event| !matches!(event, StorageEvent::Loaded { .. }));
+    assert!(matches!(event, Some(StorageEvent::Failed(error)) if error.is_corruption()));
 }

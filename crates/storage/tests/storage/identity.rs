@@ -104,25 +104,13 @@ fn power_loss_during_retirement_leaves_the_old_or_the_new_replica() {
     }
 }
 
-/// Returns the previous version.
-fn replace_format_version(disk: &MemoryFileSystem, version: u32) -> u32 {
-    let mut trailer = Vec::new();
+fn replace_format_version(disk: &MemoryFileSystem, version: u32) {
     let replace_trailer = |content: &mut Vec<u8>| {
-        trailer = content.split_off(content.len() - 8);
+        content.truncate(content.len() - 8);
         content.extend(version.to_le_bytes());
         content.extend(crc32fast::hash(content).to_le_bytes());
     };
     disk.corrupt_file("identity", replace_trailer).unwrap();
-    u32::from_le_bytes(*trailer.first_chunk().unwrap())
-}
-
-#[test]
-fn opening_an_older_format_marks_the_directory_with_the_current_one() {
-    let (disk, ..) = create_populated_disk(1);
-    let current_version = replace_format_version(&disk, 1);
-    assert_eq!(open_store(&disk, 2).unwrap().1.origin, Origin::Existing);
-    assert_eq!(replace_format_version(&disk, current_version), current_version);
-    assert_eq!(open_store(&disk, 3).unwrap().1.origin, Origin::Existing);
 }
 
 #[test]

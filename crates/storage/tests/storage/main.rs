@@ -1,10 +1,11 @@
 //! Tests of the store against a reference model, on the in-memory and the real file system.
 
-mod compaction;
+mod conversion;
 mod corruption;
 mod crash;
 mod driver;
 mod identity;
+mod maintenance;
 mod model;
 #[cfg(debug_assertions)]
 mod mutations;

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellswarm_storage::{MemoryFileSystem, Recovered, StorageResult, Store, StoreOptions};
+use cellswarm_storage::{
+    FileSystem, MemoryFileSystem, Recovered, StorageEvent, StorageResult, Store, StoreOptions,
+};
 use cellswarm_types::{
     Ballot, CellId, CellName, Config, DeltaBuilder, LogPosition, LogRecord, RecordHeader,
     RecordUpdate, ReplicaId, Section, StoredCell, Value, ValueId, ValueStatus,
@@ -29,6 +31,32 @@ pub fn lose_power(disk: &MemoryFileSystem, seed: u64) {
     disk.lose_power(seed, StoreOptions::new_small(0).page_bytes);
 }
 
+pub fn read_files(disk: &MemoryFileSystem) -> BTreeMap<String, Vec<u8>> {
+    let read_file = |name: String| {
+        let file = disk.open_file(&name).unwrap();
+        let mut content = vec![0; file.get_length().unwrap() as usize];
+        file.read_exact_at(&mut content, 0).unwrap();
+        (name, content)
+    };
+    disk.list_files().unwrap().into_iter().map(read_file).collect()
+}
+
+pub fn list_damaged_cells(events: Vec<StorageEvent>) -> impl Iterator<Item = CellId> {
+    events.into_iter().filter_map(|event| match event {
+        StorageEvent::ValueDamaged { cell } => Some(cell),
+        _ => None,
+    })
+}
+
+/// Runs all due maintenance, and returns its events.
+pub fn finish_maintenance(store: &mut Store) -> StorageResult<Vec<StorageEvent>> {
+    let mut events = Vec::new();
+    while store.needs_maintenance() {
+        events.extend(store.run_maintenance_step()?);
+    }
+    Ok(events)
+}
+
 pub fn create_header(index: u32) -> RecordHeader {
     RecordHeader {
         name: CellName::new("kv", &index.to_string()).unwrap(),
@@ -49,12 +77,12 @@ pub fn apply_record(cells: &mut CellStates, record: &LogRecord) {
             cells.insert(*cell, (StoredCell::Tombstone(config.clone()), None));
         }
         LogRecord::Update { cell, update } => {
-            let Some((StoredCell::Record(header), Some(value))) = cells.get_mut(cell) else {
+            let Some((StoredCell::Record(header), value)) = cells.get_mut(cell) else {
                 panic!("cell {cell} has no record to update");
             };
             header.apply_update(update);
             if let RecordUpdate::Accept { delta, .. } = update {
-                value.apply_delta(delta).unwrap();
+                value.take_if(|value| value.apply_delta(delta).is_err());
             }
         }
     }
@@ -84,6 +112,7 @@ impl Model {
             (1, _) | (_, None) => {
                 let mut value = Value::default();
                 value[Section::State].set(b"initial", Some(self.generate_bytes(400)));
+                let header = RecordHeader { config: self.generate_config(), ..header };
                 LogRecord::Replace { header: Box::new(header), value: value.encode() }
             }
             (_, Some(value)) => LogRecord::Update { cell, update: self.generate_update(value) },
@@ -120,7 +149,8 @@ impl Model {
     }
 
     fn generate_config(&mut self) -> Config {
-        Config { epoch: self.random.random(), members: [ReplicaId(2)].into_iter().collect() }
+        let members = [ReplicaId(self.random.random_range(1..=3)), ReplicaId(4)];
+        Config { epoch: self.random.random(), members: members.into_iter().collect() }
     }
 
     fn generate_bytes(&mut self, max_length: usize) -> Bytes {
@@ -131,14 +161,17 @@ impl Model {
     pub fn run_operation(&mut self, store: &mut Store) -> StorageResult<()> {
         match self.random.random_range(0..40) {
             0 => store.record_synced_position()?,
-            1 => store.run_scrub_step()?,
+            1 => assert!(store.run_scrub_step()?.is_empty(), "wrong value in a scrub"),
             2..5 => {
                 let cell = create_header(self.random.random_range(0..CELL_COUNT)).name.id();
                 let expected = self.cells.get(&cell).and_then(|(_, value)| value.clone());
                 assert_eq!(store.load_value(cell)?, expected, "wrong value of cell {cell}");
+                if self.random.random_bool(0.05) {
+                    store.request_fold(cell);
+                }
             }
             5..11 => self.synced_position = store.sync_log()?,
-            11..20 => assert_eq!(store.run_maintenance_step()?, [], "wrong value in a checkpoint"),
+            11..20 => assert!(store.run_maintenance_step()?.is_empty(), "wrong value in a fold"),
             _ => {
                 assert_eq!(store.append_record(&self.generate_record()), self.records.len() as u64)
             }
@@ -156,24 +189,39 @@ impl Model {
     /// Asserts that the store holds a prefix of the records that includes all synced ones, and
     /// continues from that prefix.
     pub fn verify_recovery(&mut self, store: &Store, recovered: &Recovered) {
+        assert_eq!(self.verify_damaged_recovery(store, recovered), [], "values were lost");
+    }
+
+    /// Like [`Self::verify_recovery`], but a value may be reported as damaged. Returns those cells.
+    pub fn verify_damaged_recovery(&mut self, store: &Store, recovered: &Recovered) -> Vec<CellId> {
         assert!(recovered.position >= self.synced_position, "synced records were lost");
         assert!(recovered.position <= self.records.len() as u64, "discarded records reappeared");
         self.synced_position = recovered.position;
         self.records.truncate(recovered.position as usize);
         self.cells.clear();
         self.records.iter().for_each(|record| apply_record(&mut self.cells, record));
-        let load_state = |(&cell, stored): (&CellId, &StoredCell)| {
-            (cell, (stored.clone(), store.load_value(cell).unwrap()))
-        };
-        let actual: CellStates = recovered.cells.iter().map(load_state).collect();
-        assert!(actual == self.cells, "recovered cells differ from the model");
+        let expected_headers = self.cells.iter().map(|(&cell, (stored, _))| (cell, stored.clone()));
+        assert!(recovered.cells.iter().eq(expected_headers), "recovered headers differ");
+        self.verify_values(store).unwrap()
+    }
+
+    /// Asserts that no load returns a wrong value. Returns the cells whose values are damaged.
+    pub fn verify_values(&self, store: &Store) -> StorageResult<Vec<CellId>> {
+        let mut damaged_cells = Vec::new();
+        for (&cell, (_, expected)) in &self.cells {
+            match store.load_value(cell)? {
+                None if expected.is_some() => damaged_cells.push(cell),
+                value => assert!(value == *expected, "wrong value of cell {cell}"),
+            }
+        }
+        Ok(damaged_cells)
     }
 }
 
-/// Returns a cleanly closed disk with snapshots and the segments of several boots.
+/// Returns a cleanly closed disk with data files of each kind, and the segments of several boots.
 pub fn create_populated_disk(seed: u64) -> (MemoryFileSystem, Model, ReplicaId) {
     let (disk, mut model) = (MemoryFileSystem::default(), Model::new(seed));
-    let [.., replica] = [500, 30, 30].map(|operation_count| {
+    let [.., replica] = [1000, 30, 30].map(|operation_count| {
         let (mut store, recovered) = open_store(&disk, model.random.random()).unwrap();
         model.run_operations(&mut store, operation_count).unwrap();
         recovered.replica

@@ -115,7 +115,8 @@ impl<'a> FaultSchedule<'a> {
         }
         self.check_availability();
         self.recoveries.drain(..).for_each(|(_, recovery)| recovery(self.simulation));
-        // A restart verifies every record, so no latent corruption carries over to the next phase.
+        // A restart verifies the headers and the log, and convergence requires intact values. So no
+        // latent corruption carries over to the next phase.
         for node in std::mem::take(&mut self.damaged_nodes) {
             self.simulation.crash_node(node, Crash::PowerLoss);
         }

@@ -49,6 +49,8 @@ pub(crate) struct Node {
     pub is_destroyed: bool,
     /// True if an injected fault justifies the retirement of the replica ID.
     pub has_damaged_data: bool,
+    /// True once a file has been damaged. A damaged value survives a restart.
+    pub has_damaged_file: bool,
     pub wall_clock: WallClock,
     next_sample_time: Timestamp,
     true_clock: Rc<TrueClock>,
@@ -78,6 +80,7 @@ impl Node {
             is_disk_stalled: false,
             is_destroyed: false,
             has_damaged_data: false,
+            has_damaged_file: false,
             wall_clock: WallClock::default(),
             next_sample_time: Timestamp(0),
             true_clock,
@@ -131,7 +134,8 @@ impl Node {
             hot_ingress_count: parameters.hot_ingress_count,
             ..Settings::new(self.profile.clone(), SwarmKey::from_bytes([1; 32]))
         };
-        let disk = DiskDriver::new(now, store, parameters.max_disk_latency);
+        let mut disk = DiskDriver::new(now, store, parameters.max_disk_latency);
+        disk.may_have_damaged_values = self.has_damaged_file;
         self.process = Some(Process::new(
             now,
             settings,

@@ -182,13 +182,14 @@ impl Simulation {
     /// Damage above the recorded synced position is indistinguishable from a torn write, and is
     /// outside the promises. So this does nothing unless the store can first record that position.
     pub fn corrupt_file(&mut self, node: NodeIndex, name_pattern: &str, corruption: Corruption) {
-        let Node { process, file_system, has_damaged_data, .. } = &mut self.nodes[node];
-        if process
-            .as_mut()
-            .is_some_and(|process| process.disk.store.record_synced_position().is_ok())
+        let Node { process, file_system, has_damaged_data, has_damaged_file, .. } =
+            &mut self.nodes[node];
+        if let Some(process) = process
+            && process.disk.store.record_synced_position().is_ok()
         {
             corruption.damage_file(file_system, name_pattern, &mut self.random);
-            *has_damaged_data = true;
+            (*has_damaged_data, *has_damaged_file) = (true, true);
+            process.disk.may_have_damaged_values = true;
         }
     }
 

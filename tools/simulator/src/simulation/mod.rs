@@ -90,6 +90,11 @@ impl Simulation {
         self.subscribers.start_subscribers(self.parameters.load.subscriber_count);
     }
 
+    /// Stops the clients' new messages and retries, until the next [`Self::start_load`].
+    pub fn pause_load(&mut self) {
+        self.clients.stop_load();
+    }
+
     pub fn set_message_interval(&mut self, mean_interval: Duration) {
         self.clients.parameters.mean_message_interval = mean_interval;
     }

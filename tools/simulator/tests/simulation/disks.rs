@@ -54,7 +54,7 @@ fn damage_to_any_file_of_two_replicas_is_repaired() {
         };
         simulation.run_for(15 * SECOND);
         for name_pattern in
-            ["observations", "snapshot", "log", "manifest", "identity", "genesis", "members"]
+            ["observations", "data", "log", "manifest", "identity", "genesis", "members"]
         {
             let replica = get_replica(&simulation);
             for &node in &members[..2] {
@@ -161,7 +161,11 @@ impl HiddenRollback {
         let (mut simulation, members @ [first, second, rolled_back, fourth, fifth]) =
             start_swarm_with(Parameters { seed, node_count, ..Parameters::default() });
         members[3..].iter().for_each(|&node| simulation.crash_node(node, Crash::PowerLoss));
-        simulation.run_for(15 * SECOND);
+        simulation.run_for(14 * SECOND);
+        // The rollback must hide only the scripted write. In a cell whose other two replicas were
+        // running, no node waits for a holder, so a write there would be lost as documented.
+        simulation.pause_load();
+        simulation.run_for(SECOND);
         let image = simulation.clone_disk(rolled_back);
         append_element(&mut simulation, first, 2);
         let witnesses = simulation.list_other_nodes(&members);
@@ -170,6 +174,7 @@ impl HiddenRollback {
         }
         simulation.replace_disk(rolled_back, image);
         witnesses.iter().for_each(|&node| simulation.start_node(node));
+        simulation.start_load();
         let (holders, lagging) = ([first, second], [fourth, fifth]);
         let mut rollback = Self { simulation, holders, rolled_back, lagging, witnesses };
         rollback.start_lagging_replicas();

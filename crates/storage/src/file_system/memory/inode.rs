@@ -10,7 +10,7 @@ use rand::{Rng, RngExt};
 pub(super) struct Inode {
     pub birth_time: Duration,
     cached: Vec<u8>,
-    durable: Vec<u8>,
+    pub durable: Vec<u8>,
     dirty_ranges: Vec<Range<usize>>,
 }
 
@@ -63,11 +63,6 @@ impl Inode {
         for range in &self.dirty_ranges {
             copy_into(&mut self.cached, &previous[range.clone()], range.start);
         }
-    }
-
-    pub fn corrupt_content(&mut self, corrupt: impl FnOnce(&mut Vec<u8>)) {
-        corrupt(&mut self.durable);
-        self.evict_cache();
     }
 
     /// A torn page can lose bytes outside the written range too, as on flash memory.

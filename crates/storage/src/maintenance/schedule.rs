@@ -1,0 +1,99 @@
+//! Decides which partition to fold next.
+//!
+//! A fold rewrites a partition's bases, so it waits until the chunks are about as long. Each
+//! partition of each replica ID has its own random thresholds. Folds are therefore spread over time,
+//! also if all partitions were created together, and a cell's replicas fold at different times.
+
+use cellswarm_types::ReplicaId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::StoreOptions;
+use crate::catalog::Catalog;
+use crate::data_file::{FileKind, FileNumber};
+use crate::partition::{Partition, PartitionId};
+
+/// The mean length of chunks per byte of bases at which a fold is due. A takeover reads the chunks.
+const PREFERRED_HOST_CHUNK_RATIO: f64 = 1.0;
+/// The same for the partitions that this node rarely loads.
+const FOLLOWER_CHUNK_RATIO: f64 = 2.0;
+/// From this pressure on, a fold precedes a checkpoint, which finally makes appends wait.
+pub(super) const OVERDUE_PRESSURE: f64 = 1.5;
+/// Data files may take this multiple of the bases' length, and [`SPARE_LOG_COUNT`] log files more.
+const MAX_SPACE_FACTOR: f64 = 3.5;
+const SPARE_LOG_COUNT: u64 = 6;
+/// Bounds the number of open files of a large store.
+const MAX_FULL_PARTITION_COUNT: u64 = 256;
+
+pub(super) struct FoldSchedule<'a> {
+    catalog: &'a Catalog,
+    options: &'a StoreOptions,
+    replica: ReplicaId,
+    /// In ascending order.
+    checkpoint_files: Vec<FileNumber>,
+}
+
+impl<'a> FoldSchedule<'a> {
+    pub fn new(catalog: &'a Catalog, options: &'a StoreOptions, replica: ReplicaId) -> Self {
+        let descriptors = catalog.files.values().map(|listed| listed.file.descriptor);
+        let checkpoints = descriptors.filter(|descriptor| descriptor.kind == FileKind::Checkpoint);
+        let checkpoint_files = checkpoints.map(|descriptor| descriptor.number).collect();
+        Self { catalog, options, replica, checkpoint_files }
+    }
+
+    /// Returns the length of bases that a partition should have.
+    pub fn get_partition_bytes(&self) -> u64 {
+        self.options.partition_bytes.max(self.catalog.count_base_bytes() / MAX_FULL_PARTITION_COUNT)
+    }
+
+    /// Returns a number that reaches 1 when the fold of the partition is due.
+    pub fn compute_pressure(&self, id: PartitionId, partition: &Partition) -> f64 {
+        let hash = xxh3_64_with_seed(&id.serial_number().to_le_bytes(), self.replica.0);
+        let random_fraction = (hash >> 32) as f64 / f64::from(u32::MAX);
+        let ratio =
+            if id.is_preferred_host() { PREFERRED_HOST_CHUNK_RATIO } else { FOLLOWER_CHUNK_RATIO };
+        let base_bytes = partition.base_bytes.max(self.options.partition_bytes / 4);
+        let max_chunk_bytes = base_bytes as f64 * ratio * (0.6 + 0.8 * random_fraction);
+        let max_age = self.options.max_checkpoint_count as f64 * (0.6 + 0.4 * random_fraction);
+        let age = partition.oldest_checkpoint.map_or(0, |oldest| {
+            self.checkpoint_files.len()
+                - self.checkpoint_files.partition_point(|&file| file < oldest)
+        });
+        (partition.count_chunk_bytes() as f64 / max_chunk_bytes).max(age as f64 / max_age)
+    }
+
+    /// Returns the partition whose fold is most urgent, with its pressure, if any is due.
+    pub fn select_partition(&self) -> Option<(PartitionId, f64)> {
+        let partitions = self.catalog.partitions.iter();
+        let pressures =
+            partitions.map(|(&id, partition)| (id, self.compute_pressure(id, partition)));
+        let due = pressures.filter(|&(_, pressure)| pressure >= 1.0);
+        let most_urgent = due.max_by(|left, right| left.1.total_cmp(&right.1));
+        most_urgent
+            .into_iter()
+            .chain(self.select_partition_for_space())
+            .max_by(|left, right| left.1.total_cmp(&right.1))
+    }
+
+    /// If the files take too much space, returns a partition that keeps the oldest wasteful file.
+    fn select_partition_for_space(&self) -> Option<(PartitionId, f64)> {
+        // A file with header blocks stays until the next header table, whatever is folded.
+        let files = self.catalog.files.values().filter(|listed| listed.header_blocks.is_empty());
+        let get_length =
+            |listed: &crate::catalog::CatalogFile| u64::from(listed.file.descriptor.footer_offset);
+        let max_bytes = MAX_SPACE_FACTOR * self.catalog.count_base_bytes() as f64
+            + (SPARE_LOG_COUNT * self.options.log_bytes) as f64;
+        let pressure = files.clone().map(get_length).sum::<u64>() as f64 / max_bytes;
+        let mut wasteful = files.filter(|listed| 2 * listed.live_base_bytes < get_length(listed));
+        let number = wasteful.next().filter(|_| pressure >= 1.0)?.file.descriptor.number;
+        let mut partitions = self.catalog.partitions.iter();
+        let id = partitions
+            .find(|(_, partition)| partition.chunks.iter().any(|chunk| chunk.file == number))
+            .map(|(&id, _)| id)
+            .or_else(|| {
+                let mut entries = self.catalog.index.iter();
+                entries.find(|entry| entry.base.file == number).map(|entry| entry.partition)
+            })?;
+        // The documented reserve leaves room for a quarter more.
+        Some((id, 1.0 + 4.0 * (OVERDUE_PRESSURE - 1.0) * (pressure - 1.0)))
+    }
+}

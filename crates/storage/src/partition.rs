@@ -1,0 +1,105 @@
+//! Partitions: sets of cells that fail over together, and so share chunks and folds.
+
+use cellswarm_types::{Config, ReplicaId};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::data_file::{Extent, FileNumber};
+
+/// Bounds the scan of a chunk for one cell.
+const MAX_CELL_COUNT: u32 = 1024;
+
+/// A serial number, and in the lowest bit whether this node is a first or second member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct PartitionId(u32);
+
+impl PartitionId {
+    /// True if this node hosts the cells, or takes them over when their host fails.
+    pub fn is_preferred_host(self) -> bool {
+        self.0 & 1 == 1
+    }
+
+    pub fn serial_number(self) -> u32 {
+        self.0 >> 1
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Partition {
+    pub cell_count: u32,
+    pub base_bytes: u64,
+    /// Oldest first.
+    pub chunks: Vec<Extent>,
+    /// The oldest checkpoint file that holds one of its bases or chunks.
+    pub oldest_checkpoint: Option<FileNumber>,
+}
+
+impl Partition {
+    pub fn count_chunk_bytes(&self) -> u64 {
+        self.chunks.iter().map(|chunk| u64::from(chunk.length)).sum()
+    }
+}
+
+/// What the cells of a partition had in common when their bases were written. It follows from the
+/// config, so a change of host moves no data.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct FailoverGroup {
+    first_member: Option<ReplicaId>,
+    is_preferred_host: bool,
+}
+
+impl FailoverGroup {
+    /// For values that are lost, whose config is unknown.
+    pub const UNKNOWN: Self = Self { first_member: None, is_preferred_host: false };
+
+    pub fn new(config: &Config, replica: ReplicaId) -> Self {
+        let is_preferred_host = config.get_rank(replica).is_some_and(|rank| rank <= 1);
+        Self { first_member: config.members.first().copied(), is_preferred_host }
+    }
+}
+
+struct OpenPartition {
+    id: PartitionId,
+    cell_count: u32,
+    base_bytes: u64,
+}
+
+/// Assigns each new base to the one open partition of its group. That alone creates, splits and
+/// merges partitions, and moves a cell whose config has changed.
+pub(crate) struct PartitionAllocator {
+    open_partitions: FxHashMap<FailoverGroup, OpenPartition>,
+    next_serial_number: u32,
+}
+
+impl PartitionAllocator {
+    /// No file may name a partition with `next_serial_number` or a higher one.
+    pub fn new(next_serial_number: u32) -> Self {
+        Self { open_partitions: FxHashMap::default(), next_serial_number }
+    }
+
+    /// Closes the partitions for whose ID and length of bases `is_closed` returns true.
+    pub fn close_partitions(&mut self, is_closed: impl Fn(PartitionId, u64) -> bool) {
+        self.open_partitions.retain(|_, open| !is_closed(open.id, open.base_bytes));
+    }
+
+    /// A partition takes no further base once it has `capacity_bytes`.
+    pub fn assign_base(
+        &mut self,
+        group: FailoverGroup,
+        base_bytes: u64,
+        capacity_bytes: u64,
+    ) -> PartitionId {
+        let open = self.open_partitions.entry(group).or_insert_with(|| {
+            let id = PartitionId(self.next_serial_number << 1 | u32::from(group.is_preferred_host));
+            self.next_serial_number += 1;
+            OpenPartition { id, cell_count: 0, base_bytes: 0 }
+        });
+        open.cell_count += 1;
+        open.base_bytes += base_bytes;
+        let id = open.id;
+        if open.base_bytes >= capacity_bytes || open.cell_count >= MAX_CELL_COUNT {
+            self.open_partitions.remove(&group);
+        }
+        id
+    }
+}

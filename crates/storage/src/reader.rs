@@ -1,0 +1,229 @@
+//! Loads values. The cells of a partition are loaded together after a takeover or a start, so the
+//! reader keeps the chunks of the partitions that it has used lately.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{CellId, PageRead, Value};
+
+use crate::StorageResult;
+use crate::cell_state::CellState;
+use crate::data_file::{Extent, StoredFile, find_chunk_operations, locate_pages};
+use crate::memtable::Memtable;
+use crate::operation::Operation;
+use crate::partition::PartitionId;
+use crate::shared::Shared;
+
+/// The chunk cache holds this multiple of a log file's length.
+const CACHE_FACTOR: u64 = 2;
+/// A partition with fewer recent loads does not get an early fold.
+const MIN_BUSY_LOAD_COUNT: u32 = 4;
+
+struct StoredParts {
+    partition: PartitionId,
+    base: (Arc<StoredFile>, Extent),
+    chunks: Vec<(Arc<StoredFile>, Extent)>,
+}
+
+/// The operations of one cell at one position. It holds its files open, so it can be read later.
+pub(crate) struct Chain {
+    cell: CellId,
+    stored: Option<StoredParts>,
+    /// The operations that no data file holds yet.
+    logged_operations: Vec<u8>,
+}
+
+impl Chain {
+    /// Performs no I/O.
+    pub fn find(shared: &Shared, active_memtable: &Memtable, cell: CellId) -> Self {
+        let state = shared.lock_state();
+        let (mut logged_operations, mut has_base) = (Vec::new(), false);
+        for memtable in state.closed_memtable.as_deref().into_iter().chain([active_memtable]) {
+            let mut updates = Vec::new();
+            let base = memtable.collect_operations(cell, &mut updates);
+            if !base.is_empty() {
+                (logged_operations, has_base) = (base.to_vec(), true);
+            }
+            logged_operations.extend(updates);
+        }
+        let catalog = &state.catalog;
+        let stored = catalog.index.get(cell).filter(|_| !has_base).map(|entry| {
+            let chunks = catalog.partitions[&entry.partition].chunks.iter().copied();
+            let chunks = chunks.filter(|&chunk| entry.may_need_chunk(chunk));
+            StoredParts {
+                partition: entry.partition,
+                base: (catalog.get_file(entry.base), entry.base),
+                chunks: chunks.map(|chunk| (catalog.get_file(chunk), chunk)).collect(),
+            }
+        });
+        Self { cell, stored, logged_operations }
+    }
+
+    /// Returns the partition whose chunks the load reads.
+    pub fn get_partition(&self) -> Option<PartitionId> {
+        self.stored
+            .as_ref()
+            .filter(|stored| !stored.chunks.is_empty())
+            .map(|stored| stored.partition)
+    }
+}
+
+#[derive(Default)]
+struct CachedPartition {
+    chunks: BTreeMap<Extent, Vec<u8>>,
+    byte_count: u64,
+    /// The reader's `load_count` at the last use.
+    last_use: u64,
+    load_count: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Reader {
+    partitions: BTreeMap<PartitionId, CachedPartition>,
+    cached_bytes: u64,
+    load_count: u64,
+    /// The `load_count` at the last call of [`Self::expire_partitions`].
+    expiry_load_count: u64,
+}
+
+impl Reader {
+    /// Damage to a base or chunk is no error, but yields [`CellState::Damaged`].
+    pub fn load_state(
+        &mut self,
+        shared: &Shared,
+        chain: &Chain,
+        report_progress: &mut dyn FnMut(),
+    ) -> StorageResult<CellState> {
+        let Some(stored) = &chain.stored else {
+            return Ok(CellState::from_operations(&chain.logged_operations, report_progress));
+        };
+        let (file, extent) = &stored.base;
+        let mut operations = file.read_entry(*extent)?.unwrap_or_else(encode_gap);
+        let base_bytes = operations.len();
+        if !stored.chunks.is_empty() {
+            self.read_chunks(shared, chain.cell, stored, &mut operations, report_progress)?;
+        }
+        operations.extend_from_slice(&chain.logged_operations);
+        let mut state = CellState::from_operations(&operations, report_progress);
+        if let CellState::Intact(header, value) = &mut state
+            && let Some((base, encoded)) = locate_pages(*extent, &operations[..base_bytes])
+        {
+            let base_value = match operations.len() == base_bytes {
+                true => value.clone(),
+                false => Value::decode(encoded).expect("from_operations has decoded the base"),
+            };
+            value.attach_base(&base, &base_value, header.accepted.version);
+        }
+        Ok(state)
+    }
+
+    fn read_chunks(
+        &mut self,
+        shared: &Shared,
+        cell: CellId,
+        stored: &StoredParts,
+        operations: &mut Vec<u8>,
+        report_progress: &mut dyn FnMut(),
+    ) -> StorageResult<()> {
+        self.load_count += 1;
+        let cached = self.partitions.entry(stored.partition).or_default();
+        cached.last_use = self.load_count;
+        cached.load_count = cached.load_count.saturating_add(1);
+        let mut has_missed = false;
+        for (file, extent) in &stored.chunks {
+            if let Some(chunk) = self.partitions[&stored.partition].chunks.get(extent) {
+                operations.extend_from_slice(find_chunk_operations(chunk, cell));
+                continue;
+            }
+            if !std::mem::replace(&mut has_missed, true) {
+                self.relieve_cache(shared, stored.partition);
+            }
+            match file.read_entry(*extent)? {
+                Some(chunk) => {
+                    operations.extend_from_slice(find_chunk_operations(&chunk, cell));
+                    self.insert_chunk(shared, stored.partition, *extent, chunk);
+                }
+                None if is_mutation_active("ignore_lost_chunk") => {}
+                None => operations.extend(encode_gap()),
+            }
+            file.evict_entry(*extent);
+            report_progress();
+        }
+        Ok(())
+    }
+
+    /// Evicts the least recently used other partitions until `chunk` fits.
+    fn insert_chunk(&mut self, shared: &Shared, id: PartitionId, extent: Extent, chunk: Vec<u8>) {
+        let byte_count = u64::from(extent.length);
+        while self.cached_bytes + byte_count > CACHE_FACTOR * shared.options.log_bytes {
+            let others = self.partitions.iter_mut();
+            let others = others.filter(|(other, cached)| **other != id && cached.byte_count > 0);
+            let Some((_, oldest)) = others.min_by_key(|(_, cached)| cached.last_use) else {
+                return;
+            };
+            oldest.chunks.clear();
+            self.cached_bytes -= std::mem::take(&mut oldest.byte_count);
+        }
+        let cached = self.partitions.get_mut(&id).expect("read_chunks has added the partition");
+        cached.chunks.insert(extent, chunk);
+        cached.byte_count += byte_count;
+        self.cached_bytes += byte_count;
+    }
+
+    /// Forgets the folded partitions except `current`. If the chunks of the busy ones would fill most
+    /// of the cache, asks for the fold of the largest, after which its loads need no chunk.
+    fn relieve_cache(&mut self, shared: &Shared, current: PartitionId) {
+        let mut state = shared.lock_state();
+        let partitions = &state.catalog.partitions;
+        self.retain_partitions(|id, _| id == current || partitions.contains_key(&id));
+        let busy =
+            self.partitions.iter().filter(|(_, cached)| cached.load_count >= MIN_BUSY_LOAD_COUNT);
+        let busy = busy.filter(|(id, _)| !state.requested_folds.contains(id));
+        let sizes = Vec::from_iter(
+            busy.filter_map(|(id, _)| Some((partitions.get(id)?.count_chunk_bytes(), *id))),
+        );
+        let busy_bytes: u64 = sizes.iter().map(|(byte_count, _)| byte_count).sum();
+        if let Some(&(_, id)) = sizes.iter().max()
+            && busy_bytes > CACHE_FACTOR * shared.options.log_bytes * 2 / 3
+        {
+            state.request_fold(id);
+        }
+    }
+
+    /// Forgets the partitions that have had no load since the previous call.
+    pub fn expire_partitions(&mut self) {
+        let expiry_load_count = std::mem::replace(&mut self.expiry_load_count, self.load_count);
+        self.retain_partitions(|_, cached| cached.last_use > expiry_load_count);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.partitions.is_empty()
+    }
+
+    fn retain_partitions(&mut self, is_retained: impl Fn(PartitionId, &CachedPartition) -> bool) {
+        self.partitions.retain(|&id, cached| is_retained(id, cached));
+        self.cached_bytes = self.partitions.values().map(|cached| cached.byte_count).sum();
+    }
+}
+
+/// Returns unverified bytes of a base, or `None` if its file is gone or unreadable. The host verifies
+/// them, and otherwise loads the whole value, which reports any damage or failure.
+pub(crate) fn read_pages(
+    shared: &Shared,
+    PageRead { location, length }: PageRead,
+) -> Option<Vec<u8>> {
+    let number = location.file.try_into().ok()?;
+    let state = shared.lock_state();
+    let listed = state.catalog.files.get(&number).map(|listed| &listed.file);
+    let removed = || state.removed_files.iter().find(|file| file.descriptor.number == number);
+    let file = listed.or_else(removed)?.clone();
+    drop(state);
+    file.read_bytes(location.offset.try_into().ok()?, length.try_into().ok()?).ok()
+}
+
+pub(crate) fn encode_gap() -> Vec<u8> {
+    let mut output = Vec::new();
+    Operation::Gap.encode(&mut output);
+    output
+}
