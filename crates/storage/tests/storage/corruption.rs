@@ -237,6 +237,21 @@ fn damage_that_the_scrub_finds_retires_the_replica_id_unless_it_is_in_one_log_pa
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: one damaged header block retired every replica")]
+fn known_issue_one_damaged_header_block_retires_every_replica() {
+    let (original, _, expected) = create_populated_disk(1);
+    for (name, offset) in list_data_offsets(&original) {
+        let disk = original.clone_disk();
+        disk.corrupt_file(&name, |content| content[offset] ^= 1).unwrap();
+        let replica = open_store(&disk, 2).unwrap().1.replica;
+        assert_eq!(
+            replica, expected,
+            "known issue: one damaged header block retired every replica"
+        );
+    }
+}
+
 fn find_file(disk: &MemoryFileSystem, pattern: &str) -> String {
     disk.list_files().unwrap().into_iter().find(|name| name.contains(pattern)).unwrap()
 }
