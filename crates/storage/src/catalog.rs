@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cellswarm_types::CellId;
+use cellswarm_types::mutation::is_mutation_active;
 
 use crate::cell_index::{CellIndex, IndexEntry};
 use crate::data_file::{
@@ -30,6 +31,8 @@ pub(crate) struct Catalog {
     pub files: BTreeMap<FileNumber, CatalogFile>,
     pub partitions: BTreeMap<PartitionId, Partition>,
     pub index: CellIndex,
+    /// The cells whose base only records that their value is damaged.
+    pub damaged_cells: BTreeSet<CellId>,
     pub next_partition_number: u32,
 }
 
@@ -70,6 +73,9 @@ impl Catalog {
                 partition.oldest_checkpoint.get_or_insert(number);
             }
         }
+        if !is_mutation_active("forget_damaged_values") {
+            self.damaged_cells.extend(&footer.damaged_cells);
+        }
         self.files.insert(number, added);
     }
 
@@ -88,7 +94,8 @@ impl Catalog {
         }
     }
 
-    fn release_base(&mut self, IndexEntry { base, partition: id, .. }: IndexEntry) {
+    fn release_base(&mut self, IndexEntry { cell, base, partition: id, .. }: IndexEntry) {
+        self.damaged_cells.remove(&cell);
         let file = self.files.get_mut(&base.file).expect("a file holds one base of a cell");
         file.live_base_bytes -= u64::from(base.length);
         let partition = self.partitions.get_mut(&id).expect("each indexed cell has a partition");

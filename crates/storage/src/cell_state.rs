@@ -14,6 +14,7 @@ use crate::operation::{Operation, decode_operations};
 /// The number of operations between two calls of `report_progress`.
 const PROGRESS_OPERATION_COUNT: usize = 64;
 
+#[allow(clippy::large_enum_variant, reason = "one exists at a time, on the stack")]
 pub(crate) enum CellState {
     /// The cell has no record, or has a tombstone.
     Absent,
@@ -22,6 +23,7 @@ pub(crate) enum CellState {
 }
 
 #[derive(Clone)]
+#[allow(clippy::large_enum_variant, reason = "one exists at a time, on the stack")]
 enum PartialState {
     Absent,
     Record(Box<RecordHeader>, UnverifiedValue),

@@ -55,6 +55,8 @@ pub(crate) struct Footer {
     bases: Vec<(CellId, PartitionId, u32)>,
     chunks: Vec<(PartitionId, u32)>,
     header_blocks: Vec<u32>,
+    /// The cells whose base in this file only records that their value is damaged.
+    pub damaged_cells: Vec<CellId>,
 }
 
 #[derive(Clone, Copy)]
@@ -175,7 +177,7 @@ pub(crate) struct FileWriter {
     source: EntrySource,
     page_bytes: u64,
     sync_bytes: usize,
-    footer: Footer,
+    pub footer: Footer,
     /// The bytes from `written_bytes` on.
     buffer: Vec<u8>,
     written_bytes: u64,

@@ -115,6 +115,13 @@ impl Reader {
             };
             value.attach_base(&base, &base_value, header.accepted.version);
         }
+        if let CellState::Damaged(_) = state {
+            // The fold records the damage, so that the next start knows of it.
+            let mut shared_state = shared.lock_state();
+            if !shared_state.catalog.damaged_cells.contains(&chain.cell) {
+                shared_state.requested_folds.insert(stored.partition);
+            }
+        }
         Ok(state)
     }
 

@@ -6,12 +6,15 @@
 //! which another update of the same cell may be lost.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::btree_map::Entry;
+use std::sync::{Arc, Mutex};
 
 use cellswarm_types::{CellId, RecordHeader, ReplicaId, StoredCell, Value};
 
 use crate::cell_state::CellState;
-use crate::data_file::{EntryKind, Extent, FileNumber, StoredFile, find_chunk_operations};
+use crate::data_file::{
+    EntryKind, Extent, FileKind, FileNumber, StoredFile, find_chunk_operations,
+};
 use crate::directory::Directory;
 use crate::entry::EntryLocation;
 use crate::file_name::{Format, parse_replica};
@@ -24,6 +27,9 @@ use crate::partition::PartitionId;
 use crate::recovery::split_log_entry;
 use crate::segment::{LogVisitor, ReplayedLog, Segment};
 use crate::{FileSystem, StorageError, StorageResult, lock_mutex, tolerate_corruption};
+
+/// `None` stands for a damaged chunk.
+type ChunkPayloads = BTreeMap<Extent, Option<Vec<u8>>>;
 
 pub struct RetiredStore(Records);
 
@@ -98,7 +104,7 @@ struct CurrentRecords {
     chunks: BTreeMap<PartitionId, Vec<Extent>>,
     cells: BTreeMap<CellId, RetiredCell>,
     /// The chunks of the partition that was read last.
-    cached_chunks: std::sync::Mutex<(Option<PartitionId>, BTreeMap<Extent, Option<Vec<u8>>>)>,
+    cached_chunks: Mutex<(Option<PartitionId>, ChunkPayloads)>,
 }
 
 impl CurrentRecords {
@@ -110,7 +116,7 @@ impl CurrentRecords {
             let footer = file.and_then(|file| Ok((file.read_footer()?, file)));
             let Some((footer, file)) = tolerate_corruption(footer)? else {
                 // A header table holds no value.
-                if descriptor.kind != crate::data_file::FileKind::HeaderTable {
+                if descriptor.kind != FileKind::HeaderTable {
                     records.last_lost_file = descriptor.number;
                 }
                 continue;
@@ -165,10 +171,13 @@ impl CurrentRecords {
             for &extent in chunks
                 .filter(|chunk| chunk.file == base.file || is_complete && chunk.file > base.file)
             {
-                if !cached_chunks.contains_key(&extent) {
-                    cached_chunks.insert(extent, self.files[&extent.file].read_entry(extent)?);
-                }
-                let Some(chunk) = &cached_chunks[&extent] else { return Ok(operations) };
+                let chunk = match cached_chunks.entry(extent) {
+                    Entry::Occupied(entry) => entry.into_mut(),
+                    Entry::Vacant(entry) => {
+                        entry.insert(self.files[&extent.file].read_entry(extent)?)
+                    }
+                };
+                let Some(chunk) = chunk else { return Ok(operations) };
                 operations.extend_from_slice(find_chunk_operations(chunk, cell));
             }
             if !is_complete {

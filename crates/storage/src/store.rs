@@ -23,6 +23,8 @@ pub struct Recovered {
     pub boots: BootHistory,
     pub position: LogPosition,
     pub cells: StoredCells,
+    /// The cells whose values were found damaged before this start, and may not be repaired yet.
+    pub damaged_cells: Vec<CellId>,
     /// The earlier replica IDs whose files are kept for [`crate::RetiredStore`], newest first.
     pub retired_replicas: Vec<ReplicaId>,
 }
@@ -57,6 +59,7 @@ impl Store {
             boots: recovery.manifest.boots.clone(),
             position: recovery.manifest.synced_position,
             cells: recovery.cells,
+            damaged_cells: shared.lock_state().catalog.damaged_cells.iter().copied().collect(),
             retired_replicas: identity.retired,
         };
         let writer = LogWriter::new(shared.clone(), recovery.log_files, memtable);
@@ -119,8 +122,8 @@ impl Store {
     }
 
     /// Verifies that no file is missing, and the next `step_bytes` of stored entries, cyclically.
-    /// Damage to a value is no error: this step or a later maintenance step reports its cell.
-    pub fn run_scrub_step(&mut self) -> StorageResult<Vec<StorageEvent>> {
+    /// Damage to a value is no error: a later maintenance step reports its cell.
+    pub fn run_scrub_step(&mut self) -> StorageResult<()> {
         self.maintenance.run_scrub_step()
     }
 

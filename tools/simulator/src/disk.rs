@@ -175,8 +175,7 @@ impl DiskDriver {
         if is_periodic_work_due {
             self.store.record_synced_position()?;
             for _ in 0..if self.may_have_damaged_values { SCRUB_STEPS_ON_DAMAGED_DISK } else { 1 } {
-                let events = self.store.run_scrub_step()?;
-                self.report_events(events, inputs);
+                self.store.run_scrub_step()?;
             }
         }
         Ok(())

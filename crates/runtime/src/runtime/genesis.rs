@@ -11,7 +11,7 @@ use std::time::Duration;
 use cellswarm_membership::Genesis;
 use cellswarm_protocol::{Environment, Protocol};
 use cellswarm_storage::StoredCells;
-use cellswarm_types::{CellError, Engine, ErrorCode, Priority, ReplicaId, Timestamp};
+use cellswarm_types::{CellError, CellId, Engine, ErrorCode, Priority, ReplicaId, Timestamp};
 use rand::RngExt;
 
 use super::Runtime;
@@ -29,6 +29,7 @@ pub(super) struct GenesisState {
     pub record: Option<Arc<Genesis>>,
     /// The arguments of the protocol, until it starts.
     stored_cells: StoredCells,
+    pub damaged_cells: Vec<CellId>,
     value_cache_bytes: usize,
     awake_replica_count: usize,
     max_inbox_bytes: usize,
@@ -107,7 +108,10 @@ impl<E: Engine> Runtime<E> {
         settings.awake_replica_count = self.genesis.awake_replica_count;
         settings.max_inbox_bytes = self.genesis.max_inbox_bytes;
         settings.hot_ingress_count = self.genesis.hot_ingress_count;
-        let protocol = Protocol::new(settings, std::mem::take(&mut self.genesis.stored_cells));
+        let mut protocol = Protocol::new(settings, std::mem::take(&mut self.genesis.stored_cells));
+        for cell in std::mem::take(&mut self.genesis.damaged_cells) {
+            protocol.handle_damaged_value(context, cell);
+        }
         context.events.push_back(Event::Initialized(genesis.clone()));
         self.protocol = Some(protocol);
         self.genesis.record = Some(genesis);

@@ -140,6 +140,7 @@ impl<E: Engine> Runtime<E> {
             rng,
             next_timeout: now,
         };
+        runtime.genesis.damaged_cells = recovered.damaged_cells;
         runtime.context.publish_watermark();
         if let Some(genesis) = genesis {
             runtime.start_protocol(genesis.into());

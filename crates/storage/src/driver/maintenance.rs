@@ -17,17 +17,13 @@ pub(super) fn run_maintenance(context: &Context, mut maintenance: Maintenance) {
     let mut position_deadline = Instant::now() + POSITION_INTERVAL;
     let mut scrub_deadline = Instant::now() + SCRUB_INTERVAL;
     let mut pacer = MaintenancePacer::new();
-    let emit_events = |result| {
-        let events: Vec<_> = context.signal_failure(result).unwrap_or_default();
-        events.into_iter().for_each(|event| context.emit_event(event));
-    };
     while !context.is_log_closed.load(Ordering::Acquire) {
         let now = Instant::now();
         if now >= position_deadline {
             context.signal_failure(maintenance.record_synced_position());
             position_deadline = Instant::now() + POSITION_INTERVAL;
         } else if now >= scrub_deadline {
-            emit_events(maintenance.run_scrub_step());
+            context.signal_failure(maintenance.run_scrub_step());
             scrub_deadline = now + SCRUB_INTERVAL;
         } else if maintenance.has_work() {
             let is_fold_requested = maintenance.is_fold_requested();
@@ -38,7 +34,9 @@ pub(super) fn run_maintenance(context: &Context, mut maintenance: Maintenance) {
                 if is_closed { 1.0 } else { compute_urgency(log_fill, is_fold_requested) }
             };
             let events = maintenance.run_step(&mut || pacer.pause_if_due(get_urgency));
-            emit_events(events);
+            for event in context.signal_failure(events).unwrap_or_default() {
+                context.emit_event(event);
+            }
         } else {
             thread::park_timeout(position_deadline - now);
             pacer = MaintenancePacer::new();

@@ -95,7 +95,7 @@ pub enum StorageEvent {
     Folded(Vec<(CellId, StoredBase)>),
     /// A long load is still advancing, so the disk has not stalled.
     LoadProgressed,
-    /// A fold or the scrub found that the stored value of `cell` is damaged, or fails its checksum.
+    /// A fold found that the stored value of `cell` is damaged, or fails its checksum.
     ValueDamaged {
         cell: CellId,
     },

@@ -159,10 +159,8 @@ impl Maintenance {
         })
     }
 
-    pub fn run_scrub_step(&mut self) -> StorageResult<Vec<StorageEvent>> {
-        let mut events = Vec::new();
-        self.shared.run_unless_failed(|| self.scrub.run_step(&self.shared, &mut events))?;
-        Ok(events)
+    pub fn run_scrub_step(&mut self) -> StorageResult<()> {
+        self.shared.run_unless_failed(|| self.scrub.run_step(&self.shared))
     }
 
     /// Runs `operation`, after the cleanup that an earlier failure requires.
@@ -243,7 +241,7 @@ impl Maintenance {
     }
 
     fn finish_job(&mut self) -> StorageResult<()> {
-        let Some((job, JobOutput { writer, events, hosted_bases, .. })) = self.job.take() else {
+        let Some((job, JobOutput { writer, hosted_bases, .. })) = self.job.take() else {
             return Ok(());
         };
         let (file, footer) = writer.finish_file()?;
@@ -266,7 +264,8 @@ impl Maintenance {
         self.update_schedule(&state);
         drop(state);
         drop(earlier_files);
-        self.events.extend(events);
+        self.events
+            .extend(footer.damaged_cells.iter().map(|&cell| StorageEvent::ValueDamaged { cell }));
         self.events
             .extend((!hosted_bases.is_empty()).then_some(StorageEvent::Folded(hosted_bases)));
         Ok(())

@@ -2,15 +2,14 @@
 
 use cellswarm_types::{CellId, ReplicaId, StoredBase};
 
+use crate::StorageResult;
 use crate::data_file::{EntryKind, FileWriter, locate_pages};
 use crate::headers::HeaderBlock;
 use crate::operation::Operation;
 use crate::partition::{FailoverGroup, PartitionAllocator, PartitionId};
-use crate::{StorageEvent, StorageResult};
 
 pub(crate) struct JobOutput {
     pub writer: FileWriter,
-    pub events: Vec<StorageEvent>,
     /// The new bases of the cells that this node hosts.
     pub hosted_bases: Vec<(CellId, StoredBase)>,
     replica: ReplicaId,
@@ -20,7 +19,7 @@ pub(crate) struct JobOutput {
 
 impl JobOutput {
     pub fn new(writer: FileWriter, replica: ReplicaId, capacity_bytes: u64) -> Self {
-        Self { writer, events: Vec::new(), hosted_bases: Vec::new(), replica, capacity_bytes }
+        Self { writer, hosted_bases: Vec::new(), replica, capacity_bytes }
     }
 
     /// Writes `base`, one encoded operation, into the partition that its config selects.
@@ -36,7 +35,7 @@ impl JobOutput {
                 header.accepted.ballot.proposer == self.replica,
             ),
             _ => {
-                self.events.push(StorageEvent::ValueDamaged { cell });
+                self.writer.footer.damaged_cells.push(cell);
                 (FailoverGroup::UNKNOWN, false)
             }
         };

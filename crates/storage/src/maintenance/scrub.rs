@@ -4,15 +4,14 @@
 //! Each step first evicts its whole file from the page cache. Linux keeps a cached run of pages that
 //! an eviction covers only in part, and the step would then verify memory.
 
+use crate::StorageResult;
 use crate::atomic_file::read_content;
 use crate::data_file::{EntryKind, Extent, FileNumber, StoredFile};
 use crate::directory::DataFile;
 use crate::entry::EntryScanner;
 use crate::file_name::{Format, IDENTITY_FILE_NAME};
-use crate::operation::starts_with_base;
 use crate::segment::Segment;
 use crate::shared::Shared;
-use crate::{StorageEvent, StorageResult};
 
 /// The next log entry to verify.
 #[derive(Clone, Copy)]
@@ -34,11 +33,7 @@ pub(crate) struct Scrub {
 }
 
 impl Scrub {
-    pub fn run_step(
-        &mut self,
-        shared: &Shared,
-        events: &mut Vec<StorageEvent>,
-    ) -> StorageResult<()> {
+    pub fn run_step(&mut self, shared: &Shared) -> StorageResult<()> {
         let identity = shared.directory.open_file(IDENTITY_FILE_NAME)?;
         evict_file(&identity);
         read_content(&shared.directory, &identity)?;
@@ -47,7 +42,7 @@ impl Scrub {
             let file =
                 shared.lock_state().catalog.files.get(number).map(|listed| listed.file.clone());
             let next_offset = match &file {
-                Some(file) => verify_data_file(shared, file, self.file_offset, events)?,
+                Some(file) => verify_data_file(shared, file, self.file_offset)?,
                 None => None,
             };
             self.file_offset = next_offset.unwrap_or(0);
@@ -129,7 +124,6 @@ fn verify_data_file(
     shared: &Shared,
     file: &StoredFile,
     start_offset: u32,
-    events: &mut Vec<StorageEvent>,
 ) -> StorageResult<Option<u32>> {
     evict_file(&file.source.file);
     let footer = file.read_footer()?;
@@ -146,16 +140,8 @@ fn verify_data_file(
     shared.directory.lock_statistics().scrubbed_bytes += bytes.len() as u64;
     for (kind, extent) in entries {
         let entry = &bytes[(extent.offset - start_offset) as usize..][..extent.length as usize];
-        match (file.verify_entry(extent, entry), kind) {
-            (None, _) => handle_damaged_entry(shared, file, kind, extent)?,
-            // The node may have restarted between the fold that wrote this base and the repair.
-            (Some(base), EntryKind::Base(cell, _)) if !starts_with_base(base) => {
-                let state = shared.lock_state();
-                let is_current =
-                    state.catalog.index.get(cell).is_some_and(|entry| entry.base == extent);
-                events.extend(is_current.then_some(StorageEvent::ValueDamaged { cell }));
-            }
-            _ => {}
+        if file.verify_entry(extent, entry).is_none() {
+            handle_damaged_entry(shared, file, kind, extent)?;
         }
     }
     Ok((next_offset < file.descriptor.footer_offset).then_some(next_offset))

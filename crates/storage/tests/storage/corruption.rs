@@ -88,7 +88,7 @@ fn damage_never_yields_an_older_state() {
 fn scrub_store(store: &mut Store) -> StorageResult<BTreeSet<CellId>> {
     let mut damaged_cells = BTreeSet::new();
     for _ in 0..200 {
-        damaged_cells.extend(list_damaged_cells(store.run_scrub_step()?));
+        store.run_scrub_step()?;
         damaged_cells.extend(list_damaged_cells(finish_maintenance(store)?));
     }
     Ok(damaged_cells)
@@ -142,7 +142,8 @@ pub fn run_scrubs_of_damaged_data(seed: u64) {
         drop(store);
         let (mut store, recovered) = open_store(&disk, 5).unwrap();
         assert!(BTreeSet::from_iter(model.verify_damaged_recovery(&store, &recovered)) == expected);
-        assert!(scrub_store(&mut store).unwrap().is_superset(&expected));
+        let is_remembered = expected.iter().all(|cell| recovered.damaged_cells.contains(cell));
+        assert!(is_remembered, "the start forgot a damaged value");
         for cell in &expected {
             let (StoredCell::Record(header), Some(value)) = model.cells[cell].clone() else {
                 panic!()
@@ -291,12 +292,7 @@ fn bytes_that_stay_unreadable_become_corruption() {
     let name = find_file(&disk, "data");
     for is_permanent in [false, false, true] {
         disk.set_unreadable_range(&name, 0..1).unwrap();
-        assert!(
-            (0..200)
-                .try_for_each(|_| store.run_scrub_step().map(drop))
-                .unwrap_err()
-                .is_unreadable()
-        );
+        assert!((0..200).try_for_each(|_| store.run_scrub_step()).unwrap_err().is_unreadable());
         (0..59).for_each(|_| assert!(store.resume().unwrap_err().is_unreadable()));
         if !is_permanent {
             disk.set_unreadable_range(&name, 0..0).unwrap();
@@ -317,7 +313,7 @@ fn unreadable_bytes_in_the_read_ahead_change_nothing() {
         disk.set_unreadable_range(&name, 16 << 10..20 << 10).unwrap();
         let (mut store, recovered) = open_store(&disk, 2).unwrap();
         model.verify_recovery(&store, &recovered);
-        (0..200).try_for_each(|_| store.run_scrub_step().map(drop)).unwrap();
+        (0..200).try_for_each(|_| store.run_scrub_step()).unwrap();
     }
 }
 
@@ -341,7 +337,7 @@ fn scrub_detects_all_damage_that_recovery_would() {
             let damaged_logs = read_logs(&copy);
             let origin = open_store(&copy, seed).unwrap().1.origin;
             let is_intact = origin == Origin::Existing && read_logs(&copy) == damaged_logs;
-            let result = (0..200).try_for_each(|_| store.run_scrub_step().map(drop));
+            let result = (0..200).try_for_each(|_| store.run_scrub_step());
             assert_eq!(result.is_ok(), is_intact, "seed {seed}, file {name}");
         }
     }

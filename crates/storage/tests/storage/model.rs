@@ -161,7 +161,7 @@ impl Model {
     pub fn run_operation(&mut self, store: &mut Store) -> StorageResult<()> {
         match self.random.random_range(0..40) {
             0 => store.record_synced_position()?,
-            1 => assert!(store.run_scrub_step()?.is_empty(), "wrong value in a scrub"),
+            1 => store.run_scrub_step()?,
             2..5 => {
                 let cell = create_header(self.random.random_range(0..CELL_COUNT)).name.id();
                 let expected = self.cells.get(&cell).and_then(|(_, value)| value.clone());

@@ -103,3 +103,12 @@ fn catches_format_that_is_marked_before_the_conversion() {
         "a crash caused",
     );
 }
+
+#[test]
+fn catches_start_that_forgets_damaged_values() {
+    assert_mutation_is_caught(
+        "forget_damaged_values",
+        run_scrubs_of_damaged_data,
+        "forgot a damaged value",
+    );
+}
