@@ -2,7 +2,8 @@
 
 use std::fs::File;
 use std::num::NonZeroU64;
-use std::os::unix::fs::FileExt;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::Instant;
 
@@ -17,12 +18,17 @@ const STRIDE_BYTES: usize = 8 * PAGE_BYTES;
 const ACCESS_COUNT: usize = FILE_BYTES / STRIDE_BYTES;
 const TOLERANCE: f64 = 1.02;
 
+#[repr(align(4096))]
+struct AlignedPage([u8; PAGE_BYTES]);
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct CardMeasurement {
     pub reads_per_second: f64,
     pub writes_per_second: f64,
     pub read_mb_per_second: f64,
     pub write_mb_per_second: f64,
+    /// Like the next ratio, for writes and then reads with `O_DIRECT`, `pwritev` and `preadv`.
+    pub direct_duration_ratio: f64,
     /// The duration of simultaneous random reads and writes, relative to the least that one queue
     /// permits. Separate queues would give 0.75.
     pub mixed_duration_ratio: f64,
@@ -35,6 +41,7 @@ impl CardMeasurement {
             self.writes_per_second / 500.0,
             self.read_mb_per_second / 22.0,
             self.write_mb_per_second / 10.0,
+            1.0 / self.direct_duration_ratio,
             1.0 / self.mixed_duration_ratio,
         ];
         ensure!(
@@ -51,6 +58,35 @@ pub fn evict_file(file: &File) -> Result<()> {
     // rustix does not call libc, so this is a real sync in a process with the preloaded library too.
     rustix::fs::fdatasync(file)?;
     Ok(fadvise(file, 0, None::<NonZeroU64>, Advice::DontNeed)?)
+}
+
+/// Overwrites the page at each of `offsets`, and reads it back from the card.
+fn access_pages_directly(path: &Path, offsets: impl Iterator<Item = u64>) -> std::io::Result<()> {
+    let file = File::options().read(true).write(true).custom_flags(libc::O_DIRECT).open(path)?;
+    for offset in offsets {
+        let (mut written, mut read) =
+            (AlignedPage([rand::random(); PAGE_BYTES]), AlignedPage([0; PAGE_BYTES]));
+        let [written_vector, read_vector] = [&mut written, &mut read]
+            .map(|page| libc::iovec { iov_base: page.0.as_mut_ptr().cast(), iov_len: PAGE_BYTES });
+        // SAFETY: each vector describes a page that outlives the call.
+        let counts = unsafe {
+            [
+                libc::pwritev(
+                    file.as_raw_fd(),
+                    &raw const written_vector,
+                    1,
+                    offset as libc::off_t,
+                ),
+                libc::preadv(file.as_raw_fd(), &raw const read_vector, 1, offset as libc::off_t),
+            ]
+        };
+        if counts != [PAGE_BYTES as isize; 2] || read.0 != written.0 {
+            return Err(std::io::Error::other(format!(
+                "the direct write at offset {offset} was not read back"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Creates the files `read` and `write` in `directory`.
@@ -83,13 +119,17 @@ pub fn measure_card(directory: &Path) -> Result<CardMeasurement> {
             write_pages().and(reader.join().expect("the reading thread does not panic"))
         })
     })?;
+    let direct_seconds =
+        time_operation(&|| access_pages_directly(&directory.join("read"), list_offsets()))?;
     let access_count = ACCESS_COUNT as f64;
+    let min_seconds = access_count / 1500.0 + access_count / 500.0;
     Ok(CardMeasurement {
         reads_per_second: access_count / time_operation(&read_pages)?,
         writes_per_second: access_count / time_operation(&write_pages)?,
         read_mb_per_second: FILE_BYTES as f64 / 1e6 / read_seconds,
         write_mb_per_second: FILE_BYTES as f64 / 1e6 / write_seconds,
-        mixed_duration_ratio: mixed_seconds / (access_count / 1500.0 + access_count / 500.0),
+        direct_duration_ratio: direct_seconds / min_seconds,
+        mixed_duration_ratio: mixed_seconds / min_seconds,
     })
 }
 
@@ -99,7 +139,11 @@ mod tests {
 
     #[test]
     fn refuses_a_card_with_separate_queues() {
-        let measurement = CardMeasurement { mixed_duration_ratio: 1.0, ..Default::default() };
+        let measurement = CardMeasurement {
+            direct_duration_ratio: 1.0,
+            mixed_duration_ratio: 1.0,
+            ..Default::default()
+        };
         measurement.ensure_within_limits().unwrap();
         let measurement = CardMeasurement { mixed_duration_ratio: 0.75, ..measurement };
         measurement.ensure_within_limits().unwrap_err();

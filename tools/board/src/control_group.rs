@@ -140,6 +140,11 @@ impl ControlGroup {
         self.write_settings(&list_cpu_settings(self.limits.core_count * factor))
     }
 
+    /// Sets the memory limit to `factor` times that of the group's limits.
+    pub fn scale_memory_limit(&self, factor: u64) -> Result<()> {
+        self.write_settings(&[get_memory_setting(self.limits.memory_bytes * factor)])
+    }
+
     /// Lowers the memory limit by `byte_count`, for pages that the kernel charges to another group.
     /// With cgroups of version 1, it fails if the group uses more than the remainder.
     pub fn charge_memory(&self, byte_count: u64) -> Result<()> {

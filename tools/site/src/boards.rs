@@ -26,7 +26,7 @@ const LISTEN_PORT: u16 = 7400;
 const HTTP_PORT: u16 = 7401;
 pub const MQTT_PORT: u16 = 1883;
 const JOIN_ADDRESS_COUNT: usize = 8;
-/// Multiplies the CPU quota and the link rate while the limits are lifted.
+/// Multiplies the CPU quota, the memory limit and the link rate while the limits are lifted.
 const SETUP_SPEED_FACTOR: u64 = 20;
 
 /// The process ID of each running node, by board index.
@@ -75,11 +75,14 @@ pub fn verify_card(disk_directory: &Path) -> Result<CardMeasurement> {
     let mut command = Command::new(std::env::current_exe()?);
     command.arg("measure-card").arg(directory.path()).stderr(Stdio::inherit());
     command.env("LD_PRELOAD", find_slow_disk_library()?).env(CARD_PATH_VARIABLE, card.get_path());
-    let measurement: CardMeasurement = serde_json::from_slice(&command.output()?.stdout)?;
+    let output = command.output()?;
+    ensure!(output.status.success(), "the probe failed ({})", output.status);
+    let measurement: CardMeasurement = serde_json::from_slice(&output.stdout)?;
     measurement.ensure_within_limits().map(|()| measurement)
 }
 
-/// Raises the CPU quota and the link rates and removes the card's queue, or restores all three.
+/// Raises the CPU quota, the memory limit and the link rates and removes the card's queue, or
+/// restores them.
 pub fn set_limits_lifted(
     scenario: &Scenario,
     network: &Network,
@@ -89,6 +92,7 @@ pub fn set_limits_lifted(
     let factor = if is_lifted { SETUP_SPEED_FACTOR } else { 1 };
     for hardware in hardware.values() {
         hardware.control_group.scale_cpu_quota(factor as f64)?;
+        hardware.control_group.scale_memory_limit(factor)?;
         hardware.card.has_queue.store(scenario.use_cards && !is_lifted, Relaxed);
     }
     if let Some(rate) = scenario.uplink_mbit {
@@ -221,7 +225,7 @@ fn add_node_arguments(command: &mut Command, scenario: &Scenario, paths: &NodePa
         format!("--weight={}", member.weight),
         format!("--grace-period-seconds={}", scenario.grace_period_seconds),
     ]);
-    command.args(scenario.traces_requests.then_some("--log-level=trace"));
+    command.args(scenario.traces_requests.then_some("--log-level=debug"));
     let zone = format!("zone-{}", scenario.get_zone(index));
     command.args(scenario.node_arguments.iter().map(|argument| argument.replace("{zone}", &zone)));
 }

@@ -18,7 +18,7 @@ use crate::boards::{Boards, Hardware, NodePaths, ProcessIds, set_limits_lifted, 
 use crate::commands::time_commands;
 use crate::degradation::injection::Injector;
 use crate::degradation::{DegradedBoard, resolve_degradations};
-use crate::disks::{evict_directory, read_disk_age, write_disk_age};
+use crate::disks::{clean_directory, evict_directory, read_disk_age, write_disk_age};
 use crate::faults::{
     ResolvedFault, Timeline, inject_faults, list_down_boards, resolve_faults, sleep_until,
 };
@@ -241,6 +241,8 @@ impl Site<'_> {
         let sweeper = Arc::new(CellSweeper::locate_cells(scenario, layout, &config).await?);
         self.exchange_maximum(0).await?;
         if lifts_limits {
+            // The kernel can lower a memory limit only by reclaiming clean pages.
+            tokio::task::block_in_place(|| clean_directory(paths.data_directory))?;
             set_limits_lifted(scenario, &self.network, &hardware, false)?;
             self.network.verify_rate_limits()?;
         }

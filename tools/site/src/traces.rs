@@ -63,7 +63,7 @@ pub fn read_node_events(
 }
 
 fn parse_line(line: &str, board: usize) -> Option<TraceEvent> {
-    let (time, fields) = line.split_once(" TRACE request phase=\"")?;
+    let (time, fields) = line.split_once(" DEBUG request phase=\"")?;
     let (name, trace_id) = fields.split_once("\" trace_id=")?;
     let index = EVENTS.iter().position(|(event_name, _)| *event_name == name)?;
     let time_us = time.trim().parse::<jiff::Timestamp>().ok()?.as_microsecond() as u64;
@@ -144,7 +144,7 @@ mod tests {
         ];
         let mut events = Vec::from(lines.map(|(board, time_ms, name)| {
             let line = format!(
-                "1970-01-01T00:00:00.{time_ms:03}000Z TRACE request phase=\"{name}\" trace_id=9"
+                "1970-01-01T00:00:00.{time_ms:03}000Z DEBUG request phase=\"{name}\" trace_id=9"
             );
             parse_line(&line, board).unwrap()
         }));
