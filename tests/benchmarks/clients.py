@@ -1,7 +1,7 @@
 """Times the Python and TypeScript clients, MQTT and sends on a five-node `dev` cluster.
 
 Each caller is a closed loop on its own cell. Every reply and final value is verified. Needs the
-packages that scripts/test-clients installs and builds.
+packages that `scripts/test python-client typescript-client` installs and builds.
 
 Usage: CELLSWARM_BINARY=BINARY PYTHONPATH=tests:tests/mqtt python tests/benchmarks/clients.py
 """
