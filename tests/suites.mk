@@ -12,6 +12,9 @@ export CELLSWARM_PREVIOUS_BINARY := $(CURDIR)/target/release-e16c1e6/debug/cells
 export CELLSWARM_0_5_0_BINARY := $(CURDIR)/target/release-83e167f/debug/cellswarm
 
 WORKER_COUNT := $(shell echo $$((($(CORES_PER_SUITE) * 3 + 3) / 4)))
+THREAD_COUNT := $(CORES_PER_SUITE)
+# The fault tests mostly wait, and their harness allows at most one cluster per two cores.
+faults: THREAD_COUNT := $(shell echo $$(($(CORES_PER_SUITE) * 3 / 2)))
 PYTEST := PYTHONPATH=tests pytest --quiet --tb=short -p no:cacheprovider
 CARGO_TEST := cargo test --workspace --no-fail-fast
 # Every Rust test target that is not named here is a part of `libraries`.
@@ -75,7 +78,7 @@ new-projects: build examples
 
 # The rolling upgrade of `installation` needs two builds with one wire format.
 $(CLUSTER_TESTS) floods: build
-	env --unset=CELLSWARM_PREVIOUS_BINARY $(CARGO_TEST) --test $@ -- --test-threads=$(CORES_PER_SUITE)
+	env --unset=CELLSWARM_PREVIOUS_BINARY $(CARGO_TEST) --test $@ -- --test-threads=$(THREAD_COUNT)
 
 # These tests create network namespaces, and use paho.
 namespaces: build python-packages
