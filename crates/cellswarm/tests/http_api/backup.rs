@@ -130,7 +130,7 @@ async fn refuses_damaged_files_and_keeps_the_previous_backup_after_a_failure() {
     };
     for (contents, expected_message) in [
         (Vec::new(), "not a cellswarm backup"),
-        (flip_byte(16), "format version is 7"),
+        (flip_byte(16), "format version is 6"),
         (flip_byte(backup.len() / 2), "checksum does not match"),
         (backup[..backup.len() - 1].to_vec(), "checksum does not match"),
     ] {
